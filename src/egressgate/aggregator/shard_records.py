@@ -6,10 +6,9 @@ from dataclasses import dataclass
 import msgspec
 
 from egressgate.errors import VerificationError
-from egressgate.ledger.entries import CommandEntry, ReleaseEntry
+from egressgate.ledger.entries import CommandEntry
 from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.site_ledger import SiteLedger
-from egressgate.privacy.plan import MAX_QUERY_COUNT
 from egressgate.signedlog.replication import create_record_decoder
 
 
@@ -52,12 +51,11 @@ def replay_leaves(ledger: SiteLedger, record: AppendLeaves) -> Replay:
     """Apply the record to a copy of `ledger`, checking every payload digest and ledger rule."""
     if ledger.size != record.start:
         raise VerificationError("append-position", "the mirror has changed since the record was built")
-    replay = Replay(ledger.copy_state(), {})
-    while (offset := replay.ledger.size - record.start) < len(record.leaves):
-        leaf = record.leaves[offset]
-        entry, _ = replay.ledger.apply_leaf(leaf)
-        if isinstance(entry, ReleaseEntry):
-            replay.ledger.apply_run(entry, record.leaves[offset + 1 : offset + MAX_QUERY_COUNT])
-        elif isinstance(entry, CommandEntry) and entry.payload_sha256 is not None:
-            replay.plans[entry.payload_sha256] = leaf.payload
-    return replay
+    ledger = ledger.copy_state()
+    entries, _ = ledger.apply_leaves(record.leaves)
+    plans = {
+        entry.payload_sha256: leaf.payload
+        for entry, leaf in zip(entries, record.leaves, strict=True)
+        if type(entry) is CommandEntry and entry.payload_sha256 is not None
+    }
+    return Replay(ledger, plans)

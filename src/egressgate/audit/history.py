@@ -144,11 +144,7 @@ class LogHistory(Generic[Copy]):
 
 class SiteCopy(LogCopy[SiteLedger]):
     def _apply_prefix(self, leaves: list[Leaf]) -> tuple[list[Entry], list[bytes]]:
-        entry, hashes = self.state.apply_leaf(leaves[0])
-        if not isinstance(entry, ReleaseEntry):
-            return [entry], hashes
-        run_entries, run_hashes = self.state.apply_run(entry, leaves[1:])
-        return [entry, *run_entries], hashes + run_hashes
+        return self.state.apply_run(leaves)
 
 
 SiteHistory = LogHistory[SiteCopy]

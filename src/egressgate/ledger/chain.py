@@ -54,7 +54,7 @@ class RosterChain:
 
     def select_longer(self, other: "RosterChain") -> "RosterChain":
         """Return whichever chain extends the other."""
-        shorter, longer = sorted((self, other), key=lambda chain: len(chain.notes))
+        shorter, longer = (other, self) if len(other.notes) < len(self.notes) else (self, other)
         if longer.notes[: len(shorter.notes)] != shorter.notes:
             raise VerificationError("roster-fork", f"two roster chains of {self.enrolment.origin} diverge")
         return longer

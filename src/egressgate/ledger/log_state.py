@@ -3,9 +3,9 @@
 A leaf's entry is hashed into the tree. Its payload is bound to the entry by `payload_sha256`.
 """
 
-import copy
 import functools
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
+from hashlib import sha256
 from typing import Any, ClassVar, Literal, Self
 
 import msgspec
@@ -22,11 +22,12 @@ from egressgate.ledger.canonical import (
 from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
 from egressgate.ledger.roster import Roster
 from egressgate.tlog.checkpoint import Checkpoint
-from egressgate.tlog.merkle import Frontier, hash_leaf
+from egressgate.tlog.merkle import Frontier
 from egressgate.tlog.note import parse_note
 from egressgate.tlog.tiles import MAX_ENTRY_BYTES
 
 ENTRY_FORMAT = 1
+MAX_RUN_LENGTH = 256  # Bounds the slice that `apply_leaves` copies for each run.
 
 
 class Leaf(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -82,7 +83,7 @@ def format_roster_key(roster_note: str) -> str:
 
 
 def compute_payload_digest(payload: bytes) -> str | None:
-    return compute_digest(payload) if payload else None
+    return sha256(payload).hexdigest() if payload else None
 
 
 def _decode_header(data: bytes) -> _EntryHeader:
@@ -113,7 +114,7 @@ def build_genesis_leaf(roster_notes: RosterNotes) -> Leaf:
 class LogState(msgspec.Struct, kw_only=True):
     """The state after some prefix of a log. Subclasses add entry types and their rules.
 
-    `apply_leaf` leaves the state unchanged when it raises. Encode the struct to take a snapshot.
+    `apply_leaf` and `apply_run` change nothing when they raise. Encode the struct to take a snapshot.
     """
 
     entry_types: ClassVar[Any] = GenesisEntry | RosterEntry | HandoverEntry
@@ -135,9 +136,7 @@ class LogState(msgspec.Struct, kw_only=True):
 
     def copy_state(self) -> Self:
         """Return an independent copy. Every field except `frontier` is replaced, never mutated."""
-        state = copy.copy(self)
-        state.frontier = self.frontier.copy()
-        return state
+        return msgspec.structs.replace(self, frontier=self.frontier.copy())
 
     def list_active_rosters(self) -> list[Roster]:
         """Return each roster whose quorums must sign the checkpoint at this size, the newest last."""
@@ -173,6 +172,25 @@ class LogState(msgspec.Struct, kw_only=True):
 
     def apply_leaf(self, leaf: Leaf) -> tuple[Entry, list[bytes]]:
         """Validate and append `leaf`. Return its entry and the subtree hashes that it completes."""
+        entries, hashes = self.apply_run((leaf,))
+        return entries[0], hashes
+
+    def apply_leaves(self, leaves: Sequence[Leaf]) -> tuple[list[Entry], list[bytes]]:
+        """Like `apply_leaf` for each of `leaves`. If one is invalid, those before it remain applied."""
+        entries: list[Entry] = []
+        hashes: list[bytes] = []
+        while (start := len(entries)) < len(leaves):
+            run_entries, run_hashes = self.apply_run(leaves[start : start + MAX_RUN_LENGTH])
+            entries += run_entries
+            hashes += run_hashes
+        return entries, hashes
+
+    def apply_run(self, leaves: Sequence[Leaf]) -> tuple[list[Entry], list[bytes]]:
+        """Validate and append the first of `leaves`, and any next ones that are valid in one step with it.
+
+        Return their entries and the subtree hashes that they complete. Only the first leaf can raise.
+        """
+        leaf = leaves[0]
         # 1. The entry is canonical and names this payload.
         try:
             entry = self.decode_entry(leaf.entry)
@@ -190,6 +208,7 @@ class LogState(msgspec.Struct, kw_only=True):
             raise VerificationError("genesis", f"entry {self.size} has the wrong type for its index")
 
         # 3. The entry obeys the rules of its type.
+        entries = [entry]
         if type(entry) is GenesisEntry:
             self._apply_genesis(entry, leaf)
         elif type(entry) is RosterEntry or type(entry) is HandoverEntry:
@@ -197,13 +216,18 @@ class LogState(msgspec.Struct, kw_only=True):
         elif self.outgoing_epoch is not None:
             raise VerificationError("handover", f"entry {self.size} precedes the handover of a roster change")
         else:
-            self._apply_entry(entry, leaf.payload)
+            entries = self._apply_entries(entry, leaves)
         self.time = entry.time
-        return entry, self.frontier.append(hash_leaf(leaf.entry))
+        return entries, self.frontier.append_entries([leaf.entry for leaf in leaves[: len(entries)]])
 
     def _verify_payload(self, entry: Entry, payload: bytes) -> None:
         if entry.payload_sha256 != compute_payload_digest(payload):
             raise VerificationError("payload-digest", f"the payload of entry {self.size} does not match it")
+
+    def _apply_entries(self, first: Entry, leaves: Sequence[Leaf]) -> list[Entry]:
+        """Apply `first`, the entry of `leaves[0]`. A subclass may go on to entries with the same time."""
+        self._apply_entry(first, leaves[0].payload)
+        return [first]
 
     def _apply_entry(self, entry: Entry, payload: bytes) -> None:
         """Apply an entry of a type that the subclass added to `entry_types`."""

@@ -1,5 +1,6 @@
 """A log's roster: the keys that sign it, and the quorums that make one of its checkpoints valid."""
 
+import functools
 from collections.abc import Collection, Mapping
 from typing import Annotated
 
@@ -38,7 +39,7 @@ class TreeHead(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     root: Digest
 
 
-class Roster(Statement, frozen=True, kw_only=True):
+class Roster(Statement, frozen=True, kw_only=True, dict=True):
     """One link of a log's chain of owner-signed key and witness changes."""
 
     kind = "roster"
@@ -58,7 +59,7 @@ class Roster(Statement, frozen=True, kw_only=True):
     # quorum: in an override, and in the first link of a successor log.
     last_witnessed: TreeHead | None = None
 
-    @property
+    @functools.cached_property
     def origin(self) -> str:
         return parse_verifier_key(self.log_key).name
 
@@ -66,11 +67,17 @@ class Roster(Statement, frozen=True, kw_only=True):
     def replica_majority(self) -> int:
         return len(self.replicas) // 2 + 1
 
+    @functools.cached_property
+    def signer_keys(self) -> tuple[VerifierKey, ...]:
+        """The log key, then the replicas' keys, then the witnesses' keys."""
+        cosigners: tuple[Replica | Witness, ...] = (*self.replicas, *self.witnesses)
+        return tuple(map(parse_verifier_key, (self.log_key, *(cosigner.key for cosigner in cosigners))))
+
     def list_replica_keys(self) -> list[VerifierKey]:
-        return [parse_verifier_key(replica.key) for replica in self.replicas]
+        return list(self.signer_keys[1 : 1 + len(self.replicas)])
 
     def list_witness_keys(self) -> list[VerifierKey]:
-        return [parse_verifier_key(witness.key) for witness in self.witnesses]
+        return list(self.signer_keys[1 + len(self.replicas) :])
 
     def verify_structure(self) -> None:
         """Check the key types, and that any two witness quorums share at least two witnesses."""
@@ -95,12 +102,12 @@ class Roster(Statement, frozen=True, kw_only=True):
             )
 
     def has_replica_quorum(self, keys: Collection[VerifierKey]) -> bool:
-        return sum(key in keys for key in self.list_replica_keys()) >= self.replica_majority
+        return sum([key in keys for key in self.list_replica_keys()]) >= self.replica_majority
 
     def has_witness_quorum(self, keys: Collection[VerifierKey]) -> bool:
         optional_count = 0
-        for witness in self.witnesses:
-            is_present = parse_verifier_key(witness.key) in keys
+        for witness, key in zip(self.witnesses, self.list_witness_keys(), strict=True):
+            is_present = key in keys
             if witness.is_mandatory and not is_present:
                 return False
             optional_count += is_present and not witness.is_mandatory
@@ -109,7 +116,7 @@ class Roster(Statement, frozen=True, kw_only=True):
     def verify_replica_signatures(self, note: Note) -> Checkpoint:
         """Return the checkpoint if the log key and a replica majority signed it."""
         checkpoint = parse_checkpoint(note.text)
-        log_key = parse_verifier_key(self.log_key)
+        log_key = self.signer_keys[0]
         if checkpoint.origin != log_key.name or checkpoint.encode() != note.text:
             raise VerificationError("checkpoint-origin", f"the note is not a checkpoint of {log_key.name}")
         signers = verify_signatures(note, [log_key, *self.list_replica_keys()])
@@ -145,7 +152,7 @@ class Roster(Statement, frozen=True, kw_only=True):
         return time_seconds if self.has_witness_quorum(keys) else None
 
     def read_cosignatures(self, note: Note) -> Cosignatures:
-        return verify_signatures(note, self.list_replica_keys() + self.list_witness_keys())
+        return verify_signatures(note, self.signer_keys[1:])
 
     def format_policy(self) -> str:
         """Return the same quorum rule as a C2SP tlog-policy file, for third-party verifiers."""

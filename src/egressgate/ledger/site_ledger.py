@@ -3,15 +3,21 @@
 import datetime
 import decimal
 from collections.abc import Sequence
+from hashlib import sha256
 
 from msgspec.structs import replace
 
 from egressgate.errors import FormatError, InputError, UpgradeNeededError, VerificationError
 from egressgate.ledger import commands
-from egressgate.ledger.canonical import compute_digest, encode_canonical
+from egressgate.ledger.canonical import encode_canonical
 from egressgate.ledger.commands import MAX_LOOKBACK_DAYS, Command, SetBudget
 from egressgate.ledger.entries import CommandEntry, PeriodEntry, ReleaseEntry
-from egressgate.ledger.log_state import ENTRY_FORMAT, Entry, Leaf, LogState
+from egressgate.ledger.log_state import (
+    ENTRY_FORMAT,
+    Entry,
+    Leaf,
+    LogState,
+)
 from egressgate.ledger.period import SECONDS_PER_DAY, Period, compute_period_bounds, convert_to_date
 from egressgate.ledger.schedule import Charge, Schedule, compute_schedule
 from egressgate.ledger.statement import parse_statement
@@ -75,7 +81,13 @@ class SiteLedger(LogState, kw_only=True):
 
     def verify_admission(self, window: datetime.date, query: str, time_seconds: int) -> Charge:
         """Return the charge for a new release, or raise the first rule that forbids it."""
-        # 1. The owner permits releases of this query.
+        return self.verify_admissions(window, [query], time_seconds)[0][0]
+
+    def verify_admissions(
+        self, window: datetime.date, queries: Sequence[str], time_seconds: int
+    ) -> tuple[list[Charge], Period]:
+        """Return the charges for new releases and the period after them, or raise if any is forbidden."""
+        # 1. The owner permits releases of these queries.
         if self.is_closed:
             raise VerificationError("closed", "the owner closed this site")
         if self.is_paused:
@@ -83,10 +95,13 @@ class SiteLedger(LogState, kw_only=True):
         schedule, period, budget = self.get_schedule(), self.period, self.budget
         if schedule is None or period is None or budget is None:
             raise VerificationError("no-plan", "the owner has not set both a budget and a plan")
-        if (charge := schedule.charges.get(query)) is None:
-            raise VerificationError("unknown-query", f"the approved plan has no query {query}")
+        try:
+            charges = [schedule.charges[query] for query in queries]
+        except KeyError as error:
+            detail = f"the approved plan has no query {error.args[0]}"
+            raise VerificationError("unknown-query", detail) from None
 
-        # 2. The key is new, and its window is open.
+        # 2. The window is open, and each key is new.
         today = convert_to_date(time_seconds)
         if window > today:
             raise VerificationError("future-window", f"window {window} is after today, {today} (UTC)")
@@ -94,92 +109,105 @@ class SiteLedger(LogState, kw_only=True):
             raise VerificationError("old-window", f"window {window} is over {budget.lookback_days} days old")
         if self.closed_through is not None and window <= self.closed_through:
             raise VerificationError("closed-window", f"a recovery closed windows up to {self.closed_through}")
-        if self.is_released(window, query):
+        if (query := self._find_duplicate(window, queries)) is not None:
             raise VerificationError("duplicate-key", f"window {window} already has a release of {query}")
 
-        # 3. The open period has room for the charge and the payload.
+        # 3. The open period has room for the charges and the payloads.
         if time_seconds >= period.end:
             raise VerificationError("period", "the budget period has ended, and the next one is not open")
-        if charge.rho == 0:
-            raise VerificationError("zero-share", f"the share of {query} is below the smallest charge, 1e-12")
-        if period.is_forfeited:
-            raise VerificationError("budget", "a recovery counted this period's whole budget as spent")
-        _verify_caps(period, schedule, charge.rho, charge.payload_size_bytes)
-        return charge
-
-    def apply_run(self, previous: ReleaseEntry, leaves: Sequence[Leaf]) -> tuple[list[Entry], list[bytes]]:
-        """Append a prefix of `leaves` that continues, in plan order, the last entry, `previous`.
-
-        Each entry is predicted from the plan and compared, not decoded. The rules on time and window hold
-        because `previous` passed them, and the caps are checked once, for the sum. The result equals that of
-        `apply_leaf` for each leaf, in less time. It rejects nothing: pass the next leaf to `apply_leaf`.
-        """
-        if (schedule := self.get_schedule()) is None or (period := self.period) is None:
-            return [], []
-        queries, ordinal = list(schedule.charges), previous.window.toordinal()
-        bit_set = int.from_bytes(self.released_queries[ordinal], "little")
-        entries: list[Entry] = []
         rho = size_bytes = 0
-        for query, leaf in zip(queries[queries.index(previous.query) + 1 :], leaves, strict=False):
-            charge, bit = schedule.charges[query], self.query_bits.get(query)
-            if bit is None or bit_set >> bit & 1 or charge.rho == 0:
-                break
-            digest = compute_digest(leaf.payload)
-            entry = replace(
-                previous, payload_sha256=digest, query=query, rho=charge.rho, grid_sigma=charge.grid_sigma
-            )
-            if encode_canonical(entry) != leaf.entry or len(leaf.payload) != charge.payload_size_bytes:
-                break
-            bit_set |= 1 << bit
+        for charge in charges:
+            if charge.rho == 0:
+                detail = f"the share of {queries[charges.index(charge)]} is below the smallest charge, 1e-12"
+                raise VerificationError("zero-share", detail)
             rho += charge.rho
             size_bytes += charge.payload_size_bytes
-            entries.append(entry)
+        if period.is_forfeited:
+            raise VerificationError("budget", "a recovery counted this period's whole budget as spent")
+        if rho > (remaining_rho := period.rho_cap - period.rho_spent):
+            raise VerificationError("budget", f"the charge {rho} exceeds the remaining rho {remaining_rho}")
+        if (size_bytes := period.payload_size_bytes + size_bytes) > schedule.payload_cap_bytes:
+            detail = f"the period's {schedule.payload_cap_bytes} bytes are used"
+            raise VerificationError("payload-cap", detail)
+        return charges, replace(period, rho_spent=period.rho_spent + rho, payload_size_bytes=size_bytes)
+
+    def _find_duplicate(self, window: datetime.date, queries: Sequence[str]) -> str | None:
+        """Return the first of `queries` that is released for `window`, or that repeats an earlier one."""
+        if window.toordinal() in self.released_queries or len(set(queries)) < len(queries):
+            for index, query in enumerate(queries):
+                if self.is_released(window, query) or queries.index(query) < index:
+                    return query
+        return None
+
+    def _apply_entries(self, first: Entry, leaves: Sequence[Leaf]) -> list[Entry]:
+        if not isinstance(first, ReleaseEntry):
+            return super()._apply_entries(first, leaves)
+        entries = self._decode_run(first, leaves) if len(leaves) > 1 else [first]
         try:
-            _verify_caps(period, schedule, rho, size_bytes)
+            self._apply_releases(entries, leaves)
         except VerificationError:
-            return [], []
-        self._add_spend(period, rho, size_bytes)
-        self.released_queries[ordinal] = _encode_bit_set(bit_set)
-        return entries, self.frontier.append_entries([leaf.entry for leaf in leaves[: len(entries)]])
+            # Find the valid prefix. An invalid first release raises its own error.
+            self._apply_releases([first], leaves)
+            for index in range(1, len(entries)):
+                try:
+                    self._apply_releases([entries[index]], [leaves[index]])
+                except VerificationError:
+                    return list(entries[:index])
+        return list(entries)
+
+    def _decode_run(self, first: ReleaseEntry, leaves: Sequence[Leaf]) -> list[ReleaseEntry]:
+        """Return `first`, and the entries of the next leaves while they continue it in plan order.
+
+        Predicting an entry and comparing its encoding is quicker than parsing it, and proves as much: the
+        leaf holds this entry, in canonical form, and the entry has the digest of the leaf's payload.
+        """
+        entries, schedule = [first], self.get_schedule()
+        charges = schedule.list_charges_after(first.query) if schedule else []
+        for (query, charge), leaf in zip(charges, leaves[1:], strict=False):
+            digest = sha256(leaf.payload).hexdigest()
+            entry = replace(
+                first, payload_sha256=digest, query=query, rho=charge.rho, grid_sigma=charge.grid_sigma
+            )
+            if encode_canonical(entry) != leaf.entry:
+                break
+            entries.append(entry)
+        return entries
 
     def _apply_entry(self, entry: Entry, payload: bytes) -> None:
-        if isinstance(entry, ReleaseEntry):
-            self._apply_release(entry, payload)
-        elif isinstance(entry, CommandEntry):
+        if isinstance(entry, CommandEntry):
             self._apply_command(entry, payload)
         elif isinstance(entry, PeriodEntry) and not payload:
             self._open_period(entry)
         else:
             raise FormatError(f"entry {self.size} must have no payload")
 
-    def _apply_release(self, entry: ReleaseEntry, payload: bytes) -> None:
-        charge = self.verify_admission(entry.window, entry.query, entry.time)
-        if (period := self.period) is None or entry.plan_sha256 != charge.plan_sha256:
-            raise VerificationError("plan", f"entry {self.size} does not name the approved plan")
-        if (entry.rho, entry.grid_sigma, len(payload)) != (
-            charge.rho,
-            charge.grid_sigma,
-            charge.payload_size_bytes,
-        ):
-            raise VerificationError("charge", f"entry {self.size} has the wrong rho, sigma or payload size")
-        self._add_spend(period, charge.rho, charge.payload_size_bytes)
-        self._record_key(entry)
+    def _apply_releases(self, entries: list[ReleaseEntry], leaves: Sequence[Leaf]) -> None:
+        """Charge all of `entries`, which share their time and window, or none of them."""
+        window, time_seconds = entries[0].window, entries[0].time
+        queries = [entry.query for entry in entries]
+        charges, period = self.verify_admissions(window, queries, time_seconds)
+        for entry, charge, leaf in zip(entries, charges, leaves, strict=False):
+            if entry.plan_sha256 != charge.plan_sha256:
+                raise VerificationError("plan", f"entry {self.size} does not name the approved plan")
+            if (
+                entry.rho != charge.rho
+                or entry.grid_sigma != charge.grid_sigma
+                or len(leaf.payload) != charge.payload_size_bytes
+            ):
+                detail = f"entry {self.size} has the wrong rho, sigma or payload size"
+                raise VerificationError("charge", detail)
+        self.period = period
+        self.lifetime_rho += sum([charge.rho for charge in charges])
+        self._record_keys(window, queries, time_seconds)
 
-    def _add_spend(self, period: Period, rho: int, size_bytes: int) -> None:
-        self.period = replace(
-            period,
-            rho_spent=period.rho_spent + rho,
-            payload_size_bytes=period.payload_size_bytes + size_bytes,
-        )
-        self.lifetime_rho += rho
-
-    def _record_key(self, entry: ReleaseEntry) -> None:
-        ordinal = entry.window.toordinal()
-        bit = self.query_bits.setdefault(entry.query, len(self.query_bits))
-        bit_set = int.from_bytes(self.released_queries.get(ordinal, b""), "little") | 1 << bit
-        self.released_queries[ordinal] = _encode_bit_set(bit_set)
+    def _record_keys(self, window: datetime.date, queries: list[str], time_seconds: int) -> None:
+        ordinal, query_bits = window.toordinal(), self.query_bits
+        bit_set = int.from_bytes(self.released_queries.get(ordinal, b""), "little")
+        for query in queries:
+            bit_set |= 1 << query_bits.setdefault(query, len(query_bits))
+        self.released_queries[ordinal] = bit_set.to_bytes((bit_set.bit_length() + 7) // 8, "little")
         if len(self.released_queries) > MAX_LOOKBACK_DAYS + _PRUNED_WINDOW_COUNT:
-            oldest = convert_to_date(entry.time).toordinal() - MAX_LOOKBACK_DAYS
+            oldest = convert_to_date(time_seconds).toordinal() - MAX_LOOKBACK_DAYS
             self.released_queries = {
                 day: bits for day, bits in self.released_queries.items() if day >= oldest
             }
@@ -271,14 +299,3 @@ class SiteLedger(LogState, kw_only=True):
             self.next_plan = plan_bytes
         else:
             self.plan, self.next_plan = plan_bytes, None
-
-
-def _verify_caps(period: Period, schedule: Schedule, rho: int, size_bytes: int) -> None:
-    if rho > (remaining_rho := period.rho_cap - period.rho_spent):
-        raise VerificationError("budget", f"the charge {rho} exceeds the remaining rho {remaining_rho}")
-    if period.payload_size_bytes + size_bytes > schedule.payload_cap_bytes:
-        raise VerificationError("payload-cap", f"the period's {schedule.payload_cap_bytes} bytes are used")
-
-
-def _encode_bit_set(bit_set: int) -> bytes:
-    return bit_set.to_bytes((bit_set.bit_length() + 7) // 8, "little")

@@ -1,7 +1,8 @@
 """C2SP tlog-checkpoint: the note text that commits a log to one tree."""
 
-import base64
-from dataclasses import dataclass
+import binascii
+
+import msgspec
 
 from egressgate.errors import FormatError
 from egressgate.tlog.encoding import check_size, parse_decimal, parse_hash, parse_utf8
@@ -9,14 +10,13 @@ from egressgate.tlog.encoding import check_size, parse_decimal, parse_hash, pars
 MAX_CHECKPOINT_BYTES = 2048
 
 
-@dataclass(frozen=True, slots=True)
-class Checkpoint:
+class Checkpoint(msgspec.Struct, frozen=True, gc=False):
     origin: str
     size: int
     root: bytes
 
     def encode(self) -> bytes:
-        return b"%b\n%d\n%b\n" % (self.origin.encode(), self.size, base64.b64encode(self.root))
+        return b"%b\n%d\n%b" % (self.origin.encode(), self.size, binascii.b2a_base64(self.root))
 
 
 def parse_checkpoint(text: bytes) -> Checkpoint:

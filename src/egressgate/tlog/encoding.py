@@ -1,6 +1,5 @@
 """Canonical base64, decimal and line encodings. Each value has exactly one accepted spelling."""
 
-import base64
 import binascii
 import re
 from collections.abc import Iterable
@@ -21,11 +20,11 @@ def check_size(data: bytes | str, max_size: int, description: str) -> None:
 
 def parse_base64(data: bytes, description: str) -> bytes:
     try:
-        decoded = base64.b64decode(data)
+        decoded = binascii.a2b_base64(data)
     except binascii.Error as error:
         raise FormatError(f"{description} is not base64") from error
-    # b64decode ignores foreign characters and non-zero padding bits; encoding again detects both.
-    if base64.b64encode(decoded) != data:
+    # The decoder ignores foreign characters and non-zero padding bits; encoding again detects both.
+    if binascii.b2a_base64(decoded, newline=False) != data:
         raise FormatError(f"{description} is not canonical base64")
     return decoded
 
@@ -54,8 +53,8 @@ def parse_hash_lines(lines: list[bytes]) -> tuple[bytes, ...]:
     hash_count = len(lines)
     if hash_count > MAX_PROOF_HASHES:
         raise FormatError(f"proof has {hash_count} hashes; the limit is {MAX_PROOF_HASHES}")
-    return tuple(parse_hash(line, "proof hash") for line in lines)
+    return tuple([parse_hash(line, "proof hash") for line in lines])
 
 
 def encode_hash_lines(hashes: Iterable[bytes]) -> bytes:
-    return b"".join(base64.b64encode(node_hash) + b"\n" for node_hash in hashes)
+    return b"".join(map(binascii.b2a_base64, hashes))

@@ -1,24 +1,22 @@
 """Named Ed25519 keys in the text encodings of C2SP signed-note and Go's `sumdb/note`."""
 
 import base64
+import os
 import re
 from dataclasses import dataclass, field
 from enum import IntEnum
 from functools import lru_cache
 from hashlib import sha256
 
-from nacl import signing
-from nacl.exceptions import CryptoError
+from nacl import bindings
 
 from egressgate.errors import FormatError, VerificationError
+from egressgate.tlog.ed25519 import KEY_SIZE_BYTES, SIGNATURE_SIZE_BYTES, is_valid_claim
 from egressgate.tlog.encoding import check_size, parse_base64
 
 KEY_ID_SIZE_BYTES = 4
-KEY_SIZE_BYTES = 32
 MAX_NAME_LENGTH = 255
 MAX_KEY_TEXT_LENGTH = 512
-MAX_CACHED_MESSAGE_BYTES = 1024
-VERIFICATION_CACHE_SIZE = 4096
 KEY_CACHE_SIZE = 8192
 
 _PRIVATE_KEY_PREFIX = "PRIVATE+KEY+"
@@ -44,38 +42,49 @@ class VerifierKey:
         digest = sha256(self.name.encode() + b"\n" + bytes([self.key_type]) + self.public_key).digest()
         object.__setattr__(self, "key_id", digest[:KEY_ID_SIZE_BYTES])
 
+    def __hash__(self) -> int:
+        return hash(self.public_key)
+
     def encode(self) -> str:
         """Return the vkey: `<name>+<key ID>+<type and public key>`."""
         return _encode_key(self, self.public_key)
 
+    def build_claim(self, message: bytes, signature: bytes) -> bytes:
+        """Return the unverified claim, for `tlog.ed25519`, that this key made `signature` of `message`."""
+        if len(signature) != SIGNATURE_SIZE_BYTES:
+            raise self._create_error()
+        return self.public_key + signature + message
+
+    def verify_claim(self, claim: bytes) -> None:
+        if not (claim.startswith(self.public_key) and is_valid_claim(claim)):
+            raise self._create_error()
+
     def verify_message(self, message: bytes, signature: bytes) -> None:
-        verify = _verify_cached if len(message) <= MAX_CACHED_MESSAGE_BYTES else _verify_ed25519
-        try:
-            verify(self.public_key, message, signature)
-        except CryptoError:
-            raise VerificationError(
-                "signature", f"the signature by {self.name}+{self.key_id.hex()} is invalid"
-            ) from None
+        self.verify_claim(self.build_claim(message, signature))
+
+    def _create_error(self) -> VerificationError:
+        return VerificationError("signature", f"the signature by {self.name}+{self.key_id.hex()} is invalid")
 
 
 class SigningKey:
-    def __init__(self, name: str, key_type: KeyType, private_key: signing.SigningKey) -> None:
-        self._private_key = private_key
-        self.verifier = VerifierKey(name, key_type, bytes(private_key.verify_key))
+    def __init__(self, name: str, key_type: KeyType, seed: bytes) -> None:
+        self._seed = seed
+        public_key, self._secret_key = bindings.crypto_sign_seed_keypair(seed)
+        self.verifier = VerifierKey(name, key_type, public_key)
 
     def __repr__(self) -> str:
         return f"SigningKey(verifier={self.verifier.encode()!r})"
 
     def rename_key(self, name: str) -> "SigningKey":
         """Return the same key pair under `name`, which gives it another key ID."""
-        return SigningKey(name, self.verifier.key_type, self._private_key)
+        return SigningKey(name, self.verifier.key_type, self._seed)
 
     def sign_message(self, message: bytes) -> bytes:
-        return self._private_key.sign(message).signature
+        return bindings.crypto_sign(message, self._secret_key)[:SIGNATURE_SIZE_BYTES]
 
     def encode(self) -> str:
         """Return the secret: `PRIVATE+KEY+<name>+<key ID>+<type and seed>`."""
-        return _PRIVATE_KEY_PREFIX + _encode_key(self.verifier, bytes(self._private_key))
+        return _PRIVATE_KEY_PREFIX + _encode_key(self.verifier, self._seed)
 
 
 def check_key_name(name: str) -> None:
@@ -88,8 +97,7 @@ def check_key_name(name: str) -> None:
 
 def generate_signing_key(name: str, key_type: KeyType, seed: bytes | None = None) -> SigningKey:
     """Create a key from the 32-byte `seed`, or from the operating system's randomness."""
-    private_key = signing.SigningKey.generate() if seed is None else signing.SigningKey(seed)
-    return SigningKey(name, key_type, private_key)
+    return SigningKey(name, key_type, os.urandom(KEY_SIZE_BYTES) if seed is None else seed)
 
 
 @lru_cache(maxsize=KEY_CACHE_SIZE)
@@ -125,11 +133,3 @@ def _split_key(text: str, description: str) -> tuple[str, KeyType, bytes]:
     if len(decoded) != 1 + KEY_SIZE_BYTES or decoded[0] not in list(KeyType):
         raise FormatError(f"{description} is not an Ed25519 key of type 1 or 4")
     return fields[0], KeyType(decoded[0]), decoded[1:]
-
-
-def _verify_ed25519(public_key: bytes, message: bytes, signature: bytes) -> None:
-    signing.VerifyKey(public_key).verify(message, signature)
-
-
-# A process checks one checkpoint at several layers. A failure raises, so only successes are cached.
-_verify_cached = lru_cache(maxsize=VERIFICATION_CACHE_SIZE)(_verify_ed25519)

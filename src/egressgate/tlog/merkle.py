@@ -182,7 +182,7 @@ def verify_consistency(
 def _check_proof_shape(check: str, hashes: Sequence[bytes], expected_count: int) -> None:
     if len(hashes) != expected_count:
         raise VerificationError(check, f"the path has {len(hashes)} hashes; expected {expected_count}")
-    if any(len(node_hash) != HASH_SIZE_BYTES for node_hash in hashes):
+    if set(map(len, hashes)) - {HASH_SIZE_BYTES}:
         raise VerificationError(check, f"a hash in the path does not have {HASH_SIZE_BYTES} bytes")
 
 
@@ -193,14 +193,22 @@ def _list_siblings(start: int, end: int, size: int) -> list[tuple[int, int]]:
     while width < size:
         sibling_start = start ^ width
         if sibling_start < size:  # Otherwise the node has no sibling at this level.
-            siblings.append((sibling_start, min(sibling_start + width, size)))
+            sibling_end = sibling_start + width
+            siblings.append((sibling_start, sibling_end if sibling_end < size else size))
         start &= ~width
         width <<= 1
     return siblings
 
 
 def _read_siblings(start: int, end: int, size: int, read: SubtreeReader) -> list[bytes]:
-    return [_fold_subtrees(_read_range(*sibling, read)) for sibling in _list_siblings(start, end, size)]
+    hashes = []
+    for sibling_start, sibling_end in _list_siblings(start, end, size):
+        level = (sibling_end - sibling_start).bit_length() - 1
+        if sibling_start + (1 << level) == sibling_end:
+            hashes.append(read(level, sibling_start >> level))
+        else:  # Only the sibling at the right edge can be incomplete.
+            hashes.append(_fold_subtrees(_read_range(sibling_start, sibling_end, read)))
+    return hashes
 
 
 def _read_range(start: int, end: int, read: SubtreeReader) -> list[bytes]:

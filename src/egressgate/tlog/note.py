@@ -1,13 +1,23 @@
 """C2SP signed-note, with Ed25519 signatures and the timestamped cosignatures of C2SP tlog-cosignature."""
 
-import base64
+import binascii
+import functools
 import re
 from collections.abc import Iterable
-from dataclasses import dataclass
+
+import msgspec
 
 from egressgate.errors import FormatError, VerificationError
+from egressgate.tlog.ed25519 import cache_valid_claims
 from egressgate.tlog.encoding import MAX_INTEGER, check_size, parse_base64, parse_utf8
-from egressgate.tlog.keys import KEY_ID_SIZE_BYTES, KeyType, SigningKey, VerifierKey, check_key_name
+from egressgate.tlog.keys import (
+    KEY_CACHE_SIZE,
+    KEY_ID_SIZE_BYTES,
+    KeyType,
+    SigningKey,
+    VerifierKey,
+    check_key_name,
+)
 
 MAX_NOTE_BYTES = 128 * 1024
 MAX_SIGNATURES = 100
@@ -17,8 +27,7 @@ _SIGNATURE_PREFIX = "\N{EM DASH} ".encode()
 _CONTROL_PATTERN = re.compile(rb"[\x00-\x09\x0b-\x1f]")
 
 
-@dataclass(frozen=True, slots=True)
-class NoteSignature:
+class NoteSignature(msgspec.Struct, frozen=True, gc=False):
     """One signature line. For a cosignature, `signature` starts with the timestamp."""
 
     name: str
@@ -26,19 +35,18 @@ class NoteSignature:
     signature: bytes
 
     def encode(self) -> bytes:
-        payload = base64.b64encode(self.key_id + self.signature)
-        return b"%b%b %b\n" % (_SIGNATURE_PREFIX, self.name.encode(), payload)
+        payload = binascii.b2a_base64(self.key_id + self.signature)
+        return b"%b%b %b" % (_SIGNATURE_PREFIX, self.name.encode(), payload)
 
 
-@dataclass(frozen=True, slots=True)
-class Note:
+class Note(msgspec.Struct, frozen=True, gc=False):
     """A text and its signature lines. Nothing in a `Note` is verified: see `verify_signatures`."""
 
     text: bytes
     signatures: tuple[NoteSignature, ...]
 
     def encode(self) -> bytes:
-        return b"".join([self.text, b"\n", *(line.encode() for line in self.signatures)])
+        return b"".join([self.text, b"\n", *map(NoteSignature.encode, self.signatures)])
 
     def add_signatures(self, signatures: Iterable[NoteSignature]) -> "Note":
         """Return a note with `signatures` added. A line replaces one with the same name and key ID."""
@@ -68,14 +76,14 @@ def parse_note(data: bytes) -> Note:
 
 def sign_text(text: bytes, key: SigningKey) -> NoteSignature:
     _check_signing_input(text, key, KeyType.ED25519)
-    return NoteSignature(key.verifier.name, key.verifier.key_id, key.sign_message(text))
+    return NoteSignature(key.verifier.name, key.verifier.key_id, _sign_message(text, key))
 
 
 def cosign_text(text: bytes, key: SigningKey, timestamp_seconds: int) -> NoteSignature:
     _check_signing_input(text, key, KeyType.COSIGNATURE)
     if not 0 <= timestamp_seconds <= MAX_INTEGER:
         raise ValueError(f"timestamp_seconds {timestamp_seconds} is not between 0 and 2^63-1")
-    signature = key.sign_message(_build_cosigned_message(text, timestamp_seconds))
+    signature = _sign_message(_build_cosigned_message(text, timestamp_seconds), key)
     timestamp = timestamp_seconds.to_bytes(TIMESTAMP_SIZE_BYTES, "big")
     return NoteSignature(key.verifier.name, key.verifier.key_id, timestamp + signature)
 
@@ -94,25 +102,36 @@ def verify_signatures(note: Note, keys: Iterable[VerifierKey]) -> dict[VerifierK
     Lines by other keys are skipped, so the result may be empty: the caller applies its own quorum rule.
     An invalid signature by one of `keys` raises `VerificationError`.
     """
-    known_keys = {(key.name, key.key_id): key for key in keys}
     timestamps: dict[VerifierKey, int] = {}
-    for line in note.signatures:
-        key = known_keys.get((line.name, line.key_id))
-        if key is not None:
-            timestamps[key] = max(_verify_line(note.text, line, key), timestamps.get(key, 0))
+    for line, key in _match_lines(note, keys):
+        claim, timestamp_seconds = _build_claim(note.text, line, key)
+        key.verify_claim(claim)
+        if timestamp_seconds >= timestamps.get(key, 0):
+            timestamps[key] = timestamp_seconds
     return timestamps
 
 
-def _verify_line(text: bytes, line: NoteSignature, key: VerifierKey) -> int:
+def _match_lines(note: Note, keys: Iterable[VerifierKey]) -> list[tuple[NoteSignature, VerifierKey]]:
+    known_keys = {(key.name, key.key_id): key for key in keys}
+    return [(line, key) for line in note.signatures if (key := known_keys.get((line.name, line.key_id)))]
+
+
+def _build_claim(text: bytes, line: NoteSignature, key: VerifierKey) -> tuple[bytes, int]:
+    """Return the line's claim and its timestamp."""
     if key.key_type is KeyType.ED25519:
-        key.verify_message(text, line.signature)
-        return 0
+        return key.build_claim(text, line.signature), 0
     timestamp_seconds = int.from_bytes(line.signature[:TIMESTAMP_SIZE_BYTES], "big")
     if timestamp_seconds > MAX_INTEGER:
         raise VerificationError("signature", f"the timestamp by {key.name} exceeds 2^63-1")
     message = _build_cosigned_message(text, timestamp_seconds)
-    key.verify_message(message, line.signature[TIMESTAMP_SIZE_BYTES:])
-    return timestamp_seconds
+    return key.build_claim(message, line.signature[TIMESTAMP_SIZE_BYTES:]), timestamp_seconds
+
+
+def _sign_message(message: bytes, key: SigningKey) -> bytes:
+    """A signer later checks whole notes that hold its own line, and need not verify that line."""
+    signature = key.sign_message(message)
+    cache_valid_claims([key.verifier.build_claim(message, signature)])
+    return signature
 
 
 def _build_cosigned_message(text: bytes, timestamp_seconds: int) -> bytes:
@@ -123,12 +142,18 @@ def _parse_signature_line(line: bytes) -> NoteSignature:
     if not line.startswith(_SIGNATURE_PREFIX):
         raise FormatError("signature line does not start with an em dash and a space")
     encoded_name, _, encoded_payload = line[len(_SIGNATURE_PREFIX) :].partition(b" ")
-    name = parse_utf8(encoded_name, "key name")
-    check_key_name(name)
+    name = _parse_key_name(encoded_name)
     payload = parse_base64(encoded_payload, "signature")
     if len(payload) <= KEY_ID_SIZE_BYTES:
         raise FormatError(f"signature by {name} has only {len(payload)} bytes")
     return NoteSignature(name, payload[:KEY_ID_SIZE_BYTES], payload[KEY_ID_SIZE_BYTES:])
+
+
+@functools.lru_cache(maxsize=KEY_CACHE_SIZE)
+def _parse_key_name(encoded_name: bytes) -> str:
+    name = parse_utf8(encoded_name, "key name")
+    check_key_name(name)
+    return name
 
 
 def _check_text(text: bytes) -> None:

@@ -1,8 +1,9 @@
 """C2SP tlog-witness: the body of `add-checkpoint`, its size conflict reply, and the monitoring path."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass
 from hashlib import sha256
+
+import msgspec
 
 from egressgate.errors import FormatError
 from egressgate.tlog.encoding import check_size, encode_hash_lines, parse_decimal, parse_hash_lines
@@ -12,8 +13,7 @@ SIZE_CONTENT_TYPE = "text/x.tlog.size"
 MAX_ADD_CHECKPOINT_BYTES = MAX_NOTE_BYTES + 4096
 
 
-@dataclass(frozen=True, slots=True)
-class AddCheckpoint:
+class AddCheckpoint(msgspec.Struct, frozen=True):
     """`proof` is the consistency proof from the witness's `old_size` to the checkpoint in `note`."""
 
     old_size: int

@@ -1,4 +1,4 @@
-"""`SiteLedger.apply_run` accepts nothing that `apply_leaf` rejects, and reaches the same state."""
+"""`SiteLedger.apply_run` accepts exactly the leaves that `apply_leaf` accepts, and reaches the same state."""
 
 import datetime
 
@@ -37,14 +37,25 @@ def build_log(runs_per_period=90, payload_cap_bytes=None):
     return log
 
 
+def apply_until_error(apply):
+    try:
+        apply()
+    except VerificationError as error:
+        return str(error)
+    return None
+
+
 def compare_paths(log, leaves):
-    """Apply the first leaf, and the others as a run. Return the length of the run."""
-    previous, _ = log.ledger.apply_leaf(leaves[0])
-    reference = log.ledger.copy_state()
-    entries, hashes = log.ledger.apply_run(previous, leaves[1:])
-    results = [reference.apply_leaf(leaf) for leaf in leaves[1 : 1 + len(entries)]]
-    assert (log.ledger, entries) == (reference, [entry for entry, _ in results])
-    assert hashes == [node_hash for _, completed in results for node_hash in completed]
+    """Apply `leaves` together and one by one, and compare the results. Return the first run's length."""
+    together, singly, results = log.ledger.copy_state(), log.ledger.copy_state(), []
+    error = apply_until_error(lambda: together.apply_leaves(leaves))
+    assert error == apply_until_error(lambda: [results.append(singly.apply_leaf(leaf)) for leaf in leaves])
+    assert together == singly
+    if not results:
+        return 0
+    entries, hashes = log.ledger.apply_run(leaves)
+    assert entries == [entry for entry, _ in results[: len(entries)]]
+    assert hashes == [node_hash for _, completed in results[: len(entries)] for node_hash in completed]
     return len(entries)
 
 
@@ -54,7 +65,7 @@ def build_run(log):
 
 def test_whole_night_is_one_run():
     log = build_log()
-    assert compare_paths(log, build_run(log)) == 3
+    assert compare_paths(log, build_run(log)) == 4
 
 
 @pytest.mark.parametrize("check", ["duplicate-key", "budget", "payload-cap", "zero-share"])
@@ -71,12 +82,36 @@ def test_run_stops_before_the_release_that_breaks_a_rule(check):
     elif check == "zero-share":
         log.approve_plan(build_plan(weights=(1e9, 1e9, 1e-9, 1e9)))
     leaves = build_run(log)
-    run_length = compare_paths(log, leaves)
-    for leaf in leaves[1 + run_length : 2]:
-        log.ledger.apply_leaf(leaf)
-    assert run_length <= 1
+    assert compare_paths(log, leaves) == 2
     with pytest.raises(VerificationError, match=f"^{check}:"):
         log.ledger.apply_leaf(leaves[2])
+
+
+def test_admission_of_several_queries_refuses_a_repeated_one():
+    log = build_log()
+    with pytest.raises(VerificationError, match=r"^duplicate-key:.* of b$"):
+        log.ledger.verify_admissions(START_DATE, ["a", "b", "c", "b"], log.time_seconds)
+
+
+def test_run_stops_before_a_query_that_it_repeats():
+    log = build_log()
+    assert compare_paths(log, [log.build_release(query) for query in "bcbd"]) == 2
+
+
+@settings(derandomize=True, max_examples=200, deadline=None)
+@given(
+    st.lists(
+        st.tuples(st.sampled_from(QUERIES), st.integers(-1, 3), st.sampled_from([0, 0, 0, 1])), max_size=12
+    ),
+    st.integers(2, 4),
+)
+def test_any_order_of_queries_windows_and_times_gives_the_same_result(releases, runs_per_period):
+    log = build_log(runs_per_period)
+    leaves = []
+    for query, age_days, delay_seconds in releases:
+        log.time_seconds += delay_seconds
+        leaves.append(log.build_release(query, START_DATE - datetime.timedelta(days=age_days)))
+    compare_paths(log, leaves)
 
 
 FIELD_CHANGES = st.sampled_from(
@@ -103,4 +138,4 @@ def test_run_never_accepts_a_changed_leaf_that_the_ledger_rejects(index, changes
     leaves[index] = Leaf(
         entry.build_leaf(payload if is_digest_updated else leaves[index].payload).entry, payload
     )
-    assert compare_paths(log, leaves) >= index - 1
+    assert compare_paths(log, leaves) >= index

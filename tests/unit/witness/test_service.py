@@ -1,8 +1,8 @@
 import asyncio
-from dataclasses import replace
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from egressgate.errors import AuthorizationError, VerificationError
 from egressgate.ledger.chain import verify_chain
