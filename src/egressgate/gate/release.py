@@ -1,7 +1,7 @@
 """One release request, from the releaser's totals to the reply with its proofs."""
 
 import asyncio
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from dataclasses import dataclass
 
 import msgspec
@@ -10,7 +10,6 @@ from egressgate.gate.delivery import Deliverer
 from egressgate.gate.periods import GateLog
 from egressgate.gate.sequencer import Sequencer
 from egressgate.ledger.entries import ReleaseEntry, format_plan_key, format_release_key
-from egressgate.signedlog.store import Head
 from egressgate.tlog.merkle import build_inclusion_proof
 from egressgate.transport.messages.gate import ReleaseOutcome, ReleaseReply, ReleaseRequest
 
@@ -49,10 +48,10 @@ async def run_release(
     )
 
     # 5. The shard mirrors the log and signs a receipt (`Deliverer`). A crash leaves witnessed releases, which
-    #    the next leader sends again; the shard ignores what it already has.
+    #    the next leader sends again, or a receipt that is not committed yet, which the shard repeats.
     if request.wait_for == "delivered":
         await log.wait_as_leader(
-            lambda: log.store.heads[generation].delivered_size >= end, deadline - loop.time()
+            lambda: log.store.get_receipted_size(generation) >= end, deadline - loop.time()
         )
 
     delay_reason = log.delay_reason or sequencer.delay_reason or deliverer.delay_reason
@@ -89,20 +88,34 @@ def _build_reply(
     refusals: dict[str, str],
     delay_reason: str | None,
 ) -> ReleaseReply:
-    head = log.store.heads[generation]
-    schedule = log.store.state.get_schedule()
-    plan_order = {query: index for index, query in enumerate(schedule.charges if schedule else ())}
+    store = log.store
+    checkpoint, receipt = store.heads[generation].checkpoint, store.get_newest_receipt(generation)
+    witnessed_size, receipted_size = store.heads[generation].witnessed_size, receipt.size if receipt else 0
+    indexes = {
+        query: position.index
+        for query, position in positions.items()
+        if position.generation == generation and position.index < witnessed_size
+    }
+    read_subtree = store.get_subtree_reader(generation)
     outcomes = []
-    for query in sorted(request.totals, key=lambda query: plan_order.get(query, len(plan_order))):
-        position = positions.get(query)
-        if position is None and query in refusals:
-            outcomes.append(ReleaseOutcome(query=query, status="refused", reason=refusals[query]))
-        elif position is None or position.generation != generation or position.index >= head.witnessed_size:
-            outcomes.append(
-                ReleaseOutcome(query=query, status="pending", reason=delay_reason or "no quorum yet")
+    for query in _sort_in_plan_order(log, request.totals):
+        if (index := indexes.get(query)) is not None:
+            leaf, attempt_id = store.read_leaf(generation, index)
+            outcome = ReleaseOutcome(
+                query=query,
+                status="delivered" if index < receipted_size else "logged",
+                is_duplicate=attempt_id != request.attempt_id,
+                index=index,
+                entry=leaf.entry,
+                payload=leaf.payload,
+                proof=build_inclusion_proof(index, witnessed_size, read_subtree),
+                reason=None if index < receipted_size else delay_reason,
             )
+        elif query in refusals and query not in positions:
+            outcome = ReleaseOutcome(query=query, status="refused", reason=refusals[query])
         else:
-            outcomes.append(_build_proved_outcome(log, request, query, position, head, delay_reason))
+            outcome = ReleaseOutcome(query=query, status="pending", reason=delay_reason or "no quorum yet")
+        outcomes.append(outcome)
     plan_digests = {
         _RELEASE_DECODER.decode(each.entry).plan_sha256: None
         for each in outcomes
@@ -110,36 +123,22 @@ def _build_reply(
     }
     return ReleaseReply(
         outcomes=outcomes,
-        checkpoint=head.checkpoint.note if head.checkpoint else None,
-        roster_notes=log.store.state.roster_notes[: head.checkpoint.epoch + 1] if head.checkpoint else (),
-        receipt=head.receipt.note if head.receipt else None,
+        checkpoint=checkpoint.note if checkpoint else None,
+        roster_notes=store.state.roster_notes[: checkpoint.epoch + 1] if checkpoint else (),
+        receipt=receipt.note if receipt else None,
         earlier_plans=[
             _read_plan(log, generation, each) for each in plan_digests if each != request.plan_sha256
         ],
     )
 
 
-def _build_proved_outcome(
-    log: GateLog,
-    request: ReleaseRequest,
-    query: str,
-    position: _Position,
-    head: Head,
-    delay_reason: str | None,
-) -> ReleaseOutcome:
-    leaf, attempt_id = log.store.read_leaf(position.generation, position.index)
-    read_subtree = log.store.get_subtree_reader(position.generation)
-    is_delivered = position.index < head.delivered_size
-    return ReleaseOutcome(
-        query=query,
-        status="delivered" if is_delivered else "logged",
-        is_duplicate=attempt_id != request.attempt_id,
-        index=position.index,
-        entry=leaf.entry,
-        payload=leaf.payload,
-        proof=build_inclusion_proof(position.index, head.witnessed_size, read_subtree),
-        reason=None if is_delivered else delay_reason,
-    )
+def _sort_in_plan_order(log: GateLog, queries: Collection[str]) -> list[str]:
+    """Queries that the plan lacks come last."""
+    schedule = log.store.state.get_schedule()
+    planned = schedule.charges if schedule else {}
+    return [query for query in planned if query in queries] + [
+        query for query in queries if query not in planned
+    ]
 
 
 def _read_plan(log: GateLog, generation: int, plan_sha256: str) -> bytes:

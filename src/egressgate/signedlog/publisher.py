@@ -37,7 +37,7 @@ class Publisher(Generic[State]):
         self.delay_reason: str | None = None  # Why the last round failed or gave no time.
         self._replica = replica
         self._spawn = spawn
-        self._witnesses = WitnessClient(replica.store, replica.outbound, spawn)
+        self._witnesses = WitnessClient(replica.store, replica.outbound, spawn, replica.environment.random)
         self._checked_weak_quorum_count: int | None = None
         self._started_count = self._finished_count = self._requested_count = 0
         self._last_round: Round | None = None
@@ -97,8 +97,10 @@ class Publisher(Generic[State]):
         # `store.state` holds committed leaves only, and nothing is awaited between the check and this read.
         state = replica.store.state
         roster = state.chain.roster
-        note = await replica.signer.collect_cosignatures(state, self._spawn)
-        note = await self._witnesses.collect_cosignatures(state, note)
+        # New leaves need only a quorum. A recheck or a handover asks everyone, and finds the fastest quorum.
+        is_broadcast = replica.store.head.witnessed_size == state.size or state.outgoing_epoch is not None
+        note = await replica.signer.collect_cosignatures(state, self._spawn, is_broadcast=is_broadcast)
+        note = await self._witnesses.collect_cosignatures(state, note, is_broadcast=is_broadcast)
         result = Round(state, note.encode(), roster.find_agreed_time(roster.read_cosignatures(note)))
         self.clock.record_time(result.time_seconds)
         self._set_delay_reason(

@@ -24,9 +24,9 @@ from egressgate.transport.environment import Environment, PeerNetwork
 from egressgate.transport.messages.log import Bootstrap
 
 _MIN_BACKOFF_SECONDS = 0.02
-# The backoff doubles up to 1 s, and from the 60th consecutive failure grows slowly to 5 s.
+# The backoff doubles up to 1 s. An outage that lasts for this many failures is long, and gets the maximum.
+_LONG_OUTAGE_FAILURE_COUNT = 60
 _MAX_BACKOFF_SECONDS = 5.0
-_FAILURE_COUNT_PER_BACKOFF_SECOND = 60
 
 
 @dataclass(frozen=True, slots=True)
@@ -73,7 +73,7 @@ class Replica(Generic[State]):
         self.outbound = Outbound(
             environment, member_id, keyring, lambda: self.store.state.chain, self.report_damage
         )
-        self.signer = ReplicaSigner(member_id, self.node, self.store, keyring, environment.get_time_seconds)
+        self.signer = ReplicaSigner(member_id, self.node, self.store, keyring, environment)
         self.node.set_call_handler(self.signer.handle_cosign_request)
         self.isolation = IsolationMonitor(self.node, self.changes)
         self.leader_term: int | None = None  # The term whose leader duties are running.
@@ -81,7 +81,13 @@ class Replica(Generic[State]):
         self._enforced_epoch_count = 1
 
     async def commit_record(self, record: Record) -> None:
-        await propose_record(self.node, record)
+        """Commit `record`, and with it the pending receipt."""
+        receipt = self.store.pending_receipt
+        await propose_record(self.node, record, [receipt] if receipt else [])
+
+    async def commit_pending_receipt(self) -> None:
+        if self.store.pending_receipt is not None:
+            await propose_record(self.node, self.store.pending_receipt)
 
     async def commit_draft(self, draft: Draft[State]) -> None:
         """Commit the draft's leaves as one record, on condition that the log is still its base state."""
@@ -115,8 +121,9 @@ class Replica(Generic[State]):
         return self.recheck_interval_seconds * self.environment.random.uniform(0.5, 1.0)
 
     def draw_backoff_seconds(self, failure_count: int) -> float:
-        limit_seconds = min(_MAX_BACKOFF_SECONDS, max(1.0, failure_count / _FAILURE_COUNT_PER_BACKOFF_SECOND))
-        backoff_seconds = min(limit_seconds, _MIN_BACKOFF_SECONDS * 2.0 ** min(failure_count - 1, 16))
+        backoff_seconds = _MAX_BACKOFF_SECONDS
+        if failure_count < _LONG_OUTAGE_FAILURE_COUNT:
+            backoff_seconds = min(1.0, _MIN_BACKOFF_SECONDS * 2.0 ** (failure_count - 1))
         return backoff_seconds * self.environment.random.uniform(0.5, 1.0)
 
     def _handle_change(self) -> None:

@@ -1,8 +1,7 @@
 """Step 3 of a release: each replica cosigns a committed prefix of its own tree, with its own key."""
 
 import asyncio
-import functools
-from collections.abc import Callable
+from collections.abc import Awaitable
 from typing import Any
 
 import msgspec
@@ -11,8 +10,9 @@ from egressgate.errors import UnavailableError, UpgradeNeededError
 from egressgate.ledger.log_state import LogState
 from egressgate.raft.node import RaftNode
 from egressgate.signedlog.keyring import Keyring
+from egressgate.signedlog.quorum_client import QuorumClient
 from egressgate.signedlog.store import LogStore
-from egressgate.signedlog.waiting import RequestSet, Spawn
+from egressgate.signedlog.waiting import Spawn
 from egressgate.tlog.keys import VerifierKey
 from egressgate.tlog.note import (
     Note,
@@ -23,6 +23,7 @@ from egressgate.tlog.note import (
     sign_text,
     verify_signatures,
 )
+from egressgate.transport.environment import Environment
 
 COSIGN_TIMEOUT_SECONDS = 3.0
 
@@ -42,15 +43,16 @@ class ReplicaSigner:
         node: RaftNode,
         store: LogStore[Any],
         keyring: Keyring,
-        get_time_seconds: Callable[[], float],
+        environment: Environment,
     ) -> None:
         self._member_id = member_id
         self._node = node
         self._store = store
         self._keyring = keyring
-        self._get_time_seconds = get_time_seconds
+        self._get_time_seconds = environment.get_time_seconds
+        self._followers: QuorumClient[int] = QuorumClient(environment.random)
 
-    async def collect_cosignatures(self, state: LogState, spawn: Spawn) -> Note:
+    async def collect_cosignatures(self, state: LogState, spawn: Spawn, *, is_broadcast: bool) -> Note:
         """Return the checkpoint of the committed `state`, signed by the log key and a replica majority."""
         rosters = state.list_active_rosters()
         text = state.build_checkpoint().encode()
@@ -64,22 +66,20 @@ class ReplicaSigner:
         def has_majority() -> bool:
             return all(roster.has_replica_quorum(timestamps) for roster in rosters)
 
-        def is_enough() -> bool:
+        def request_cosignature(member_id: int) -> Awaitable[bytes]:
+            return self._node.call_member(member_id, request, COSIGN_TIMEOUT_SECONDS)
+
+        def add_cosignature(_: int, reply: bytes) -> bool:
+            nonlocal note
+            signatures = select_signatures(parse_signature_lines(reply), keys)
+            timestamps.update(verify_signatures(Note(text, signatures), keys))
+            note = note.add_signatures(signatures)
             return has_majority() and rosters[-1].find_replica_time(timestamps) is not None
 
-        async def request_cosignature(member_id: int) -> None:
-            nonlocal note
-            reply = await self._node.call_member(member_id, request, COSIGN_TIMEOUT_SECONDS)
-            if not is_enough():
-                signatures = select_signatures(parse_signature_lines(reply), keys)
-                timestamps.update(verify_signatures(Note(text, signatures), keys))
-                note = note.add_signatures(signatures)
-
         follower_ids = [index for index in range(len(rosters[-1].replicas)) if index != self._member_id]
-        requests = RequestSet(
-            spawn, [functools.partial(request_cosignature, index) for index in follower_ids]
+        requests = await self._followers.collect_replies(
+            spawn, follower_ids, request_cosignature, add_cosignature, is_broadcast=is_broadcast
         )
-        await requests.wait_until(is_enough)
         if not has_majority():
             raise UnavailableError(f"no replica majority cosigned: {requests.describe_errors()}")
         return note

@@ -73,6 +73,8 @@ class LogStore(Generic[State]):
         self.state = state_type()
         self.heads: list[Head] = []  # By generation.
         self.proposed_draft: Draft[State] | None = None  # It spares the leader a second validation.
+        # The shard's newest receipt, verified, until it is committed. If it is lost, the shard repeats it.
+        self.pending_receipt: StoreReceipt | None = None
 
     @property
     def generation(self) -> int:
@@ -86,6 +88,16 @@ class LogStore(Generic[State]):
         if not 0 <= generation < len(self.heads):
             raise NotFoundError(f"this replica has no log of generation {generation}")
         return self.heads[generation]
+
+    def get_newest_receipt(self, generation: int) -> StoreReceipt | None:
+        """Return the generation's newest receipt, whether it is committed or pending."""
+        if self.pending_receipt is not None and self.pending_receipt.generation == generation:
+            return self.pending_receipt
+        return self.heads[generation].receipt
+
+    def get_receipted_size(self, generation: int) -> int:
+        receipt = self.get_newest_receipt(generation)
+        return receipt.size if receipt else 0
 
     def load_state(self, database: sqlite3.Connection) -> None:
         create_table = functools.partial(Table, database, self._report_damage)
@@ -101,6 +113,7 @@ class LogStore(Generic[State]):
         self._recent_record: tuple[int, AppendLeaves] | None = None
         self.state = self._saved_state = self._states.find_value(0, 0) or self._state_type()
         self.heads = self._heads.find_value(0, 0) or []
+        self.pending_receipt = None
         if self.state.size != self.head.size:
             raise CorruptStateError("the stored ledger snapshot does not match the stored log size")
         self._notify_change()
@@ -127,6 +140,8 @@ class LogStore(Generic[State]):
             self._states.write_values(0, [(0, self.state)])
             self._saved_state = self.state
         self._heads.write_values(0, [(0, self.heads)])
+        for table in (self._segments, self._checkpoints, self._receipts, self._indexes):
+            table.flush_values()
 
     def _append_leaves(self, record_index: int, record: AppendLeaves) -> None:
         starts_log = record.generation > self.generation and record.start == 0
@@ -147,8 +162,8 @@ class LogStore(Generic[State]):
             raise VerificationError("roster-fork", "the new log does not continue this log's roster chain")
 
         segment = _Segment(record.start, state.size, record_index, b"".join(draft.hashes))
-        self._segments.write_values(record.generation, [(segment.end, segment)])
-        self._indexes.write_values(record.generation, draft.indexes.items())
+        self._segments.buffer_values(record.generation, [(segment.end, segment)])
+        self._indexes.buffer_values(record.generation, draft.indexes.items())
         self._recent_segment, self._recent_record = (record.generation, segment), (record_index, record)
         self._recent_indexes = (record.generation, draft.indexes)
         self.heads += [Head()] * (record.generation - self.generation)
@@ -167,7 +182,7 @@ class LogStore(Generic[State]):
             return
         if parse_checkpoint(parse_note(record.note).text) != self.build_checkpoint(record.size):
             raise CorruptStateError(f"the witnessed checkpoint of size {record.size} is not of this tree")
-        self._checkpoints.write_values(record.generation, [(record.size, record)])
+        self._checkpoints.buffer_values(record.generation, [(record.size, record)])
         size_bytes = 0 if record.size == self.head.size else self.head.unwitnessed_size_bytes
         self.heads[-1] = replace(self.head, checkpoint=record, unwitnessed_size_bytes=size_bytes)
 
@@ -175,8 +190,11 @@ class LogStore(Generic[State]):
         head = self.heads[record.generation]
         if head.delivered_size < record.size <= head.witnessed_size:
             row = _ReceiptRow(head.delivered_size, record.size, record.note)
-            self._receipts.write_values(record.generation, [(record.size, row)])
+            self._receipts.buffer_values(record.generation, [(record.size, row)])
             self.heads[record.generation] = replace(head, receipt=record)
+            pending = self.pending_receipt
+            if pending and pending.generation == record.generation and pending.size <= record.size:
+                self.pending_receipt = None
 
     def build_checkpoint(self, size: int) -> Checkpoint:
         """Return the checkpoint of the newest generation's first `size` committed leaves."""

@@ -29,16 +29,26 @@ class Table(Generic[Value]):
         self._database = database
         self._report_damage = report_damage
         self._name = name
+        self._unwritten: list[tuple[int, Iterable[tuple[Key, Value]]]] = []
         self._decoder = msgspec.msgpack.Decoder(tuple[int, Key, value_type])
 
     def write_values(self, generation: int, items: Iterable[tuple[Key, Value]]) -> None:
-        self._database.executemany(
-            f"INSERT OR REPLACE INTO {self._name} VALUES (?, ?, ?)",
-            [
+        self.buffer_values(generation, items)
+        self.flush_values()
+
+    def buffer_values(self, generation: int, items: Iterable[tuple[Key, Value]]) -> None:
+        """Write `items` at the next read or `flush_values`, which the caller must run before a commit."""
+        self._unwritten.append((generation, items))
+
+    def flush_values(self) -> None:
+        if self._unwritten:
+            rows = [
                 (generation, key, seal(msgspec.msgpack.encode((generation, key, value))))
+                for generation, items in self._unwritten
                 for key, value in items
-            ],
-        )
+            ]
+            self._database.executemany(f"INSERT OR REPLACE INTO {self._name} VALUES (?, ?, ?)", rows)
+            self._unwritten = []
 
     def find_value(self, generation: int, key: Key) -> Value | None:
         values = self._select_values("key = ?", generation, key, 1)
@@ -54,6 +64,7 @@ class Table(Generic[Value]):
         )
         values = []
         try:
+            self.flush_values()
             for row_key, blob in self._database.execute(query, (generation, key, max_count)).fetchall():
                 stored_generation, stored_key, value = self._decoder.decode(unseal(blob))
                 if (stored_generation, stored_key) != (generation, row_key):

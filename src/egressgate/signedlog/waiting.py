@@ -22,18 +22,31 @@ class ChangeSignal:
         self, is_satisfied: Callable[[], bool], timeout_seconds: float | None = None
     ) -> bool:
         """Wait until `is_satisfied()` holds or the timeout expires, and return its value."""
+        if is_satisfied():
+            return True
+        loop = asyncio.get_running_loop()
+        future: asyncio.Future[None] = loop.create_future()
+        is_expired = False
+
+        def expire_wait() -> None:
+            nonlocal is_expired
+            is_expired = True
+            if not future.done():
+                future.set_result(None)
+
+        timer = None if timeout_seconds is None else loop.call_later(max(timeout_seconds, 0), expire_wait)
         try:
-            async with asyncio.timeout(timeout_seconds):
-                while not is_satisfied():
-                    future = asyncio.get_running_loop().create_future()
-                    self._waiters[future] = is_satisfied
-                    try:
-                        await future
-                    finally:
-                        del self._waiters[future]
-        except TimeoutError:
-            return is_satisfied()
-        return True
+            while True:
+                self._waiters[future] = is_satisfied
+                await future
+                if (result := is_satisfied()) or is_expired:
+                    return result
+                del self._waiters[future]
+                future = loop.create_future()
+        finally:
+            del self._waiters[future]
+            if timer is not None:
+                timer.cancel()
 
 
 Spawn = Callable[[Coroutine[Any, Any, None]], object]
@@ -42,13 +55,21 @@ Spawn = Callable[[Coroutine[Any, Any, None]], object]
 class RequestSet:
     """Concurrent requests to peers. The slowest keep running after the caller has enough replies."""
 
-    def __init__(self, spawn: Spawn, requests: Iterable[Callable[[], Awaitable[None]]]) -> None:
+    def __init__(self, spawn: Spawn, requests: Iterable[Callable[[], Awaitable[object]]]) -> None:
         self._errors: list[EgressGateError] = []
         self._signal = ChangeSignal()
+        self._spawn = spawn
         self._running_count = 0
+        self.add_requests(requests)
+
+    @property
+    def has_error(self) -> bool:
+        return bool(self._errors)
+
+    def add_requests(self, requests: Iterable[Callable[[], Awaitable[object]]]) -> None:
         for request in requests:
             self._running_count += 1
-            spawn(self._run_request(request))
+            self._spawn(self._run_request(request))
 
     async def wait_until(self, is_enough: Callable[[], bool], timeout_seconds: float | None = None) -> None:
         """Wait until `is_enough()` holds, every request has ended, or the timeout expires."""
@@ -57,7 +78,7 @@ class RequestSet:
     def describe_errors(self) -> str:
         return "; ".join(map(str, self._errors)) or "no reply"
 
-    async def _run_request(self, request: Callable[[], Awaitable[None]]) -> None:
+    async def _run_request(self, request: Callable[[], Awaitable[object]]) -> None:
         try:
             await request()
         except EgressGateError as error:

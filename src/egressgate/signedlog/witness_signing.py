@@ -3,12 +3,14 @@
 import asyncio
 import collections
 import functools
+import random
 from typing import Any
 
 from egressgate.errors import UnavailableError
 from egressgate.ledger.log_state import LogState
 from egressgate.ledger.roster import Witness
 from egressgate.signedlog.outbound import Outbound
+from egressgate.signedlog.quorum_client import QuorumClient
 from egressgate.signedlog.store import LogStore
 from egressgate.signedlog.waiting import RequestSet, Spawn
 from egressgate.tlog.keys import parse_verifier_key
@@ -19,6 +21,8 @@ from egressgate.transport.environment import Response
 
 # One attempt to learn that the roster is missing, one to learn the size, and one spare for a lost reply.
 _MAX_ATTEMPT_COUNT = 4
+# A witness that the quorum did not need gets the newest checkpoint after this time, off the critical path.
+SKIPPED_WITNESS_DELAY_SECONDS = 2.0
 
 
 def list_active_witnesses(state: LogState) -> list[Witness]:
@@ -38,48 +42,66 @@ def read_conflict_size(response: Response) -> int | None:
 class WitnessClient:
     """One leader's dealings with the witnesses. At most one request to each is in flight."""
 
-    def __init__(self, store: LogStore[Any], outbound: Outbound, spawn: Spawn) -> None:
+    def __init__(
+        self, store: LogStore[Any], outbound: Outbound, spawn: Spawn, random_source: random.Random
+    ) -> None:
         self.has_conflict = False  # A witness claimed another history. Its proof has not been examined yet.
         self._store = store
         self._outbound = outbound
         self._spawn = spawn
         self._sizes: dict[tuple[str, int], int] = {}  # By witness key and generation.
         self._locks: dict[str, asyncio.Lock] = collections.defaultdict(asyncio.Lock)
-        self._newest_note: Note | None = None
+        self._witnesses: QuorumClient[Witness] = QuorumClient(random_source)
+        self._newest_request: tuple[LogState, Note] | None = None
+        self._is_update_scheduled = False
 
-    async def collect_cosignatures(self, state: LogState, replica_note: Note) -> Note:
+    async def collect_cosignatures(self, state: LogState, replica_note: Note, *, is_broadcast: bool) -> Note:
         """Return `replica_note` with the fresh cosignatures of a witness quorum of each active roster."""
         rosters = state.list_active_rosters()
         note = replica_note
         timestamps = verify_signatures(note, rosters[-1].list_replica_keys())
-        self._newest_note = request_note = self._add_stored_cosignatures(state, replica_note)
+        self._newest_request = request = (state, self._add_stored_cosignatures(state, replica_note))
 
         def has_quorum() -> bool:
             return all(roster.has_witness_quorum(timestamps) for roster in rosters)
 
-        def is_enough() -> bool:
+        def add_cosignature(witness: Witness, reply: bytes) -> bool:
+            nonlocal note
+            key = parse_verifier_key(witness.key)
+            lines = select_signatures(parse_signature_lines(reply), [key])
+            timestamps.update(verify_signatures(Note(note.text, lines), [key]))
+            note = note.add_signatures(lines)
             return has_quorum() and rosters[-1].find_agreed_time(timestamps) is not None
 
-        async def request_cosignature(witness: Witness) -> None:
-            nonlocal note
-            async with self._locks[witness.key]:
-                if request_note is not self._newest_note:
-                    return
-                body = await self._add_checkpoint(witness, state, request_note)
-            if not is_enough():
-                key = parse_verifier_key(witness.key)
-                lines = select_signatures(parse_signature_lines(body), [key])
-                timestamps.update(verify_signatures(Note(note.text, lines), [key]))
-                note = note.add_signatures(lines)
-
-        witnesses = list_active_witnesses(state)
-        requests = RequestSet(
-            self._spawn, [functools.partial(request_cosignature, each) for each in witnesses]
+        requests = await self._witnesses.collect_replies(
+            self._spawn,
+            list_active_witnesses(state),
+            functools.partial(self._request_cosignature, request),
+            add_cosignature,
+            is_broadcast=is_broadcast,
         )
-        await requests.wait_until(is_enough)
         if not has_quorum():
             raise UnavailableError(f"no witness quorum cosigned: {requests.describe_errors()}")
+        if self._witnesses.skipped_peers and not self._is_update_scheduled:
+            self._is_update_scheduled = True
+            self._spawn(self._update_skipped_witnesses())
         return note
+
+    async def _update_skipped_witnesses(self) -> None:
+        """Keep every witness current, so that each can expose a rollback or replace one that fails."""
+        await asyncio.sleep(SKIPPED_WITNESS_DELAY_SECONDS)
+        self._is_update_scheduled = False
+        if (request := self._newest_request) is not None:
+            send_request = functools.partial(self._request_cosignature, request)
+            RequestSet(
+                self._spawn, [functools.partial(send_request, each) for each in self._witnesses.skipped_peers]
+            )
+
+    async def _request_cosignature(self, request: tuple[LogState, Note], witness: Witness) -> bytes:
+        async with self._locks[witness.key]:
+            if request is not self._newest_request:
+                raise UnavailableError(f"a newer checkpoint replaced the one for {witness.url}")
+            return await self._add_checkpoint(witness, *request)
 
     def _add_stored_cosignatures(self, state: LogState, note: Note) -> Note:
         """Show the witnesses that an unchanged tree reached its quorum, so that they can tell their peers."""
