@@ -3,17 +3,17 @@
 import asyncio
 import multiprocessing
 import random
-import socket
 import ssl
 import time
 from collections.abc import Awaitable, Callable, Iterator
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import contextmanager, suppress
 from functools import partial
 from pathlib import Path
 
 import msgspec
 import uvloop
 
+from egressgate.cluster.ports import allocate_ports
 from egressgate.tlog.keys import KeyType, generate_signing_key
 from egressgate.transport.certificates import create_authority, issue_tls_files
 from egressgate.transport.config import OutboundConfig, ReplicaConfig, TlsConfig
@@ -41,20 +41,19 @@ SIGNED_ECHO = Endpoint("/signed-echo", Blob, Blob)
 
 def create_group(directory: Path) -> list[ReplicaConfig]:
     authority = create_authority("benchmark")
-    with ExitStack() as stack:
-        listeners = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(6)]
-        addresses = [f"127.0.0.1:{listener.getsockname()[1]}" for listener in listeners]
+    ports = allocate_ports(3)
+    peer_addresses = [f"127.0.0.1:{port + 1}" for port in ports]
     names = [f"gate-{member_id}" for member_id in range(3)]
     return [
         ReplicaConfig(
             name=name,
-            listen=addresses[3 + member_id],
+            listen=f"127.0.0.1:{ports[member_id]}",
             data_directory=directory / name / "data",
             runtime_directory=directory / name / "run",
             tls=issue_tls_files(authority, directory / name, PeerIdentity("gate", name), ["127.0.0.1"]),
             member_id=member_id,
-            peer_listen=addresses[member_id],
-            peer_addresses=addresses[:3],
+            peer_listen=peer_addresses[member_id],
+            peer_addresses=peer_addresses,
             peer_names=names,
         )
         for member_id, name in enumerate(names)

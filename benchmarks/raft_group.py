@@ -45,7 +45,10 @@ TIMEOUT_SECONDS = 120.0
 class MemberService:
     """A node with an empty state machine, which runs the commands that arrive on `control`."""
 
-    def __init__(self, control: socket.socket, create_node: Callable[[Any], RaftNode]) -> None:
+    def __init__(
+        self, config: ReplicaConfig, control: socket.socket, create_node: Callable[[Any], RaftNode]
+    ) -> None:
+        self.config = config
         self._control = control
         self.node = create_node(self)
 
@@ -112,6 +115,7 @@ class Member:
     config: ReplicaConfig
     timing: RaftTiming
     patch_process: Callable[[], None] | None
+    service_type: type[MemberService]
 
     def start_process(self) -> None:
         control, child_control = socket.socketpair()
@@ -145,7 +149,9 @@ class Member:
 
         def create_service(environment: Any, peers: Any) -> Any:
             arguments = (self.config.member_id, 3, environment, peers)
-            return MemberService(control, lambda machine: RaftNode(*arguments, machine, self.timing))
+            return self.service_type(
+                self.config, control, lambda machine: RaftNode(*arguments, machine, self.timing)
+            )
 
         run_node(self.config, create_service, require_client_certificate=True)
 
@@ -166,7 +172,9 @@ def find_leader(members: list[Member]) -> Member | None:
 
 @contextlib.contextmanager
 def start_group(
-    timing: RaftTiming, patch_process: Callable[[], None] | None = None
+    timing: RaftTiming,
+    patch_process: Callable[[], None] | None = None,
+    service_type: type[MemberService] = MemberService,
 ) -> Iterator[list[Member]]:
     with contextlib.ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
@@ -174,7 +182,7 @@ def start_group(
         members = []
         for config in create_group(directory):
             config = msgspec.structs.replace(config, runtime_directory=runtime_root / config.name)
-            members.append(Member(config, timing, patch_process))
+            members.append(Member(config, timing, patch_process, service_type))
             members[-1].start_process()
             stack.callback(members[-1].kill_process)
         wait_until(lambda: all(member.read_metric("is_verified") for member in members))
