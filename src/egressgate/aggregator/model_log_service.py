@@ -96,7 +96,8 @@ class ModelLogService:
                 )
             else:
                 with refuse_invalid_entry():
-                    index = draft.add_leaf(build_version_leaf(request.payload, draft.time_seconds))
+                    index = draft.state.size
+                    draft.add_leaves([build_version_leaf(request.payload, draft.time_seconds)])
         return await self.log.acknowledge_leaf(index)
 
     async def _list_versions(self, request: Empty, _: Request) -> vendor.VersionList:

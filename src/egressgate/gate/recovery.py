@@ -51,7 +51,7 @@ async def start_successor(log: GateLog, bootstrap: Bootstrap) -> Acknowledgement
         draft = Draft(SiteLedger())
         with refuse_invalid_entry():
             roster = verify_chain(bootstrap.roster_notes).roster
-            draft.add_leaf(build_genesis_leaf(bootstrap.roster_notes))
+            draft.add_leaves([build_genesis_leaf(bootstrap.roster_notes)])
             for command_note, payload in bootstrap.commands:
                 draft.add_entry(CommandEntry(time=draft.time_seconds, command=command_note), payload)
         expected = (_select_chain(log, rollback).notes, _select_last_witnessed(log, rollback))
@@ -88,8 +88,7 @@ async def _refill_page(log: GateLog, chain: RosterChain, generation: int) -> int
     draft = Draft(store.state if is_current else SiteLedger())
     try:
         if end > draft.state.size:
-            for leaf in page.leaves[draft.state.size - start :]:
-                draft.add_leaf(leaf)
+            draft.add_leaves(page.leaves[draft.state.size - start :])
             draft.state.verify_checkpoint(page.checkpoint)
             store.state.chain.select_longer(draft.state.chain)
             await log.commit_draft(draft)

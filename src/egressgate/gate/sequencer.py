@@ -29,6 +29,8 @@ MAX_QUEUED_REQUEST_COUNT = 256
 MAX_QUEUED_BYTES = 16 * 2**20  # Of totals. It also bounds a record, because a batch is the whole queue.
 # After one of these refusals, the rest of the request's queries are refused too.
 _EXHAUSTION_CHECKS = ("budget", "payload-cap")
+# This much noise takes about 1 ms. For less, waking a worker thread costs more than it saves.
+_MAX_INLINE_NOISE_BYTES = 64 * VALUE_SIZE_BYTES
 
 
 @dataclass(slots=True, eq=False)
@@ -120,25 +122,18 @@ class Sequencer:
         self._log.changes.notify_waiters()
 
     async def _add_releases(self, draft: Draft[SiteLedger], submission: _Submission) -> None:
-        request = submission.request
-        queries = _list_new_queries(draft, submission)
-        charges, errors = _check_admissions(draft, request, queries)
+        request, time_seconds = submission.request, draft.time_seconds
+        charges, submission.refusals = _admit_queries(draft, request, _list_new_queries(draft, submission))
         totals = [(request.totals[query], charge.grid_sigma) for query, charge in charges.items()]
-        draw_noise = functools.partial(self._add_noise, totals)
-        noised = await self._log.environment.run_in_worker(draw_noise) if totals else []
-        payloads = dict(zip(charges, noised, strict=True))
-        for index, query in enumerate(queries):
-            try:
-                if query in errors:
-                    raise errors[query]
-                entry = _build_entry(request, query, charges[query], draft.time_seconds)
-                # The ledger checks the caps again, now with the charges of the earlier queries.
-                draft.add_entry(entry, payloads[query], request.attempt_id)
-            except VerificationError as error:
-                if error.check in _EXHAUSTION_CHECKS:
-                    submission.refusals |= dict.fromkeys(queries[index:], str(error))
-                    return
-                submission.refusals[query] = str(error)
+        if sum(charge.payload_size_bytes for charge in charges.values()) <= _MAX_INLINE_NOISE_BYTES:
+            payloads = self._add_noise(totals)
+        else:
+            payloads = await self._log.environment.run_in_worker(functools.partial(self._add_noise, totals))
+        leaves = [
+            _build_entry(request, query, charge, time_seconds).build_leaf(payload)
+            for (query, charge), payload in zip(charges.items(), payloads, strict=True)
+        ]
+        draft.add_leaves(leaves, request.attempt_id)
 
 
 def _depends_on_time(draft: Draft[SiteLedger], submission: _Submission) -> bool:
@@ -165,24 +160,28 @@ def _list_new_queries(draft: Draft[SiteLedger], submission: _Submission) -> list
                 raise InputError(f"the approved plan has no query {query}")
             if len(request.totals[query]) != schedule.charges[query].payload_size_bytes:
                 raise InputError(f"the totals of query {query} do not have the size that the plan fixes")
-        queries = sorted(queries, key=list(schedule.charges).index)
+        queries = list(filter(set(queries).__contains__, schedule.charges))
     if request.window > (today := convert_to_date(draft.time_seconds)):
         raise InputError(f"window {request.window} is in the future: today is {today} (UTC)")
 
     return [query for query in queries if not ledger.is_released(request.window, query)]
 
 
-def _check_admissions(
+def _admit_queries(
     draft: Draft[SiteLedger], request: ReleaseRequest, queries: list[str]
-) -> tuple[dict[str, Charge], dict[str, VerificationError]]:
-    """Return the charge of each query that the ledger would admit alone, and the error of each other."""
-    charges, errors = {}, {}
-    for query in queries:
+) -> tuple[dict[str, Charge], dict[str, str]]:
+    """Return the charge of each query that the ledger admits after the earlier ones, and each refusal."""
+    ledger, time_seconds = draft.state.copy_state(), draft.time_seconds
+    charges: dict[str, Charge] = {}
+    refusals: dict[str, str] = {}
+    for index, query in enumerate(queries):
         try:
-            charges[query] = draft.state.verify_admission(request.window, query, draft.time_seconds)
+            (charges[query],), ledger.period = ledger.verify_admissions(request.window, [query], time_seconds)
         except VerificationError as error:
-            errors[query] = error
-    return charges, errors
+            if error.check in _EXHAUSTION_CHECKS:
+                return charges, refusals | dict.fromkeys(queries[index:], str(error))
+            refusals[query] = str(error)
+    return charges, refusals
 
 
 def _build_entry(request: ReleaseRequest, query: str, charge: Charge, time_seconds: int) -> ReleaseEntry:

@@ -5,6 +5,7 @@ releases the GIL while it samples, and its measurements are immutable, so thread
 OpenDP also imports numpy, so only processes that draw noise should import this module.
 """
 
+import os
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import lru_cache
@@ -19,8 +20,8 @@ from egressgate.privacy.accounting import MAX_GRID_TOTAL, compute_grid_sigma
 from egressgate.privacy.plan import VALUE_SIZE_BYTES
 
 MAX_GRID_SIGMA = compute_grid_sigma(1)
-_MIN_THREAD_VALUE_COUNT = 2048
-_MAX_THREAD_COUNT = 4
+_MIN_THREAD_VALUE_COUNT = 1024
+_MAX_THREAD_COUNT = min(os.cpu_count() or 1, 16)
 
 enable_features("contrib")  # OpenDP keeps make_gaussian behind this flag.
 

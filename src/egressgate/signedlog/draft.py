@@ -1,5 +1,6 @@
 """A batch of validated leaves, with everything that committing them changes."""
 
+from collections.abc import Sequence
 from typing import Generic, TypeVar
 
 from egressgate.ledger.log_state import Entry, Leaf, LogState
@@ -24,16 +25,18 @@ class Draft(Generic[State]):
         """The time for a new entry. Without agreement, log time does not advance."""
         return max(self.state.time, self.agreed_time_seconds or 0)
 
-    def add_entry(self, entry: Entry, payload: bytes = b"", attempt_id: bytes = b"") -> int:
-        return self.add_leaf(entry.build_leaf(payload), attempt_id)
+    def add_entry(self, entry: Entry, payload: bytes = b"") -> int:
+        """Add `entry` and return its index, or raise the ledger's `VerificationError` and add nothing."""
+        self.add_leaves([entry.build_leaf(payload)])
+        return self.state.size - 1
 
-    def add_leaf(self, leaf: Leaf, attempt_id: bytes = b"") -> int:
-        """Add `leaf` and return its index, or raise the ledger's `VerificationError` and add nothing."""
-        index = self.state.size
-        entry, hashes = self.state.apply_leaf(leaf)
-        self.leaves.append(leaf)
-        self.attempt_ids.append(attempt_id)
+    def add_leaves(self, leaves: Sequence[Leaf], attempt_id: bytes = b"") -> None:
+        """Add `leaves`. If the ledger rejects any but the first, the draft must be discarded."""
+        start = self.state.size
+        entries, hashes = self.state.apply_leaves(leaves)
+        self.leaves += leaves
+        self.attempt_ids += [attempt_id] * len(leaves)
         self.hashes += hashes
-        for key in entry.list_lookup_keys():
-            self.indexes[key] = index
-        return index
+        for index, entry in enumerate(entries, start):
+            for key in entry.list_lookup_keys():
+                self.indexes[key] = index

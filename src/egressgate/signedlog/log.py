@@ -59,7 +59,7 @@ class SignedLog(Replica[State], Generic[State]):
         try:
             if self.store.state.size == 0:
                 draft = Draft(self.store.state)
-                draft.add_leaf(build_genesis_leaf(self._bootstrap.roster_notes))
+                draft.add_leaves([build_genesis_leaf(self._bootstrap.roster_notes)])
                 await self.commit_draft(draft)
             async with asyncio.TaskGroup() as tasks:
                 self._publisher = Publisher(self, tasks.create_task)

@@ -153,8 +153,7 @@ class LogStore(Generic[State]):
         draft = self.proposed_draft
         if draft is None or draft.base_state is not base_state or draft.leaves != record.leaves:
             draft = Draft(base_state)
-            for leaf in record.leaves:
-                draft.add_leaf(leaf)
+            draft.add_leaves(record.leaves)
         state = draft.state
         earlier_notes = self.state.roster_notes
         is_extension = state.roster_notes[: len(earlier_notes)] == earlier_notes
