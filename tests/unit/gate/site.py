@@ -18,7 +18,7 @@ from egressgate.transport.config import TlsConfig
 from egressgate.transport.environment import PeerIdentity
 from egressgate.transport.messages import gate
 from egressgate.transport.messages.log import Bootstrap, Empty
-from egressgate.transport.rpc import GroupClient
+from egressgate.transport.rpc import GroupClient, call_endpoint
 from egressgate.witness.config import WitnessConfig
 from egressgate.witness.service import WitnessService
 from tests.simulation.runtime.host import Host, World
@@ -110,6 +110,10 @@ class SimulatedSite:
         return await GroupClient(http, [host.url for host in self.gates]).call(
             endpoint, message, timeout_seconds
         )
+
+    async def call_member(self, host: Host, role: str, endpoint, message):
+        http = self.world.create_client(role, PeerIdentity(role, role))
+        return await call_endpoint(http, host.url, endpoint, message, 30)
 
     async def fetch_ledger(self):
         return (await self.call_gate("owner", gate.GET_POLICY, Empty())).ledger

@@ -1,0 +1,89 @@
+"""A release asks only a quorum of the replicas and witnesses, and turns to the others when it must."""
+
+import asyncio
+import collections
+
+from egressgate.signedlog.quorum_client import HEDGE_DELAY_SECONDS
+from egressgate.signedlog.witness_signing import SKIPPED_WITNESS_DELAY_SECONDS
+from egressgate.tlog.note import parse_note
+from egressgate.transport.messages import gate
+from tests.simulation.runtime.loop import get_loop_seconds
+from tests.unit.gate.site import list_statuses, simulate_site
+
+
+def count_witness_requests(site) -> collections.Counter[str]:
+    """Return a counter, by host name, of the checkpoints that witnesses receive from now on."""
+    counts: collections.Counter[str] = collections.Counter()
+
+    def count_request(_source: str, destination: str, request) -> None:
+        if request.path == "/add-checkpoint":
+            counts[destination] += 1
+
+    site.world.network.request_observers.append(count_request)
+    return counts
+
+
+async def time_release(site, age_days: int) -> float:
+    leader, start_seconds = site.find_leader(), get_loop_seconds()
+    reply = await site.call_member(leader, "releaser", gate.RELEASE, site.build_request(age_days))
+    assert list_statuses(reply.outcomes) == ["delivered"] * 2
+    return get_loop_seconds() - start_seconds
+
+
+async def find_first_witness(site):
+    """Return a witness that the next release will ask."""
+    await asyncio.sleep(2 * SKIPPED_WITNESS_DELAY_SECONDS)
+    counts = count_witness_requests(site)
+    await time_release(site, 0)
+    return next(host for host in site.witnesses if counts[host.name])
+
+
+@simulate_site()
+async def test_release_asks_three_witnesses_and_updates_the_fourth_afterwards(site):
+    await asyncio.sleep(2 * SKIPPED_WITNESS_DELAY_SECONDS)
+    counts = count_witness_requests(site)
+    await time_release(site, 0)
+    assert list(counts.values()) == [1] * 3
+    await asyncio.sleep(2 * SKIPPED_WITNESS_DELAY_SECONDS)
+    assert list(counts.values()) == [1] * 4
+
+
+@simulate_site()
+async def test_skipped_witness_is_updated_during_continuous_releases(site):
+    await asyncio.sleep(2 * SKIPPED_WITNESS_DELAY_SECONDS)
+    counts = count_witness_requests(site)
+    for age_days in range(30):
+        await time_release(site, age_days)
+        await asyncio.sleep(SKIPPED_WITNESS_DELAY_SECONDS / 8)
+    skipped_count, *other_counts = sorted(counts.values())
+    assert other_counts == [30] * 3
+    assert 3 <= skipped_count <= 5
+
+
+@simulate_site()
+async def test_stopped_witness_is_replaced_without_the_hedge_delay(site):
+    (await find_first_witness(site)).kill_process()
+    assert await time_release(site, 1) < HEDGE_DELAY_SECONDS
+
+
+@simulate_site()
+async def test_silent_witness_delays_only_one_release(site):
+    witness = await find_first_witness(site)
+    site.world.network.block_links([host.name for host in site.gates], [witness.name])
+    assert HEDGE_DELAY_SECONDS <= await time_release(site, 1) < 2 * HEDGE_DELAY_SECONDS
+    assert await time_release(site, 2) < HEDGE_DELAY_SECONDS
+
+
+@simulate_site()
+async def test_silent_follower_delays_only_one_release(site):
+    leader = site.find_leader()
+    reply = await site.call_gate("releaser", gate.RELEASE, site.build_request())
+    names = {line.name for line in parse_note(reply.checkpoint).signatures}
+    (cosigner,) = [
+        host
+        for host, key in zip(site.gates, site.keys.replica_keys, strict=True)
+        if key.verifier.name in names and host is not leader
+    ]
+    site.world.network.block_links([cosigner.name], [leader.name])
+    assert HEDGE_DELAY_SECONDS <= await time_release(site, 1) < 2 * HEDGE_DELAY_SECONDS
+    assert await time_release(site, 2) < HEDGE_DELAY_SECONDS

@@ -1,0 +1,48 @@
+"""A receipt reaches the releaser before the gate commits it, and the gate still ends up with every one."""
+
+import asyncio
+
+from egressgate.gate.delivery import RECEIPT_COMMIT_DELAY_SECONDS
+from egressgate.transport.messages import gate
+from tests.simulation.runtime.loop import wait_until
+from tests.unit.gate.site import simulate_site
+
+
+async def release_with_receipt(site, age_days: int = 0) -> str:
+    return (await site.call_gate("releaser", gate.RELEASE, site.build_request(age_days))).receipt
+
+
+def list_stored_receipts(host) -> list[str]:
+    return host.program.log.store.list_receipts(0, 0)
+
+
+@simulate_site()
+async def test_receipt_of_an_idle_gate_reaches_every_replica(site):
+    receipt = await release_with_receipt(site)
+    assert receipt not in list_stored_receipts(site.find_leader())
+    await asyncio.sleep(RECEIPT_COMMIT_DELAY_SECONDS + 1)
+    assert [list_stored_receipts(host)[-1] for host in site.gates] == [receipt] * 3
+
+
+@simulate_site()
+async def test_linearizable_head_covers_a_receipt_that_the_releaser_has_seen(site):
+    await release_with_receipt(site)
+    reply = await site.call_gate("auditor", gate.READ_HEAD, gate.HeadRequest(is_linearizable=True))
+    assert reply.heads[-1].delivered_size == 6
+
+
+@simulate_site()
+async def test_successor_stores_every_receipt_that_a_crashed_leader_returned(site):
+    async def release_later(age_days: int) -> str:
+        await asyncio.sleep(0.004 * age_days)  # Deliveries overlap the commits of later releases.
+        return await release_with_receipt(site, age_days)
+
+    receipts = await asyncio.gather(*map(release_later, range(30)))
+    leader = site.find_leader()
+    assert leader.program.log.store.pending_receipt is not None
+    leader.kill_process()
+    await wait_until(
+        lambda: (host := site.find_leader()) and host.program.log.store.head.delivered_size == 64
+    )
+    assert len(set(receipts)) > 3
+    assert set(receipts) <= set(list_stored_receipts(site.find_leader()))
