@@ -1,6 +1,5 @@
 """`Disk` on a Linux file system."""
 
-import asyncio
 import fcntl
 import mmap
 import os
@@ -8,12 +7,12 @@ import re
 import sqlite3
 import threading
 from collections.abc import Iterator
-from concurrent.futures import Executor, ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 from egressgate.errors import InputError
 from egressgate.transport.files import create_directory
+from egressgate.transport.thread_pool import ThreadPool
 
 BOOT_ID_FILE = Path("/proc/sys/kernel/random/boot_id")
 MOUNTS_FILE = Path("/proc/self/mounts")
@@ -24,14 +23,14 @@ MAX_CONCURRENT_SYNCS = 4
 
 
 class LocalFile:
-    def __init__(self, descriptor: int, executor: Executor) -> None:
+    def __init__(self, descriptor: int, pool: ThreadPool) -> None:
         self._descriptor = descriptor
-        self._executor = executor
+        self._pool = pool
         self._sync_lock = threading.Lock()
         self._sync_error: OSError | None = None
 
     def get_size_bytes(self) -> int:
-        return os.fstat(self._descriptor).st_size
+        return os.lseek(self._descriptor, 0, os.SEEK_END)
 
     def read(self, offset: int, size_bytes: int) -> bytes:
         return os.pread(self._descriptor, size_bytes, offset)
@@ -40,7 +39,7 @@ class LocalFile:
         self.overwrite(self.get_size_bytes(), data)
 
     def overwrite(self, offset: int, data: bytes) -> None:
-        written_bytes = 0
+        written_bytes = os.pwrite(self._descriptor, data, offset)
         while written_bytes < len(data):
             written_bytes += os.pwrite(self._descriptor, data[written_bytes:], offset + written_bytes)
 
@@ -48,7 +47,7 @@ class LocalFile:
         os.ftruncate(self._descriptor, size_bytes)
 
     async def sync(self) -> None:
-        await asyncio.get_running_loop().run_in_executor(self._executor, self._sync_in_thread)
+        await self._pool.run_job(self._sync_in_thread)
 
     def close(self) -> None:
         # The kernel reuses descriptor numbers, so a later call must fail instead of reaching another file.
@@ -75,11 +74,11 @@ class LocalDisk:
     """Created by `open_disk`. `directory_descriptor` is the open, locked `data_directory`."""
 
     def __init__(
-        self, data_directory: Path, directory_descriptor: int, runtime_directory: Path, executor: Executor
+        self, data_directory: Path, directory_descriptor: int, runtime_directory: Path, pool: ThreadPool
     ) -> None:
         self._data_directory = data_directory
         self._directory_descriptor = directory_descriptor
-        self._executor = executor
+        self._pool = pool
         self._marker_file = runtime_directory / MARKER_FILE_NAME
         self._new_marker_file = runtime_directory / f"{MARKER_FILE_NAME}.new"
         self._open_marker: LocalFile | None = None
@@ -91,7 +90,7 @@ class LocalDisk:
         descriptor = os.open(self._get_path(name), os.O_RDWR | os.O_CREAT, 0o600)
         # Also for an existing file: its creator may have crashed before this sync.
         os.fsync(self._directory_descriptor)
-        return LocalFile(descriptor, self._executor)
+        return LocalFile(descriptor, self._pool)
 
     def replace_file(self, source_name: str, target_name: str) -> None:
         self._get_path(source_name).replace(self._get_path(target_name))
@@ -134,7 +133,7 @@ class LocalDisk:
         self.close_marker()
         self._new_marker_file.write_bytes(contents)
         self._new_marker_file.replace(self._marker_file)
-        self._open_marker = LocalFile(os.open(self._marker_file, os.O_WRONLY), self._executor)
+        self._open_marker = LocalFile(os.open(self._marker_file, os.O_WRONLY), self._pool)
         self._marker_size_bytes = len(contents)
 
     def delete_marker(self) -> None:
@@ -165,8 +164,9 @@ def open_disk(data_directory: Path, runtime_directory: Path) -> Iterator[LocalDi
         descriptor = stack.enter_context(lock_directory(data_directory))
         stack.enter_context(lock_directory(runtime_directory))
         # Separate from the CPU workers, so that a sync never queues behind a computation.
-        executor = stack.enter_context(ThreadPoolExecutor(MAX_CONCURRENT_SYNCS, thread_name_prefix="sync"))
-        disk = LocalDisk(data_directory, descriptor, runtime_directory, executor)
+        pool = ThreadPool("sync", MAX_CONCURRENT_SYNCS)
+        stack.callback(pool.close_pool)
+        disk = LocalDisk(data_directory, descriptor, runtime_directory, pool)
         stack.callback(disk.close_marker)
         yield disk
 

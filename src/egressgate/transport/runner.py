@@ -5,6 +5,7 @@ Importing this module starts no thread and creates no random state, so a parent 
 
 import asyncio
 import logging
+import os
 import random
 import resource
 import signal
@@ -21,15 +22,17 @@ from egressgate.transport.certificates import load_certificates
 from egressgate.transport.config import NodeConfig, ReplicaConfig
 from egressgate.transport.core_dumps import disable_core_dumps
 from egressgate.transport.disk import open_disk
-from egressgate.transport.environment import Environment, PeerNetwork, Result, Service
+from egressgate.transport.environment import Environment, PeerNetwork, Service
 from egressgate.transport.frames import TlsPeerNetwork
 from egressgate.transport.http_client import create_outbound_client
 from egressgate.transport.http_server import serve_http
 from egressgate.transport.logs import configure_logging
 from egressgate.transport.monitoring import create_monitoring_router
+from egressgate.transport.thread_pool import ThreadPool
 from egressgate.transport.tls import ReloadableContext, create_server_context
 
 SHUTDOWN_TIMEOUT_SECONDS = 5.0
+MAX_WORKER_COUNT = min(32, (os.cpu_count() or 1) + 4)  # As in `ThreadPoolExecutor`.
 
 CreateService = Callable[[Environment, PeerNetwork | None], Service]
 
@@ -120,10 +123,12 @@ async def _serve_node(
     )
     # Resources close in reverse order: requests drain while the service and its links still run.
     async with AsyncExitStack() as stack:
+        workers = ThreadPool("worker", MAX_WORKER_COUNT)
+        stack.callback(workers.close_pool)
         disk = stack.enter_context(open_disk(config.data_directory, config.runtime_directory))
         http = await stack.enter_async_context(create_outbound_client(config.outbound))
         network = TlsPeerNetwork(config) if isinstance(config, ReplicaConfig) else None
-        environment = Environment(get_time_seconds, random.SystemRandom(), disk, http, _run_in_worker)
+        environment = Environment(get_time_seconds, random.SystemRandom(), disk, http, workers.run_job)
         service = create_service(environment, network)
         state.contexts += [context, http.context]
         state.metric_sources += [service.collect_metrics, lambda: {"ready": float(service.is_ready())}]
@@ -150,10 +155,6 @@ async def _serve_node(
         tasks.append(loop.create_task(_stop_when_signalled(service, is_stopping)))
         await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
         return _report_exit(tasks)
-
-
-async def _run_in_worker(function: Callable[[], Result], /) -> Result:
-    return await asyncio.get_running_loop().run_in_executor(None, function)
 
 
 async def _stop_when_signalled(service: Service, is_stopping: asyncio.Event) -> None:
