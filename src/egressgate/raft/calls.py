@@ -16,6 +16,13 @@ MAX_BODY_SIZE_BYTES = HEADER_SIZE_BYTES + MAX_DATA_SIZE_BYTES
 logger = logging.getLogger(__name__)
 
 
+def _expire_call(reply: asyncio.Future[bytes], member_id: int, timeout_seconds: float) -> None:
+    if not reply.done():
+        reply.set_exception(
+            UnavailableError(f"member {member_id} did not reply in {timeout_seconds} seconds")
+        )
+
+
 class CallChannel:
     def __init__(self, peers: PeerNetwork, incarnation: int) -> None:
         self._peers = peers
@@ -23,7 +30,8 @@ class CallChannel:
         self.handlers: dict[CallKind, CallHandler] = {}
         self._call_count = 0
         self._replies: dict[tuple[int, int], asyncio.Future[bytes]] = {}  # By member ID and call ID.
-        self._handler_tasks: dict[asyncio.Task[None], None] = {}
+        self._request_count = 0
+        self._handler_tasks: dict[int, asyncio.Task[None]] = {}  # By request number.
 
     async def call_member(
         self, member_id: int, kind: CallKind, body: bytes, timeout_seconds: float, notice: CommitNotice | None
@@ -34,27 +42,25 @@ class CallChannel:
             raise UnavailableError(f"{MAX_CALL_COUNT} calls to other members are already pending")
         self._call_count += 1
         key = (member_id, self._call_count)
-        reply: asyncio.Future[bytes] = asyncio.get_running_loop().create_future()
+        loop = asyncio.get_running_loop()
+        reply: asyncio.Future[bytes] = loop.create_future()
         self._replies[key] = reply
+        timer = loop.call_later(timeout_seconds, _expire_call, reply, member_id, timeout_seconds)
         try:
             request = CallRequest(self._incarnation, self._call_count, kind, notice, body)
             self._peers.send_frame(member_id, encode_frame(request))
-            async with asyncio.timeout(timeout_seconds):
-                return await reply
-        except TimeoutError as error:
-            raise UnavailableError(
-                f"member {member_id} did not reply in {timeout_seconds} seconds"
-            ) from error
+            return await reply
         finally:
+            timer.cancel()
             del self._replies[key]
 
     def handle_request(self, sender_id: int, request: CallRequest) -> None:
         if len(self._handler_tasks) >= MAX_CALL_COUNT:
             self._send_reply(sender_id, request, f"{MAX_CALL_COUNT} calls are already running", b"")
             return
-        task = asyncio.create_task(self._run_handler(sender_id, request))
-        self._handler_tasks[task] = None
-        task.add_done_callback(self._handler_tasks.pop)
+        self._request_count += 1
+        handler = self._run_handler(self._request_count, sender_id, request)
+        self._handler_tasks[self._request_count] = asyncio.get_running_loop().create_task(handler)
 
     def handle_reply(self, sender_id: int, reply: CallReply) -> None:
         future = self._replies.get((sender_id, reply.call_id))
@@ -71,10 +77,10 @@ class CallChannel:
                 future.set_exception(UnavailableError(f"the connection to member {member_id} closed"))
 
     def cancel_handlers(self) -> None:
-        for task in self._handler_tasks:
+        for task in self._handler_tasks.values():
             task.cancel()
 
-    async def _run_handler(self, sender_id: int, request: CallRequest) -> None:
+    async def _run_handler(self, request_number: int, sender_id: int, request: CallRequest) -> None:
         try:
             if request.kind not in self.handlers:
                 raise UnavailableError(f"no handler is set for {request.kind.name} calls")
@@ -86,6 +92,8 @@ class CallChannel:
         except Exception:
             logger.exception("the handler of a call from member %d failed", sender_id)
             self._send_reply(sender_id, request, "internal error", b"")
+        finally:
+            del self._handler_tasks[request_number]
 
     def _send_reply(self, sender_id: int, request: CallRequest, error: str | None, body: bytes) -> None:
         reply = CallReply(self._incarnation, request.incarnation, request.call_id, error, body)

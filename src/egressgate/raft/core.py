@@ -35,6 +35,13 @@ from egressgate.raft.timing import RaftTiming
 
 # Messages that wait for a vote to become durable. Beyond this, the oldest are dropped, as a network might.
 MAX_HELD_MESSAGE_COUNT = 256
+_REPLY_TYPES = (AppendReply, VoteReply)
+
+
+def _has_prospective_term(message: Message) -> bool:
+    return (isinstance(message, VoteRequest) and message.is_pre_vote) or (
+        isinstance(message, VoteReply) and message.is_pre_vote and message.is_granted
+    )
 
 
 @dataclass(slots=True)
@@ -66,17 +73,20 @@ class RaftCore:
             return self.role.leader_id
         return self.replica.member_id if isinstance(self.role, Leadership) else None
 
-    def take_ready(self) -> Ready:
+    def take_ready(self, now_seconds: float) -> Ready:
         """Return the pending effects. At most one write is in flight, so later changes batch behind it."""
-        replica = self.replica
+        replica, role = self.replica, self.role
         messages: list[tuple[int, Message]] = []
-        # Every message states or relies on the term and vote, so none leaves before they are durable.
-        if replica.vote == self._durable_vote:
-            if isinstance(self.role, Leadership):
-                messages = self.role.collect_messages()
-            messages += self._outbox
-            self._outbox.clear()
         changed_vote = None if replica.vote == self._durable_vote else replica.vote
+        # Every message states or relies on the term and vote, so none leaves before they are durable.
+        if changed_vote is None:
+            if isinstance(role, Leadership):
+                messages = role.collect_messages()
+                if messages and role.is_heartbeat_replaced:
+                    self.deadline_seconds = now_seconds + self._timing.heartbeat_seconds
+            if self._outbox:
+                messages += self._outbox
+                self._outbox.clear()
         if self._write_in_flight is None and (changed_vote or replica.log.has_unsubmitted_changes()):
             self._write_in_flight = Write(changed_vote, *replica.log.submit_changes())
             return Ready(messages, self._write_in_flight)
@@ -94,12 +104,9 @@ class RaftCore:
             self._outbox.append((self.role.leader_id, reply))
 
     def handle_message(self, sender_id: int, message: Message, now_seconds: float) -> None:
-        if isinstance(message, VoteReply | AppendReply) and not self._is_own_reply(message):
+        if isinstance(message, _REPLY_TYPES) and not self._is_own_reply(message):
             return
-        is_prospective_term = (isinstance(message, VoteRequest) and message.is_pre_vote) or (
-            isinstance(message, VoteReply) and message.is_pre_vote and message.is_granted
-        )
-        if message.term > self.replica.vote.term and not is_prospective_term:
+        if message.term > self.replica.vote.term and not _has_prospective_term(message):
             self.replica.vote = Vote(message.term)
             self._wait_for_leader(now_seconds)
         is_current_term = message.term == self.replica.vote.term

@@ -21,6 +21,7 @@ MAX_UNSAVED_ENTRY_COUNT = 4096
 MAX_UNSAVED_SIZE_BYTES = 256 << 10
 # SQLite's error message can quote a damaged schema, which Python then fails to decode.
 CORRUPTION_ERRORS = (sqlite3.DatabaseError, UnicodeDecodeError, CorruptStateError)
+_APPLICATION_KIND = EntryKind.APPLICATION.value
 _APPLIED = struct.Struct(">BQ32s")
 _FAILED_WRITE_CODES = (sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR)
 
@@ -46,16 +47,13 @@ class DerivedState:
         self._disk = disk
         self._state_machine = state_machine
         self._database: sqlite3.Connection | None = None
+        self.is_open = False
         self.applied_index = 0
         self.rebuild_count = 0
         self._consecutive_rebuild_count = 0
         self._highest_saved_index = 0
         self._applied_digest = EMPTY_LOG_POSITION.digest
         self._unsaved_entry_count = self._unsaved_size_bytes = 0
-
-    @property
-    def is_open(self) -> bool:
-        return self._database is not None
 
     def open_state(self, log: LogWindow) -> None:
         """Load the stored state if it belongs to a prefix of `log`; otherwise start from the empty state."""
@@ -71,19 +69,16 @@ class DerivedState:
             raise CorruptStateError("the derived state is not loaded")
         if self._unsaved_entry_count == 0 and not self._database.in_transaction:
             self._database.execute("BEGIN")
-        results = [
-            (
-                entry.position.log_index,
-                self._state_machine.apply_record(entry.position.log_index, entry.get_data()),
-            )
-            for entry in entries
-            if entry.kind == EntryKind.APPLICATION
-        ]
+        results = []
+        for entry in entries:
+            self._unsaved_size_bytes += len(entry.encoded)
+            if entry.kind == _APPLICATION_KIND:
+                index = entry.position.log_index
+                results.append((index, self._state_machine.apply_record(index, entry.get_data())))
         last = entries[-1].position
         self.applied_index, self._applied_digest = last.log_index, last.digest
         self._state_machine.finish_batch()
         self._unsaved_entry_count += len(entries)
-        self._unsaved_size_bytes += sum(len(entry.encoded) for entry in entries)
         if (
             self._unsaved_entry_count >= MAX_UNSAVED_ENTRY_COUNT
             or self._unsaved_size_bytes >= MAX_UNSAVED_SIZE_BYTES
@@ -123,6 +118,7 @@ class DerivedState:
 
     def close_database(self) -> None:
         database, self._database = self._database, None
+        self.is_open = False
         self._unsaved_entry_count = self._unsaved_size_bytes = 0
         if database is not None:
             with contextlib.suppress(sqlite3.DatabaseError):
@@ -130,6 +126,7 @@ class DerivedState:
 
     def _load_database(self, log: LogWindow) -> None:
         database = self._database = self._disk.open_database(DATABASE_NAME)
+        self.is_open = True
         database.execute("BEGIN")
         if database.execute("SELECT 1 FROM sqlite_master").fetchone() is None:
             database.execute("CREATE TABLE raft_applied (position BLOB NOT NULL)")

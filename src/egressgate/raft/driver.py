@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Callable
+from typing import TypeVarTuple
 
 from egressgate.errors import FormatError, UnavailableError, UpgradeNeededError
 from egressgate.raft.calls import CallChannel
@@ -27,6 +28,10 @@ from egressgate.transport.environment import Environment, PeerNetwork
 
 # Event loops round timers to a millisecond, in either direction.
 TIMER_RESOLUTION_SECONDS = 0.002
+# A timer that is earlier than its deadline by less than this stays, so that a busy node rarely moves it.
+MAX_TIMER_LEAD_SECONDS = 0.02
+
+Arguments = TypeVarTuple("Arguments")
 
 logger = logging.getLogger(__name__)
 
@@ -70,8 +75,9 @@ class RaftDriver:
         self._replay_index = storage.exposed_index  # State behind this index is older than what was served.
         self._damaged_indexes: list[int] = []
         self._has_damage = asyncio.Event()
-        self._writes: asyncio.Queue[Write] = asyncio.Queue(maxsize=1)
-        self._vote_file_lock = asyncio.Lock()
+        self._pending_write: Write | None = None
+        self._is_vote_check_due = False
+        self._writer_wakeup: asyncio.Future[None] | None = None  # Set while `_store_writes` has no work.
         self._stopped: asyncio.Future[None] = self._loop.create_future()
         self._is_flush_scheduled = False
         self._timer: asyncio.TimerHandle | None = None
@@ -101,11 +107,11 @@ class RaftDriver:
                 task.cancel()
 
     def receive_frame(self, member_id: int, frame: bytes) -> None:
-        self._run_step(lambda: self._handle_frame(member_id, frame))
+        self._run_step(self._handle_frame, member_id, frame)
 
     def handle_disconnect(self, member_id: int) -> None:
         self._calls.handle_disconnect(member_id)
-        self._run_step(lambda: self.core.handle_disconnect(member_id, self._loop.time()))
+        self._run_step(self.core.handle_disconnect, member_id, self._loop.time())
 
     def schedule_flush(self) -> None:
         """Flush once the callbacks that are ready have run, so that their changes share one write."""
@@ -129,11 +135,11 @@ class RaftDriver:
 
         self._run_step(rebuild)
 
-    def _run_step(self, step: Callable[[], None]) -> None:
+    def _run_step(self, step: Callable[[*Arguments], None], *arguments: *Arguments) -> None:
         if self._stopped.done():
             return
         try:
-            step()
+            step(*arguments)
             if not self._is_flush_scheduled:
                 self._flush_effects()
         except DamagedEntryError as error:
@@ -182,31 +188,36 @@ class RaftDriver:
             self.storage.mark_verified()
             logger.info("verified by all members in term %d", self.replica.vote.term)
         # 2. Frames leave while this member's own write is in flight.
-        ready = self.core.take_ready()
+        core, requests = self.core, self._requests
+        ready = core.take_ready(self._loop.time())
         if ready.write is not None:
-            self._writes.put_nowait(ready.write)
+            self._pending_write = ready.write
+            self._wake_writer()
         for member_id, message in ready.messages:
             self._peers.send_frame(member_id, encode_frame(message))
-        self._arm_timer()
+        lead_seconds = core.deadline_seconds - self._timer_seconds
+        if self._timer is None or not 0 <= lead_seconds < MAX_TIMER_LEAD_SECONDS:
+            self._move_timer()
         # 3. Proposals of an ended leadership fail before another leader's entries can take their indexes.
-        self._requests.track_leadership(self.core)
-        self._apply_batch()
-        self._requests.release_waiters()
+        requests.track_leadership(core)
+        if not self._damaged_indexes:
+            self._apply_batch()
+        requests.release_waiters()
 
-    def _arm_timer(self) -> None:
-        """Move the timer unless it is only slightly early, so that an idle follower's never fires."""
-        deadline_seconds = self.core.deadline_seconds
+    def _move_timer(self) -> None:
+        """Move the timer to the core's deadline, so that an idle follower's never fires."""
         if self._timer is not None:
-            if 0 <= deadline_seconds - self._timer_seconds < self._timing.grace_seconds:
-                return
             self._timer.cancel()
-        self._timer_seconds = deadline_seconds
-        self._timer = self._loop.call_at(deadline_seconds, self._run_step, self._handle_timer)
+        self._timer_seconds = self.core.deadline_seconds
+        self._timer = self._loop.call_at(self._timer_seconds, self._run_step, self._handle_timer)
+
+    def _wake_writer(self) -> None:
+        wakeup, self._writer_wakeup = self._writer_wakeup, None
+        if wakeup is not None and not wakeup.cancelled():
+            wakeup.set_result(None)
 
     def _apply_batch(self) -> None:
         derived, log = self._derived, self.replica.log
-        if self._damaged_indexes:
-            return
         if not derived.is_open:
             self._open_derived_state()
         # Only durable entries are applied, so that a crash cannot leave the database ahead of the log.
@@ -226,7 +237,8 @@ class RaftDriver:
                 self._save_timer = self._loop.call_later(
                     delay_seconds, self._run_step, self._save_derived_state
                 )
-        log.evict_entries(derived.applied_index)
+        if log.cached_size_bytes:
+            log.evict_entries(derived.applied_index)
 
     def _save_derived_state(self) -> None:
         self._save_timer = None
@@ -255,11 +267,24 @@ class RaftDriver:
         self.schedule_flush()
 
     async def _store_writes(self) -> None:
+        """This task alone writes the vote file, so its check never sees a write in flight."""
         while True:
-            write = await self._writes.get()
-            async with self._vote_file_lock:
+            if self._is_vote_check_due:
+                self._is_vote_check_due = False
+                await self._check_vote_file()
+            elif (write := self._pending_write) is not None:
+                self._pending_write = None
                 await self.storage.store_changes(write)
-            self._run_step(self.core.confirm_write)
+                self._run_step(self.core.confirm_write)
+            else:
+                self._writer_wakeup = self._loop.create_future()
+                await self._writer_wakeup
+
+    async def _check_vote_file(self) -> None:
+        if not self.storage.votes.is_intact():
+            logger.warning("the vote file is damaged; rewriting it")
+            self._drop_verification()
+            await self.storage.votes.rewrite_slots()
 
     async def _repair_log(self) -> None:
         while await self._has_damage.wait():
@@ -299,11 +324,8 @@ class RaftDriver:
         index = self._random.randint(1, self.replica.log.last.log_index + 1)
         while True:
             await asyncio.sleep(self._timing.scrub_interval_seconds * self._random.uniform(0.5, 1.5))
-            async with self._vote_file_lock:
-                if not self.storage.votes.is_intact():
-                    logger.warning("the vote file is damaged; rewriting it")
-                    self._drop_verification()
-                    await self.storage.votes.rewrite_slots()
+            self._is_vote_check_due = True
+            self._wake_writer()
             try:
                 index = self.repairer.check_batch(index if index <= self.replica.log.durable_index else 1)
             except DamagedEntryError as error:

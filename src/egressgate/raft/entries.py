@@ -9,7 +9,8 @@ previous digest, also identifies the whole log up to the entry. All replicas sto
 import hashlib
 import struct
 from enum import IntEnum
-from typing import NamedTuple
+
+import msgspec
 
 from egressgate.errors import CorruptStateError, FormatError, UpgradeNeededError
 
@@ -29,7 +30,10 @@ class EntryKind(IntEnum):
     INCARNATIONS = 1
 
 
-class LogPosition(NamedTuple):
+_MAX_KIND = max(EntryKind).value
+
+
+class LogPosition(msgspec.Struct, frozen=True, gc=False):
     """The identity of the log prefix that ends at `log_index`."""
 
     log_index: int
@@ -40,7 +44,7 @@ class LogPosition(NamedTuple):
 EMPTY_LOG_POSITION = LogPosition(0, 0, bytes(DIGEST_SIZE_BYTES))
 
 
-class Entry(NamedTuple):
+class Entry(msgspec.Struct, frozen=True, gc=False):
     position: LogPosition
     previous_digest: bytes
     kind: int
@@ -89,6 +93,6 @@ def decode_entry(encoded: bytes) -> Entry:
     if hashlib.sha256(memoryview(encoded)[DIGEST_SIZE_BYTES:]).digest() != digest:
         raise FormatError("an entry does not match its digest")
     previous_digest, version, kind, index, term, _ = _FIELDS.unpack_from(encoded, DIGEST_SIZE_BYTES)
-    if version != ENTRY_VERSION or kind > EntryKind.INCARNATIONS:
+    if version != ENTRY_VERSION or kind > _MAX_KIND:
         raise UpgradeNeededError(f"log entry {index} has the unknown version {version} or kind {kind}")
     return Entry(LogPosition(index, term, digest), previous_digest, kind, encoded)

@@ -20,21 +20,26 @@ class Followership:
 
     def handle_request(self, request: AppendRequest, *, is_verifying: bool) -> AppendReply | None:
         """Return the reply, or `None` if it is not needed or must wait for `handle_own_write`."""
-        log = self._replica.log
+        replica, log = self._replica, self._replica.log
         if not log.contains_prefix(request.previous_index, request.previous_digest):
             retry_index = self._choose_retry_index(request.previous_index)
             return self._create_reply(request.sequence, is_accepted=False, index=retry_index)
-        for entry in self._decode_entries(request):
-            self._append_entry(entry)
-        last_index = request.previous_index + len(request.entries)
-        self._match_index = max(self._match_index, last_index)
-        self._accepted_sequence = max(self._accepted_sequence, request.sequence)
-        self.advance_commit_index(request.commit_index)
+        last_index = request.previous_index
+        if request.entries:
+            for entry in self._decode_entries(request):
+                self._append_entry(entry)
+            last_index += len(request.entries)
+        if last_index > self._match_index:
+            self._match_index = last_index
+        if request.sequence > self._accepted_sequence:
+            self._accepted_sequence = request.sequence
+        if request.commit_index > replica.commit_index:
+            self.advance_commit_index(request.commit_index)
         # Only now does the commit index cover all that an earlier incarnation can have served.
-        self._replica.is_verified |= is_verifying
+        replica.is_verified |= is_verifying
         if request.entries and last_index > log.durable_index:
             return None
-        if request.is_reply_optional and self._replica.is_verified:
+        if request.is_reply_optional and replica.is_verified:
             return None
         return self._create_acknowledgement()
 
@@ -48,7 +53,7 @@ class Followership:
         replica.commit_index = max(replica.commit_index, min(leader_commit_index, self._match_index))
 
     def _decode_entries(self, request: AppendRequest) -> list[Entry]:
-        entries = [decode_entry(encoded) for encoded in request.entries]
+        entries = list(map(decode_entry, request.entries))
         previous = self._replica.log.get_position(request.previous_index)
         for entry in entries:
             if (
@@ -61,9 +66,9 @@ class Followership:
 
     def _append_entry(self, entry: Entry) -> None:
         log, index = self._replica.log, entry.position.log_index
-        if log.contains_prefix(index, entry.position.digest):
-            return
         if index <= log.last.log_index:
+            if log.contains_prefix(index, entry.position.digest):
+                return
             self._require_uncommitted(index)
             log.truncate_after(index - 1)
             self._match_index = min(self._match_index, index - 1)

@@ -41,10 +41,9 @@ class Progress:
     naming_index: int | None = None  # The record of this term that names the unverified incarnation.
     is_verification_granted: bool = False
 
-    def can_send_entries(self, last_index: int) -> bool:
+    def can_send_entries(self) -> bool:
         return (
-            self.next_index <= last_index
-            and not self.is_probing
+            not self.is_probing
             and self.in_flight_size_bytes < MAX_IN_FLIGHT_SIZE_BYTES
             and len(self.in_flight) < MAX_IN_FLIGHT_BATCH_COUNT
         )
@@ -87,6 +86,10 @@ class Leadership:
         self.is_transferring = False
         self._is_transfer_request_due = False
         self._transfer_sequence = 0
+        # Whether the last round of requests makes the next heartbeat unnecessary for one interval.
+        self.is_heartbeat_replaced = False
+        # The last index and read sequence at the last round that reached every follower.
+        self._round_index = self._round_read_sequence = 0
         self._name_incarnations()
 
     def append_entry(self, kind: EntryKind, data: bytes) -> int:
@@ -98,7 +101,6 @@ class Leadership:
         """Return the sequence that a quorum must confirm, and the index that must be applied, for a read."""
         self._requested_read_sequence = self._sequence + 1
         self._schedule_requests()
-        self._advance_read_sequence()
         return self._requested_read_sequence, max(self._replica.commit_index, self.first_index)
 
     def start_transfer(self) -> None:
@@ -141,7 +143,8 @@ class Leadership:
         if reply.incarnation != progress.incarnation:
             progress = self._reset_progress(member_id, reply.incarnation)
         progress.is_verified |= reply.is_verified
-        progress.replied_sequence = max(progress.replied_sequence, reply.sequence)
+        if reply.sequence > progress.replied_sequence:
+            progress.replied_sequence = reply.sequence
         index = min(reply.index, self._replica.log.last.log_index)
         is_current = reply.sequence >= progress.probe_sequence
         if reply.is_accepted:
@@ -152,34 +155,60 @@ class Leadership:
         if not progress.is_verified and progress.naming_index is None:
             self._name_incarnations()
         self._advance_commit_index()
-        self._advance_read_sequence()
+        if self.confirmed_read_sequence < self._requested_read_sequence:
+            self._advance_read_sequence()
 
     def collect_messages(self) -> list[tuple[int, Message]]:
         """Return the next round of requests. The leader's own write need not have finished."""
         messages: list[tuple[int, Message]] = []
-        log = self._replica.log
+        last_index, reached_count = self._replica.log.last.log_index, 0
         for member_id, progress in self._followers:
-            while progress.can_send_entries(log.last.log_index):
-                entries = [
-                    entry.encoded for entry in log.get_entries(progress.next_index, log.last.log_index)
-                ]
-                size_bytes = sum(map(len, entries))
-                if size_bytes > MAX_BATCH_SIZE_BYTES:
-                    messages.append((member_id, self._announce_large_entry(size_bytes)))
-                messages.append((member_id, self._create_request(progress, entries)))
-                progress.next_index += len(entries)
-                progress.in_flight.append((progress.next_index - 1, size_bytes))
-                progress.in_flight_size_bytes += size_bytes
-                progress.is_request_due = False
-            if progress.is_request_due:
+            if progress.next_index <= last_index and progress.can_send_entries():
+                self._collect_batches(member_id, progress, messages)
+            elif progress.is_request_due:
                 messages.append((member_id, self._create_request(progress, [])))
-                progress.is_request_due = False
+            else:
+                continue
+            progress.is_request_due = False
+            reached_count += 1
+        self.is_heartbeat_replaced = reached_count == len(self._followers) and self._record_full_round()
         if messages:
             self._sequence += 1
         if self._is_transfer_request_due and (successor_id := self._choose_successor()) is not None:
             messages.append((successor_id, TransferRequest(self._replica.incarnation, self.term)))
             self._is_transfer_request_due = False
         return messages
+
+    def _collect_batches(
+        self, member_id: int, progress: Progress, messages: list[tuple[int, Message]]
+    ) -> None:
+        log = self._replica.log
+        while progress.next_index <= log.last.log_index and progress.can_send_entries():
+            entries = [entry.encoded for entry in log.get_entries(progress.next_index, log.last.log_index)]
+            size_bytes = sum(map(len, entries))
+            if size_bytes > MAX_BATCH_SIZE_BYTES:
+                messages.append((member_id, self._announce_large_entry(size_bytes)))
+            messages.append((member_id, self._create_request(progress, entries)))
+            progress.next_index += len(entries)
+            progress.in_flight.append((progress.next_index - 1, size_bytes))
+            progress.in_flight_size_bytes += size_bytes
+
+    def _record_full_round(self) -> bool:
+        """Take note of a round that reaches every follower. Return whether it can replace a heartbeat.
+
+        The heartbeat timer also detects a lost quorum and a stalled disk, so it is postponed only by a round
+        with new entries or reads, and only if those of the previous round have completed.
+        """
+        index, read_sequence = self._round_index, self._round_read_sequence
+        self._round_index = self._replica.log.last.log_index
+        self._round_read_sequence = self._requested_read_sequence
+        return (
+            (self._round_index > index or self._round_read_sequence > read_sequence)
+            and self._replica.commit_index >= index <= self._own.match_index
+            and self.confirmed_read_sequence >= read_sequence
+            and self._blocked_link_seconds <= 0
+            and not self.is_transferring
+        )
 
     def _announce_large_entry(self, size_bytes: int) -> LargeEntryNotice:
         transfer_seconds = size_bytes / self._timing.min_link_bytes_per_second
@@ -198,7 +227,7 @@ class Leadership:
             previous_digest=previous.digest,
             commit_index=replica.commit_index,
             verified_incarnation=progress.incarnation if is_notice_due else NO_INCARNATION,
-            is_reply_optional=self._is_follower_idle(progress),
+            is_reply_optional=not entries and self._is_follower_idle(progress),
             entries=entries,
         )
 
@@ -253,11 +282,10 @@ class Leadership:
                 progress.is_verified = self._replica.is_verified = True
 
     def _advance_read_sequence(self) -> None:
-        if self.confirmed_read_sequence < self._requested_read_sequence:
-            level = self._find_replied_level()
-            if level.value > self.confirmed_read_sequence:
-                self._replica.weak_quorum_count += level.is_weak
-                self.confirmed_read_sequence = level.value
+        level = self._find_replied_level()
+        if level.value > self.confirmed_read_sequence:
+            self._replica.weak_quorum_count += level.is_weak
+            self.confirmed_read_sequence = level.value
 
     def _find_match_level(self) -> QuorumLevel:
         return find_quorum_level([(member.match_index, member.is_verified) for member in self._members])

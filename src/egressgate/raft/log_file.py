@@ -6,7 +6,8 @@ A slot also holds a second copy of the entry's identity, so a repair knows exact
 """
 
 import struct
-from typing import NamedTuple
+
+import msgspec
 
 from egressgate.errors import CorruptStateError, FormatError
 from egressgate.raft.entries import (
@@ -30,7 +31,7 @@ MAX_UNSYNCED_SLOT_COUNT = 8192
 MAX_UNSYNCED_SIZE_BYTES = 64 << 20
 
 
-class Slot(NamedTuple):
+class Slot(msgspec.Struct, frozen=True, gc=False):
     position: LogPosition
     start_offset: int
     end_offset: int
@@ -39,7 +40,10 @@ class Slot(NamedTuple):
         return Slot(entry.position, self.end_offset, self.end_offset + len(entry.encoded))
 
     def encode(self) -> bytes:
-        return seal(_SLOT.pack(*self.position, self.start_offset, self.end_offset))
+        position = self.position
+        return seal(
+            _SLOT.pack(position.log_index, position.term, position.digest, self.start_offset, self.end_offset)
+        )
 
 
 _EMPTY_LOG_SLOT = Slot(EMPTY_LOG_POSITION, 0, 0)

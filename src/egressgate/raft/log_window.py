@@ -26,7 +26,7 @@ class LogWindow:
         self._stored = stored
         self._base = stored.last  # The position before the first entry in memory.
         self._entries: list[Entry] = []
-        self._size_bytes = 0
+        self.cached_size_bytes = 0
         self._submitted_index = stored.last.log_index
         self._is_truncation_pending = False
         self.last = stored.last
@@ -47,6 +47,8 @@ class LogWindow:
             return self._stored.read_entries(first_index, min(last_index, base_index))
         last_index = min(last_index, first_index + MAX_BATCH_ENTRY_COUNT - 1)
         batch = self._entries[first_index - base_index - 1 : last_index - base_index]
+        if self.cached_size_bytes <= MAX_BATCH_SIZE_BYTES:
+            return batch
         size_bytes = 0
         for count, entry in enumerate(batch):
             size_bytes += len(entry.encoded)
@@ -56,14 +58,15 @@ class LogWindow:
 
     def append_entry(self, entry: Entry) -> None:
         self._entries.append(entry)
-        self._size_bytes += len(entry.encoded)
+        self.cached_size_bytes += len(entry.encoded)
         self.last = entry.position
 
     def truncate_after(self, index: int) -> None:
         self.last = self.get_position(index)
         del self._entries[max(0, index - self._base.log_index) :]
-        self._size_bytes = sum(len(entry.encoded) for entry in self._entries)
-        self._base = min(self._base, self.last)
+        self.cached_size_bytes = sum(len(entry.encoded) for entry in self._entries)
+        if index < self._base.log_index:
+            self._base = self.last
         self._is_truncation_pending |= index < self._submitted_index
         self._submitted_index = min(self._submitted_index, index)
         self.durable_index = min(self.durable_index, index)
@@ -84,10 +87,11 @@ class LogWindow:
 
     def evict_entries(self, applied_index: int) -> None:
         """Free the memory of entries that can be read from storage and are not about to be applied."""
-        is_cache_full = self._size_bytes > MAX_CACHE_SIZE_BYTES
+        is_cache_full = self.cached_size_bytes > MAX_CACHE_SIZE_BYTES
         last_index = self.durable_index if is_cache_full else min(applied_index, self.durable_index)
         count = last_index - self._base.log_index
         if count > 0:
             self._base = self._entries[count - 1].position
-            self._size_bytes -= sum(len(entry.encoded) for entry in self._entries[:count])
+            for entry in self._entries[:count]:
+                self.cached_size_bytes -= len(entry.encoded)
             del self._entries[:count]

@@ -119,10 +119,15 @@ class RaftNode:
         driver, leadership = self._require_leadership()
         sequence, index = leadership.request_read()
         driver.schedule_flush()
-        await self._wait_as_leader(
-            leadership,
-            lambda: leadership.confirmed_read_sequence >= sequence and self._has_applied(index),
+        requests = self._requests
+        await requests.wait_until(
+            lambda: (
+                requests.leadership is not leadership
+                or (leadership.confirmed_read_sequence >= sequence and self._has_applied(index))
+            )
         )
+        if requests.leadership is not leadership:
+            raise NotLeaderError(self.leader_id)
 
     async def run_while_leader(self, duty: Callable[[], Awaitable[None]]) -> None:
         """Run `duty` once in each term that this node leads, and cancel it when the leadership ends.
@@ -216,12 +221,13 @@ class RaftNode:
         return metrics
 
     def _require_leadership(self) -> tuple[RaftDriver, Leadership]:
-        if self._driver is None or self._requests.leadership is None or not self.is_leader:
+        driver, leadership = self._driver, self._requests.leadership
+        if driver is None or leadership is None or driver.core.role is not leadership:
             raise NotLeaderError(self.leader_id)
-        return self._driver, self._requests.leadership
+        return driver, leadership
 
     def _has_applied(self, index: int) -> bool:
-        return self.applied_index >= index and self.is_loaded
+        return self._derived.applied_index >= index and self.is_loaded
 
     def _is_ready_to_lead(self) -> bool:
         leadership = self._requests.leadership
@@ -231,11 +237,6 @@ class RaftNode:
             and self.is_leader
             and self.is_verified
         )
-
-    async def _wait_as_leader(self, leadership: Leadership, condition: Callable[[], bool]) -> None:
-        await self._requests.wait_until(lambda: self._requests.leadership is not leadership or condition())
-        if self._requests.leadership is not leadership:
-            raise NotLeaderError(self.leader_id)
 
     async def _run_duty(self, duty: Callable[[], Awaitable[None]], leadership: Leadership) -> None:
         async def run_duty() -> None:

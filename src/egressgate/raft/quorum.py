@@ -1,10 +1,11 @@
 """The quorum rule: more than half of all members, each verified when it replied; or all members."""
 
 from collections.abc import Iterable, Sequence
-from typing import NamedTuple
+
+import msgspec
 
 
-class QuorumLevel(NamedTuple):
+class QuorumLevel(msgspec.Struct, frozen=True, gc=False):
     """The highest value that a quorum has reached. It is weak if no verified majority has reached it."""
 
     value: int
@@ -13,10 +14,11 @@ class QuorumLevel(NamedTuple):
 
 def find_quorum_level(reports: Sequence[tuple[int, bool]]) -> QuorumLevel:
     """Apply the rule to one `(value, is_verified)` report per member; a silent member reports zero."""
-    verified_values = sorted([value for value, is_verified in reports if is_verified], reverse=True)
-    majority_count = len(reports) // 2 + 1
-    if len(verified_values) >= majority_count:
-        return QuorumLevel(verified_values[majority_count - 1], is_weak=False)
+    missing_count = len(reports) // 2 + 1
+    for value, is_verified in sorted(reports, reverse=True):
+        missing_count -= is_verified
+        if missing_count == 0:
+            return QuorumLevel(value, is_weak=False)
     return QuorumLevel(min(reports)[0], is_weak=True)
 
 

@@ -3,6 +3,8 @@
 from dataclasses import dataclass
 from typing import NamedTuple
 
+import msgspec
+
 from egressgate.raft.entries import Entry
 from egressgate.raft.log_window import LogWindow
 from egressgate.raft.messages import NO_INCARNATION, Message
@@ -18,7 +20,7 @@ class Vote(NamedTuple):
     candidate_incarnation: int = NO_INCARNATION
 
 
-class Write(NamedTuple):
+class Write(msgspec.Struct, frozen=True, gc=False):
     """Changes to make durable, in this order. The driver then writes the marker and calls `confirm_write`."""
 
     vote: Vote | None
@@ -26,7 +28,7 @@ class Write(NamedTuple):
     entries: list[Entry]
 
 
-class Ready(NamedTuple):
+class Ready(msgspec.Struct, frozen=True, gc=False):
     """All pending effects. No message depends on `write`, so both may proceed in parallel."""
 
     messages: list[tuple[int, Message]]

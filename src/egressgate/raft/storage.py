@@ -5,7 +5,9 @@ both hash chains. Only a verified replica has one, and rewrites it after each sy
 """
 
 import struct
-from typing import NamedTuple
+
+import msgspec
+from msgspec.structs import astuple
 
 from egressgate.errors import CorruptStateError, UpgradeNeededError
 from egressgate.raft.entries import DamagedEntryError
@@ -21,7 +23,7 @@ INDEX_FILE_NAME = "raft.index"
 _MARKER = struct.Struct(">B32sQ32sQ")
 
 
-class Marker(NamedTuple):
+class Marker(msgspec.Struct, frozen=True, gc=False):
     vote_digest: bytes
     log_index: int
     log_digest: bytes
@@ -87,7 +89,7 @@ class RaftStorage:
 
     def _write_marker(self) -> None:
         if self.is_verified:
-            self._disk.write_marker(seal(_MARKER.pack(STORAGE_VERSION, *self._create_marker())))
+            self._disk.write_marker(seal(_MARKER.pack(STORAGE_VERSION, *astuple(self._create_marker()))))
 
     def _create_marker(self) -> Marker:
         last = self.log.last

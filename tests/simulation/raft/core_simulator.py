@@ -183,7 +183,7 @@ class CoreSimulator:
         if member.replica.is_verified and not member.storage.is_verified:
             member.storage.mark_verified()
             member.has_lost_data = False
-        ready = member.core.take_ready()
+        ready = member.core.take_ready(member.now_seconds)
         self.packets += [Packet(member.member_id, *addressed) for addressed in ready.messages]
         if ready.write is not None:
             member.write = member.storage.store_changes(ready.write)

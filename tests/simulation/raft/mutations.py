@@ -1,5 +1,7 @@
 """Weakened versions of the restart rule, applied by patching. The simulator must catch each of them."""
 
+from msgspec.structs import replace
+
 from egressgate.raft import leader, quorum
 from egressgate.raft.core import RaftCore
 from egressgate.raft.entries import EntryKind
@@ -101,7 +103,7 @@ MUTATIONS.add_mutation(
     (
         RaftStorage,
         "_create_marker",
-        lambda storage: _create_marker(storage)._replace(log_index=count_writes(storage)),
+        lambda storage: replace(_create_marker(storage), log_index=count_writes(storage)),
     ),
     (RaftStorage, "_contains_marker", lambda storage, marker: count_writes(storage) >= marker.log_index),
 )
@@ -111,7 +113,7 @@ MUTATIONS.add_mutation(
         RaftStorage,
         "_contains_marker",
         lambda storage, marker: _contains_marker(
-            storage, marker._replace(vote_digest=storage.votes.head_digest)
+            storage, replace(marker, vote_digest=storage.votes.head_digest)
         ),
     ),
 )

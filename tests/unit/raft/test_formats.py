@@ -90,7 +90,7 @@ def test_any_frame_parses_and_is_handled_or_raises_a_typed_error(encoded):
                 member.core.handle_message(2, frame, 0.0)
             except (VerificationError, UpgradeNeededError):
                 continue
-            member.core.take_ready()
+            member.core.take_ready(member.now_seconds)
             assert member.replica.commit_index <= member.replica.log.last.log_index
 
 

@@ -6,6 +6,7 @@ import pytest
 
 from egressgate.errors import InputError, NotLeaderError, RefusedError, UnavailableError
 from egressgate.raft.entries import MAX_DATA_SIZE_BYTES
+from egressgate.raft.messages import decode_frame
 from egressgate.raft.requests import MAX_PROPOSAL_COUNT
 from tests.simulation.raft.group import RaftGroup
 from tests.simulation.runtime.loop import get_loop_seconds, wait_until
@@ -235,3 +236,47 @@ async def test_call_carries_the_commit_index_and_returns_errors_as_unavailable()
         await leader.call_member(1, b"", timeout_seconds=1)
     with pytest.raises(UnavailableError, match="did not reply"):
         await leader.call_member(1, b"99", timeout_seconds=1)
+
+
+async def test_steady_commits_replace_the_heartbeats():
+    group = RaftGroup()
+    leader = await group.start_members()
+    await group.commit_records(b"first")
+    empty_requests = []
+    send_frame = leader._peers.send_frame
+
+    def record_frame(member_id, encoded):
+        if not decode_frame(encoded).entries:
+            empty_requests.append(member_id)
+        send_frame(member_id, encoded)
+
+    leader._peers.send_frame = record_frame
+    for _ in range(50):
+        await group.commit_records(b"a")
+        await asyncio.sleep(0.2)
+    assert empty_requests == []
+    await group.wait_for_convergence()
+    assert [node.term for node in group.nodes] == [1, 1, 1]
+
+
+@pytest.mark.parametrize("operation", ["propose", "read", "both"])
+@pytest.mark.parametrize(("fault", "max_seconds"), [("partition", 2.75), ("hung-disk", 10.75)])
+async def test_steady_requests_do_not_postpone_the_step_down_of_a_failed_leader(
+    operation, fault, max_seconds
+):
+    group = RaftGroup()
+    leader = await group.start_members()
+    await group.commit_records(b"first")
+    if fault == "partition":
+        group.network.block_links(group.names[:1], group.names[1:])
+    else:
+        group.hosts[0].drive.wait_for_sync = asyncio.Event().wait
+    calls = [asyncio.create_task(leader.propose(b"pending"))]
+    for _ in range(round(max_seconds / 0.125)):
+        if operation != "read":
+            calls.append(asyncio.create_task(leader.propose(b"a")))
+        if operation != "propose":
+            calls.append(asyncio.create_task(leader.confirm_leadership()))
+        await asyncio.sleep(0.125)
+    assert not leader.is_leader
+    await asyncio.gather(*calls, return_exceptions=True)
