@@ -1,6 +1,6 @@
 """One real shard group and one real witness under scripted sites, whose requests are signed in advance.
 
-Each case reports the CPU time for one request, on the event loop and in the whole process, the duration of
+Each case reports the CPU time for one request, on the event loop and in the whole node, the duration of
 a burst in which every site sends one request, and the latency of one request on an idle server.
 
     python -m benchmarks.vendor_burst
@@ -135,10 +135,12 @@ def _build_call(
 
 
 def read_times_seconds(nodes: Sequence[NodeStatus]) -> list[float]:
-    """Return the CPU time of the first node's event loop, of its process, and of the other nodes."""
-    loop_seconds = int(Path(f"/proc/{nodes[0].pid}/schedstat").read_text().split()[0]) / 1e9
-    server_seconds, *other_seconds = read_cpu_seconds([node.pid for node in nodes]).values()
-    return [loop_seconds, server_seconds, sum(other_seconds) / max(1, len(other_seconds))]
+    """Return the CPU time of the first node's event loop, of that node with its children, and of another."""
+    thread_directory = Path(f"/proc/{nodes[0].pid}/task/{nodes[0].pid}")
+    loop_seconds = int((thread_directory / "schedstat").read_text().split()[0]) / 1e9
+    pids = [nodes[0].pid, *map(int, (thread_directory / "children").read_text().split())]
+    groups = (pids, [node.pid for node in nodes[1:2]])
+    return [loop_seconds, *(sum(read_cpu_seconds(group).values()) for group in groups)]
 
 
 async def measure_burst(
@@ -197,7 +199,7 @@ async def measure_cases(cluster: Cluster, arguments: argparse.Namespace) -> None
         "mirror-head": (shard_nodes, lambda site: site.build_head_read()),
     }
     print("Microseconds for one request: median (minimum)")
-    print(" " * 20 + "".join(f"{title:>14}" for title in ("loop", "process", "follower", "burst", "idle")))
+    print(" " * 20 + "".join(f"{title:>14}" for title in ("loop", "node", "follower", "burst", "idle")))
     async with create_outbound_client(witness_config.outbound) as http:
         for site in sites:
             message = witness.AddRoster(roster_notes=site.log.ledger.roster_notes)

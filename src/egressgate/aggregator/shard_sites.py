@@ -18,7 +18,7 @@ from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.tlog.checkpoint import Checkpoint, parse_checkpoint
 from egressgate.tlog.keys import VerifierKey
 from egressgate.tlog.merkle import hash_leaf
-from egressgate.tlog.note import parse_note
+from egressgate.tlog.note import list_claims, parse_note
 from egressgate.transport.environment import Request
 from egressgate.transport.messages import shard
 from egressgate.transport.messages.log import PAGE_SIZE_BYTES
@@ -39,11 +39,12 @@ class SiteEndpoints:
         self._sign_receipt = functools.lru_cache(_CACHED_RECEIPT_COUNT)(self._sign_uncached_receipt)
 
     def add_routes(self, router: Router) -> None:
-        audience, key = self._replica.settings.shard, self._replica.settings.key
-        router.add_signed(shard.DELIVER, self._accept_delivery, audience, key)
-        router.add_signed(shard.READ_MIRROR_HEAD, self._read_head, audience, key)
-        router.add_signed(shard.READ_MIRROR, self._read_page, audience, key)
-        router.add_signed(shard.READ_PROPOSAL, self._read_proposal, audience, key)
+        settings, preverify_claims = self._replica.settings, self._replica.preverify_claims
+        options = (settings.shard, settings.key, preverify_claims)
+        router.add_signed(shard.DELIVER, self._accept_delivery, *options)
+        router.add_signed(shard.READ_MIRROR_HEAD, self._read_head, *options)
+        router.add_signed(shard.READ_MIRROR, self._read_page, *options)
+        router.add_signed(shard.READ_PROPOSAL, self._read_proposal, *options)
         router.add_endpoint(READ_KNOWN_CHECKPOINTS, self._read_known_checkpoints, None)
 
     async def _accept_delivery(self, delivery: shard.Delivery, signer: VerifierKey) -> shard.MirrorHead:
@@ -52,6 +53,8 @@ class SiteEndpoints:
         chain = self._select_chain(delivery.roster_notes)
         chain.authorize_replica(signer)
         origin = chain.enrolment.format_origin(delivery.generation)
+        note = parse_note(delivery.checkpoint)
+        await self._replica.preverify_claims(list_claims(note, chain.roster.signer_keys))
         async with self._delivery_locks[chain.enrolment.origin]:
             mirror = self._store.find_mirror(origin)
             ledger = mirror.ledger if mirror else SiteLedger()
@@ -67,7 +70,7 @@ class SiteEndpoints:
                 # 2. Each new leaf has its payload and obeys the ledger's rules.
                 replay = replay_leaves(ledger, record)
                 # 3. The leaves lead to the root of a checkpoint that both quorums signed.
-                replay.ledger.verify_checkpoint(delivery.checkpoint)
+                replay.ledger.verify_checkpoint_note(note)
             except VerificationError:
                 await self._refuse_conflict(chain, mirror, delivery)
                 raise

@@ -28,11 +28,22 @@ def is_valid_claim(claim: bytes) -> bool:
 
 def compute_claim_validity(claim: bytes) -> bool:
     """Verify `claim` without the cache."""
+    if len(claim) < KEY_SIZE_BYTES + SIGNATURE_SIZE_BYTES:  # PyNaCl would let libsodium read beyond the key.
+        return False
     try:
         crypto_sign_open(claim[KEY_SIZE_BYTES:], claim[:KEY_SIZE_BYTES])
     except BadSignatureError:
         return False
     return True
+
+
+def select_uncached_claims(claims: Iterable[bytes]) -> list[bytes]:
+    """Return those of `claims` that the cache lacks and can hold."""
+    return [
+        claim
+        for claim in claims
+        if len(claim) <= MAX_CACHED_CLAIM_BYTES and claim not in _new_claims and claim not in _old_claims
+    ]
 
 
 def cache_valid_claims(claims: Iterable[bytes]) -> None:

@@ -102,18 +102,28 @@ def verify_signatures(note: Note, keys: Iterable[VerifierKey]) -> dict[VerifierK
     Lines by other keys are skipped, so the result may be empty: the caller applies its own quorum rule.
     An invalid signature by one of `keys` raises `VerificationError`.
     """
+    known_keys = {(key.name, key.key_id): key for key in keys}
     timestamps: dict[VerifierKey, int] = {}
-    for line, key in _match_lines(note, keys):
-        claim, timestamp_seconds = _build_claim(note.text, line, key)
-        key.verify_claim(claim)
-        if timestamp_seconds >= timestamps.get(key, 0):
-            timestamps[key] = timestamp_seconds
+    for line in note.signatures:
+        if (key := known_keys.get((line.name, line.key_id))) is not None:
+            claim, timestamp_seconds = _build_claim(note.text, line, key)
+            key.verify_claim(claim)
+            if timestamps.setdefault(key, timestamp_seconds) < timestamp_seconds:
+                timestamps[key] = timestamp_seconds
     return timestamps
 
 
-def _match_lines(note: Note, keys: Iterable[VerifierKey]) -> list[tuple[NoteSignature, VerifierKey]]:
-    known_keys = {(key.name, key.key_id): key for key in keys}
-    return [(line, key) for line in note.signatures if (key := known_keys.get((line.name, line.key_id)))]
+def list_claims(note: Note, keys: Iterable[VerifierKey]) -> list[bytes]:
+    """Return the unverified claim of one line by each of `keys`, or none if such a line is malformed."""
+    lines = {(line.name, line.key_id): line for line in note.signatures}
+    try:
+        return [
+            _build_claim(note.text, line, key)[0]
+            for key in keys
+            if (line := lines.get((key.name, key.key_id)))
+        ]
+    except VerificationError:
+        return []
 
 
 def _build_claim(text: bytes, line: NoteSignature, key: VerifierKey) -> tuple[bytes, int]:

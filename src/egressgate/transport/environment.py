@@ -7,11 +7,12 @@ a virtual-time loop, so both run the same node code.
 
 import random
 import sqlite3
-from collections.abc import Callable, Mapping
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Protocol, TypeVar
 
 Result = TypeVar("Result")
+PreverifyClaims = Callable[[Sequence[bytes]], Awaitable[None]]  # `tlog.ed25519` defines a claim.
 
 
 class File(Protocol):
@@ -130,6 +131,8 @@ class Environment:
     disk: Disk
     http: HttpClient  # For connections that leave the organisation.
     run_in_worker: Worker
+    # May verify claims on other cores and cache the valid ones. It checks nothing: the caller still must.
+    preverify_claims: PreverifyClaims
 
 
 class Service(Protocol):

@@ -21,7 +21,7 @@ from egressgate.errors import (
     UnavailableError,
 )
 from egressgate.tlog.keys import SigningKey, VerifierKey
-from egressgate.transport.environment import HttpClient, Request, Response
+from egressgate.transport.environment import HttpClient, PreverifyClaims, Request, Response
 from egressgate.transport.error_body import JSON_CONTENT_TYPE, decode_error, encode_exception
 from egressgate.transport.retry_schedule import RetrySchedule
 from egressgate.transport.signed import Credentials, sign_reply, sign_request, verify_reply, verify_request
@@ -77,12 +77,13 @@ class Router:
         handler: Callable[[Message, VerifierKey], Awaitable[Reply]],
         audience: str,
         reply_key: SigningKey,
+        preverify_claims: PreverifyClaims | None = None,
     ) -> None:
         """Add an endpoint for signed requests. `handler` decides whether the signer is authorised."""
 
         async def handle(request: Request) -> Response:
             # A request that fails verification may have been altered in transit, so its refusal is unsigned.
-            signer, digest = verify_request(request, audience)
+            signer, digest = await verify_request(request, audience, preverify_claims)
             try:
                 response = await _invoke_endpoint(endpoint, request, lambda message: handler(message, signer))
             except Exception as error:

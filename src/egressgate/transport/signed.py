@@ -6,6 +6,7 @@ signature covers the request's nonce.
 """
 
 import base64
+import binascii
 import hashlib
 import random
 from collections.abc import Mapping
@@ -13,7 +14,7 @@ from dataclasses import dataclass, replace
 
 from egressgate.errors import AuthorizationError, UnavailableError, UpgradeNeededError, VerificationError
 from egressgate.tlog.keys import SigningKey, VerifierKey, parse_verifier_key
-from egressgate.transport.environment import Request, Response
+from egressgate.transport.environment import PreverifyClaims, Request, Response
 
 SIGNER_HEADER = "egressgate-signer"
 NONCE_HEADER = "egressgate-nonce"
@@ -48,13 +49,18 @@ def sign_request(request: Request, credentials: Credentials) -> tuple[Request, b
     return replace(request, headers=headers), digest
 
 
-def verify_request(request: Request, audience: str) -> tuple[VerifierKey, bytes]:
+async def verify_request(
+    request: Request, audience: str, preverify_claims: PreverifyClaims | None = None
+) -> tuple[VerifierKey, bytes]:
     """Return the key that signed `request` for `audience`, and its digest. The caller authorises the key."""
     try:
         signature = _decode_signature(request.headers)
-        signer = parse_verifier_key(base64.b64decode(request.headers[SIGNER_HEADER], validate=True).decode())
+        signer = _decode_signer(request.headers[SIGNER_HEADER])
         digest = _hash_request(audience, request.path, request.headers, request.body)
-        signer.verify_message(_REQUEST_DOMAIN + digest, signature)
+        claim = signer.build_claim(_REQUEST_DOMAIN + digest, signature)
+        if preverify_claims is not None:
+            await preverify_claims((claim,))
+        signer.verify_claim(claim)
     except (KeyError, ValueError, VerificationError):
         raise AuthorizationError(f"the request has no valid signature for audience {audience}") from None
     return signer, digest
@@ -81,12 +87,8 @@ def _hash_request(audience: str, path: str, headers: Mapping[str, str], body: by
     # The signer and content type are covered too. Otherwise an intermediary could change them, and so obtain
     # a signed refusal that the client would accept as the reply to its own request.
     fields = (audience, path, headers[SIGNER_HEADER], headers[NONCE_HEADER], headers["content-type"])
-    digest = hashlib.sha256()
-    for field in fields:
-        encoded = field.encode()
-        digest.update(len(encoded).to_bytes(4) + encoded)
-    digest.update(hashlib.sha256(body).digest())
-    return digest.digest()
+    parts = [len(encoded).to_bytes(4) + encoded for encoded in map(str.encode, fields)]
+    return hashlib.sha256(b"".join(parts) + hashlib.sha256(body).digest()).digest()
 
 
 def _create_reply_message(response: Response, request_digest: bytes) -> bytes:
@@ -99,8 +101,12 @@ def _encode_signature(key: SigningKey, message: bytes) -> str:
     return f"{SIGNATURE_VERSION} {base64.b64encode(key.sign_message(message)).decode()}"
 
 
+def _decode_signer(header: str) -> VerifierKey:
+    return parse_verifier_key(binascii.a2b_base64(header, strict_mode=True).decode())
+
+
 def _decode_signature(headers: Mapping[str, str]) -> bytes:
     version, encoded = headers[SIGNATURE_HEADER].split(" ")
     if version != SIGNATURE_VERSION:
         raise UpgradeNeededError(f"this release supports only {SIGNATURE_HEADER} {SIGNATURE_VERSION}")
-    return base64.b64decode(encoded, validate=True)
+    return binascii.a2b_base64(encoded, strict_mode=True)

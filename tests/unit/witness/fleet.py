@@ -94,7 +94,9 @@ class MemoryDisk:
 
 def build_environment(disk: Any, http: Any = None) -> Environment:
     generator = random.Random(disk.operation_count)  # A different seed at every start.
-    return Environment(lambda: START_TIME_SECONDS, generator, disk, http, asyncio.to_thread)
+    return Environment(
+        lambda: START_TIME_SECONDS, generator, disk, http, asyncio.to_thread, lambda _: asyncio.sleep(0)
+    )
 
 
 class SubmittingLog:
