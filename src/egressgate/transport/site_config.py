@@ -20,10 +20,12 @@ class SiteClientConfig(Config, frozen=True, kw_only=True):
 
 def read_time_seconds(clock_file: Path | None) -> float:
     """Return the POSIX time, which is simulated if there is a `clock_file`."""
-    if clock_file is None:
-        return time.time()
+    return time.time() + (0 if clock_file is None else read_clock_offset(clock_file))
+
+
+def read_clock_offset(clock_file: Path) -> float:
     descriptor = os.open(clock_file, os.O_RDONLY)  # A buffered file object would cost three times as much.
     try:
-        return time.time() + float(os.read(descriptor, _MAX_OFFSET_SIZE_BYTES))
+        return float(os.read(descriptor, _MAX_OFFSET_SIZE_BYTES))
     finally:
         os.close(descriptor)
