@@ -8,8 +8,10 @@ a virtual-time loop, so both run the same node code.
 import random
 import sqlite3
 from collections.abc import Awaitable, Callable, Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from typing import Protocol, TypeVar
+
+import msgspec
 
 Result = TypeVar("Result")
 PreverifyClaims = Callable[[Sequence[bytes]], Awaitable[None]]  # `tlog.ed25519` defines a claim.
@@ -88,24 +90,22 @@ class PeerIdentity:
     serial: int = 0  # Incremented each time that the named member is replaced.
 
 
-@dataclass(frozen=True, slots=True)
-class Request:
+class Request(msgspec.Struct, frozen=True):
     """An HTTP request. Header names are lowercase; `peer` is set if the client had a certificate."""
 
     method: str
     path: str
     body: bytes = b""
-    headers: Mapping[str, str] = field(default_factory=dict)
+    headers: Mapping[str, str] = msgspec.field(default_factory=dict)
     peer: PeerIdentity | None = None
 
 
-@dataclass(frozen=True, slots=True)
-class Response:
+class Response(msgspec.Struct, frozen=True):
     """An HTTP response. Header names are lowercase."""
 
     status: int
     body: bytes = b""
-    headers: Mapping[str, str] = field(default_factory=dict)
+    headers: Mapping[str, str] = msgspec.field(default_factory=dict)
 
 
 class HttpClient(Protocol):

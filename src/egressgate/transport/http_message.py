@@ -16,7 +16,7 @@ MAX_HEADER_BYTES = 65536  # Checked after each read, so one read of up to 256 Ki
 
 
 def encode_message(start_line: str, headers: Mapping[str, str], body: bytes) -> bytes:
-    lines = [start_line, *[f"{name}: {value}" for name, value in headers.items()]]
+    lines = [start_line, *map(": ".join, headers.items())]
     if not "".join(lines).isprintable():
         raise ValueError("an HTTP start line or header contains a control character")
     return "\r\n".join([*lines, "", ""]).encode("ascii") + body

@@ -12,10 +12,10 @@ from collections import OrderedDict
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass
-from email.utils import formatdate
 from functools import lru_cache, partial
 from http import HTTPStatus
 from typing import Protocol
+from wsgiref.handlers import format_date_time
 
 from httptools import HttpRequestParser
 
@@ -94,10 +94,9 @@ class HttpServer:
             del self.connections[evicted]
             evicted.transport.abort()
 
-    async def run_handler(self, request: Request) -> Response:
+    async def wait_for_handler_start(self) -> None:
         await self._handler_starts.acquire()
         self.loop.call_soon(self._handler_starts.release)
-        return await self.handler.handle_request(request)
 
     def retire_connections(self) -> None:
         for connection in list(self.connections):
@@ -223,8 +222,11 @@ class _Connection(MessageReader[HttpRequestParser]):
             self._refuse_and_close(encode_error(error))
 
     async def _serve_request(self, request: Request) -> None:
+        server = self._server
         try:
-            self._send_response(await self._server.run_handler(request))
+            if len(server.tasks) > MAX_HANDLER_STARTS_PER_ITERATION:
+                await server.wait_for_handler_start()
+            self._send_response(await server.handler.handle_request(request))
         except Exception as error:
             self._send_response(encode_exception(error))
         except asyncio.CancelledError:
@@ -232,7 +234,7 @@ class _Connection(MessageReader[HttpRequestParser]):
             self.transport.abort()
             raise
         finally:
-            del self._server.tasks[self]
+            del server.tasks[self]
 
     def _refuse_and_close(self, response: Response) -> None:
         """Reply to a request that has not arrived completely. The rest of it is discarded unparsed."""
@@ -272,7 +274,7 @@ class _Connection(MessageReader[HttpRequestParser]):
 
 @lru_cache(maxsize=1)
 def _format_date(time_seconds: int) -> str:
-    return formatdate(time_seconds, usegmt=True)
+    return format_date_time(time_seconds)
 
 
 @asynccontextmanager

@@ -40,12 +40,15 @@ class _Member:
 
 
 class RetrySchedule:
-    """The attempts of one call."""
+    """The attempts of one call, which began with an attempt at `leader_id` at `start_time`."""
 
-    def __init__(self, urls: Sequence[str], leader_id: int, request_size_bytes: int, now: float) -> None:
-        self._members = [_Member(url, retry_time=now) for url in urls]
+    def __init__(
+        self, urls: Sequence[str], leader_id: int, request_size_bytes: int, start_time: float
+    ) -> None:
+        self._members = [_Member(url, retry_time=start_time) for url in urls]
+        self._members[leader_id].attempt_start_time = start_time
         self._leader_id = leader_id
-        self._hedge_time = now + HEDGE_DELAY_SECONDS
+        self._hedge_time = start_time + HEDGE_DELAY_SECONDS
         self._resend_seconds = request_size_bytes / MAX_RESEND_BYTES_PER_SECOND
 
     def start_due_attempts(self, now: float) -> list[tuple[int, float]]:

@@ -23,7 +23,11 @@ from egressgate.errors import (
 from egressgate.tlog.keys import SigningKey, VerifierKey
 from egressgate.transport.environment import HttpClient, PreverifyClaims, Request, Response
 from egressgate.transport.error_body import JSON_CONTENT_TYPE, decode_error, encode_exception
-from egressgate.transport.retry_schedule import RetrySchedule
+from egressgate.transport.retry_schedule import (
+    FIRST_ATTEMPT_TIMEOUT_SECONDS,
+    HEDGE_DELAY_SECONDS,
+    RetrySchedule,
+)
 from egressgate.transport.signed import Credentials, sign_reply, sign_request, verify_reply, verify_request
 
 Message = TypeVar("Message", bound=msgspec.Struct)
@@ -208,6 +212,56 @@ async def call_endpoint(
     return call.decode_reply(await http.send_request(base_url, call.request, timeout_seconds))
 
 
+class _Attempts:
+    """The requests of one call that are in flight, at most one to each member."""
+
+    def __init__(self, http: HttpClient, urls: Sequence[str], request: Request) -> None:
+        self._loop = asyncio.get_running_loop()
+        self._http = http
+        self._urls = urls
+        self._request = request
+        self._tasks: dict[int, asyncio.Task[None]] = {}
+        self._outcomes: list[tuple[int, Response | EgressGateError]] = []
+        self._fatal_error: Exception | None = None
+        self._wakeup: asyncio.Future[None] = self._loop.create_future()
+
+    def start_attempt(self, member_id: int, timeout_seconds: float) -> None:
+        self._tasks[member_id] = self._loop.create_task(self._send_request(member_id, timeout_seconds))
+
+    async def collect_outcomes(self, due_time: float) -> list[tuple[int, Response | EgressGateError]]:
+        """Wait until an attempt has ended or until `due_time`. Raise an error that no retry can resolve."""
+        if not self._outcomes and self._fatal_error is None:
+            self._wakeup = self._loop.create_future()
+            # uvloop's timers have a resolution of 1 ms; a shorter wait would spin and not advance loop time.
+            timer = self._loop.call_later(max(due_time - self._loop.time(), 0.001), self._wake_caller)
+            try:
+                await self._wakeup
+            finally:
+                timer.cancel()
+        if self._fatal_error is not None:
+            raise self._fatal_error
+        outcomes, self._outcomes = self._outcomes, []
+        return outcomes
+
+    def cancel_attempts(self) -> None:
+        for task in self._tasks.values():
+            task.cancel()
+
+    def _wake_caller(self) -> None:
+        if not self._wakeup.done():
+            self._wakeup.set_result(None)
+
+    async def _send_request(self, member_id: int, timeout_seconds: float) -> None:
+        try:
+            response = await self._http.send_request(self._urls[member_id], self._request, timeout_seconds)
+            self._outcomes.append((member_id, response))
+        except (UnavailableError, AuthorizationError) as error:
+            self._outcomes.append((member_id, error))
+        except Exception as error:
+            self._fatal_error = error
+        self._wake_caller()
+
+
 class GroupClient:
     """Calls the leader of a replica group. A member's ID is its index in `urls`."""
 
@@ -224,18 +278,20 @@ class GroupClient:
     ) -> Reply:
         """Return the first reply, or raise the first error that a retry cannot resolve."""
         call = _Call(endpoint, message, self._credentials)
+        if timeout_seconds <= 0:
+            raise UnavailableError(f"{endpoint.path} was not sent, because its timeout had expired")
         loop = asyncio.get_running_loop()
-        deadline = loop.time() + timeout_seconds
-        schedule = RetrySchedule(self._urls, self.leader_id, len(call.request.body), loop.time())
-        attempts: dict[int, asyncio.Task[Response | EgressGateError]] = {}
+        start_time, first_id = loop.time(), self.leader_id
+        deadline = start_time + timeout_seconds
+        attempts = _Attempts(self._http, self._urls, call.request)
+        schedule = None
         try:
-            while (now := loop.time()) < deadline:
-                for member_id, attempt_timeout_seconds in schedule.start_due_attempts(now):
-                    attempt = self._send_request(member_id, call.request, attempt_timeout_seconds)
-                    attempts[member_id] = loop.create_task(attempt)
-                await _wait_for_any(attempts.values(), min(schedule.get_next_due_time(), deadline) - now)
-                for member_id in [member_id for member_id, task in attempts.items() if task.done()]:
-                    outcome = attempts.pop(member_id).result()
+            # Most calls end with their first attempt, and so need no schedule.
+            attempts.start_attempt(first_id, FIRST_ATTEMPT_TIMEOUT_SECONDS)
+            due_time = start_time + HEDGE_DELAY_SECONDS
+            while True:
+                failures = []
+                for member_id, outcome in await attempts.collect_outcomes(min(due_time, deadline)):
                     if isinstance(outcome, Response):
                         try:
                             reply = call.decode_reply(outcome)
@@ -244,29 +300,20 @@ class GroupClient:
                         else:
                             self.leader_id = member_id
                             return reply
-                    schedule.record_failure(member_id, outcome, loop.time())
+                    failures.append((member_id, outcome))
+                now = loop.time()
+                schedule = schedule or RetrySchedule(self._urls, first_id, len(call.request.body), start_time)
+                for member_id, failure in failures:
+                    schedule.record_failure(member_id, failure, now)
+                if now >= deadline:
+                    break
+                for member_id, attempt_timeout_seconds in schedule.start_due_attempts(now):
+                    attempts.start_attempt(member_id, attempt_timeout_seconds)
+                due_time = schedule.get_next_due_time()
         finally:
-            for task in attempts.values():
-                task.cancel()
+            attempts.cancel_attempts()
         # Calls with short timeouts would otherwise all start, and end, at the same unresponsive member.
         self.leader_id = schedule.choose_next_member()
         raise UnavailableError(
             f"{endpoint.path} did not complete within {timeout_seconds:.3g} s: {schedule.describe_failure()}"
         )
-
-    async def _send_request(
-        self, member_id: int, request: Request, timeout_seconds: float
-    ) -> Response | EgressGateError:
-        try:
-            return await self._http.send_request(self._urls[member_id], request, timeout_seconds)
-        except (UnavailableError, AuthorizationError) as error:
-            return error
-
-
-async def _wait_for_any(tasks: Collection[asyncio.Task[Any]], timeout_seconds: float) -> None:
-    # uvloop's timers have a resolution of 1 ms; a shorter wait would spin without advancing loop time.
-    timeout_seconds = max(timeout_seconds, 0.001)
-    if tasks:
-        await asyncio.wait(tasks, timeout=timeout_seconds, return_when=asyncio.FIRST_COMPLETED)
-    else:
-        await asyncio.sleep(timeout_seconds)

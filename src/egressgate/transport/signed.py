@@ -10,7 +10,9 @@ import binascii
 import hashlib
 import random
 from collections.abc import Mapping
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
+
+from msgspec.structs import replace
 
 from egressgate.errors import AuthorizationError, UnavailableError, UpgradeNeededError, VerificationError
 from egressgate.tlog.keys import SigningKey, VerifierKey, parse_verifier_key

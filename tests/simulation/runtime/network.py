@@ -2,11 +2,12 @@
 
 import asyncio
 import contextvars
-import dataclasses
 import math
 import random
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
+
+import msgspec
 
 from egressgate.errors import EgressGateError, InputError, UnavailableError
 from egressgate.transport.environment import PeerIdentity, PeerReceiver, Request, Response, Service
@@ -140,7 +141,7 @@ class FakeHttpClient:
             raise asyncio.CancelledError
         loop, network = asyncio.get_running_loop(), self._network
         destination = base_url.removeprefix("https://").rstrip("/")
-        request = dataclasses.replace(request, peer=self._identity)
+        request = msgspec.structs.replace(request, peer=self._identity)
         for observe in network.request_observers:
             loop.call_soon(observe, self._process.name, destination, request, context=network.context)
         reply: asyncio.Future[Response | None] = loop.create_future()
@@ -172,7 +173,7 @@ class FakeHttpClient:
 
     async def _serve(self, process: Process, service: Service, request: Request) -> Response:
         try:
-            if len(request.body) > service.get_max_request_bytes(dataclasses.replace(request, body=b"")):
+            if len(request.body) > service.get_max_request_bytes(msgspec.structs.replace(request, body=b"")):
                 raise InputError(f"the request body of {len(request.body)} bytes is too large")
             response = await service.handle_request(request)
         except EgressGateError as error:

@@ -2,11 +2,11 @@ import asyncio
 import contextlib
 import ssl
 from contextlib import asynccontextmanager
-from dataclasses import replace
 
 import pytest
 import uvloop
 from msgspec import structs
+from msgspec.structs import replace
 
 from egressgate.errors import AuthorizationError, InputError, UnavailableError
 from egressgate.transport import http_client

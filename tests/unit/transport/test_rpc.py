@@ -1,12 +1,13 @@
 import asyncio
+import dataclasses
 import json
 import random
-from dataclasses import replace
 
 import msgspec
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
 from egressgate import errors
 from egressgate.tlog.keys import KeyType, generate_signing_key
@@ -156,7 +157,9 @@ def sign_with_other_key(request):
         def randbytes(self, count):
             return bytes.fromhex(request.headers[NONCE_HEADER])
 
-    return sign_request(request, replace(CREDENTIALS, signing_key=OTHER_KEY, random=FixedNonce()))[0]
+    return sign_request(
+        request, dataclasses.replace(CREDENTIALS, signing_key=OTHER_KEY, random=FixedNonce())
+    )[0]
 
 
 @pytest.mark.parametrize(
@@ -208,4 +211,6 @@ def test_replayed_reply_is_unavailable():
 @pytest.mark.parametrize("change", [{"audience": "shard-1"}, {"reply_key": OTHER_KEY.verifier}])
 def test_call_to_another_audience_or_key_is_unavailable(change):
     with pytest.raises(errors.UnavailableError):
-        call_echo(InProcessClient(create_signed_router()), credentials=replace(CREDENTIALS, **change))
+        call_echo(
+            InProcessClient(create_signed_router()), credentials=dataclasses.replace(CREDENTIALS, **change)
+        )
