@@ -1,6 +1,6 @@
 """The parts of a shard replica that its site-facing and operator-facing endpoints share."""
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 from egressgate.aggregator.shard_records import Record
 from egressgate.aggregator.shard_store import ShardStore
@@ -9,6 +9,9 @@ from egressgate.raft.node import RaftNode, RaftTiming
 from egressgate.signedlog.replication import propose_record, schedule_rebuild
 from egressgate.tlog.keys import SigningKey
 from egressgate.transport.environment import Environment, PeerNetwork
+
+# A night of 340 sites is 7 MiB. Its mirrors are saved after the burst, not while sites wait.
+SHARD_TIMING = RaftTiming(max_unsaved_size_bytes=16 << 20)
 
 
 @dataclass(frozen=True, slots=True)
@@ -20,7 +23,7 @@ class ShardSettings:
     shard: str
     key: SigningKey
     vendor_key: str
-    timing: RaftTiming = field(default_factory=RaftTiming)
+    timing: RaftTiming = SHARD_TIMING
 
 
 class ShardReplica:

@@ -18,7 +18,6 @@ DERIVED_STATE_VERSION = 1
 MAX_CONSECUTIVE_REBUILD_COUNT = 3
 # The work that a restart may have to replay. Below it, a transaction stays open across batches.
 MAX_UNSAVED_ENTRY_COUNT = 4096
-MAX_UNSAVED_SIZE_BYTES = 256 << 10
 # SQLite's error message can quote a damaged schema, which Python then fails to decode.
 CORRUPTION_ERRORS = (sqlite3.DatabaseError, UnicodeDecodeError, CorruptStateError)
 _APPLICATION_KIND = EntryKind.APPLICATION.value
@@ -43,8 +42,9 @@ class StateMachine(Protocol):
 
 
 class DerivedState:
-    def __init__(self, disk: Disk, state_machine: StateMachine) -> None:
+    def __init__(self, disk: Disk, state_machine: StateMachine, max_unsaved_size_bytes: int) -> None:
         self._disk = disk
+        self._max_unsaved_size_bytes = max_unsaved_size_bytes
         self._state_machine = state_machine
         self._database: sqlite3.Connection | None = None
         self.is_open = False
@@ -81,7 +81,7 @@ class DerivedState:
         self._unsaved_entry_count += len(entries)
         if (
             self._unsaved_entry_count >= MAX_UNSAVED_ENTRY_COUNT
-            or self._unsaved_size_bytes >= MAX_UNSAVED_SIZE_BYTES
+            or self._unsaved_size_bytes >= self._max_unsaved_size_bytes
         ):
             self.save_state()
         return results

@@ -36,7 +36,7 @@ class RaftNode:
         self._environment = environment
         self._peers = peers
         self._timing = timing
-        self._derived = DerivedState(environment.disk, state_machine)
+        self._derived = DerivedState(environment.disk, state_machine, timing.max_unsaved_size_bytes)
         self._requests = PendingRequests()
         self._calls = CallChannel(peers, environment.random.randrange(1, MAX_NUMBER))
         self._driver: RaftDriver | None = None  # Set once the storage is open.

@@ -28,3 +28,5 @@ class RaftTiming:
     scrub_interval_seconds: float = 10.0
     # How long applied entries wait for their database commit, so that one commit serves a whole release.
     save_delay_seconds: float = 3.0
+    # The applied entries are saved at once at this size, which bounds what a restart has to replay.
+    max_unsaved_size_bytes: int = 256 << 10
