@@ -24,7 +24,6 @@ from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.signedlog.tables import ReportDamage, Table
-from egressgate.tlog.checkpoint import parse_checkpoint
 from egressgate.tlog.merkle import Frontier, hash_leaf
 from egressgate.tlog.note import parse_note
 
@@ -102,6 +101,7 @@ class ShardStore:
         """Do nothing: a delivery waits for its own record, not for a change of state."""
 
     def save_state(self) -> None:
+        self._segment_table.flush_values()
         self._mirror_table.write_values(0, list(self._changed_mirrors.items()))
         self._totals_table.write_values(0, [(0, self.totals)])
         self._changed_mirrors.clear()
@@ -122,11 +122,11 @@ class ShardStore:
         if replay is None or ledger.size != record.start:
             # The leader verified the signatures. Each replica checks the checkpoint against its own tree.
             replay = replay_leaves(ledger, record)
-            if parse_checkpoint(parse_note(record.checkpoint).text) != replay.ledger.build_checkpoint():
+            if not record.checkpoint.startswith(replay.ledger.build_checkpoint().encode() + b"\n"):
                 raise VerificationError("checkpoint-root", "the leaves do not lead to the checkpoint")
         log_id, conflicts = (previous.log_id, previous.conflicts) if previous else (self.totals.log_count, ())
         segment = Segment(ledger.frontier, replay.ledger.size, record_index, record_size_bytes)
-        self._segment_table.write_values(log_id, [(segment.end, segment)])
+        self._segment_table.buffer_values(log_id, [(segment.end, segment)])
         if replay.plans:
             self._plan_table.write_values(0, list(replay.plans.items()))
             self.totals.plan_digests += [

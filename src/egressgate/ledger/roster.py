@@ -73,11 +73,16 @@ class Roster(Statement, frozen=True, kw_only=True, dict=True):
         cosigners: tuple[Replica | Witness, ...] = (*self.replicas, *self.witnesses)
         return tuple(map(parse_verifier_key, (self.log_key, *(cosigner.key for cosigner in cosigners))))
 
+    @functools.cached_property
+    def internal_keys(self) -> tuple[VerifierKey, ...]:
+        """The log key, then the replicas' keys."""
+        return self.signer_keys[: 1 + len(self.replicas)]
+
     def list_replica_keys(self) -> list[VerifierKey]:
-        return list(self.signer_keys[1 : 1 + len(self.replicas)])
+        return list(self.internal_keys[1:])
 
     def list_witness_keys(self) -> list[VerifierKey]:
-        return list(self.signer_keys[1 + len(self.replicas) :])
+        return list(self.signer_keys[len(self.internal_keys) :])
 
     def verify_structure(self) -> None:
         """Check the key types, and that any two witness quorums share at least two witnesses."""
@@ -119,7 +124,7 @@ class Roster(Statement, frozen=True, kw_only=True, dict=True):
         log_key = self.signer_keys[0]
         if checkpoint.origin != log_key.name or checkpoint.encode() != note.text:
             raise VerificationError("checkpoint-origin", f"the note is not a checkpoint of {log_key.name}")
-        signers = verify_signatures(note, [log_key, *self.list_replica_keys()])
+        signers = verify_signatures(note, self.internal_keys)
         if log_key not in signers:
             raise VerificationError("log-signature", f"size {checkpoint.size} lacks the log key's signature")
         if not self.has_replica_quorum(signers):

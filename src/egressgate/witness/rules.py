@@ -1,7 +1,7 @@
 """What a witness cosigns, remembers and adopts. Pure: each function maps a `LogRecord` to its successor."""
 
 import contextlib
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 
 from msgspec.structs import replace
 
@@ -9,7 +9,7 @@ from egressgate.errors import VerificationError
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.roster import Roster
 from egressgate.tlog.checkpoint import Checkpoint, parse_checkpoint
-from egressgate.tlog.keys import VerifierKey, parse_verifier_key
+from egressgate.tlog.keys import VerifierKey
 from egressgate.tlog.merkle import EMPTY_ROOT
 from egressgate.tlog.note import Note, NoteSignature, parse_note, verify_signatures
 from egressgate.witness.store import Conflict, LogRecord
@@ -25,26 +25,33 @@ def read_checkpoint(origin: str, note: str | None) -> Checkpoint:
     return parse_checkpoint(note[: note.index("\n\n") + 1].encode())
 
 
-def select_valid_signatures(note: Note, chain: RosterChain) -> Note:
-    """Return `note` with one valid line per key in `chain`. Anyone can add lines, so no other is stored."""
-    keys = {(key.name, key.key_id): key for roster in chain.rosters for key in _list_signer_keys(roster)}
-    lines: list[NoteSignature] = []
-    for line in note.signatures:
-        if (key := keys.pop((line.name, line.key_id), None)) is not None:
-            with contextlib.suppress(VerificationError):
-                verify_signatures(Note(note.text, (line,)), [key])
-                lines.append(line)
+def select_valid_signatures(
+    note: Note, chain: RosterChain, verified_keys: Collection[VerifierKey] = ()
+) -> Note:
+    """Return `note` with one valid line per key in `chain`. Anyone can add lines, so no other is stored.
+
+    The caller has already verified every line by `verified_keys`.
+    """
+    keys = {(key.name, key.key_id): key for roster in chain.rosters for key in roster.signer_keys}
+    lines = [
+        line
+        for line in note.signatures
+        if (key := keys.pop((line.name, line.key_id), None))
+        and (key in verified_keys or _is_valid_line(note.text, line, key))
+    ]
     return Note(note.text, tuple(lines))
 
 
 def record_if_witnessed(record: LogRecord, note: Note, chain: RosterChain) -> LogRecord:
     """Remember `note` if it is the largest quorum-witnessed checkpoint so far."""
+    key_ids = {line.key_id for line in note.signatures}
+    # Most requests have no witness lines yet.
+    if not any(key.key_id in key_ids for roster in chain.rosters for key in roster.list_witness_keys()):
+        return record
     checkpoint = parse_checkpoint(note.text)
     if checkpoint.size <= read_checkpoint(record.origin, record.witnessed).size:
         return record
-    key_ids = {line.key_id for line in note.signatures}
     for roster in _list_authorized_rosters(chain, record.origin, checkpoint.size):
-        # Most requests have no witness lines yet, and are dismissed here without any verification.
         if roster.has_witness_quorum([key for key in roster.list_witness_keys() if key.key_id in key_ids]):
             valid_note = select_valid_signatures(note, chain)
             with contextlib.suppress(VerificationError):
@@ -84,8 +91,11 @@ def merge_peer_notes(record: LogRecord, peer_notes: Iterable[bytes], chain: Rost
     return record
 
 
-def _list_signer_keys(roster: Roster) -> list[VerifierKey]:
-    return [parse_verifier_key(roster.log_key), *roster.list_replica_keys(), *roster.list_witness_keys()]
+def _is_valid_line(text: bytes, line: NoteSignature, key: VerifierKey) -> bool:
+    try:
+        return key in verify_signatures(Note(text, (line,)), [key])
+    except VerificationError:
+        return False
 
 
 def _list_authorized_rosters(chain: RosterChain, origin: str, size: int) -> list[Roster]:

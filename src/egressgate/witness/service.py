@@ -101,7 +101,7 @@ class WitnessService:
         if origin not in self._logs.sites:
             raise NotFoundError("the witness has no roster for this origin")
         roster = self._logs.sites[origin].chain.roster
-        await self._preverify_claims(list_claims(note, roster.signer_keys[: 1 + len(roster.replicas)]))
+        await self._preverify_claims(list_claims(note, roster.internal_keys))
         await self._logs.wait_until_caught_up(origin)
 
         # 2. The log key and a replica majority of the newest roster signed the checkpoint (403).
@@ -145,8 +145,8 @@ class WitnessService:
         cosignature = self._logs.create_cosignature(note.text)
         self._cosignature_count += 1
         if record.cosigned is None or checkpoint != cosigned:
-            stored_note = rules.select_valid_signatures(note, chain).add_signatures([cosignature])
-            record = replace(record, cosigned=stored_note.encode().decode())
+            valid_note = rules.select_valid_signatures(note, chain, chain.roster.internal_keys)
+            record = replace(record, cosigned=valid_note.add_signatures([cosignature]).encode().decode())
         return record, Response(200, cosignature.encode(), _TEXT_HEADERS)
 
     async def _serve_monitoring(self, request: Request) -> Response:
