@@ -62,8 +62,7 @@ def _import_server(role: Role) -> Server:
 
 def _initialize_libraries() -> None:
     """Run the lazy initialisation that every node would repeat. OpenSSL reseeds after a fork."""
-    for encoding in ("idna", "utf-8-sig"):
-        codecs.lookup(encoding)
+    codecs.lookup("utf-8-sig")
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.load_verify_locations(cadata=create_authority("unused").encode_certificate().decode())
     key = generate_signing_key("unused", KeyType.ED25519)

@@ -82,6 +82,8 @@ class RaftDriver:
         self._is_flush_scheduled = False
         self._timer: asyncio.TimerHandle | None = None
         self._timer_seconds = 0.0
+        # An early timer that is further away than this stays too, because a later heartbeat will move it.
+        self._max_frame_gap_seconds = timing.heartbeat_seconds * timing.idle_heartbeat_factor
         self._save_timer: asyncio.TimerHandle | None = None
 
     @property
@@ -189,14 +191,20 @@ class RaftDriver:
             logger.info("verified by all members in term %d", self.replica.vote.term)
         # 2. Frames leave while this member's own write is in flight.
         core, requests = self.core, self._requests
-        ready = core.take_ready(self._loop.time())
+        now_seconds = self._loop.time()
+        ready = core.take_ready(now_seconds)
         if ready.write is not None:
             self._pending_write = ready.write
             self._wake_writer()
         for member_id, message in ready.messages:
             self._peers.send_frame(member_id, encode_frame(message))
         lead_seconds = core.deadline_seconds - self._timer_seconds
-        if self._timer is None or not 0 <= lead_seconds < MAX_TIMER_LEAD_SECONDS:
+        is_timer_imminent = self._timer_seconds - now_seconds < self._max_frame_gap_seconds
+        if (
+            self._timer is None
+            or lead_seconds < 0
+            or (is_timer_imminent and lead_seconds > MAX_TIMER_LEAD_SECONDS)
+        ):
             self._move_timer()
         # 3. Proposals of an ended leadership fail before another leader's entries can take their indexes.
         requests.track_leadership(core)

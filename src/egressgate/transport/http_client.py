@@ -6,6 +6,7 @@ environment, and there are no redirects, cookies or content encodings.
 
 import asyncio
 import base64
+import encodings.idna  # noqa: F401 - the first request of a process would otherwise wait for this import
 import ssl
 from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import AbstractAsyncContextManager, asynccontextmanager

@@ -10,7 +10,7 @@ import ssl
 import time
 from collections import OrderedDict
 from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager, suppress
+from contextlib import asynccontextmanager
 from dataclasses import dataclass
 from functools import lru_cache, partial
 from http import HTTPStatus
@@ -128,8 +128,6 @@ class _Connection(MessageReader[HttpRequestParser]):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
         self._peer = get_peer_identity(transport)
-        with suppress(OSError):  # The client may already have disconnected.
-            enable_keepalive(transport.get_extra_info("socket"), HTTP_KEEPALIVE_INTERVAL_SECONDS)
         self._server.add_connection(self)
         if self._peer is not None:
             delay_seconds = self._server.limits.max_authenticated_seconds
@@ -287,6 +285,8 @@ async def serve_http(
     """Listen on `address`. On exit, active requests get `DRAIN_TIMEOUT_SECONDS` to finish."""
     server = HttpServer(handler, limits)
     listener = await create_listener(address, partial(_Connection, server), context)
+    for listening_socket in listener.sockets:  # Accepted sockets inherit its options.
+        enable_keepalive(listening_socket, HTTP_KEEPALIVE_INTERVAL_SECONDS)
     server.port = listener.sockets[0].getsockname()[1]
     try:
         yield server

@@ -3,6 +3,7 @@
 import asyncio
 import socket
 import ssl
+from asyncio.trsock import TransportSocket
 from collections.abc import Callable
 
 from egressgate.errors import InputError
@@ -32,7 +33,7 @@ async def create_listener(
         raise InputError(f"cannot listen on {address}: {error.strerror}") from error
 
 
-def enable_keepalive(tcp_socket: socket.socket, interval_seconds: int) -> None:
+def enable_keepalive(tcp_socket: socket.socket | TransportSocket, interval_seconds: int) -> None:
     """Make the kernel probe an idle connection, which also refreshes NAT and firewall state."""
     tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
     tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, interval_seconds)

@@ -1,12 +1,12 @@
 import asyncio
 import contextlib
+import socket
 import ssl
 from contextlib import asynccontextmanager
 
 import pytest
 import uvloop
 from msgspec import structs
-from msgspec.structs import replace
 
 from egressgate.errors import AuthorizationError, InputError, UnavailableError
 from egressgate.transport import http_client
@@ -15,6 +15,7 @@ from egressgate.transport.environment import Request, Response
 from egressgate.transport.http_client import create_internal_client, create_outbound_client
 from egressgate.transport.http_server import ServerLimits, serve_http
 from egressgate.transport.rpc import Router, call_endpoint
+from egressgate.transport.sockets import HTTP_KEEPALIVE_INTERVAL_SECONDS
 from egressgate.transport.tls import create_client_context, create_outbound_context, create_server_context
 from tests.unit.transport.support import ECHO, WAIT_TIMEOUT_SECONDS, Organisation, Text, echo_text, wait_until
 
@@ -294,6 +295,22 @@ def test_oversized_reply_is_refused(organisation, monkeypatch):
             handlers.is_released.set()
             assert (await send_internal(tls, url, request)).body == request.body
             with pytest.raises(UnavailableError, match="exceeds 100 bytes"):
-                await send_internal(tls, url, replace(request, body=bytes(101)))
+                await send_internal(tls, url, structs.replace(request, body=bytes(101)))
+
+    uvloop.run(run())
+
+
+def test_accepted_connection_has_keepalive_probes(organisation):
+    async def run():
+        context = create_server_context(organisation.issue_server(), require_client_certificate=False)
+        async with (
+            serve_http("127.0.0.1:0", Handlers().router, context) as server,
+            create_internal_client(organisation.issue_client(), ["gate"]) as http,
+        ):
+            await http.send_request(f"https://127.0.0.1:{server.port}", GET_PEER, WAIT_TIMEOUT_SECONDS)
+            (connection,) = server.connections
+            get_option = connection.transport.get_extra_info("socket").getsockopt
+            assert get_option(socket.SOL_SOCKET, socket.SO_KEEPALIVE) == 1
+            assert get_option(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE) == HTTP_KEEPALIVE_INTERVAL_SECONDS
 
     uvloop.run(run())
