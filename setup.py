@@ -1,17 +1,20 @@
-"""Builds the releaser's native kernel. Everything else about the package is in pyproject.toml."""
+"""Builds the releaser's native modules. Everything else about the package is in pyproject.toml."""
 
 from pathlib import Path
 
 from setuptools import Extension, setup
 
-SOURCE_DIRECTORY = Path("src/egressgate/releaser/native")
+SOURCE_DIRECTORIES = {
+    "egressgate.releaser._kernel": Path("src/egressgate/releaser/native"),
+    "egressgate.releaser.readers._parquet_runs": Path("src/egressgate/releaser/readers/native"),
+}
 
 setup(
     ext_modules=[
         Extension(
-            "egressgate.releaser._kernel",
-            sources=sorted(map(str, SOURCE_DIRECTORY.glob("*.c"))),
-            depends=sorted(map(str, SOURCE_DIRECTORY.glob("*.h"))),
+            name,
+            sources=sorted(map(str, directory.glob("*.c"))),
+            depends=sorted(map(str, directory.glob("*.h"))),
             # Without fused multiply-add, every processor computes the same totals.
             extra_compile_args=[
                 "-std=c11",
@@ -22,5 +25,6 @@ setup(
                 "-Wextra",
             ],
         )
+        for name, directory in SOURCE_DIRECTORIES.items()
     ]
 )

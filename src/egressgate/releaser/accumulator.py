@@ -1,10 +1,9 @@
 """The Python side of the native kernel, which sums rows per unit, clips each unit and adds the units."""
 
-from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
-from typing import TypeVar
-
-import numpy as np
+from collections import deque
+from collections.abc import Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import contextmanager
 
 from egressgate.errors import InputError
 from egressgate.privacy.accounting import MAX_UNIT_COUNT
@@ -14,10 +13,9 @@ from egressgate.releaser.batches import EncodedBatch
 from egressgate.releaser.layout import Layout
 from egressgate.releaser.results import QueryDiagnostics, RowStatus
 
-Result = TypeVar("Result")
-
 _CAUSE_NAMES = [status.name.lower() for status in RowStatus if status != RowStatus.USED]
 _COUNTER_COUNT = len(RowStatus) + 2
+_MAX_QUEUED_BATCH_COUNT = 4
 
 
 class Accumulator:
@@ -43,20 +41,30 @@ class Accumulator:
             Kernel(code_counts, len(layout.value_columns), groups, shard_index, shard_count)
             for shard_index in range(shard_count)
         ]
-        self._executor = ThreadPoolExecutor(shard_count, "shard")  # It starts no thread until it has work.
+        # A single shard runs on the caller's thread. Otherwise each has one thread, which keeps the order.
+        self._executors = [ThreadPoolExecutor(1, "shard") for _ in range(shard_count) if shard_count > 1]
+        self._additions: deque[Future[None]] = deque()
 
     def close(self) -> None:
-        self._executor.shutdown()
+        for executor in self._executors:
+            executor.shutdown(cancel_futures=True)
 
     def add_batch(self, batch: EncodedBatch) -> None:
-        self._run_shards(
-            lambda kernel: kernel.add_batch(batch.row_count, batch.units, batch.labels, batch.numbers)
-        )
+        """Add `batch`, or queue it. A queued batch that fails makes a later call raise."""
+        arguments = (batch.units, batch.unit_hashes, batch.labels, batch.numbers)
+        with _explain_memory_error():
+            if not self._executors:
+                self._kernels[0].add_batch(*arguments)
+                return
+            for executor, kernel in zip(self._executors, self._kernels, strict=True):
+                self._additions.append(executor.submit(kernel.add_batch, *arguments))
+            while len(self._additions) > _MAX_QUEUED_BATCH_COUNT * len(self._kernels):
+                self._additions.popleft().result()
 
     def clip_and_sum(self) -> dict[str, tuple[bytes, QueryDiagnostics]]:
         """Return each query's totals in payload format, with its diagnostics."""
-        shard_results = np.frombuffer(b"".join(self._run_shards(Kernel.clip_and_sum)), np.int64)
-        values = shard_results.reshape(len(self._kernels), -1).sum(axis=0).tolist()
+        with _explain_memory_error():
+            values = self._sum_shards()
         results, start = {}, 0
         for query in self._queries:
             end = start + query.size
@@ -71,12 +79,22 @@ class Accumulator:
             start = end + _COUNTER_COUNT
         return results
 
-    def _run_shards(self, function: Callable[[Kernel], Result]) -> list[Result]:
-        first_kernel, *other_kernels = self._kernels
-        futures = [self._executor.submit(function, kernel) for kernel in other_kernels]
-        try:
-            return [function(first_kernel), *(future.result() for future in futures)]
-        except MemoryError:
-            raise InputError(
-                "not enough memory for every unit's sums; release fewer queries at a time with --query"
-            ) from None
+    def _sum_shards(self) -> list[int]:
+        if not self._executors:
+            return memoryview(self._kernels[0].clip_and_sum()).cast("q").tolist()
+        shards = zip(self._executors, self._kernels, strict=True)
+        futures = [executor.submit(kernel.clip_and_sum) for executor, kernel in shards]
+        for addition in self._additions:
+            addition.result()
+        shard_values = [memoryview(future.result()).cast("q") for future in futures]
+        return list(map(sum, zip(*shard_values, strict=True)))
+
+
+@contextmanager
+def _explain_memory_error() -> Iterator[None]:
+    try:
+        yield
+    except MemoryError:
+        raise InputError(
+            "not enough memory for every unit's sums; release fewer queries at a time with --query"
+        ) from None

@@ -1,38 +1,57 @@
 """The form in which rows reach the accumulator, whatever file they came from."""
 
-from dataclasses import dataclass
+from collections.abc import Mapping
+from typing import NamedTuple
 
-import numpy as np
 import pyarrow as pa
-from numpy.typing import NDArray
 
+from egressgate.releaser._kernel import hash_keys
 from egressgate.releaser.keys import encode_labels, encode_units
 from egressgate.releaser.layout import Layout
 from egressgate.releaser.numbers import encode_numbers
-from egressgate.releaser.rows import Rows
+from egressgate.releaser.rows import Labels, Rows
+
+# A column that a reader decoded by itself, as consecutive chunks of rows.
+Chunks = tuple[Rows, ...]
 
 
-@dataclass(frozen=True)
-class EncodedBatch:
-    """`labels` and `numbers` follow the layout's columns. `column_names` lists the columns the file had."""
+class EncodedBatch(NamedTuple):
+    """`labels` and `numbers` follow the layout's columns. `missing_names` lists those that the rows lack."""
 
-    row_count: int
     units: Rows
-    labels: tuple[NDArray[np.int32], ...]
-    numbers: tuple[Rows, ...]
-    column_names: list[str]
+    unit_hashes: bytes
+    labels: tuple[Labels, ...]
+    numbers: tuple[Chunks, ...]
+    missing_names: frozenset[str]
+
+    @property
+    def size_bytes(self) -> int:
+        return (
+            self.units.size_bytes
+            + len(self.unit_hashes)
+            + sum(labels.indexes.nbytes for labels in self.labels)
+            + sum(chunk.size_bytes for chunks in self.numbers for chunk in chunks)
+        )
 
 
-def encode_batch(batch: pa.RecordBatch, layout: Layout) -> EncodedBatch:
-    column_names = batch.schema.names
-    arrays = dict(zip(column_names, batch.columns, strict=True))
-    arrays.update(
-        (name, pa.nulls(batch.num_rows)) for name in layout.column_names if name not in column_names
-    )
+def encode_batch(row_count: int, columns: Mapping[str, pa.Array | Chunks], layout: Layout) -> EncodedBatch:
+    """Encode `columns`, whose names are normalized. Only a value column may be Chunks."""
+    missing_names = frozenset(layout.column_names).difference(columns)
+    if missing_names:
+        columns = {**columns, **dict.fromkeys(missing_names, pa.nulls(row_count))}
+    units = encode_units(columns[layout.unit_column], layout.unit_column)
     return EncodedBatch(
-        row_count=batch.num_rows,
-        units=encode_units(arrays[layout.unit_column], layout.unit_column),
-        labels=tuple(encode_labels(arrays[column.name], column) for column in layout.label_columns),
-        numbers=tuple(encode_numbers(arrays[column.name], column) for column in layout.value_columns),
-        column_names=column_names,
+        units=units,
+        unit_hashes=hash_keys(units),
+        labels=tuple(encode_labels(columns[column.name], column) for column in layout.label_columns),
+        numbers=tuple(
+            cells if isinstance(cells := columns[column.name], tuple) else (encode_numbers(cells, column),)
+            for column in layout.value_columns
+        ),
+        missing_names=missing_names,
     )
+
+
+def encode_record_batch(batch: pa.RecordBatch, layout: Layout) -> EncodedBatch:
+    """Encode a batch that has the columns of `layout.column_names`, in that order."""
+    return encode_batch(batch.num_rows, dict(zip(layout.column_names, batch.columns, strict=True)), layout)

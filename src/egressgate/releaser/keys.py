@@ -5,22 +5,14 @@ two would let one contract contribute twice the clipping bound.
 """
 
 import math
+import struct
 from decimal import Decimal
 
-import numpy as np
 import pyarrow as pa
-from numpy.typing import NDArray
 
 from egressgate.errors import InputError
 from egressgate.releaser.layout import NULL_CODE, LabelColumn
-from egressgate.releaser.rows import Rows, build_statuses
-
-_OFFSET_TYPES = {
-    pa.string(): np.int32,
-    pa.binary(): np.int32,
-    pa.large_string(): np.int64,
-    pa.large_binary(): np.int64,
-}
+from egressgate.releaser.rows import TEXT_OFFSET_TYPES, Labels, Rows, view_texts, view_values
 
 
 def format_key(cell: object) -> bytes | None:
@@ -37,18 +29,10 @@ def format_key(cell: object) -> bytes | None:
 
 def encode_units(array: pa.Array, name: str) -> Rows:
     """Return the unit keys as rows of bytes."""
-    array = _convert_to_text(array, name)
-    _, offset_buffer, data_buffer = array.buffers()
-    offsets = np.frombuffer(offset_buffer, _OFFSET_TYPES[array.type], len(array) + 1 + array.offset)
-    return Rows(
-        np.frombuffer(data_buffer or b"", np.uint8),
-        offsets[array.offset :].astype(np.int64),
-        build_statuses(array),
-    )
+    return view_texts(_convert_to_text(array, name))
 
 
-def encode_labels(array: pa.Array, column: LabelColumn) -> NDArray[np.int32]:
-    """Return each row's label code."""
+def encode_labels(array: pa.Array, column: LabelColumn) -> Labels:
     if pa.types.is_dictionary(array.type) and len(array.dictionary) > len(array):
         array = array.dictionary_decode()
     if not pa.types.is_dictionary(array.type):
@@ -60,15 +44,15 @@ def encode_labels(array: pa.Array, column: LabelColumn) -> NDArray[np.int32]:
         for key in _format_cells(array.dictionary, column.name)
     ]
     indexes = array.indices
-    if indexes.null_count:
-        indexes = indexes.cast(pa.int64()).fill_null(len(codes))
-    row_codes: NDArray[np.int32] = np.array([*codes, NULL_CODE], np.int32).take(indexes.to_numpy())
-    return row_codes
+    if indexes.type != pa.int32() or indexes.null_count:
+        indexes = indexes.cast(pa.int32()).fill_null(len(codes))
+        codes.append(NULL_CODE)
+    return Labels(view_values(indexes), memoryview(struct.pack(f"{len(codes)}i", *codes)).cast("i"))
 
 
 def _convert_to_text(array: pa.Array, name: str) -> pa.Array:
-    """Return the canonical text of each cell, in one of the types of _OFFSET_TYPES."""
-    if array.type in _OFFSET_TYPES:
+    """Return the canonical text of each cell, in one of the types of TEXT_OFFSET_TYPES."""
+    if array.type in TEXT_OFFSET_TYPES:
         return array
     if pa.types.is_dictionary(array.type):
         if len(array.dictionary) > len(array):

@@ -72,6 +72,7 @@ class Layout:
     value_columns: tuple[ValueColumn, ...]
     groups: tuple[FilterGroup, ...]
     column_names: tuple[str, ...]
+    vector_only_names: frozenset[str]  # Of the columns that only vector sums read.
     values_per_row: int
 
 
@@ -106,6 +107,7 @@ def compile_layout(encoded_plan: bytes, query_names: frozenset[str]) -> Layout:
         queries_by_filter.setdefault(filter_key, []).append(compile_query(query))
 
     unit_column = normalize_label(plan.privacy_unit)
+    scalar_names = {unit_column, *label_indexes, *(c.name for c in value_widths if not c.is_vector)}
     return Layout(
         queries=queries,
         unit_column=unit_column,
@@ -113,6 +115,7 @@ def compile_layout(encoded_plan: bytes, query_names: frozenset[str]) -> Layout:
         value_columns=tuple(value_widths),
         groups=tuple(FilterGroup(key, tuple(members)) for key, members in queries_by_filter.items()),
         column_names=tuple(dict.fromkeys([unit_column, *label_indexes, *(c.name for c in value_widths)])),
+        vector_only_names=frozenset(column.name for column in value_widths) - scalar_names,
         values_per_row=1 + len(label_columns) + sum(value_widths.values()),
     )
 

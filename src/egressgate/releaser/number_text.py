@@ -1,14 +1,14 @@
 """Parses numbers and vectors that are stored as text. How a cell is read never depends on other cells."""
 
-import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
-from numpy.typing import NDArray
 
 from egressgate.errors import InputError
+from egressgate.releaser._kernel import split_lists
 from egressgate.releaser.results import RowStatus
+from egressgate.releaser.rows import view_texts
 
-_PADDING_CHARACTERS = ' \t\r\n"'
+_PADDING_CHARACTERS = ' \t\r\n"'  # As in native/split_lists.c.
 _NUMBER_PATTERN = r"(?i)^[+-]?((\d+\.?\d*|\.\d+)(e[+-]?\d+)?|inf|infinity|nan)$"
 _NULL_PATTERN = r"(?i)^(|na|n/a|null|none)$"
 
@@ -20,22 +20,24 @@ _DATE_PATTERN = r"^\d+-\d+-\d+$"
 
 
 def split_vectors(texts: pa.Array) -> pa.Array:
-    """Split cells such as `[1, 2]`, `{1,2}`, `[1. 2.]` or `1;2` into lists of text."""
-    texts = pc.ascii_trim(texts, "[]{}() \t\r\n")
-    has_comma = pc.match_substring(texts, ",")
-    if has_comma.false_count:
-        without_comma = pc.invert(has_comma).fill_null(False)
-        separated = pc.replace_substring_regex(texts.filter(without_comma), r"[\s;]+", ",")
-        texts = pc.replace_with_mask(texts, without_comma, separated)
-    return pc.split_pattern(texts, ",")
+    """Split cells such as `[1, 2]`, `{1,2}`, `[1. 2.]` or `1;2` into lists of text without padding."""
+    row_offsets, element_offsets, data = split_lists(view_texts(texts), pa.allocate_buffer)
+    element_count = element_offsets.size // 8 - 1
+    elements = pa.Array.from_buffers(pa.large_string(), element_count, [None, element_offsets, data])
+    offsets = pa.Array.from_buffers(pa.int64(), len(texts) + 1, [None, row_offsets])
+    return pa.LargeListArray.from_arrays(
+        offsets, elements, mask=texts.is_null() if texts.null_count else None
+    )
 
 
-def parse_numbers(
-    texts: pa.Array, name: str, offsets: NDArray[np.int64], statuses: NDArray[np.uint8]
-) -> pa.Array:
-    """Parse `texts` as float64, and record in `statuses` each row with an element that is not a number."""
+def trim_numbers(texts: pa.Array) -> pa.Array:
+    return pc.ascii_trim(texts, _PADDING_CHARACTERS)
+
+
+def parse_numbers(texts: pa.Array, name: str) -> tuple[pa.Array, dict[int, RowStatus]]:
+    """Parse `texts`, which have no padding, as float64. Also return the cause for each that is no number."""
     try:
-        return pc.ascii_trim(texts, _PADDING_CHARACTERS).cast(pa.float64())
+        return texts.cast(pa.float64()), {}
     except pa.ArrowInvalid:
         # The cast is all or nothing, so find the elements at fault.
         texts = pc.utf8_trim(texts, _PADDING_CHARACTERS + "\u00a0\u3000")
@@ -48,14 +50,9 @@ def parse_numbers(
             "or percent sign, or another minus sign or script); save them in the form -1234.5"
         )
     booleans = pc.index_in(others, pa.array(["false", "true"], others.type))
-    is_skipped = _to_mask(booleans.is_null())
-    element_indexes = np.flatnonzero(_to_mask(is_other))[is_skipped]
-    is_null = _to_mask(pc.match_substring_regex(others, _NULL_PATTERN))[is_skipped]
-    row_indexes = np.searchsorted(offsets, element_indexes, side="right") - 1
-    statuses[row_indexes] = np.where(is_null, RowStatus.NULL_VALUE, RowStatus.NOT_A_NUMBER)
-    return pc.replace_with_mask(texts, is_other, booleans.cast(others.type)).cast(pa.float64())
-
-
-def _to_mask(booleans: pa.Array) -> NDArray[np.bool_]:
-    mask: NDArray[np.bool_] = booleans.to_numpy(zero_copy_only=False)
-    return mask
+    is_skipped = booleans.is_null()
+    indexes = pc.indices_nonzero(is_other).filter(is_skipped).to_pylist()
+    is_null = pc.match_substring_regex(others.filter(is_skipped), _NULL_PATTERN)
+    causes = pc.if_else(is_null, int(RowStatus.NULL_VALUE), int(RowStatus.NOT_A_NUMBER)).to_pylist()
+    numbers = pc.replace_with_mask(texts, is_other, booleans.cast(others.type)).cast(pa.float64())
+    return numbers, dict(zip(indexes, causes, strict=True))

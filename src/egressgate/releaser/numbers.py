@@ -1,35 +1,48 @@
-"""Converts a value column of any physical type, text included, to floating-point rows."""
+"""Converts a value column of any physical type, text included, to rows of numbers."""
 
-import numpy as np
+import math
+from bisect import bisect_right
+
 import pyarrow as pa
-from numpy.typing import NDArray
 
 from egressgate.errors import InputError
 from egressgate.releaser.layout import ValueColumn
-from egressgate.releaser.rows import Rows, build_statuses
+from egressgate.releaser.results import RowStatus
+from egressgate.releaser.rows import FORMAT_CODES, Rows, build_statuses, view_values
 
 _TEXT_TYPES = frozenset((pa.string(), pa.large_string(), pa.string_view()))
 
 
 def encode_numbers(array: pa.Array, column: ValueColumn) -> Rows:
-    """Return rows of float32 or float64. A scalar is a row of length 1, and a null element is NaN."""
+    """Return rows of a type in FORMAT_CODES. A scalar is a row of length 1, and a null element is NaN."""
     array = _unwrap_array(array)
     statuses = build_statuses(array)
     elements, offsets = _flatten_rows(array)
     elements = _unwrap_array(elements)
     if elements.type in _TEXT_TYPES:
         # Imported here because pyarrow.compute, which typed files do not need, takes 30 ms to import.
-        from egressgate.releaser.number_text import parse_numbers, split_vectors
+        from egressgate.releaser import number_text
 
         elements = elements.cast(pa.large_string())
         if column.is_vector and array.type in _TEXT_TYPES:
-            elements, offsets = _flatten_rows(split_vectors(elements))
-        elements = parse_numbers(elements, column.name, offsets, statuses)
-    elif not pa.types.is_floating(elements.type) and not pa.types.is_integer(elements.type):
+            elements, offsets = _flatten_rows(number_text.split_vectors(elements))
+        else:
+            elements = number_text.trim_numbers(elements)
+        elements, causes = number_text.parse_numbers(elements, column.name)
+        if causes:
+            statuses = _record_causes(bytearray(statuses or len(array)), offsets, causes)
+    if elements.type not in FORMAT_CODES:
         elements = _cast_numbers(elements, column.name)
-    values = elements.to_numpy(zero_copy_only=False)
-    is_single = values.dtype in (np.float16, np.float32)
-    return Rows(np.require(values, np.float32 if is_single else np.float64, ("C", "A")), offsets, statuses)
+    if elements.null_count and pa.types.is_nested(array.type):
+        elements = _cast_numbers(elements, column.name).fill_null(math.nan)
+    return Rows(len(array), view_values(elements), offsets, statuses)
+
+
+def _record_causes(statuses: bytearray, offsets: memoryview | int, causes: dict[int, RowStatus]) -> bytes:
+    """Give each row the cause of its last element in `causes`, whose keys are ascending element indexes."""
+    for index, cause in causes.items():
+        statuses[index // offsets if isinstance(offsets, int) else bisect_right(offsets, index) - 1] = cause
+    return bytes(statuses)
 
 
 def _unwrap_array(array: pa.Array) -> pa.Array:
@@ -38,22 +51,31 @@ def _unwrap_array(array: pa.Array) -> pa.Array:
     return array.dictionary_decode() if isinstance(array, pa.DictionaryArray) else array
 
 
-def _flatten_rows(array: pa.Array) -> tuple[pa.Array, NDArray[np.int64]]:
-    """Return the elements of all rows and the offset of each row, without a copy if possible."""
+def _flatten_rows(array: pa.Array) -> tuple[pa.Array, memoryview | int]:
+    """Return the elements of all rows and `Rows.offsets`, without a copy if possible."""
     if isinstance(array, pa.FixedSizeListArray):
         width = array.type.list_size
-        offsets = np.arange(len(array) + 1, dtype=np.int64) * width
-        return array.values.slice(array.offset * width, len(array) * width), offsets
+        return array.values.slice(array.offset * width, len(array) * width), width
     if isinstance(array, pa.ListArray | pa.LargeListArray):
-        offsets = array.offsets.to_numpy().astype(np.int64)
-        return array.values[offsets[0] : offsets[-1]], offsets - offsets[0]
-    if isinstance(array, pa.ListViewArray | pa.LargeListViewArray):
-        lengths = array.value_lengths().fill_null(0).to_numpy()
-        return array.flatten(), np.concatenate(([0], np.cumsum(lengths, dtype=np.int64)))
-    return array, np.arange(len(array) + 1, dtype=np.int64)
+        offsets = view_values(array.offsets)
+        if offsets[0] == 0:
+            return array.values[: offsets[-1]], offsets
+    elif not isinstance(array, pa.ListViewArray | pa.LargeListViewArray):
+        return array, 1
+    import pyarrow.compute as pc
+
+    ends = pc.cumulative_sum(array.value_lengths().cast(pa.int64()).fill_null(0))
+    return array.flatten(), view_values(pa.concat_arrays([pa.array([0], pa.int64()), ends]))
 
 
 def _cast_numbers(elements: pa.Array, name: str) -> pa.Array:
-    if not pa.types.is_decimal(elements.type) and elements.type not in (pa.bool_(), pa.null()):
+    kinds = (
+        pa.types.is_floating,
+        pa.types.is_integer,
+        pa.types.is_decimal,
+        pa.types.is_boolean,
+        pa.types.is_null,
+    )
+    if not any(is_kind(elements.type) for is_kind in kinds):
         raise InputError(f"column {name!r} holds values of type {elements.type}, which cannot be summed")
     return elements.cast(pa.float64(), safe=False)

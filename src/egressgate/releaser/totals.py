@@ -4,23 +4,23 @@ import asyncio
 import os
 import threading
 from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
 from functools import partial
 
-import numpy as np
 import pyarrow as pa
 
 from egressgate.errors import InputError, UnavailableError
 from egressgate.privacy.plan import Plan, encode_plan
 from egressgate.releaser.accumulator import Accumulator
-from egressgate.releaser.batches import EncodedBatch, encode_batch
+from egressgate.releaser.batches import EncodedBatch
 from egressgate.releaser.files import FileFormat, Location, OutcomeFile, find_outcome_files
 from egressgate.releaser.layout import Layout, compile_layout
 from egressgate.releaser.read_ahead import read_ahead
 from egressgate.releaser.readers import arrow, delimited, json_lines, parquet
 from egressgate.releaser.readers.base import Segment
-from egressgate.releaser.results import Diagnostics, Totals
+from egressgate.releaser.results import Diagnostics, RowStatus, Totals
+from egressgate.releaser.workers import Workers
 
 _SEGMENT_LISTERS: dict[FileFormat, Callable[[OutcomeFile, Layout], list[Segment]]] = {
     "parquet": parquet.list_segments,
@@ -31,7 +31,7 @@ _SEGMENT_LISTERS: dict[FileFormat, Callable[[OutcomeFile, Layout], list[Segment]
 _MAX_THREAD_COUNT = 8
 _MIN_THREADED_SIZE_BYTES = 32 * 2**20
 _MIN_THREADED_SEGMENT_SIZE_BYTES = 2**20  # The measured break-even (journal/command-times.md).
-_READ_AHEAD_SIZE_BYTES = 256 * 2**20
+_READ_AHEAD_SIZE_BYTES = 128 * 2**20
 
 
 def compute_totals(
@@ -76,7 +76,7 @@ def compute_file_totals(
             segments.extend((file, segment) for segment in _SEGMENT_LISTERS[file.format](file, layout))
     if thread_count is None:
         thread_count = choose_thread_count(files, len(segments))
-    shard_count = max(1, thread_count // 2)  # Decoding needs the other half of the cores.
+    shard_count = max(1, thread_count)
 
     # Batches arrive in file order, so each unit's rows are added in the same order in every run.
     row_count = null_unit_row_count = 0
@@ -89,9 +89,9 @@ def compute_file_totals(
             if cancellation is not None and cancellation.is_set():
                 raise UnavailableError("reading was cancelled")
             accumulator.add_batch(batch)
-            row_count += batch.row_count
-            null_unit_row_count += int(np.count_nonzero(batch.units.statuses))
-            missing_names.difference_update(batch.column_names)
+            row_count += batch.units.row_count
+            null_unit_row_count += (batch.units.statuses or b"").count(RowStatus.NULL_VALUE)
+            missing_names &= batch.missing_names
         if row_count and missing_names:
             raise InputError(f"missing column {min(missing_names)!r}: no JSON Lines row has that key")
         results = accumulator.clip_and_sum()
@@ -103,8 +103,8 @@ def compute_file_totals(
 
 
 def choose_thread_count(files: Sequence[OutcomeFile], segment_count: int) -> int:
-    # JSON Lines and small segments are mostly decoded under the GIL, so threads only add contention.
-    size_bytes = sum(file.size_bytes for file in files if file.format != "jsonl")
+    # Small segments are mostly decoded under the GIL, so threads only add contention.
+    size_bytes = sum(file.size_bytes for file in files)
     if size_bytes < max(_MIN_THREADED_SIZE_BYTES, segment_count * _MIN_THREADED_SEGMENT_SIZE_BYTES):
         return 1
     core_count = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
@@ -117,28 +117,20 @@ def _read_segments(
     if thread_count <= 1:
         for file, segment in segments:
             with _attribute_errors(file):
-                yield from (encode_batch(batch, layout) for batch in segment())
+                yield from segment(Workers())
         return
 
-    def encode_file_batch(file: OutcomeFile, batch: pa.RecordBatch) -> EncodedBatch:
+    def produce_batches(file: OutcomeFile, segment: Segment) -> Iterator[tuple[EncodedBatch, int]]:
         with _attribute_errors(file):
-            return encode_batch(batch, layout)
-
-    def produce_batches(file: OutcomeFile, segment: Segment) -> Iterator[tuple[Future[EncodedBatch], int]]:
-        with _attribute_errors(file):
-            for batch in segment():
-                yield encoders.submit(encode_file_batch, file, batch), batch.nbytes
+            yield from ((batch, batch.size_bytes) for batch in segment(Workers(decoders, thread_count)))
 
     reader_count = max(1, min(thread_count, len(segments)))
     producers = (partial(produce_batches, file, segment) for file, segment in segments)
     with (
-        ThreadPoolExecutor(thread_count, "encoder") as encoders,
+        ThreadPoolExecutor(thread_count, "decoder") as decoders,
         ThreadPoolExecutor(reader_count, "reader") as readers,
-        closing(
-            read_ahead(producers, readers, reader_count, _READ_AHEAD_SIZE_BYTES // reader_count)
-        ) as futures,
     ):
-        yield from (future.result() for future in futures)
+        yield from read_ahead(producers, readers, reader_count, _READ_AHEAD_SIZE_BYTES // reader_count)
 
 
 @contextmanager

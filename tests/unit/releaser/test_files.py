@@ -211,14 +211,38 @@ def test_compressed_arrow_stream_is_read(tmp_path: Path) -> None:
     assert compute_values(PLAN, tmp_path / "a.arrows") == expected
 
 
-@pytest.mark.parametrize("block_length", range(1, 60, 3))
+@pytest.mark.parametrize("block_size_bytes", range(1, 60, 3))
+@pytest.mark.parametrize("line_ending", ["\r\n", "\r"])
 def test_block_may_end_anywhere_in_a_row_with_quoted_newlines(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, block_length: int
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, block_size_bytes: int, line_ending: str
 ) -> None:
-    monkeypatch.setattr("egressgate.releaser.readers.text.BLOCK_LENGTH", block_length)
+    monkeypatch.setattr("egressgate.releaser.readers.text.BLOCK_SIZE_BYTES", block_size_bytes)
     text = CSV.replace("first", '5" disk').replace("second", '"a\n""b"",\n\nc"').replace("[5, ", "[5,\n")
-    (tmp_path / "a.csv").write_bytes(text.replace("\n", "\r\n").encode())
+    (tmp_path / "a.csv").write_bytes(text.replace("\n", line_ending).encode())
     assert compute_values(PLAN, tmp_path) == EXPECTED
+    assert compute_totals(PLAN, tmp_path, thread_count=3) == compute_totals(PLAN, tmp_path)
+
+
+@pytest.mark.parametrize("thread_count", [1, 3])
+@pytest.mark.parametrize("block_size_bytes", range(1, 60, 7))
+def test_block_that_starts_inside_a_quoted_field_is_not_read_as_rows(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, block_size_bytes: int, thread_count: int
+) -> None:
+    (tmp_path / "a.csv").write_text(CSV.replace("second", '"\n' + "8,audit,x,1,\n9,audit,x,$1,\n" * 9 + '"'))
+    expected = compute_totals(PLAN, tmp_path)
+    monkeypatch.setattr("egressgate.releaser.readers.text.BLOCK_SIZE_BYTES", block_size_bytes)
+    assert compute_totals(PLAN, tmp_path, thread_count=thread_count) == expected
+
+
+@pytest.mark.parametrize("block_size_bytes", range(1, 60, 7))
+@pytest.mark.parametrize(("file_format", "message"), [("csv", "row 5 has"), ("jsonl", "line 4 is")])
+def test_error_names_the_row_of_the_file_not_of_the_block(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, block_size_bytes: int, file_format: str, message: str
+) -> None:
+    monkeypatch.setattr("egressgate.releaser.readers.text.BLOCK_SIZE_BYTES", block_size_bytes)
+    (tmp_path / f"a.{file_format}").write_bytes(f"{SAMPLES[file_format]}x\n".replace("\n", "\r\n").encode())
+    with pytest.raises(InputError, match=message):
+        compute_totals(PLAN, tmp_path, thread_count=3)
 
 
 def test_text_that_is_not_a_number_skips_only_its_row(tmp_path: Path) -> None:
@@ -297,7 +321,7 @@ def test_error_in_one_of_many_files_stops_every_thread(tmp_path: Path) -> None:
     with pytest.raises(InputError, match=r"06\.jsonl: line 1"):
         compute_totals(PLAN, tmp_path, thread_count=4)
     assert not [
-        thread for thread in threading.enumerate() if thread.name.startswith(("reader", "encoder", "shard"))
+        thread for thread in threading.enumerate() if thread.name.startswith(("reader", "decoder", "shard"))
     ]
 
 

@@ -1,25 +1,41 @@
 /* Adds a batch to the cells.
  *
  * Every row touches a hash slot, a unit record and a cell at random addresses. Rows therefore move through
- * the steps in blocks, and each step prefetches what the next one reads, so that the cache misses overlap.
+ * the steps in blocks. Each step is a short loop over rows, which prefetches what the next step reads, so
+ * that the cache misses overlap and the branches are predictable.
  */
 #include <string.h>
 
 #include "kernel.h"
 
 enum {
-    BLOCK_ROW_COUNT = 256,
+    SLICE_ROW_COUNT = 16,
     CACHE_LINE_BYTES = 64,
-    CELL_PREFETCH_DISTANCE_ROWS = 6,
-    MAX_CELL_PREFETCH_BYTES = 1024, /* The hardware prefetcher follows a longer cell by itself. */
+    MAX_PREFETCH_BYTES = 1024, /* The hardware prefetcher follows a longer cell or vector by itself. */
 };
 
+/* The rows of a block that pass some filter and whose units belong to this shard. */
 typedef struct {
-    size_t row;
-    GroupMask groups;
-    uint64_t hash;
-    char **cells;
-} MatchedRow;
+    size_t count;
+    size_t rows[BLOCK_ROW_COUNT];
+    char **unit_cells[BLOCK_ROW_COUNT];
+} Matches;
+
+/* Rows that pass one group's filter, in ascending order, each with its unit's cell. */
+typedef struct {
+    size_t count;
+    const size_t *rows;
+    char *const *cells;
+} Slice;
+
+/* The compiler would drop a call to a function that only prefetches. */
+#define PREFETCHING static inline __attribute__((always_inline))
+
+PREFETCHING void prefetch_range(const char *start, size_t size_bytes) {
+    const char *end = start + (size_bytes < MAX_PREFETCH_BYTES ? size_bytes : MAX_PREFETCH_BYTES);
+    for (; start < end; start += CACHE_LINE_BYTES) __builtin_prefetch(start);
+    __builtin_prefetch(end - 1);
+}
 
 /* Return false if any element is NaN or infinite. This tests the exponent bits, which compilers vectorise. */
 static bool is_finite_float32(const char *elements, size_t count) {
@@ -43,15 +59,25 @@ static bool is_finite_float64(const char *elements, size_t count) {
 }
 
 static RowStatus add_numbers(double *restrict sums, size_t size, const Rows *numbers, size_t row) {
-    if (numbers->statuses[row] != ROW_USED) return numbers->statuses[row];
-    if ((size_t)(numbers->offsets[row + 1] - numbers->offsets[row]) != size) return ROW_WRONG_LENGTH;
-    const char *elements = numbers->elements + (size_t)numbers->offsets[row] * numbers->element_size_bytes;
-    if (numbers->element_size_bytes == sizeof(float)) {
+    if (get_status(numbers, row) != ROW_USED) return get_status(numbers, row);
+    size_t offset = get_offset(numbers, row);
+    if (get_offset(numbers, row + 1) - offset != size) return ROW_WRONG_LENGTH;
+    const void *elements = numbers->elements + offset * numbers->element_size_bytes;
+    bool is_32_bit = numbers->element_size_bytes == 4;
+    if (numbers->is_integer && is_32_bit) {
+        for (size_t index = 0; index < size; index++)
+            sums[index] += ((const UnalignedInt32 *)elements)[index];
+    } else if (numbers->is_integer) {
+        for (size_t index = 0; index < size; index++)
+            sums[index] += (double)((const UnalignedInt64 *)elements)[index];
+    } else if (is_32_bit) {
         if (!is_finite_float32(elements, size)) return ROW_NON_FINITE;
-        for (size_t index = 0; index < size; index++) sums[index] += ((const float *)elements)[index];
+        for (size_t index = 0; index < size; index++)
+            sums[index] += ((const UnalignedFloat32 *)elements)[index];
     } else {
         if (!is_finite_float64(elements, size)) return ROW_NON_FINITE;
-        for (size_t index = 0; index < size; index++) sums[index] += ((const double *)elements)[index];
+        for (size_t index = 0; index < size; index++)
+            sums[index] += ((const UnalignedFloat64 *)elements)[index];
     }
     return ROW_USED;
 }
@@ -69,127 +95,166 @@ static bool increment_sparse_bin(Kernel *kernel, SparseBin **head, size_t bin) {
     return true;
 }
 
-static bool add_row_to_cell(Kernel *kernel, Group *group, char *cell, const Batch *batch, size_t row) {
+static void add_to_sums(Query *query, Rows numbers, Slice slice) {
+    size_t size = query->size, cell_offset = query->cell_offset;
+    for (size_t index = 0; index < slice.count; index++) {
+        double *sums = (double *)(slice.cells[index] + cell_offset);
+        /* A constant size removes the loops for a scalar. */
+        RowStatus status = size == 1 ? add_numbers(sums, 1, &numbers, slice.rows[index])
+                                     : add_numbers(sums, size, &numbers, slice.rows[index]);
+        if (status != ROW_USED) query->row_counts[status]++;
+    }
+}
+
+static bool add_to_histograms(Kernel *kernel, Query *query, Labels labels, Slice slice) {
+    const int32_t *bins_by_code = query->bins_by_code;
+    size_t cell_offset = query->cell_offset;
+    bool is_dense = query->kind == KIND_DENSE_HISTOGRAM;
+    for (size_t index = 0; index < slice.count; index++) {
+        void *state = slice.cells[index] + cell_offset;
+        int32_t code = get_code(&labels, slice.rows[index]), bin = bins_by_code[code];
+        if (bin < 0) {
+            query->row_counts[code == NULL_CODE ? ROW_NULL_VALUE : ROW_UNLISTED_CATEGORY]++;
+        } else if (is_dense) {
+            uint32_t *counter = (uint32_t *)state + bin;
+            *counter += *counter != UINT32_MAX;
+        } else if (!increment_sparse_bin(kernel, state, (size_t)bin)) {
+            return false;
+        }
+    }
+    return true;
+}
+
+static bool add_slice(Kernel *kernel, const Group *group, const Batch *batch, Slice slice) {
     for (Query *query = group->queries; query < group->queries + group->query_count; query++) {
-        void *state = cell + query->cell_offset;
-        RowStatus status = ROW_USED;
         if (query->kind == KIND_COUNT) {
-            *(double *)state += 1;
+            for (size_t index = 0; index < slice.count; index++)
+                *(double *)(slice.cells[index] + query->cell_offset) += 1;
         } else if (query->kind == KIND_SUM) {
-            status = add_numbers(state, query->size, &batch->numbers[query->column_index], row);
-        } else {
-            int32_t code = batch->labels[query->column_index][row];
-            int32_t bin = query->bins_by_code[code];
-            if (bin < 0) {
-                status = code == NULL_CODE ? ROW_NULL_VALUE : ROW_UNLISTED_CATEGORY;
-            } else if (query->kind == KIND_DENSE_HISTOGRAM) {
-                uint32_t *counter = (uint32_t *)state + bin;
-                *counter += *counter != UINT32_MAX;
-            } else if (!increment_sparse_bin(kernel, state, (size_t)bin)) {
-                return false;
+            add_to_sums(query, *batch->numbers[query->column_index], slice);
+        } else if (!add_to_histograms(kernel, query, batch->labels[query->column_index], slice)) {
+            return false;
+        }
+    }
+    return true;
+}
+
+PREFETCHING void prefetch_slice(const Group *group, const Batch *batch, Slice slice) {
+    for (size_t index = 0; index < slice.count; index++)
+        prefetch_range(slice.cells[index], group->cell_size_bytes);
+    for (const Query *query = group->queries; query < group->queries + group->query_count; query++) {
+        if (query->kind != KIND_SUM || query->size == 1) continue;
+        const Rows *numbers = batch->numbers[query->column_index];
+        for (size_t index = 0; index < slice.count; index++) {
+            size_t offset = get_offset(numbers, slice.rows[index]);
+            prefetch_range(numbers->elements + offset * numbers->element_size_bytes,
+                           query->size * numbers->element_size_bytes);
+        }
+    }
+}
+
+/* Step 1: find the matches, and list each in the groups whose filters it passes. */
+static void match_rows(Kernel *kernel, const Batch *batch, size_t start, size_t end, Matches *matches) {
+    /* This loop has no branch, which would be mispredicted for about every second row. */
+    size_t shard_row_count = 0, match_count = 0;
+    for (size_t row = start; row < end; row++) {
+        uint64_t hash = (uint64_t)batch->unit_hashes[row];
+        matches->rows[shard_row_count] = row;
+        shard_row_count += ((hash >> 32) * kernel->shard_count >> 32 == kernel->shard_index) &
+                           (get_status(&batch->units, row) == ROW_USED);
+    }
+    GroupMask masks[BLOCK_ROW_COUNT];
+    for (size_t index = 0; index < shard_row_count; index++) masks[index] = kernel->all_groups;
+    for (size_t column = 0; column < kernel->label_column_count; column++) {
+        const GroupMask *masks_by_code = kernel->label_columns[column].masks_by_code;
+        for (size_t index = 0; masks_by_code != NULL && index < shard_row_count; index++) {
+            GroupMask accepted = masks_by_code[get_code(&batch->labels[column], matches->rows[index])];
+            for (int word = 0; word < MASK_WORD_COUNT; word++)
+                masks[index].words[word] &= accepted.words[word];
+        }
+    }
+    Group *groups = kernel->groups;
+    size_t word_count = (kernel->group_count + 63) / 64;
+    for (size_t index = 0; index < shard_row_count; index++) {
+        bool is_match = false;
+        for (size_t word = 0; word < word_count; word++) {
+            for (uint64_t bits = masks[index].words[word]; bits != 0; bits &= bits - 1) {
+                Group *group = &groups[64 * word + (size_t)__builtin_ctzll(bits)];
+                group->match_indexes[group->match_count++] = (uint16_t)match_count;
+                is_match = true;
             }
         }
-        query->row_counts[status]++;
+        matches->rows[match_count] = matches->rows[index];
+        match_count += is_match;
     }
-    return true;
+    matches->count = match_count;
 }
 
-/* Remove and return the lowest group in `mask`, or return -1 if it is empty. */
-static int pop_group(GroupMask *mask) {
-    for (int index = 0; index < MASK_WORD_COUNT; index++) {
-        uint64_t word = mask->words[index];
-        if (word != 0) {
-            mask->words[index] = word & (word - 1);
-            return 64 * index + __builtin_ctzll(word);
-        }
-    }
-    return -1;
-}
-
-/* Step 1: keep the rows that pass some filter and whose unit belongs to this shard. */
-static size_t match_rows(const Kernel *kernel, const Batch *batch, size_t start, size_t end,
-                         MatchedRow *matches) {
-    size_t match_count = 0;
-    for (size_t row = start; row < end; row++) {
-        GroupMask groups = kernel->all_groups;
-        for (size_t column = 0; column < kernel->label_column_count; column++) {
-            const GroupMask *masks = kernel->label_columns[column].masks_by_code;
-            if (masks == NULL) continue;
-            const GroupMask *accepted = &masks[batch->labels[column][row]];
-            for (int index = 0; index < MASK_WORD_COUNT; index++)
-                groups.words[index] &= accepted->words[index];
-        }
-        uint64_t any_group = 0;
-        for (int index = 0; index < MASK_WORD_COUNT; index++) any_group |= groups.words[index];
-        if (any_group == 0 || batch->units.statuses[row] != ROW_USED) continue;
-        const int64_t *offsets = &batch->units.offsets[row];
-        uint64_t hash =
-            kernel->hash_key(batch->units.elements + offsets[0], (size_t)(offsets[1] - offsets[0]));
-        if ((hash >> 32) * kernel->shard_count >> 32 != kernel->shard_index) continue;
-        __builtin_prefetch(key_table_get_first_slot(&kernel->units, hash));
-        matches[match_count++] = (MatchedRow){.row = row, .groups = groups, .hash = hash};
-    }
-    return match_count;
-}
-
-/* Step 2: find or create each row's unit. */
-static bool find_units(Kernel *kernel, const Rows *units, MatchedRow *matches, size_t match_count) {
-    for (MatchedRow *match = matches; match < matches + match_count; match++) {
-        const char *record = key_table_get_first_slot(&kernel->units, match->hash)->record;
+/* Step 2: find or create each match's unit. */
+static bool find_units(KeyTable *table, const Batch *batch, Matches *matches) {
+    const UnalignedInt64 *hashes = batch->unit_hashes;
+    Rows units = batch->units;
+    for (size_t index = 0; index < matches->count; index++)
+        __builtin_prefetch(key_table_get_first_slot(table, (uint64_t)hashes[matches->rows[index]]));
+    for (size_t index = 0; index < matches->count; index++) {
+        const char *record = key_table_get_first_slot(table, (uint64_t)hashes[matches->rows[index]])->record;
         if (record == NULL) continue;
         __builtin_prefetch(record);
-        __builtin_prefetch(record + kernel->units.value_size_bytes);
-        __builtin_prefetch(record + kernel->units.value_size_bytes + CACHE_LINE_BYTES / 2);
+        __builtin_prefetch(record + table->value_size_bytes);
+        __builtin_prefetch(record + table->value_size_bytes + CACHE_LINE_BYTES / 2);
     }
-    for (MatchedRow *match = matches; match < matches + match_count; match++) {
-        const int64_t *offsets = &units->offsets[match->row];
-        size_t key_size_bytes = (size_t)(offsets[1] - offsets[0]);
-        match->cells = key_table_find_or_insert(&kernel->units, match->hash, units->elements + offsets[0],
-                                                key_size_bytes);
-        if (match->cells == NULL) return false;
+    for (size_t index = 0; index < matches->count; index++) {
+        size_t row = matches->rows[index], offset = get_offset(&units, row);
+        matches->unit_cells[index] = key_table_find_or_insert(
+            table, (uint64_t)hashes[row], units.elements + offset, get_offset(&units, row + 1) - offset);
+        if (matches->unit_cells[index] == NULL) return false;
     }
     return true;
 }
 
-/* Step 3: create the row's missing cells, and prefetch them all. */
-static bool prepare_cells(Kernel *kernel, const MatchedRow *match) {
-    GroupMask groups = match->groups;
-    for (int index; (index = pop_group(&groups)) >= 0;) {
-        Group *group = &kernel->groups[index];
-        char *cell = match->cells[index];
-        if (cell == NULL) {
-            if ((cell = arena_allocate(&kernel->cells, group->cell_size_bytes)) == NULL) return false;
-            *(Group **)cell = group;
-            match->cells[index] = cell;
+/* Step 3: find or create the cell of each of the group's matches, and add the row to it. */
+static bool add_matches(Kernel *kernel, size_t group_index, const Batch *batch, const Matches *matches) {
+    Group *group = &kernel->groups[group_index];
+    size_t rows[BLOCK_ROW_COUNT], count = group->match_count;
+    char *cells[BLOCK_ROW_COUNT];
+    for (size_t index = 0; index < count; index++) {
+        char **cell = &matches->unit_cells[group->match_indexes[index]][group_index];
+        if (*cell == NULL) {
+            if ((*cell = arena_allocate(&kernel->cells, group->cell_size_bytes)) == NULL) return false;
+            *(Group **)*cell = group;
         }
-        size_t size_bytes = group->cell_size_bytes;
-        if (size_bytes > MAX_CELL_PREFETCH_BYTES) size_bytes = MAX_CELL_PREFETCH_BYTES;
-        for (size_t offset = 0; offset < size_bytes; offset += CACHE_LINE_BYTES)
-            __builtin_prefetch(cell + offset, 1);
-        __builtin_prefetch(cell + size_bytes - 1, 1);
+        rows[index] = matches->rows[group->match_indexes[index]];
+        cells[index] = *cell;
+    }
+    group->row_count += (int64_t)count;
+    group->match_count = 0;
+    for (size_t start = 0; start < count; start += SLICE_ROW_COUNT) {
+        Slice slice = {count - start < SLICE_ROW_COUNT ? count - start : SLICE_ROW_COUNT, &rows[start],
+                       &cells[start]};
+        prefetch_slice(group, batch, slice);
+        if (!add_slice(kernel, group, batch, slice)) return false;
     }
     return true;
 }
 
-/* Step 4: add the row to each of its cells. */
-static bool add_row(Kernel *kernel, const Batch *batch, MatchedRow *match) {
-    for (int index; (index = pop_group(&match->groups)) >= 0;) {
-        if (!add_row_to_cell(kernel, &kernel->groups[index], match->cells[index], batch, match->row))
-            return false;
+/* Select each number column's chunk for row `start`, and return the end of the block that starts there. */
+static size_t start_block(const Kernel *kernel, Batch *batch, size_t start) {
+    size_t end = batch->row_count - start < BLOCK_ROW_COUNT ? batch->row_count : start + BLOCK_ROW_COUNT;
+    for (size_t column = 0; column < kernel->number_column_count; column++) {
+        while (batch->numbers[column]->end_row <= start) batch->numbers[column]++;
+        if (batch->numbers[column]->end_row < end) end = batch->numbers[column]->end_row;
     }
-    return true;
+    return end;
 }
 
-bool kernel_add_batch(Kernel *kernel, const Batch *batch) {
-    MatchedRow matches[BLOCK_ROW_COUNT];
-    for (size_t start = 0; start < batch->row_count; start += BLOCK_ROW_COUNT) {
-        size_t end = batch->row_count - start < BLOCK_ROW_COUNT ? batch->row_count : start + BLOCK_ROW_COUNT;
-        size_t match_count = match_rows(kernel, batch, start, end, matches);
-        if (!find_units(kernel, &batch->units, matches, match_count)) return false;
-        for (size_t index = 0; index < match_count + CELL_PREFETCH_DISTANCE_ROWS; index++) {
-            if (index < match_count && !prepare_cells(kernel, &matches[index])) return false;
-            if (index < CELL_PREFETCH_DISTANCE_ROWS) continue;
-            if (!add_row(kernel, batch, &matches[index - CELL_PREFETCH_DISTANCE_ROWS])) return false;
+MULTIVERSIONED bool kernel_add_batch(Kernel *kernel, Batch *batch) {
+    Matches matches;
+    for (size_t start = 0, end; start < batch->row_count; start = end) {
+        end = start_block(kernel, batch, start);
+        match_rows(kernel, batch, start, end, &matches);
+        if (!find_units(&kernel->units, batch, &matches)) return false;
+        for (size_t index = 0; index < kernel->group_count; index++) {
+            if (!add_matches(kernel, index, batch, &matches)) return false;
         }
     }
     return true;

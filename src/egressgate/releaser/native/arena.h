@@ -15,6 +15,10 @@ typedef struct {
     ArenaChunk *newest;
 } Arena;
 
+static inline size_t round_up_to_8(size_t size_bytes) {
+    return (size_bytes + 7) / 8 * 8;
+}
+
 /* Return `size_bytes` (a multiple of 8) of zeroed memory, or NULL if there is no memory. */
 void *arena_allocate(Arena *arena, size_t size_bytes);
 void arena_free(Arena *arena);

@@ -2,7 +2,6 @@
 #include <float.h>
 #include <math.h>
 #include <stdlib.h>
-#include <string.h>
 
 #include "kernel.h"
 
@@ -83,7 +82,7 @@ static void add_unit(const Query *query, const void *state, double *scratch, int
     }
 }
 
-bool kernel_clip_and_sum(const Kernel *kernel, int64_t *results) {
+MULTIVERSIONED bool kernel_clip_and_sum(const Kernel *kernel, int64_t *results) {
     double *scratch = malloc(kernel->result_count * (sizeof(double) + sizeof(int32_t)));
     if (scratch == NULL) return false;
     int32_t *grid = (int32_t *)(scratch + kernel->result_count);
@@ -99,7 +98,12 @@ bool kernel_clip_and_sum(const Kernel *kernel, int64_t *results) {
     free(scratch);
     for (const Group *group = kernel->groups; group < kernel->groups + kernel->group_count; group++) {
         for (const Query *query = group->queries; query < group->queries + group->query_count; query++) {
-            memcpy(results + query->result_offset + query->size, query->row_counts, sizeof query->row_counts);
+            int64_t *counters = results + query->result_offset + query->size;
+            counters[ROW_USED] = group->row_count;
+            for (int status = ROW_USED + 1; status < ROW_STATUS_COUNT; status++) {
+                counters[status] = query->row_counts[status];
+                counters[ROW_USED] -= query->row_counts[status];
+            }
         }
     }
     return true;

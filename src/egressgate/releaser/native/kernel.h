@@ -5,7 +5,7 @@
  * time, in row order, so a unit's sums depend on no other unit, batch boundary or thread. Sums across units
  * are exact integers.
  *
- * Nothing here calls Python. module.c checks every index and offset before the kernel sees it.
+ * Nothing here calls Python. batch.c checks every index and offset before the kernel sees it.
  */
 #pragma once
 
@@ -14,6 +14,20 @@
 #define GRID_BOUND (INT64_C(1) << 30) /* As in privacy/accounting.py. */
 
 enum { MAX_GROUP_COUNT = 256, MASK_WORD_COUNT = MAX_GROUP_COUNT / 64, NULL_CODE = 0 };
+enum { BLOCK_ROW_COUNT = 1024 }; /* The rows that add_rows.c takes through its steps together. */
+
+/* Values are read where a file's page has them, at any address. */
+typedef int32_t UnalignedInt32 __attribute__((aligned(1), may_alias));
+typedef int64_t UnalignedInt64 __attribute__((aligned(1), may_alias));
+typedef float UnalignedFloat32 __attribute__((aligned(1), may_alias));
+typedef double UnalignedFloat64 __attribute__((aligned(1), may_alias));
+
+/* Compile a function and its callees for each vector width. IEEE 754 gives every version the same results. */
+#if defined(__x86_64__) && defined(__GLIBC__) && !defined(__clang__)
+#define MULTIVERSIONED __attribute__((flatten, target_clones("avx512f", "avx2", "default")))
+#else
+#define MULTIVERSIONED
+#endif
 
 /* As in results.RowStatus. */
 typedef enum {
@@ -51,13 +65,16 @@ typedef struct {
     int32_t *bins_by_code; /* Histograms only; -1 for a code that is not a category. */
     size_t cell_offset;
     size_t result_offset;
-    int64_t row_counts[ROW_STATUS_COUNT];
+    int64_t row_counts[ROW_STATUS_COUNT]; /* Of skipped rows; the rest of the group's rows were used. */
 } Query;
 
 typedef struct {
     Query *queries;
     size_t query_count;
     size_t cell_size_bytes;
+    int64_t row_count;
+    size_t match_count; /* With `match_indexes`, the group's rows in the block that is being added. */
+    uint16_t match_indexes[BLOCK_ROW_COUNT];
 } Group;
 
 /* Bit g is set if group g accepts a row. */
@@ -76,6 +93,7 @@ typedef struct {
     GroupMask all_groups;
     LabelColumn *label_columns;
     size_t label_column_count;
+    size_t number_column_count;
     size_t result_count;
     Arena cells;          /* Each is a pointer to its Group, then the state of each query. */
     KeyTable units;       /* From a unit's key to its cell in each group: char *[group_count]. */
@@ -86,23 +104,54 @@ typedef struct {
     uint64_t (*hash_key)(const void *key, size_t size_bytes);
 } Kernel;
 
-/* Row i is the elements from offsets[i] to offsets[i + 1], unless statuses[i] is not ROW_USED. */
+/* A column's values for the rows of a batch from `start_row` to `end_row`. The accessors are below. */
 typedef struct {
+    size_t start_row;
+    size_t end_row;
     const char *elements;
-    size_t element_size_bytes; /* 1 for unit keys; 4 or 8 for floating-point numbers. */
-    const int64_t *offsets;
-    const uint8_t *statuses;
+    size_t element_count;
+    size_t element_size_bytes;
+    bool is_integer;
+    const void *offsets;      /* One more than the rows, or NULL if every row has `width` elements. */
+    size_t offset_size_bytes; /* 4 or 8. */
+    size_t width;
+    const uint8_t *statuses; /* NULL if every row has ROW_USED. */
 } Rows;
+
+/* A dictionary-encoded label column. */
+typedef struct {
+    const UnalignedInt32 *indexes;
+    const UnalignedInt32 *codes;
+    size_t dictionary_size;
+} Labels;
 
 typedef struct {
     size_t row_count;
     Rows units;
-    const int32_t **labels;
-    Rows *numbers;
+    const UnalignedInt64 *unit_hashes;
+    Labels *labels;
+    Rows **numbers; /* For each column, consecutive chunks that together cover the batch. */
 } Batch;
 
-/* Return false if there is no memory; the kernel's sums are then incomplete. */
-bool kernel_add_batch(Kernel *kernel, const Batch *batch);
+/* Return the index of the row's first element. For `end_row`, return the end of the last row. */
+static inline size_t get_offset(const Rows *rows, size_t row) {
+    size_t index = row - rows->start_row;
+    if (rows->offsets == NULL) return index * rows->width;
+    if (rows->offset_size_bytes == sizeof(int32_t))
+        return (size_t)((const UnalignedInt32 *)rows->offsets)[index];
+    return (size_t)((const UnalignedInt64 *)rows->offsets)[index];
+}
+
+static inline RowStatus get_status(const Rows *rows, size_t row) {
+    return rows->statuses == NULL ? ROW_USED : rows->statuses[row - rows->start_row];
+}
+
+static inline int32_t get_code(const Labels *labels, size_t row) {
+    return labels->codes[labels->indexes[row]];
+}
+
+/* Return false if there is no memory; the kernel's sums are then incomplete. Advances `batch->numbers`. */
+bool kernel_add_batch(Kernel *kernel, Batch *batch);
 
 /* Write the results of every query of every group to the zeroed `results`. Return false if there is no
  * memory. */

@@ -44,7 +44,7 @@ void *key_table_find_or_insert(KeyTable *table, uint64_t hash, const char *key, 
             return record;
         }
     }
-    char *record = arena_allocate(&table->records, key_offset + (key_size_bytes + 7) / 8 * 8);
+    char *record = arena_allocate(&table->records, key_offset + round_up_to_8(key_size_bytes));
     if (record == NULL) return NULL;
     *(size_t *)(record + table->value_size_bytes) = key_size_bytes;
     memcpy(record + key_offset, key, key_size_bytes);

@@ -1,9 +1,6 @@
-/* The Python type `Kernel` (see _kernel.pyi). It checks every argument, then runs the kernel without the GIL.
- */
-#define PY_SSIZE_T_CLEAN
-#include <Python.h>
-
-#include "kernel.h"
+/* The Python module (see _kernel.pyi). It checks every argument, then runs the kernel without the GIL. */
+#include "batch.h"
+#include "split_lists.h"
 
 enum { MAX_DENSE_BIN_COUNT = 64, MAX_QUERY_SIZE = 65536, MAX_CODE_COUNT = 1 << 24 };
 
@@ -11,28 +8,12 @@ typedef struct {
     PyObject_HEAD
     Kernel kernel;
     Arena configuration; /* Owns the groups, queries, label columns and their lookup tables. */
-    size_t number_column_count;
     bool is_unavailable; /* While a call runs without the GIL, and after a batch was only partly added. */
 } KernelObject;
-
-static bool require(bool condition, const char *message) {
-    if (!condition && !PyErr_Occurred()) PyErr_SetString(PyExc_ValueError, message);
-    return condition;
-}
 
 /* Python's own keyed hash: whoever writes the rows cannot choose keys that collide. It needs no GIL. */
 static uint64_t hash_key(const void *key, size_t size_bytes) {
     return (uint64_t)PyHash_GetFuncDef()->hash(key, (Py_ssize_t)size_bytes);
-}
-
-static size_t round_up_to_8(size_t size_bytes) {
-    return (size_bytes + 7) / 8 * 8;
-}
-
-static void *allocate_array(Arena *arena, size_t count, size_t item_size_bytes) {
-    void *array = arena_allocate(arena, round_up_to_8(count * item_size_bytes));
-    if (array == NULL) PyErr_NoMemory();
-    return array;
 }
 
 /* Construction */
@@ -81,7 +62,7 @@ static bool parse_query(KernelObject *self, PyObject *definition, Group *group, 
     }
     query->kind = strcmp(kind, "count") == 0 ? KIND_COUNT : KIND_SUM;
     group->cell_size_bytes += query->size * sizeof(double);
-    return require(query->kind == KIND_COUNT || query->column_index < self->number_column_count,
+    return require(query->kind == KIND_COUNT || query->column_index < self->kernel.number_column_count,
                    "unknown number column");
 }
 
@@ -139,7 +120,7 @@ static bool parse_arguments(KernelObject *self, PyObject *arguments) {
         !require(PyTuple_GET_SIZE(groups) <= MAX_GROUP_COUNT, "too many groups")) {
         return false;
     }
-    self->number_column_count = (size_t)number_column_count;
+    kernel->number_column_count = (size_t)number_column_count;
     kernel->shard_index = (size_t)shard_index;
     kernel->shard_count = (size_t)shard_count;
     kernel->hash_key = hash_key;
@@ -181,104 +162,48 @@ static void destroy_kernel(PyObject *object) {
 
 /* add_batch */
 
-/* The buffers that a batch points into, held until the kernel has finished with them. */
-typedef struct {
-    Py_buffer *items;
-    size_t count;
-} Views;
-
-/* Acquire a contiguous, aligned array whose struct format code is one of `formats`. */
-static const Py_buffer *acquire_array(Views *views, PyObject *array, const char *formats) {
-    Py_buffer *view = &views->items[views->count];
-    if (PyObject_GetBuffer(array, view, PyBUF_C_CONTIGUOUS | PyBUF_FORMAT) < 0) return NULL;
-    views->count++;
-    bool is_valid = view->ndim == 1 && strlen(view->format) == 1 &&
-                    strchr(formats, view->format[0]) != NULL &&
-                    (view->len == 0 || (uintptr_t)view->buf % (size_t)view->itemsize == 0);
-    return require(is_valid, "an array has the wrong type or alignment") ? view : NULL;
-}
-
-static bool parse_rows(Views *views, PyObject *arrays, const char *formats, size_t row_count, Rows *rows) {
-    if (!require(PyTuple_Check(arrays) && PyTuple_GET_SIZE(arrays) == 3, "rows are a tuple of 3 arrays"))
-        return false;
-    const Py_buffer *elements, *offsets, *statuses;
-    if ((elements = acquire_array(views, PyTuple_GET_ITEM(arrays, 0), formats)) == NULL ||
-        (offsets = acquire_array(views, PyTuple_GET_ITEM(arrays, 1), sizeof(long) == 8 ? "lq" : "q")) ==
-            NULL ||
-        (statuses = acquire_array(views, PyTuple_GET_ITEM(arrays, 2), "B")) == NULL ||
-        !require((size_t)offsets->shape[0] == row_count + 1 && (size_t)statuses->shape[0] == row_count,
-                 "the columns differ in length")) {
-        return false;
-    }
-    *rows = (Rows){elements->buf, (size_t)elements->itemsize, offsets->buf, statuses->buf};
-    bool is_valid = rows->offsets[0] >= 0 && rows->offsets[row_count] <= elements->shape[0];
-    for (size_t row = 0; row < row_count; row++) {
-        is_valid &= (rows->offsets[row] <= rows->offsets[row + 1]) & (rows->statuses[row] < ROW_STATUS_COUNT);
-    }
-    return require(is_valid, "an offset or a row status is out of range");
-}
-
-static bool parse_labels(Views *views, PyObject *array, size_t code_count, size_t row_count,
-                         const int32_t **codes) {
-    const Py_buffer *view = acquire_array(views, array, "i");
-    if (view == NULL || !require((size_t)view->shape[0] == row_count, "the columns differ in length"))
-        return false;
-    *codes = view->buf;
-    uint32_t is_invalid = 0;
-    for (size_t row = 0; row < row_count; row++)
-        is_invalid |= (uint32_t)(*codes)[row] >= (uint32_t)code_count;
-    return require(!is_invalid, "a label code is out of range");
-}
-
-static bool parse_batch(KernelObject *self, PyObject *arguments, Arena *arena, Views *views, Batch *batch) {
-    Py_ssize_t row_count;
-    PyObject *units, *labels, *numbers;
-    size_t label_count = self->kernel.label_column_count, number_count = self->number_column_count;
-    if (!PyArg_ParseTuple(arguments, "nOO!O!", &row_count, &units, &PyTuple_Type, &labels, &PyTuple_Type,
-                          &numbers) ||
-        !require((size_t)PyTuple_GET_SIZE(labels) == label_count &&
-                     (size_t)PyTuple_GET_SIZE(numbers) == number_count,
-                 "the batch has the wrong number of columns")) {
-        return false;
-    }
-    batch->row_count = (size_t)row_count;
-    if ((views->items = allocate_array(arena, 3 + label_count + 3 * number_count, sizeof(Py_buffer))) ==
-            NULL ||
-        (batch->labels = allocate_array(arena, label_count, sizeof(int32_t *))) == NULL ||
-        (batch->numbers = allocate_array(arena, number_count, sizeof(Rows))) == NULL ||
-        !parse_rows(views, units, "B", batch->row_count, &batch->units)) {
-        return false;
-    }
-    for (size_t index = 0; index < label_count; index++) {
-        size_t code_count = self->kernel.label_columns[index].code_count;
-        PyObject *array = PyTuple_GET_ITEM(labels, index);
-        if (!parse_labels(views, array, code_count, batch->row_count, &batch->labels[index])) return false;
-    }
-    for (size_t index = 0; index < number_count; index++) {
-        PyObject *arrays = PyTuple_GET_ITEM(numbers, index);
-        if (!parse_rows(views, arrays, "fd", batch->row_count, &batch->numbers[index])) return false;
-    }
-    return true;
-}
-
 static PyObject *add_batch(PyObject *object, PyObject *arguments) {
     KernelObject *self = (KernelObject *)object;
-    Arena arena = {0};
     Views views = {0};
     Batch batch;
     bool is_added = false;
-    if (parse_batch(self, arguments, &arena, &views, &batch) &&
+    if (parse_batch(&self->kernel, arguments, &views, &batch) &&
         require(!self->is_unavailable, "the kernel is in use, or an earlier batch failed")) {
         self->is_unavailable = true;
+        bool is_valid;
         Py_BEGIN_ALLOW_THREADS
-        is_added = kernel_add_batch(&self->kernel, &batch);
+        is_valid = is_valid_batch(&self->kernel, &batch);
+        is_added = is_valid && kernel_add_batch(&self->kernel, &batch);
         Py_END_ALLOW_THREADS
-        if (!is_added) PyErr_NoMemory();
-        self->is_unavailable = !is_added;
+        self->is_unavailable = is_valid && !is_added;
+        if (require(is_valid, "an offset, a row status or a label is out of range") && !is_added)
+            PyErr_NoMemory();
     }
-    for (size_t index = 0; index < views.count; index++) PyBuffer_Release(&views.items[index]);
-    arena_free(&arena);
+    release_views(&views);
     return is_added ? Py_NewRef(Py_None) : NULL;
+}
+
+/* hash_keys */
+
+static PyObject *hash_keys(PyObject *Py_UNUSED(module), PyObject *argument) {
+    Views views = {0};
+    Rows keys;
+    PyObject *bytes = NULL;
+    if (parse_rows(&views, argument, "B", 0, &keys) &&
+        (bytes = PyBytes_FromStringAndSize(NULL, (Py_ssize_t)(keys.end_row * sizeof(int64_t)))) != NULL) {
+        UnalignedInt64 *hashes = (UnalignedInt64 *)PyBytes_AS_STRING(bytes);
+        bool is_valid;
+        Py_BEGIN_ALLOW_THREADS
+        is_valid = is_valid_rows(&keys);
+        for (size_t row = 0; is_valid && row < keys.end_row; row++) {
+            size_t offset = get_offset(&keys, row);
+            hashes[row] = (int64_t)hash_key(keys.elements + offset, get_offset(&keys, row + 1) - offset);
+        }
+        Py_END_ALLOW_THREADS
+        if (!require(is_valid, "an offset or a row status is out of range")) Py_CLEAR(bytes);
+    }
+    release_views(&views);
+    return bytes;
 }
 
 /* clip_and_sum */
@@ -315,7 +240,18 @@ static PyTypeObject kernel_type = {
     .tp_methods = kernel_methods,
 };
 
-static PyModuleDef module_definition = {PyModuleDef_HEAD_INIT, .m_name = "_kernel", .m_size = -1};
+static PyMethodDef module_functions[] = {
+    {"hash_keys", hash_keys, METH_O, NULL},
+    {"split_lists", split_lists, METH_VARARGS, NULL},
+    {0},
+};
+
+static PyModuleDef module_definition = {
+    PyModuleDef_HEAD_INIT,
+    .m_name = "_kernel",
+    .m_size = -1,
+    .m_methods = module_functions,
+};
 
 PyMODINIT_FUNC PyInit__kernel(void) {
     PyObject *module = PyModule_Create(&module_definition);

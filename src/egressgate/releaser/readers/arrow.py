@@ -8,9 +8,11 @@ from pathlib import Path
 import pyarrow as pa
 
 from egressgate.errors import InputError
+from egressgate.releaser.batches import encode_record_batch
 from egressgate.releaser.files import OutcomeFile
 from egressgate.releaser.layout import Layout
 from egressgate.releaser.readers.base import Batches, Segment, find_column_indexes, get_batch_row_count
+from egressgate.releaser.workers import Workers
 
 _FILE_FORMAT_MAGIC = b"ARROW1"
 _END_OF_STREAM_MARKER = b"\xff\xff\xff\xff\x00\x00\x00\x00"
@@ -18,15 +20,20 @@ _MAX_RESIDENT_SIZE_BYTES = 64 * 2**20
 
 
 def list_segments(file: OutcomeFile, layout: Layout) -> list[Segment]:
-    return [partial(_read_mapped_file if file.is_local and not file.codec else _read_file, file, layout)]
+    return [partial(_encode_batches, file, layout)]
 
 
-def _read_file(file: OutcomeFile, layout: Layout) -> Batches:
+def _encode_batches(file: OutcomeFile, layout: Layout, workers: Workers) -> Batches:
+    read_file = _read_mapped_file if file.is_local and not file.codec else _read_file
+    return workers.map_items(partial(encode_record_batch, layout=layout), read_file(file, layout))
+
+
+def _read_file(file: OutcomeFile, layout: Layout) -> Iterator[pa.RecordBatch]:
     with file.open_random_access() as source:
         yield from _read_batches(source, layout)
 
 
-def _read_mapped_file(file: OutcomeFile, layout: Layout) -> Batches:
+def _read_mapped_file(file: OutcomeFile, layout: Layout) -> Iterator[pa.RecordBatch]:
     """Read without a copy, so that memory stays bounded even if the whole table is one record batch."""
     with Path(file.path).open("rb") as source:
         mapping = mmap.mmap(source.fileno(), 0, access=mmap.ACCESS_READ)  # It lives as long as any batch.
@@ -39,13 +46,13 @@ def _read_mapped_file(file: OutcomeFile, layout: Layout) -> Batches:
             resident_size_bytes = 0
 
 
-def _read_batches(source: pa.NativeFile, layout: Layout) -> Batches:
+def _read_batches(source: pa.NativeFile, layout: Layout) -> Iterator[pa.RecordBatch]:
     is_file_format = source.read(len(_FILE_FORMAT_MAGIC)) == _FILE_FORMAT_MAGIC
     source.seek(0)
     reader = pa.ipc.open_file(source) if is_file_format else pa.ipc.open_stream(source)
     indexes = find_column_indexes(reader.schema.names, layout)
     for batch in map(reader.get_batch, range(reader.num_record_batches)) if is_file_format else reader:
-        yield from _split_batch(batch.select(indexes).rename_columns(layout.column_names), layout)
+        yield from _split_batch(batch.select(indexes), layout)
     if not is_file_format:
         _check_end_of_stream(source)
 

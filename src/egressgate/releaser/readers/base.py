@@ -3,17 +3,16 @@
 import difflib
 from collections.abc import Callable, Iterator, Sequence
 
-import pyarrow as pa
-
 from egressgate.errors import InputError
 from egressgate.privacy.plan import normalize_label
+from egressgate.releaser.batches import EncodedBatch
 from egressgate.releaser.layout import Layout
+from egressgate.releaser.workers import Workers
 
-# Consecutive rows, with columns named as in Layout.column_names. Only JSON Lines may omit a column.
-Batches = Iterator[pa.RecordBatch]
+Batches = Iterator[EncodedBatch]
 
 # A range of a file that can be decoded independently of the other ranges.
-Segment = Callable[[], Batches]
+Segment = Callable[[Workers], Batches]
 
 BATCH_VALUE_COUNT = 2**21
 

@@ -9,16 +9,19 @@ import secrets
 from collections.abc import Iterator
 from functools import partial
 from itertools import dropwhile, islice
+from typing import NamedTuple
 
 import pyarrow as pa
 from pyarrow import csv as arrow_csv
 
 from egressgate.errors import InputError
 from egressgate.privacy.plan import normalize_label
+from egressgate.releaser.batches import EncodedBatch, encode_record_batch
 from egressgate.releaser.files import OutcomeFile
 from egressgate.releaser.layout import Layout
 from egressgate.releaser.readers.base import Batches, Segment, find_column_indexes
-from egressgate.releaser.readers.text import MAX_ROW_LENGTH, TextReader, open_text
+from egressgate.releaser.readers.text import MAX_ROW_LENGTH, TextReader
+from egressgate.releaser.workers import Workers
 
 _DELIMITERS = ",;\t|"
 _BLANK_ROW_CHARACTERS = _DELIMITERS + ' "\r\n'
@@ -31,16 +34,43 @@ def list_segments(file: OutcomeFile, layout: Layout) -> list[Segment]:
     return [partial(_read_batches, file, layout)]
 
 
-def _read_batches(file: OutcomeFile, layout: Layout) -> Batches:
-    with open_text(file) as reader:
+class _ParsedBlock(NamedTuple):
+    """`last_row`, numbered within the block, is the sentinel if `is_complete`, or else an invalid row."""
+
+    batches: list[EncodedBatch]
+    is_complete: bool
+    last_row: arrow_csv.InvalidRow
+
+
+def _read_batches(file: OutcomeFile, layout: Layout, workers: Workers) -> Batches:
+    with file.open_stream() as stream:
+        reader = TextReader(stream)
         delimiter, names = _read_header(reader, layout)
         try:
             indexes = find_column_indexes(names, layout)
         except InputError as error:
             raise InputError(f"{error}; the first row must be the header, with no title above it") from None
-        parser = _BlockParser(delimiter, len(names), indexes)
-        while block := reader.read_block():
-            yield from parser.parse_rows(block, reader).rename_columns(layout.column_names).to_batches()
+        parser = _BlockParser(delimiter, len(names), indexes, layout)
+        previous_row_count = 1
+        for block, get_result in reader.start_blocks(parser.parse_block, workers):
+            batches, is_complete, last_row = get_result() or _extend_block(block, reader, parser)
+            if not is_complete:
+                raise InputError(
+                    f"row {previous_row_count + last_row.number} has {last_row.actual_columns} fields but "
+                    f"the header has {last_row.expected_columns}; the file is truncated, or a field with the "
+                    "delimiter in it is unquoted"
+                )
+            previous_row_count += last_row.number - 1
+            yield from batches
+
+
+def _extend_block(block: bytes, reader: TextReader, parser: "_BlockParser") -> _ParsedBlock:
+    """Parse a block that ends inside a quoted field, with as many more lines as its last row needs."""
+    for _ in range(_MAX_PARSE_ATTEMPT_COUNT):
+        block += _read_to_closing_quote(reader.read_lines()).encode()
+        if (result := parser.parse_block(block)) is not None:
+            return result
+    raise InputError(_UNCLOSED_QUOTE_MESSAGE)
 
 
 def _read_header(reader: TextReader, layout: Layout) -> tuple[str, list[str]]:
@@ -83,18 +113,18 @@ def _read_to_closing_quote(lines: Iterator[str]) -> str:
 
 
 class _BlockParser:
-    """Parses consecutive blocks of lines.
+    """Parses blocks of lines that start with a row, on any thread.
 
     pyarrow silently ends an open quoted field at the end of its input, which would hide a truncated file. So
     each block gets a sentinel row with one field too many: if pyarrow does not report that row, the block
     ended inside quotes.
     """
 
-    def __init__(self, delimiter: str, column_count: int, indexes: list[int]) -> None:
+    def __init__(self, delimiter: str, column_count: int, indexes: list[int], layout: Layout) -> None:
+        self._layout = layout
         self._delimiter = delimiter
         self._column_names = [str(index) for index in range(column_count)]
         self._sentinel = delimiter * column_count + secrets.token_hex(16)
-        self._previous_row_count = 1
         selected_names = [str(index) for index in indexes]
         self._convert_options = arrow_csv.ConvertOptions(
             check_utf8=False,
@@ -105,20 +135,18 @@ class _BlockParser:
             quoted_strings_can_be_null=False,
         )
 
-    def parse_rows(self, block: str, reader: TextReader) -> pa.Table:
-        """Parse `block`, and as many more lines as its last row needs."""
-        for _ in range(_MAX_PARSE_ATTEMPT_COUNT):
-            # The leading newline stops pyarrow from taking a cell's U+FEFF for a byte-order mark.
-            table, invalid_rows = self._parse_text(f"\n{block}\n{self._sentinel}")
-            if invalid_rows and invalid_rows[0].text == self._sentinel:
-                self._previous_row_count += invalid_rows[0].number - 1
-                return table
-            if invalid_rows and not invalid_rows[0].text.endswith(self._sentinel):
-                raise self._describe_invalid_row(invalid_rows[0])
-            block += _read_to_closing_quote(reader.read_lines())
-        raise InputError(_UNCLOSED_QUOTE_MESSAGE)
+    def parse_block(self, block: bytes) -> _ParsedBlock | None:
+        """Return None if `block` ends inside a quoted field."""
+        # The leading newline stops pyarrow from taking a cell's U+FEFF for a byte-order mark.
+        table, invalid_rows = self._parse_text(b"".join((b"\n", block, b"\n", self._sentinel.encode())))
+        if invalid_rows and invalid_rows[0].text == self._sentinel:
+            batches = [encode_record_batch(batch, self._layout) for batch in table.to_batches()]
+            return _ParsedBlock(batches, True, invalid_rows[0])
+        if invalid_rows and not invalid_rows[0].text.endswith(self._sentinel):
+            return _ParsedBlock([], False, invalid_rows[0])
+        return None
 
-    def _parse_text(self, text: str) -> tuple[pa.Table, list[arrow_csv.InvalidRow]]:
+    def _parse_text(self, data: bytes) -> tuple[pa.Table, list[arrow_csv.InvalidRow]]:
         invalid_rows = []
 
         def skip_invalid_row(row: arrow_csv.InvalidRow) -> str:
@@ -126,7 +154,6 @@ class _BlockParser:
                 invalid_rows.append(row)
             return "skip"  # pyarrow's own error would quote the row.
 
-        data = text.encode()
         table = arrow_csv.read_csv(
             pa.BufferReader(data),
             arrow_csv.ReadOptions(
@@ -138,9 +165,3 @@ class _BlockParser:
             self._convert_options,
         )
         return table, invalid_rows
-
-    def _describe_invalid_row(self, row: arrow_csv.InvalidRow) -> InputError:
-        return InputError(
-            f"row {self._previous_row_count + row.number} has {row.actual_columns} fields but the header has "
-            f"{row.expected_columns}; the file is truncated, or a field with the delimiter in it is unquoted"
-        )

@@ -1,41 +1,88 @@
-"""Reads UTF-8 text in bounded blocks of whole lines."""
+"""Reads UTF-8 text in bounded blocks of whole lines. A line ends with LF, CR or CR LF."""
 
+import codecs
 import io
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections import deque
+from collections.abc import Callable, Iterator
+from functools import partial
+from typing import TypeVar
+
+import pyarrow as pa
 
 from egressgate.errors import InputError
-from egressgate.releaser.files import OutcomeFile
+from egressgate.releaser.workers import Workers
 
-BLOCK_LENGTH = 2**20
+BLOCK_SIZE_BYTES = 2**21
 MAX_ROW_LENGTH = 4 * 2**20
+
+Result = TypeVar("Result")
 
 
 class TextReader:
-    def __init__(self, stream: io.TextIOBase) -> None:
-        self._stream = stream
-
-    def read_block(self) -> str:
-        """Return about BLOCK_LENGTH characters that end with a line, or "" at the end of the file."""
-        return _check_text(self._stream.read(BLOCK_LENGTH)) + self._read_line()
+    def __init__(self, stream: pa.NativeFile) -> None:
+        self._blocks = read_blocks(stream)
+        self._lines: deque[bytes] = deque()  # What is left of a block that `read_lines` has started.
 
     def read_lines(self) -> Iterator[str]:
-        return iter(self._read_line, "")
+        while self._lines or (block := next(self._blocks, None)):
+            if not self._lines and block:
+                self._lines.extend(split_lines(block))
+            yield self._lines.popleft().decode()
 
-    def _read_line(self) -> str:
-        line = self._stream.readline(MAX_ROW_LENGTH)
-        if len(line) == MAX_ROW_LENGTH:
-            raise InputError(f"a line is longer than the limit of {MAX_ROW_LENGTH} characters")
-        return _check_text(line)
+    def start_blocks(
+        self, parse_block: Callable[[bytes], Result], workers: Workers
+    ) -> Iterator[tuple[bytes, Callable[[], Result]]]:
+        """Yield the unread blocks as `Workers.start_items` does. Call this only once.
+
+        `read_lines` may take lines from the start of the next block. What `workers` made of that block is
+        then discarded, and the rest of it is parsed again.
+        """
+        started = workers.start_items(parse_block, self._blocks)
+        self._blocks = (block for block, _ in started)
+        while True:
+            if self._lines:
+                block = b"".join(self._lines)
+                self._lines.clear()
+                yield block, partial(parse_block, block)
+            elif item := next(started, None):
+                yield item
+            else:
+                return
 
 
-@contextmanager
-def open_text(file: OutcomeFile) -> Iterator[TextReader]:
-    with io.TextIOWrapper(file.open_stream(), encoding="utf-8-sig", newline="") as stream:
-        yield TextReader(stream)
+def split_lines(block: bytes) -> list[bytes]:
+    """Return the lines with their endings. `readlines` is faster, but splits only at LF."""
+    return block.splitlines(keepends=True) if b"\r" in block else io.BytesIO(block).readlines()
 
 
-def _check_text(text: str) -> str:
-    if "\0" in text:
+def read_blocks(stream: pa.NativeFile) -> Iterator[bytes]:
+    """Yield blocks that are not empty, and that end with a line."""
+    rest = stream.read(len(codecs.BOM_UTF8)).removeprefix(codecs.BOM_UTF8)
+    while data := stream.read(BLOCK_SIZE_BYTES):
+        # A CR in the last byte may be the start of a CR LF.
+        end = data.rfind(b"\n") + 1 or data.rfind(b"\r", 0, -1) + 1
+        if end:
+            yield _check_block(b"".join((rest, memoryview(data)[:end])))
+            rest = data[end:]
+        else:
+            rest += data
+            _check_line_lengths(rest)
+    if rest:
+        yield _check_block(rest)
+
+
+def _check_block(block: bytes) -> bytes:
+    if not block.isascii():
+        block.decode()  # Raises UnicodeError.
+    if b"\0" in block:
         raise InputError("the file has a NUL character, so it is damaged or not UTF-8 text; save it as UTF-8")
-    return text
+    _check_line_lengths(block)
+    return block
+
+
+def _check_line_lengths(data: bytes) -> None:
+    """`data` may end in the middle of a character."""
+    if len(data) > MAX_ROW_LENGTH:
+        lengths = (len(line.decode(errors="ignore")) for line in data.splitlines())
+        if max(lengths) > MAX_ROW_LENGTH:
+            raise InputError(f"a line is longer than the limit of {MAX_ROW_LENGTH} characters")
