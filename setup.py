@@ -1,20 +1,17 @@
-"""Builds the releaser's native modules. Everything else about the package is in pyproject.toml."""
+"""Builds the releaser's native kernel. Everything else about the package is in pyproject.toml."""
 
 from pathlib import Path
 
 from setuptools import Extension, setup
 
-SOURCE_DIRECTORIES = {
-    "egressgate.releaser._kernel": Path("src/egressgate/releaser/native"),
-    "egressgate.releaser.readers._parquet_runs": Path("src/egressgate/releaser/readers/native"),
-}
+SOURCE_DIRECTORY = Path("src/egressgate/releaser/native")
 
 setup(
     ext_modules=[
         Extension(
-            name,
-            sources=sorted(map(str, directory.glob("*.c"))),
-            depends=sorted(map(str, directory.glob("*.h"))),
+            "egressgate.releaser._kernel",
+            sources=sorted(map(str, SOURCE_DIRECTORY.glob("*.c"))),
+            depends=sorted(map(str, SOURCE_DIRECTORY.glob("*.h"))),
             # Without fused multiply-add, every processor computes the same totals.
             extra_compile_args=[
                 "-std=c11",
@@ -25,6 +22,5 @@ setup(
                 "-Wextra",
             ],
         )
-        for name, directory in SOURCE_DIRECTORIES.items()
     ]
 )

@@ -11,9 +11,6 @@ from egressgate.releaser.layout import Layout
 from egressgate.releaser.numbers import encode_numbers
 from egressgate.releaser.rows import Labels, Rows
 
-# A column that a reader decoded by itself, as consecutive chunks of rows.
-Chunks = tuple[Rows, ...]
-
 
 class EncodedBatch(NamedTuple):
     """`labels` and `numbers` follow the layout's columns. `missing_names` lists those that the rows lack."""
@@ -21,7 +18,7 @@ class EncodedBatch(NamedTuple):
     units: Rows
     unit_hashes: bytes
     labels: tuple[Labels, ...]
-    numbers: tuple[Chunks, ...]
+    numbers: tuple[Rows, ...]
     missing_names: frozenset[str]
 
     @property
@@ -30,12 +27,12 @@ class EncodedBatch(NamedTuple):
             self.units.size_bytes
             + len(self.unit_hashes)
             + sum(labels.indexes.nbytes for labels in self.labels)
-            + sum(chunk.size_bytes for chunks in self.numbers for chunk in chunks)
+            + sum(numbers.size_bytes for numbers in self.numbers)
         )
 
 
-def encode_batch(row_count: int, columns: Mapping[str, pa.Array | Chunks], layout: Layout) -> EncodedBatch:
-    """Encode `columns`, whose names are normalized. Only a value column may be Chunks."""
+def encode_batch(row_count: int, columns: Mapping[str, pa.Array], layout: Layout) -> EncodedBatch:
+    """Encode `columns`, whose names are normalized."""
     missing_names = frozenset(layout.column_names).difference(columns)
     if missing_names:
         columns = {**columns, **dict.fromkeys(missing_names, pa.nulls(row_count))}
@@ -44,10 +41,7 @@ def encode_batch(row_count: int, columns: Mapping[str, pa.Array | Chunks], layou
         units=units,
         unit_hashes=hash_keys(units),
         labels=tuple(encode_labels(columns[column.name], column) for column in layout.label_columns),
-        numbers=tuple(
-            cells if isinstance(cells := columns[column.name], tuple) else (encode_numbers(cells, column),)
-            for column in layout.value_columns
-        ),
+        numbers=tuple(encode_numbers(columns[column.name], column) for column in layout.value_columns),
         missing_names=missing_names,
     )
 

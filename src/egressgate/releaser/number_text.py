@@ -4,11 +4,9 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from egressgate.errors import InputError
-from egressgate.releaser._kernel import split_lists
 from egressgate.releaser.results import RowStatus
-from egressgate.releaser.rows import view_texts
 
-_PADDING_CHARACTERS = ' \t\r\n"'  # As in native/split_lists.c.
+_PADDING_CHARACTERS = ' \t\r\n"'
 _NUMBER_PATTERN = r"(?i)^[+-]?((\d+\.?\d*|\.\d+)(e[+-]?\d+)?|inf|infinity|nan)$"
 _NULL_PATTERN = r"(?i)^(|na|n/a|null|none)$"
 
@@ -20,24 +18,25 @@ _DATE_PATTERN = r"^\d+-\d+-\d+$"
 
 
 def split_vectors(texts: pa.Array) -> pa.Array:
-    """Split cells such as `[1, 2]`, `{1,2}`, `[1. 2.]` or `1;2` into lists of text without padding."""
-    row_offsets, element_offsets, data = split_lists(view_texts(texts), pa.allocate_buffer)
-    element_count = element_offsets.size // 8 - 1
-    elements = pa.Array.from_buffers(pa.large_string(), element_count, [None, element_offsets, data])
-    offsets = pa.Array.from_buffers(pa.int64(), len(texts) + 1, [None, row_offsets])
-    return pa.LargeListArray.from_arrays(
-        offsets, elements, mask=texts.is_null() if texts.null_count else None
-    )
+    """Split cells such as `[1, 2]`, `{1,2}`, `[1. 2.]` or `1;2` into lists of text."""
+    texts = pc.ascii_trim(texts, "[]{}() \t\r\n")
+    has_comma = pc.match_substring(texts, ",")
+    if has_comma.false_count:
+        without_comma = pc.invert(has_comma).fill_null(False)
+        separated = pc.replace_substring_regex(texts.filter(without_comma), r"[\s;]+", ",")
+        texts = pc.replace_with_mask(texts, without_comma, separated)
+    return pc.split_pattern(texts, ",")
 
 
-def trim_numbers(texts: pa.Array) -> pa.Array:
-    return pc.ascii_trim(texts, _PADDING_CHARACTERS)
+def cast_numbers(texts: pa.Array) -> pa.Array:
+    """Parse `texts` as float64. Raises ArrowInvalid if any is not a number."""
+    return pc.ascii_trim(texts, _PADDING_CHARACTERS).cast(pa.float64())
 
 
 def parse_numbers(texts: pa.Array, name: str) -> tuple[pa.Array, dict[int, RowStatus]]:
-    """Parse `texts`, which have no padding, as float64. Also return the cause for each that is no number."""
+    """Parse `texts` as float64. Also return, by index, the cause for each that is not a number."""
     try:
-        return texts.cast(pa.float64()), {}
+        return cast_numbers(texts), {}
     except pa.ArrowInvalid:
         # The cast is all or nothing, so find the elements at fault.
         texts = pc.utf8_trim(texts, _PADDING_CHARACTERS + "\u00a0\u3000")

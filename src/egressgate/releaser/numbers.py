@@ -21,14 +21,12 @@ def encode_numbers(array: pa.Array, column: ValueColumn) -> Rows:
     elements = _unwrap_array(elements)
     if elements.type in _TEXT_TYPES:
         # Imported here because pyarrow.compute, which typed files do not need, takes 30 ms to import.
-        from egressgate.releaser import number_text
+        from egressgate.releaser.number_text import parse_numbers, split_vectors
 
         elements = elements.cast(pa.large_string())
         if column.is_vector and array.type in _TEXT_TYPES:
-            elements, offsets = _flatten_rows(number_text.split_vectors(elements))
-        else:
-            elements = number_text.trim_numbers(elements)
-        elements, causes = number_text.parse_numbers(elements, column.name)
+            elements, offsets = _flatten_rows(split_vectors(elements))
+        elements, causes = parse_numbers(elements, column.name)
         if causes:
             statuses = _record_causes(bytearray(statuses or len(array)), offsets, causes)
     if elements.type not in FORMAT_CODES:

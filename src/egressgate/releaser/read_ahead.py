@@ -4,6 +4,7 @@ import threading
 from collections import deque
 from collections.abc import Callable, Generator, Iterable, Iterator
 from concurrent.futures import Executor
+from contextlib import closing
 from itertools import islice
 from typing import Generic, TypeVar
 
@@ -14,69 +15,88 @@ Producer = Callable[[], Iterator[tuple[Item, int]]]
 
 
 class _Channel(Generic[Item]):
-    """A queue from one producer to the consumer, bounded in bytes. `_condition` guards every field."""
+    """A queue from one producer to the consumer."""
 
-    def __init__(self, capacity_bytes: int) -> None:
+    def __init__(self) -> None:
+        self.items: deque[tuple[Item, int]] = deque()
+        self.size_bytes = 0
+        self.is_closed = False
+
+
+class _Channels(Generic[Item]):
+    """The running producers' channels, in order. `_condition` guards them and their fields."""
+
+    def __init__(self, capacity_bytes: int, next_capacity_bytes: int) -> None:
         self._condition = threading.Condition()
+        self._channels: deque[_Channel[Item]] = deque()
         self._capacity_bytes = capacity_bytes
-        self._size_bytes = 0
-        self._items: deque[tuple[Item, int]] = deque()
-        self._is_closed = False
+        self._next_capacity_bytes = next_capacity_bytes
 
-    def fill_queue(self, producer: Producer[Item]) -> None:
+    def add_channel(self) -> _Channel[Item]:
+        with self._condition:
+            self._channels.append(_Channel())
+            return self._channels[-1]
+
+    def fill_channel(self, channel: _Channel[Item], producer: Producer[Item]) -> None:
         try:
             for item, size_bytes in producer():
                 with self._condition:
-                    self._items.append((item, size_bytes))
-                    self._size_bytes += size_bytes
-                    self._condition.notify()
-                    self._condition.wait_for(
-                        lambda: self._is_closed or self._size_bytes < self._capacity_bytes
-                    )
-                    if self._is_closed:
+                    channel.items.append((item, size_bytes))
+                    channel.size_bytes += size_bytes
+                    self._condition.notify_all()
+                    self._condition.wait_for(lambda: channel.is_closed or self._has_room(channel))
+                    if channel.is_closed:
                         return
         finally:
-            self.close()
+            with self._condition:
+                channel.is_closed = True
+                self._condition.notify_all()
 
-    def drain_queue(self) -> Iterator[Item]:
+    def drain_first_channel(self) -> Iterator[Item]:
+        channel = self._channels[0]
         while True:
             with self._condition:
-                self._condition.wait_for(lambda: self._is_closed or self._items)
-                if not self._items:
+                self._condition.wait_for(lambda: channel.is_closed or channel.items)
+                self._condition.notify_all()
+                if not channel.items:
+                    self._channels.popleft()
                     return
-                item, size_bytes = self._items.popleft()
-                self._size_bytes -= size_bytes
-                self._condition.notify()
+                item, size_bytes = channel.items.popleft()
+                channel.size_bytes -= size_bytes
             yield item
 
     def close(self) -> None:
         with self._condition:
-            self._is_closed = True
+            for channel in self._channels:
+                channel.is_closed = True
             self._condition.notify_all()
+
+    def _has_room(self, channel: _Channel[Item]) -> bool:
+        return channel.size_bytes < self._capacity_bytes or (
+            self._channels.index(channel) == 1
+            and self._channels[0].size_bytes + channel.size_bytes < self._next_capacity_bytes
+        )
 
 
 def read_ahead(
-    producers: Iterable[Producer[Item]], executor: Executor, producer_count: int, capacity_bytes: int
+    producers: Iterable[Producer[Item]],
+    executor: Executor,
+    producer_count: int,
+    capacity_bytes: int,
+    next_capacity_bytes: int,
 ) -> Generator[Item, None, None]:
     """Run `producer_count` producers at a time, each at most `capacity_bytes` ahead of the consumer.
+
+    The producer that the consumer needs next may instead run until it and the current one hold
+    `next_capacity_bytes`: memory saves the most time there.
 
     `executor` needs `producer_count` threads. A producer's exception is raised after its last item. Close the
     generator to stop the producers early.
     """
-
-    def start_producer(producer: Producer[Item]) -> tuple[_Channel[Item], Callable[[], None]]:
-        channel = _Channel[Item](capacity_bytes)
-        return channel, executor.submit(channel.fill_queue, producer).result
-
-    pending = map(start_producer, producers)
-    running = deque(islice(pending, producer_count))
-    try:
+    with closing(_Channels[Item](capacity_bytes, next_capacity_bytes)) as channels:
+        pending = (executor.submit(channels.fill_channel, channels.add_channel(), each) for each in producers)
+        running = deque(islice(pending, producer_count))
         while running:
-            channel, raise_producer_error = running[0]
-            yield from channel.drain_queue()
-            raise_producer_error()
-            running.popleft()
+            yield from channels.drain_first_channel()
+            running.popleft().result()
             running.extend(islice(pending, 1))
-    finally:
-        for channel, _ in running:
-            channel.close()

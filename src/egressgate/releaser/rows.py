@@ -1,4 +1,4 @@
-"""Columns in the form that the kernel reads: views of Arrow's buffers or of a file's pages, not copies."""
+"""Columns in the form that the kernel reads: views of Arrow's buffers, not copies."""
 
 from typing import Any, NamedTuple
 
@@ -40,8 +40,9 @@ class Labels(NamedTuple):
     codes: memoryview
 
 
-def view_buffer(buffer: Any, item_type: pa.DataType, offset: int, count: int) -> "memoryview[Any]":
-    """Return `count` items from index `offset`. `item_type` is a key of FORMAT_CODES."""
+def _view_buffer(
+    buffer: pa.Buffer | None, item_type: pa.DataType, offset: int, count: int
+) -> "memoryview[Any]":
     size_bytes = item_type.byte_width
     data = memoryview(buffer or b"")[offset * size_bytes : (offset + count) * size_bytes]
     return data.cast(FORMAT_CODES[item_type])  # type: ignore[call-overload,no-any-return]
@@ -49,13 +50,13 @@ def view_buffer(buffer: Any, item_type: pa.DataType, offset: int, count: int) ->
 
 def view_values(array: pa.Array) -> "memoryview[Any]":
     """Return the values of an array whose type is a key of FORMAT_CODES. That of a null is undefined."""
-    return view_buffer(array.buffers()[1], array.type, array.offset, len(array))
+    return _view_buffer(array.buffers()[1], array.type, array.offset, len(array))
 
 
 def view_texts(array: pa.Array) -> Rows:
     """Return rows of bytes for an array whose type is a key of TEXT_OFFSET_TYPES."""
     _, offset_buffer, data_buffer = array.buffers()
-    offsets = view_buffer(offset_buffer, TEXT_OFFSET_TYPES[array.type], array.offset, len(array) + 1)
+    offsets = _view_buffer(offset_buffer, TEXT_OFFSET_TYPES[array.type], array.offset, len(array) + 1)
     return Rows(len(array), memoryview(data_buffer or b"").cast("B"), offsets, build_statuses(array))
 
 

@@ -31,7 +31,8 @@ _SEGMENT_LISTERS: dict[FileFormat, Callable[[OutcomeFile, Layout], list[Segment]
 _MAX_THREAD_COUNT = 8
 _MIN_THREADED_SIZE_BYTES = 32 * 2**20
 _MIN_THREADED_SEGMENT_SIZE_BYTES = 2**20  # The measured break-even (journal/command-times.md).
-_READ_AHEAD_SIZE_BYTES = 128 * 2**20
+_READ_AHEAD_SIZE_BYTES = 16 * 2**20
+_NEXT_READ_AHEAD_SIZE_BYTES = 320 * 2**20
 
 
 def compute_totals(
@@ -122,15 +123,19 @@ def _read_segments(
 
     def produce_batches(file: OutcomeFile, segment: Segment) -> Iterator[tuple[EncodedBatch, int]]:
         with _attribute_errors(file):
-            yield from ((batch, batch.size_bytes) for batch in segment(Workers(decoders, thread_count)))
+            yield from ((batch, batch.size_bytes) for batch in segment(workers))
 
     reader_count = max(1, min(thread_count, len(segments)))
+    decoders = ThreadPoolExecutor(thread_count, "decoder")
+    workers = Workers(decoders, look_ahead_count=thread_count // reader_count)
     producers = (partial(produce_batches, file, segment) for file, segment in segments)
     with (
-        ThreadPoolExecutor(thread_count, "decoder") as decoders,
+        decoders,
         ThreadPoolExecutor(reader_count, "reader") as readers,
     ):
-        yield from read_ahead(producers, readers, reader_count, _READ_AHEAD_SIZE_BYTES // reader_count)
+        yield from read_ahead(
+            producers, readers, reader_count, _READ_AHEAD_SIZE_BYTES, _NEXT_READ_AHEAD_SIZE_BYTES
+        )
 
 
 @contextmanager

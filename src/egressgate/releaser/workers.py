@@ -1,4 +1,4 @@
-"""Decodes the parts of one segment, such as pages or blocks of lines, in parallel and in order."""
+"""Decodes the parts of one segment, such as batches or blocks of lines, in parallel and in order."""
 
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator

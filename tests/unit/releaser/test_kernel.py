@@ -1,23 +1,17 @@
 """The native kernel refuses any argument that would take it outside a buffer."""
 
-import re
-
 import numpy as np
-import pyarrow as pa
 import pytest
-from hypothesis import given, settings
-from hypothesis import strategies as st
 
 from egressgate.privacy.accounting import GRID_BOUND
-from egressgate.releaser._kernel import Kernel, hash_keys, split_lists
-from egressgate.releaser.number_text import split_vectors
+from egressgate.releaser._kernel import Kernel, hash_keys
 from egressgate.releaser.results import RowStatus
 from egressgate.releaser.rows import Labels, Rows
 
 UNITS = Rows(2, b"ab", np.array([0, 1, 2]), None)
 NUMBERS = Rows(2, np.array([5.0, np.nan]), np.array([0, 1, 2]), bytes(2))
 LABELS = Labels(np.array([1, 1], np.int32), np.array([0, 2], np.int32))
-BATCH = {"units": UNITS, "hashes": hash_keys(UNITS), "labels": (LABELS,), "numbers": ((NUMBERS,),)}
+BATCH = {"units": UNITS, "hashes": hash_keys(UNITS), "labels": (LABELS,), "numbers": (NUMBERS,)}
 SUM = ("sum", 0, 1, 1.0, ())
 INVALID_TEXTS = [
     UNITS._replace(row_count=3),
@@ -38,22 +32,17 @@ def create_kernel(conditions: tuple = ((0, (2,)),), query: tuple = SUM) -> Kerne
 
 
 @pytest.mark.parametrize(
-    "chunks",
+    "numbers",
     [
-        (NUMBERS,),
-        (NUMBERS._replace(offsets=1, statuses=None),),
-        (NUMBERS._replace(offsets=np.array([0, 1, 2], np.int32)),),
-        (NUMBERS._replace(elements=memoryview(b"\0" + NUMBERS.elements.tobytes())[1:].cast("d")),),
-        (
-            Rows(1, np.array([5], np.int32), 1, None),
-            Rows(0, np.zeros(0), 1, None),
-            Rows(1, np.array([0, np.inf], np.float32), np.array([1, 2]), None),
-        ),
+        NUMBERS,
+        NUMBERS._replace(offsets=1, statuses=None),
+        NUMBERS._replace(elements=memoryview(b"\0" + NUMBERS.elements.tobytes())[1:].cast("d")),
+        Rows(2, np.array([0, 5, np.inf], np.float32), np.array([1, 2, 3], np.int32), None),
     ],
 )
-def test_results_use_the_grid_bound_and_row_statuses_that_python_uses(chunks: tuple[Rows, ...]) -> None:
+def test_results_use_the_grid_bound_and_row_statuses_that_python_uses(numbers: Rows) -> None:
     kernel = create_kernel()
-    kernel.add_batch(*(BATCH | {"numbers": (chunks,)}).values())
+    kernel.add_batch(*(BATCH | {"numbers": (numbers,)}).values())
     row_counts = [int(status in (RowStatus.USED, RowStatus.NON_FINITE)) for status in RowStatus]
     assert np.frombuffer(kernel.clip_and_sum(), np.int64).tolist() == [GRID_BOUND, *row_counts, 2, 1]
 
@@ -93,12 +82,11 @@ def test_invalid_definition_is_rejected(conditions: tuple, query: tuple) -> None
         {"labels": (LABELS._replace(indexes=np.array([1], np.int32)),)},
         {"labels": (LABELS._replace(codes=np.array([2, 3], np.int32)),)},
         {"labels": (LABELS._replace(codes=np.array([2, -1], np.int32)),)},
-        {"numbers": ((),)},
-        {"numbers": ((NUMBERS, NUMBERS),)},
-        {"numbers": ((Rows(1, np.zeros(1), 1, None), Rows(1, np.zeros(1), 2, None)),)},
-        {"numbers": ((NUMBERS._replace(statuses=bytes([0, 6])),),)},
-        {"numbers": ((NUMBERS._replace(elements=np.zeros(2, np.float16)),),)},
-        {"numbers": ((NUMBERS._replace(elements=np.zeros(4)[::2]),),)},
+        {"numbers": (Rows(1, np.zeros(1), 1, None),)},
+        {"numbers": (NUMBERS._replace(offsets=2),)},
+        {"numbers": (NUMBERS._replace(statuses=bytes([0, 6])),)},
+        {"numbers": (NUMBERS._replace(elements=np.zeros(2, np.float16)),)},
+        {"numbers": (NUMBERS._replace(elements=np.zeros(4)[::2]),)},
     ],
 )
 def test_invalid_batch_is_rejected_and_adds_nothing(change: dict[str, object]) -> None:
@@ -109,20 +97,6 @@ def test_invalid_batch_is_rejected_and_adds_nothing(change: dict[str, object]) -
 
 
 @pytest.mark.parametrize("texts", INVALID_TEXTS)
-def test_invalid_texts_are_neither_hashed_nor_split(texts: Rows) -> None:
+def test_invalid_texts_are_not_hashed(texts: Rows) -> None:
     with pytest.raises(ValueError, match=r"range|length|type"):
         hash_keys(texts)
-    with pytest.raises(ValueError, match=r"range|length|type"):
-        split_lists(texts, bytearray)
-
-
-@settings(derandomize=True, deadline=None, max_examples=1000)
-@given(st.lists(st.none() | st.text('1é,; \t\n\f\v"[]{()', max_size=8) | st.just("1," * 300), min_size=1))
-def test_vector_text_is_split_as_regular_expressions_split_it(cells: list[str | None]) -> None:
-    def split_cell(cell: str) -> list[str]:
-        cell = cell.strip("[]{}() \t\r\n")
-        return [part.strip(' \t\r\n"') for part in re.split("," if "," in cell else "[ \t\r\n\f;]+", cell)]
-
-    lists = split_vectors(pa.array(cells, pa.large_string())[1:])
-    lists.validate(full=True)
-    assert lists.to_pylist() == [None if cell is None else split_cell(cell) for cell in cells[1:]]

@@ -110,13 +110,13 @@ def _parse_vectors(cells: pa.Array, name: str, layout: Layout) -> pa.Array:
     """If every cell is null or a list of numbers, parse their text as that of a CSV file."""
     import pyarrow.compute as pc
 
-    from egressgate.releaser.number_text import split_vectors
+    from egressgate.releaser.number_text import cast_numbers, split_vectors
 
     is_list = pc.starts_with(cells, "[")
     if not is_list.false_count or is_list.false_count == pc.equal(cells, "null").true_count:
         with suppress(pa.ArrowInvalid):
-            lists = pc.if_else(is_list, cells, None) if is_list.false_count else cells
-            return split_vectors(lists).cast(pa.large_list(pa.float64()))
+            lists = split_vectors(pc.if_else(is_list, cells, None) if is_list.false_count else cells)
+            return pa.ListArray.from_arrays(lists.offsets, cast_numbers(lists.values), mask=lists.is_null())
     return _decode_column(cells.cast(pa.large_binary()).to_pylist(), name, layout)
 
 
