@@ -25,6 +25,7 @@ from egressgate.privacy.accounting import compute_rho_cap
 from egressgate.privacy.plan import decode_plan
 from egressgate.tlog.note import parse_note
 
+MAX_LIFETIME_RHO = 2**64 - 1  # A snapshot's largest integer. 19 periods at the largest epsilon exceed it.
 _PRUNED_WINDOW_COUNT = 32  # Pruning copies every window, so it waits until about this many have expired.
 
 
@@ -42,7 +43,7 @@ class SiteLedger(LogState, kw_only=True):
     is_paused: bool = False
     is_closed: bool = False
     period: Period | None = None
-    lifetime_rho: int = 0  # Of this log alone; a report adds its predecessors.
+    lifetime_rho: int = 0  # Of this log alone, and saturating. A report computes the exact total.
     closed_through: datetime.date | None = None  # A predecessor log may have released these windows.
     # The released keys of the last MAX_LOOKBACK_DAYS: for each window's ordinal, a little-endian bit set
     # over `query_bits`. Duplicates are thus rejected without any index on disk.
@@ -197,7 +198,7 @@ class SiteLedger(LogState, kw_only=True):
                 detail = f"entry {self.size} has the wrong rho, sigma or payload size"
                 raise VerificationError("charge", detail)
         self.period = period
-        self.lifetime_rho += sum([charge.rho for charge in charges])
+        self.lifetime_rho = min(self.lifetime_rho + sum([charge.rho for charge in charges]), MAX_LIFETIME_RHO)
         self._record_keys(window, queries, time_seconds)
 
     def _record_keys(self, window: datetime.date, queries: list[str], time_seconds: int) -> None:

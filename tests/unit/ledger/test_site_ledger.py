@@ -13,7 +13,7 @@ from egressgate.ledger import commands
 from egressgate.ledger.entries import CommandEntry, PeriodEntry, ReleaseEntry
 from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.period import SECONDS_PER_DAY, compute_period_bounds, convert_to_date
-from egressgate.ledger.site_ledger import SiteLedger
+from egressgate.ledger.site_ledger import MAX_LIFETIME_RHO, SiteLedger
 from egressgate.privacy.accounting import compute_rho_cap
 from tests.support.site_log import PLAN_TOML, START_DATE, SiteLogBuilder, assert_rejected, derive_key
 
@@ -251,3 +251,12 @@ def test_mutated_entry_is_rejected_without_effect_or_changes_the_root(data):
 @pytest.mark.parametrize("entry", [b"[" * 60_000, b'{"x":' * 12_000, b" " * 65_536, b"\xff", b""])
 def test_nested_or_oversized_entry_is_malformed(entry):
     assert_rejected(SiteLogBuilder(), Leaf(entry), "format")
+
+
+def test_ledger_stays_encodable_after_many_periods_at_the_largest_budget():
+    log = SiteLogBuilder().enable_releases(epsilon="1e6", runs_per_period=1)
+    for _ in range(20):
+        log.append_night(convert_to_date(log.time_seconds))
+        log.time_seconds = log.ledger.period.end
+    assert log.ledger.lifetime_rho == MAX_LIFETIME_RHO
+    assert msgspec.msgpack.decode(msgspec.msgpack.encode(log.ledger), type=SiteLedger) == log.ledger
