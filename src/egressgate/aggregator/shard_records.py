@@ -59,10 +59,3 @@ def replay_leaves(ledger: SiteLedger, record: AppendLeaves) -> Replay:
         if type(entry) is CommandEntry and entry.payload_sha256 is not None
     }
     return Replay(ledger, plans)
-
-
-def verify_record(ledger: SiteLedger, record: AppendLeaves) -> Replay:
-    """Like `replay_leaves`, and check that the leaves lead to a checkpoint that both quorums signed."""
-    replay = replay_leaves(ledger, record)
-    replay.ledger.verify_checkpoint(record.checkpoint)
-    return replay

@@ -12,8 +12,8 @@ from egressgate.transport.rpc import Router
 class ShardService:
     def __init__(self, settings: ShardSettings, environment: Environment, peers: PeerNetwork) -> None:
         self.replica = ShardReplica(settings, environment, peers)
-        self._router = Router(environment.offload_function)
-        SiteEndpoints(self.replica, environment.offload_function).add_routes(self._router)
+        self._router = Router()
+        SiteEndpoints(self.replica).add_routes(self._router)
         OperatorEndpoints(self.replica).add_routes(self._router)
 
     async def run(self) -> None:

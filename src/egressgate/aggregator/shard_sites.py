@@ -7,7 +7,7 @@ from collections import defaultdict
 
 from msgspec.structs import replace
 
-from egressgate.aggregator.shard_records import AppendLeaves, StoreConflict, verify_record
+from egressgate.aggregator.shard_records import AppendLeaves, StoreConflict, replay_leaves
 from egressgate.aggregator.shard_replica import ShardReplica
 from egressgate.aggregator.shard_store import MirrorState, is_new_conflict
 from egressgate.errors import AuthorizationError, VerificationError
@@ -18,8 +18,8 @@ from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.tlog.checkpoint import Checkpoint, parse_checkpoint
 from egressgate.tlog.keys import VerifierKey
 from egressgate.tlog.merkle import hash_leaf
-from egressgate.tlog.note import parse_note
-from egressgate.transport.environment import Offloader, Request
+from egressgate.tlog.note import list_claims, parse_note
+from egressgate.transport.environment import Request
 from egressgate.transport.messages import shard
 from egressgate.transport.messages.log import PAGE_SIZE_BYTES
 from egressgate.transport.messages.witness import READ_KNOWN_CHECKPOINTS, KnownCheckpoints, LogQuery
@@ -31,8 +31,7 @@ logger = logging.getLogger(__name__)
 
 
 class SiteEndpoints:
-    def __init__(self, replica: ShardReplica, offload_function: Offloader) -> None:
-        self._verify_record = offload_function(verify_record)
+    def __init__(self, replica: ShardReplica) -> None:
         self._replica = replica
         self._store = replica.store
         # One lock for each enrolled site. Deliveries of different sites run concurrently and share syncs.
@@ -40,11 +39,12 @@ class SiteEndpoints:
         self._sign_receipt = functools.lru_cache(_CACHED_RECEIPT_COUNT)(self._sign_uncached_receipt)
 
     def add_routes(self, router: Router) -> None:
-        audience, key = self._replica.settings.shard, self._replica.settings.key
-        router.add_signed(shard.DELIVER, self._accept_delivery, audience, key)
-        router.add_signed(shard.READ_MIRROR_HEAD, self._read_head, audience, key)
-        router.add_signed(shard.READ_MIRROR, self._read_page, audience, key)
-        router.add_signed(shard.READ_PROPOSAL, self._read_proposal, audience, key)
+        settings, preverify_claims = self._replica.settings, self._replica.preverify_claims
+        options = (settings.shard, settings.key, preverify_claims)
+        router.add_signed(shard.DELIVER, self._accept_delivery, *options)
+        router.add_signed(shard.READ_MIRROR_HEAD, self._read_head, *options)
+        router.add_signed(shard.READ_MIRROR, self._read_page, *options)
+        router.add_signed(shard.READ_PROPOSAL, self._read_proposal, *options)
         router.add_endpoint(READ_KNOWN_CHECKPOINTS, self._read_known_checkpoints, None)
 
     async def _accept_delivery(self, delivery: shard.Delivery, signer: VerifierKey) -> shard.MirrorHead:
@@ -53,6 +53,8 @@ class SiteEndpoints:
         chain = self._select_chain(delivery.roster_notes)
         chain.authorize_replica(signer)
         origin = chain.enrolment.format_origin(delivery.generation)
+        note = parse_note(delivery.checkpoint)
+        await self._replica.preverify_claims(list_claims(note, chain.roster.signer_keys))
         async with self._delivery_locks[chain.enrolment.origin]:
             mirror = self._store.find_mirror(origin)
             ledger = mirror.ledger if mirror else SiteLedger()
@@ -66,8 +68,9 @@ class SiteEndpoints:
             record = AppendLeaves(origin, ledger.size, time_seconds, delivery.checkpoint, new_leaves)
             try:
                 # 2. Each new leaf has its payload and obeys the ledger's rules.
+                replay = replay_leaves(ledger, record)
                 # 3. The leaves lead to the root of a checkpoint that both quorums signed.
-                replay = await self._verify_record(ledger, record)
+                replay.ledger.verify_checkpoint_note(note)
             except VerificationError:
                 await self._refuse_conflict(chain, mirror, delivery)
                 raise

@@ -8,7 +8,7 @@ from collections.abc import Iterable
 import msgspec
 
 from egressgate.errors import FormatError, VerificationError
-from egressgate.tlog.ed25519 import cache_valid_signature
+from egressgate.tlog.ed25519 import cache_valid_claims
 from egressgate.tlog.encoding import MAX_INTEGER, check_size, parse_base64, parse_utf8
 from egressgate.tlog.keys import (
     KEY_CACHE_SIZE,
@@ -105,28 +105,42 @@ def verify_signatures(note: Note, keys: Iterable[VerifierKey]) -> dict[VerifierK
     known_keys = {(key.name, key.key_id): key for key in keys}
     timestamps: dict[VerifierKey, int] = {}
     for line in note.signatures:
-        key = known_keys.get((line.name, line.key_id))
-        if key is not None:
-            timestamps[key] = max(_verify_line(note.text, line, key), timestamps.get(key, 0))
+        if (key := known_keys.get((line.name, line.key_id))) is not None:
+            claim, timestamp_seconds = _build_claim(note.text, line, key)
+            key.verify_claim(claim)
+            if timestamps.setdefault(key, timestamp_seconds) < timestamp_seconds:
+                timestamps[key] = timestamp_seconds
     return timestamps
 
 
-def _verify_line(text: bytes, line: NoteSignature, key: VerifierKey) -> int:
+def list_claims(note: Note, keys: Iterable[VerifierKey]) -> list[bytes]:
+    """Return the unverified claim of one line by each of `keys`, or none if such a line is malformed."""
+    lines = {(line.name, line.key_id): line for line in note.signatures}
+    try:
+        return [
+            _build_claim(note.text, line, key)[0]
+            for key in keys
+            if (line := lines.get((key.name, key.key_id)))
+        ]
+    except VerificationError:
+        return []
+
+
+def _build_claim(text: bytes, line: NoteSignature, key: VerifierKey) -> tuple[bytes, int]:
+    """Return the line's claim and its timestamp."""
     if key.key_type is KeyType.ED25519:
-        key.verify_message(text, line.signature)
-        return 0
+        return key.build_claim(text, line.signature), 0
     timestamp_seconds = int.from_bytes(line.signature[:TIMESTAMP_SIZE_BYTES], "big")
     if timestamp_seconds > MAX_INTEGER:
         raise VerificationError("signature", f"the timestamp by {key.name} exceeds 2^63-1")
     message = _build_cosigned_message(text, timestamp_seconds)
-    key.verify_message(message, line.signature[TIMESTAMP_SIZE_BYTES:])
-    return timestamp_seconds
+    return key.build_claim(message, line.signature[TIMESTAMP_SIZE_BYTES:]), timestamp_seconds
 
 
 def _sign_message(message: bytes, key: SigningKey) -> bytes:
     """A signer later checks whole notes that hold its own line, and need not verify that line."""
     signature = key.sign_message(message)
-    cache_valid_signature(key.verifier.public_key, message, signature)
+    cache_valid_claims([key.verifier.build_claim(message, signature)])
     return signature
 
 

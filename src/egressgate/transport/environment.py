@@ -7,14 +7,14 @@ a virtual-time loop, so both run the same node code.
 
 import random
 import sqlite3
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass
-from typing import ParamSpec, Protocol, TypeVar
+from typing import Protocol, TypeVar
 
 import msgspec
 
 Result = TypeVar("Result")
-Parameters = ParamSpec("Parameters")
+PreverifyClaims = Callable[[Sequence[bytes]], Awaitable[None]]  # `tlog.ed25519` defines a claim.
 
 
 class File(Protocol):
@@ -122,15 +122,6 @@ class Worker(Protocol):
         """Run CPU-heavy `function` without blocking the event loop."""
 
 
-class Offloader(Protocol):
-    def __call__(self, function: Callable[Parameters, Result], /) -> Callable[Parameters, Awaitable[Result]]:
-        """Return `function` as a coroutine function that may run in another process. Call this at start-up.
-
-        `function` is pure and at module level. msgspec can encode its annotated result and its positional
-        arguments, which are never secret and do not change during the call.
-        """
-
-
 @dataclass(frozen=True, slots=True)
 class Environment:
     """Everything outside a node's own memory."""
@@ -140,7 +131,8 @@ class Environment:
     disk: Disk
     http: HttpClient  # For connections that leave the organisation.
     run_in_worker: Worker
-    offload_function: Offloader
+    # May verify claims on other cores and cache the valid ones. It checks nothing: the caller still must.
+    preverify_claims: PreverifyClaims
 
 
 class Service(Protocol):

@@ -21,21 +21,14 @@ from egressgate.errors import (
     UnavailableError,
 )
 from egressgate.tlog.keys import SigningKey, VerifierKey
-from egressgate.transport.environment import HttpClient, Offloader, Request, Response
+from egressgate.transport.environment import HttpClient, PreverifyClaims, Request, Response
 from egressgate.transport.error_body import JSON_CONTENT_TYPE, decode_error, encode_exception
 from egressgate.transport.retry_schedule import (
     FIRST_ATTEMPT_TIMEOUT_SECONDS,
     HEDGE_DELAY_SECONDS,
     RetrySchedule,
 )
-from egressgate.transport.signed import (
-    Credentials,
-    sign_reply,
-    sign_request,
-    verify_reply,
-    verify_request,
-    verify_request_signature,
-)
+from egressgate.transport.signed import Credentials, sign_reply, sign_request, verify_reply, verify_request
 
 Message = TypeVar("Message", bound=msgspec.Struct)
 Reply = TypeVar("Reply", bound=msgspec.Struct)
@@ -67,8 +60,7 @@ class _Route:
 class Router:
     """Authorises requests and dispatches them. `roles` are certificate roles; None needs no certificate."""
 
-    def __init__(self, offload_function: Offloader | None = None) -> None:
-        self._verify_signature = offload_function(verify_request_signature) if offload_function else None
+    def __init__(self) -> None:
         self._endpoint_routes: dict[str, _Route] = {}
         self._raw_routes: list[tuple[str, str, _Route]] = []  # Longest path prefix first.
 
@@ -89,12 +81,13 @@ class Router:
         handler: Callable[[Message, VerifierKey], Awaitable[Reply]],
         audience: str,
         reply_key: SigningKey,
+        preverify_claims: PreverifyClaims | None = None,
     ) -> None:
         """Add an endpoint for signed requests. `handler` decides whether the signer is authorised."""
 
         async def handle(request: Request) -> Response:
             # A request that fails verification may have been altered in transit, so its refusal is unsigned.
-            signer, digest = await verify_request(request, audience, self._verify_signature)
+            signer, digest = await verify_request(request, audience, preverify_claims)
             try:
                 response = await _invoke_endpoint(endpoint, request, lambda message: handler(message, signer))
             except Exception as error:

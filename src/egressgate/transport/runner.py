@@ -28,9 +28,9 @@ from egressgate.transport.http_client import create_outbound_client
 from egressgate.transport.http_server import serve_http
 from egressgate.transport.logs import configure_logging
 from egressgate.transport.monitoring import create_monitoring_router
-from egressgate.transport.process_pool import ProcessPool
 from egressgate.transport.thread_pool import ThreadPool
 from egressgate.transport.tls import ReloadableContext, create_server_context
+from egressgate.transport.verifier_pool import VerifierPool
 
 SHUTDOWN_TIMEOUT_SECONDS = 5.0
 MAX_WORKER_COUNT = min(32, (os.cpu_count() or 1) + 4)  # As in `ThreadPoolExecutor`.
@@ -129,11 +129,11 @@ async def _serve_node(
         disk = stack.enter_context(open_disk(config.data_directory, config.runtime_directory))
         http = await stack.enter_async_context(create_outbound_client(config.outbound))
         network = TlsPeerNetwork(config) if isinstance(config, ReplicaConfig) else None
-        processes = ProcessPool()
-        stack.callback(processes.close_processes)
-        state.metric_sources.append(processes.collect_metrics)
+        verifiers = VerifierPool()
+        stack.callback(verifiers.close_processes)
+        state.metric_sources.append(verifiers.collect_metrics)
         environment = Environment(
-            get_time_seconds, random.SystemRandom(), disk, http, workers.run_job, processes.offload_function
+            get_time_seconds, random.SystemRandom(), disk, http, workers.run_job, verifiers.preverify_claims
         )
         service = create_service(environment, network)
         state.contexts += [context, http.context]

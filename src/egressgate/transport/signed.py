@@ -9,22 +9,20 @@ import base64
 import binascii
 import hashlib
 import random
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Mapping
 from dataclasses import dataclass
 
 from msgspec.structs import replace
 
 from egressgate.errors import AuthorizationError, UnavailableError, UpgradeNeededError, VerificationError
 from egressgate.tlog.keys import SigningKey, VerifierKey, parse_verifier_key
-from egressgate.transport.environment import Request, Response
+from egressgate.transport.environment import PreverifyClaims, Request, Response
 
 SIGNER_HEADER = "egressgate-signer"
 NONCE_HEADER = "egressgate-nonce"
 SIGNATURE_HEADER = "egressgate-signature"
 SIGNATURE_VERSION = "v1"
 NONCE_SIZE_BYTES = 16
-
-SignatureVerifier = Callable[[str, bytes, bytes], Awaitable[None]]  # An offloaded `verify_request_signature`.
 
 # A signed note cannot contain NUL, so neither message can be mistaken for one.
 _REQUEST_DOMAIN = b"\x00egressgate/request/v1\x00"
@@ -53,22 +51,18 @@ def sign_request(request: Request, credentials: Credentials) -> tuple[Request, b
     return replace(request, headers=headers), digest
 
 
-def verify_request_signature(signer_header: str, digest: bytes, signature: bytes) -> None:
-    _decode_signer(signer_header).verify_message(_REQUEST_DOMAIN + digest, signature)
-
-
 async def verify_request(
-    request: Request, audience: str, verify_signature: SignatureVerifier | None = None
+    request: Request, audience: str, preverify_claims: PreverifyClaims | None = None
 ) -> tuple[VerifierKey, bytes]:
     """Return the key that signed `request` for `audience`, and its digest. The caller authorises the key."""
     try:
-        signature, signer_header = _decode_signature(request.headers), request.headers[SIGNER_HEADER]
-        signer = _decode_signer(signer_header)
+        signature = _decode_signature(request.headers)
+        signer = _decode_signer(request.headers[SIGNER_HEADER])
         digest = _hash_request(audience, request.path, request.headers, request.body)
-        if verify_signature is None:
-            verify_request_signature(signer_header, digest, signature)
-        else:
-            await verify_signature(signer_header, digest, signature)
+        claim = signer.build_claim(_REQUEST_DOMAIN + digest, signature)
+        if preverify_claims is not None:
+            await preverify_claims((claim,))
+        signer.verify_claim(claim)
     except (KeyError, ValueError, VerificationError):
         raise AuthorizationError(f"the request has no valid signature for audience {audience}") from None
     return signer, digest

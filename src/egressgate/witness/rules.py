@@ -5,7 +5,7 @@ from collections.abc import Collection, Iterable
 
 from msgspec.structs import replace
 
-from egressgate.errors import AuthorizationError, VerificationError
+from egressgate.errors import VerificationError
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.roster import Roster
 from egressgate.tlog.checkpoint import Checkpoint, parse_checkpoint
@@ -23,14 +23,6 @@ def read_checkpoint(origin: str, note: str | None) -> Checkpoint:
     if note is None:
         return Checkpoint(origin, 0, EMPTY_ROOT)
     return parse_checkpoint(note[: note.index("\n\n") + 1].encode())
-
-
-def authorize_note(roster: Roster, note: Note) -> None:
-    """Check that the log key and a replica majority of `roster` signed `note`."""
-    try:
-        roster.verify_replica_signatures(note)
-    except VerificationError as error:
-        raise AuthorizationError(f"under roster epoch {roster.epoch}: {error}") from error
 
 
 def select_valid_signatures(

@@ -14,7 +14,7 @@ from egressgate.tlog.checkpoint import Checkpoint, parse_checkpoint
 from egressgate.tlog.encoding import parse_decimal
 from egressgate.tlog.keys import KeyType, SigningKey, VerifierKey
 from egressgate.tlog.merkle import verify_consistency
-from egressgate.tlog.note import Note, parse_note
+from egressgate.tlog.note import Note, list_claims, parse_note
 from egressgate.tlog.witness_protocol import (
     MAX_ADD_CHECKPOINT_BYTES,
     SIZE_CONTENT_TYPE,
@@ -42,17 +42,19 @@ class WitnessService:
         if key.verifier.key_type is not KeyType.COSIGNATURE:
             raise InputError(f"key_file holds {key.verifier.name}, which is not a cosignature key")
         self._logs = LogRegistry(config, key, environment)
-        self._authorize_note = environment.offload_function(rules.authorize_note)
+        self._preverify_claims = environment.preverify_claims
         self._loaded = asyncio.Event()
         self._cosignature_count = 0
-        self._router = router = Router(environment.offload_function)
+        self._router = router = Router()
         router.add_raw(
             "POST", messages.ADD_CHECKPOINT_PATH, self._add_checkpoint, None, MAX_ADD_CHECKPOINT_BYTES
         )
         router.add_raw("GET", "/", self._serve_monitoring, None)
         router.add_endpoint(messages.ADD_ROSTER, self._add_roster, None)
         router.add_endpoint(messages.READ_KNOWN_CHECKPOINTS, self._read_known_checkpoints, None)
-        router.add_signed(messages.REPORT_LOG, self._report_log, key.verifier.name, key)
+        router.add_signed(
+            messages.REPORT_LOG, self._report_log, key.verifier.name, key, environment.preverify_claims
+        )
 
     async def run(self) -> None:
         await self._logs.load_state()
@@ -98,10 +100,13 @@ class WitnessService:
         # 1. The log is known (404), and the witness has not forgotten anything about it (503).
         if origin not in self._logs.sites:
             raise NotFoundError("the witness has no roster for this origin")
+        roster = self._logs.sites[origin].chain.roster
+        await self._preverify_claims(list_claims(note, roster.internal_keys))
         await self._logs.wait_until_caught_up(origin)
 
         # 2. The log key and a replica majority of the newest roster signed the checkpoint (403).
-        chain = await self._authorize_checkpoint(origin, note, request.headers)
+        chain = self._logs.sites[origin].chain
+        _authorize_checkpoint(note, chain, request.headers)
 
         # 3. It extends the cosigned tree (400, 409, 422). No await separates that check from the write.
         record = rules.record_if_witnessed(self._logs.get_record(origin), note, chain)
@@ -111,19 +116,6 @@ class WitnessService:
         # 4. The reply is sent only once its tree is durable, whichever request wrote it.
         await self._logs.wait_until_durable(origin)
         return response
-
-    async def _authorize_checkpoint(self, origin: str, note: Note, headers: Mapping[str, str]) -> RosterChain:
-        """Return the site's chain, whose newest roster signed `note`."""
-        epoch_header = headers.get(messages.ROSTER_EPOCH_HEADER, "0").encode(errors="replace")
-        site = self._logs.sites[origin]
-        if parse_decimal(epoch_header, messages.ROSTER_EPOCH_HEADER) > site.chain.roster.epoch:
-            raise AuthorizationError(f"the witness's roster chain ends at epoch {site.chain.roster.epoch}")
-        # A roster that arrives during the check may revoke the signers. A chain's length is bounded.
-        chain = None
-        while chain is not site.chain:
-            chain = site.chain
-            await self._authorize_note(chain.roster, note)
-        return site.chain
 
     def _extend_tree(
         self,
@@ -199,6 +191,16 @@ class WitnessService:
         await self._logs.wait_until_durable(query.origin)
         notes = [note.encode() for note in (record.cosigned, record.witnessed) if note is not None]
         return messages.KnownCheckpoints(roster_notes=roster_notes, checkpoints=notes)
+
+
+def _authorize_checkpoint(note: Note, chain: RosterChain, headers: Mapping[str, str]) -> None:
+    epoch_header = headers.get(messages.ROSTER_EPOCH_HEADER, "0").encode(errors="replace")
+    if parse_decimal(epoch_header, messages.ROSTER_EPOCH_HEADER) > chain.roster.epoch:
+        raise AuthorizationError(f"the witness's roster chain ends at epoch {chain.roster.epoch}")
+    try:
+        chain.roster.verify_replica_signatures(note)
+    except VerificationError as error:
+        raise AuthorizationError(f"under roster epoch {chain.roster.epoch}: {error}") from error
 
 
 def _keep_conflict(record: LogRecord, note: Note, chain: RosterChain) -> LogRecord:

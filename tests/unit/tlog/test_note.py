@@ -114,8 +114,8 @@ def test_seed_appears_in_no_repr_or_error() -> None:
 
 
 def test_note_signed_in_this_process_also_verifies_without_the_cache(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(ed25519, "_new_keys", set())
-    monkeypatch.setattr(ed25519, "_old_keys", set())
+    monkeypatch.setattr(ed25519, "_new_claims", set())
+    monkeypatch.setattr(ed25519, "_old_claims", set())
     assert verify_signatures(NOTE, KEYS).keys() == set(KEYS)
 
 
@@ -123,12 +123,14 @@ def test_cached_signature_does_not_cover_another_split_of_the_same_bytes() -> No
     signature = sign_text(TEXT, LOG_KEY).signature
     with pytest.raises(VerificationError, match="signature"):
         LOG_KEY.verifier.verify_message(TEXT[1:], signature + TEXT[:1])
+    with pytest.raises(VerificationError, match="signature"):
+        WITNESS_KEY.verifier.verify_claim(LOG_KEY.verifier.build_claim(TEXT, signature))
 
 
 def test_cache_of_valid_signatures_is_bounded(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(ed25519, "CACHE_GENERATION_SIZE", 4)
-    for text in [*(b"%d\n" % index for index in range(20)), b"x" * ed25519.MAX_CACHED_MESSAGE_BYTES + b"\n"]:
+    for text in [*(b"%d\n" % index for index in range(20)), b"x" * ed25519.MAX_CACHED_CLAIM_BYTES + b"\n"]:
         sign_text(text, LOG_KEY)
-    cached_keys = ed25519._new_keys | ed25519._old_keys
-    assert 4 <= len(cached_keys) <= 8
-    assert max(map(len, cached_keys)) < ed25519.MAX_CACHED_MESSAGE_BYTES
+    cached_claims = ed25519._new_claims | ed25519._old_claims
+    assert 4 <= len(cached_claims) <= 8
+    assert max(map(len, cached_claims)) <= ed25519.MAX_CACHED_CLAIM_BYTES

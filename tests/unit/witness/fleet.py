@@ -92,17 +92,11 @@ class MemoryDisk:
             file.data = file.durable_data
 
 
-def offload_function(function):
-    async def call_function(*arguments):
-        await asyncio.sleep(0)
-        return function(*arguments)
-
-    return call_function
-
-
 def build_environment(disk: Any, http: Any = None) -> Environment:
     generator = random.Random(disk.operation_count)  # A different seed at every start.
-    return Environment(lambda: START_TIME_SECONDS, generator, disk, http, asyncio.to_thread, offload_function)
+    return Environment(
+        lambda: START_TIME_SECONDS, generator, disk, http, asyncio.to_thread, lambda _: asyncio.sleep(0)
+    )
 
 
 class SubmittingLog:
