@@ -19,7 +19,7 @@ from egressgate.transport.environment import Environment, PeerNetwork, Request, 
 from egressgate.transport.messages import gate
 from egressgate.transport.messages.log import CHANGE_ROSTER, Empty
 from egressgate.transport.messages.shard import Proposal
-from egressgate.transport.rpc import Router
+from egressgate.transport.rpc import Router, parse_overdue_member
 
 
 class GateService:
@@ -65,6 +65,8 @@ class GateService:
         return self._router.get_max_request_bytes(request)
 
     async def handle_request(self, request: Request) -> Response:
+        if (overdue_id := parse_overdue_member(request)) is not None:
+            await self.log.node.wait_for_successor(overdue_id)
         return await self._router.handle_request(request)
 
     async def prepare_shutdown(self) -> None:

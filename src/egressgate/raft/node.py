@@ -19,6 +19,7 @@ from egressgate.transport.environment import Environment, PeerNetwork
 __all__ = ["RaftNode", "RaftTiming", "StateMachine"]
 
 _DEFAULT_TIMING = RaftTiming()
+MAX_SUCCESSOR_WAIT_SECONDS = 2.0
 
 
 class RaftNode:
@@ -141,6 +142,16 @@ class RaftNode:
 
     async def wait_until_applied(self, index: int) -> None:
         await self._requests.wait_until(lambda: self._has_applied(index))
+
+    async def wait_for_successor(self, member_id: int) -> None:
+        """Wait up to `MAX_SUCCESSOR_WAIT_SECONDS` for a known leader other than `member_id`."""
+
+        def has_successor() -> bool:
+            return self._is_ready_to_lead() or self.leader_id not in (None, member_id, self.member_id)
+
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(MAX_SUCCESSOR_WAIT_SECONDS):
+                await self._requests.wait_until(has_successor)
 
     def read_record(self, index: int) -> bytes:
         """Return the committed application record at `index`, verified against its digest."""

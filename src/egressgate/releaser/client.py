@@ -59,7 +59,7 @@ class ReleaseClient:
         self._anchor = (trust or load_config(config.trust_file, Trust)).site
         self._random = random_source or random.SystemRandom()
         self._resources = AsyncExitStack()
-        self._gate = None if http is None else GroupClient(http, config.gate_urls)
+        self._gate = None if http is None else GroupClient(http, config.gate_urls, use_long_polls=True)
 
     @classmethod
     def from_config_file(cls, path: str | PathLike[str]) -> Self:
@@ -70,7 +70,7 @@ class ReleaseClient:
             http = await self._resources.enter_async_context(
                 create_internal_client(self.config.tls, ["gate"])
             )
-            self._gate = GroupClient(http, self.config.gate_urls)
+            self._gate = GroupClient(http, self.config.gate_urls, use_long_polls=True)
             self._resources.callback(setattr, self, "_gate", None)
         return self
 

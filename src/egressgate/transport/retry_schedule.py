@@ -2,7 +2,8 @@
 
 Only the presumed leader is asked until it fails or its reply is overdue, so a healthy call opens one
 connection. After that every member is asked, each with its own backoff and at most one attempt in flight.
-An overdue attempt is not cancelled, because the leader may be merely slow.
+An overdue attempt is not cancelled, because the leader may be merely slow. While it is in flight, the
+attempts at other members can be long polls, which those hold until they know of another leader.
 """
 
 import math
@@ -33,6 +34,7 @@ class _Member:
     url: str
     retry_time: float
     attempt_start_time: float | None = None
+    is_long_poll: bool = False  # Whether the attempt in flight is one.
     attempt_timeout_seconds: float = FIRST_ATTEMPT_TIMEOUT_SECONDS
     backoff_seconds: float = MIN_BACKOFF_SECONDS
     failure_count: int = 0
@@ -43,21 +45,31 @@ class RetrySchedule:
     """The attempts of one call, which began with an attempt at `leader_id` at `start_time`."""
 
     def __init__(
-        self, urls: Sequence[str], leader_id: int, request_size_bytes: int, start_time: float
+        self,
+        urls: Sequence[str],
+        leader_id: int,
+        request_size_bytes: int,
+        start_time: float,
+        *,
+        use_long_polls: bool,
     ) -> None:
         self._members = [_Member(url, retry_time=start_time) for url in urls]
         self._members[leader_id].attempt_start_time = start_time
+        self._use_long_polls = use_long_polls
         self._leader_id = leader_id
         self._hedge_time = start_time + HEDGE_DELAY_SECONDS
         self._resend_seconds = request_size_bytes / MAX_RESEND_BYTES_PER_SECOND
 
-    def start_due_attempts(self, now: float) -> list[tuple[int, float]]:
-        """Return the member ID and timeout of each attempt that the caller must start now."""
+    def start_due_attempts(self, now: float) -> list[tuple[int, float, int | None]]:
+        """Return the member ID and timeout of each attempt to start now, and a long poll's overdue ID."""
         attempts = []
+        is_leader_overdue = self._members[self._leader_id].attempt_start_time is not None
+        overdue_id = self._leader_id if self._use_long_polls and is_leader_overdue else None
         for member_id, member in enumerate(self._members):
             if self._get_due_time(member_id) <= now:
                 member.attempt_start_time = now
-                attempts.append((member_id, member.attempt_timeout_seconds))
+                member.is_long_poll = overdue_id is not None
+                attempts.append((member_id, member.attempt_timeout_seconds, overdue_id))
         return attempts
 
     def get_next_due_time(self) -> float:
@@ -75,7 +87,8 @@ class RetrySchedule:
         if member.failure_count > FAST_RETRY_COUNT:
             member.backoff_seconds = min(member.backoff_seconds * BACKOFF_GROWTH_FACTOR, MAX_BACKOFF_SECONDS)
         # A first attempt's latency may be a handshake, or a wait for a commit, and not a queue of polls.
-        load_seconds = LATENCY_BACKOFF_FACTOR * latency_seconds if member.failure_count > 1 else 0
+        is_queue_delay = member.failure_count > 1 and not member.is_long_poll
+        load_seconds = LATENCY_BACKOFF_FACTOR * latency_seconds if is_queue_delay else 0
         backoff_seconds = min(member.backoff_seconds + load_seconds, MAX_BACKOFF_SECONDS)
         member.retry_time = now + backoff_seconds + self._resend_seconds
 

@@ -36,6 +36,8 @@ Handler = Callable[[Request], Awaitable[Response]]
 
 MSGPACK_CONTENT_TYPE = "application/msgpack"
 DEFAULT_MAX_REQUEST_BYTES = 65536
+# Marks a long poll. Its value is the ID of the presumed leader, whose reply to the same request is overdue.
+OVERDUE_MEMBER_HEADER = "egressgate-overdue-member"
 
 _FIELD_LOCATION = re.compile(r" - at `\$[\w.\[\]]*`$")
 
@@ -148,6 +150,12 @@ def _join_roles(roles: frozenset[str]) -> str:
     return " or ".join(sorted(roles))
 
 
+def parse_overdue_member(request: Request) -> int | None:
+    """Return the member ID that a long poll names. The header is a hint, so an invalid one is ignored."""
+    value = request.headers.get(OVERDUE_MEMBER_HEADER, "")
+    return int(value) if len(value) == 1 and value.isdecimal() else None
+
+
 def check_request_size(size_bytes: int, max_request_bytes: int) -> None:
     if size_bytes > max_request_bytes:
         raise InputError(f"the request body exceeds the endpoint's limit of {max_request_bytes} bytes")
@@ -225,8 +233,14 @@ class _Attempts:
         self._fatal_error: Exception | None = None
         self._wakeup: asyncio.Future[None] = self._loop.create_future()
 
-    def start_attempt(self, member_id: int, timeout_seconds: float) -> None:
-        self._tasks[member_id] = self._loop.create_task(self._send_request(member_id, timeout_seconds))
+    def start_attempt(self, member_id: int, timeout_seconds: float, overdue_id: int | None) -> None:
+        request = self._request
+        if overdue_id is not None:
+            headers = {**request.headers, OVERDUE_MEMBER_HEADER: str(overdue_id)}
+            request = msgspec.structs.replace(request, headers=headers)
+        self._tasks[member_id] = self._loop.create_task(
+            self._send_request(member_id, request, timeout_seconds)
+        )
 
     async def collect_outcomes(self, due_time: float) -> list[tuple[int, Response | EgressGateError]]:
         """Wait until an attempt has ended or until `due_time`. Raise an error that no retry can resolve."""
@@ -251,9 +265,9 @@ class _Attempts:
         if not self._wakeup.done():
             self._wakeup.set_result(None)
 
-    async def _send_request(self, member_id: int, timeout_seconds: float) -> None:
+    async def _send_request(self, member_id: int, request: Request, timeout_seconds: float) -> None:
         try:
-            response = await self._http.send_request(self._urls[member_id], self._request, timeout_seconds)
+            response = await self._http.send_request(self._urls[member_id], request, timeout_seconds)
             self._outcomes.append((member_id, response))
         except (UnavailableError, AuthorizationError) as error:
             self._outcomes.append((member_id, error))
@@ -265,12 +279,25 @@ class _Attempts:
 class GroupClient:
     """Calls the leader of a replica group. A member's ID is its index in `urls`."""
 
-    def __init__(self, http: HttpClient, urls: Sequence[str], credentials: Credentials | None = None) -> None:
+    def __init__(
+        self,
+        http: HttpClient,
+        urls: Sequence[str],
+        credentials: Credentials | None = None,
+        *,
+        use_long_polls: bool = False,
+    ) -> None:
+        """`use_long_polls` saves a slow call 50 requests a second to the followers (journal/transport.md).
+
+        It is off by default, because its header is outside the closed schema of requests that leave a site.
+        Set it for slow calls to a gate's leader.
+        """
         if not urls:
             raise InputError("a replica group needs at least one URL")
         self._http = http
         self._urls = tuple(urls)
         self._credentials = credentials
+        self._use_long_polls = use_long_polls
         self.leader_id = 0
 
     async def call(
@@ -287,7 +314,7 @@ class GroupClient:
         schedule = None
         try:
             # Most calls end with their first attempt, and so need no schedule.
-            attempts.start_attempt(first_id, FIRST_ATTEMPT_TIMEOUT_SECONDS)
+            attempts.start_attempt(first_id, FIRST_ATTEMPT_TIMEOUT_SECONDS, None)
             due_time = start_time + HEDGE_DELAY_SECONDS
             while True:
                 failures = []
@@ -302,13 +329,19 @@ class GroupClient:
                             return reply
                     failures.append((member_id, outcome))
                 now = loop.time()
-                schedule = schedule or RetrySchedule(self._urls, first_id, len(call.request.body), start_time)
+                schedule = schedule or RetrySchedule(
+                    self._urls,
+                    first_id,
+                    len(call.request.body),
+                    start_time,
+                    use_long_polls=self._use_long_polls,
+                )
                 for member_id, failure in failures:
                     schedule.record_failure(member_id, failure, now)
                 if now >= deadline:
                     break
-                for member_id, attempt_timeout_seconds in schedule.start_due_attempts(now):
-                    attempts.start_attempt(member_id, attempt_timeout_seconds)
+                for attempt in schedule.start_due_attempts(now):
+                    attempts.start_attempt(*attempt)
                 due_time = schedule.get_next_due_time()
         finally:
             attempts.cancel_attempts()
