@@ -140,6 +140,14 @@ class RaftNode:
             await self._requests.wait_until(self._is_ready_to_lead)
             await self._run_duty(duty, self._require_leadership()[1])
 
+    def add_duty_task(self, task: asyncio.Task[None]) -> None:
+        """Cancel a duty's child `task` in the step that ends the leadership.
+
+        Through its parent, the cancellation would arrive one loop iteration later, and the child could
+        meanwhile run on a state machine that a rebuild has reset.
+        """
+        self._requests.add_duty(task)
+
     async def wait_until_applied(self, index: int) -> None:
         await self._requests.wait_until(lambda: self._has_applied(index))
 

@@ -43,7 +43,7 @@ class PendingRequests:
 
     def add_duty(self, task: asyncio.Task[None]) -> None:
         """Cancel `task` in the step that ends the current leadership, before any state changes under it."""
-        self._duties.append(task)
+        self._duties = [*(duty for duty in self._duties if not duty.done()), task]
 
     def resolve_proposals(self, results: list[tuple[int, object]]) -> None:
         for index, result in results:

@@ -62,11 +62,15 @@ class SignedLog(Replica[State], Generic[State]):
                 draft.add_leaves([build_genesis_leaf(self._bootstrap.roster_notes)])
                 await self.commit_draft(draft)
             async with asyncio.TaskGroup() as tasks:
-                self._publisher = Publisher(self, tasks.create_task)
+
+                def spawn_task(coroutine: Coroutine[Any, Any, None]) -> None:
+                    self.node.add_duty_task(tasks.create_task(coroutine))
+
+                self._publisher = Publisher(self, spawn_task)
                 self.leader_term = self.node.term
                 self.changes.notify_waiters()
                 for duty in (self.isolation.monitor_forever, self._publisher.publish_forever, *duties):
-                    tasks.create_task(duty())
+                    spawn_task(duty())
         except* NotLeaderError:
             # Raft runs the duties again if this replica still leads, as it does after a failed transfer.
             raise NotLeaderError(self.node.leader_id) from None
