@@ -19,8 +19,8 @@ from egressgate.tlog.ed25519 import cache_valid_claims, select_uncached_claims
 from egressgate.transport import verifier_process
 
 MAX_PROCESS_COUNT = 2
-# With fewer requests in one loop iteration, the loop is not the limit, and a child would only add latency.
-MIN_BURST_REQUEST_COUNT = 2
+# With fewer requests in one loop iteration, the loop is not the limit, and a child would only add CPU time.
+MIN_BURST_REQUEST_COUNT = 3
 MIN_START_REQUEST_COUNT = 256  # A node that has served fewer is not worth the start of an interpreter.
 BATCH_TIMEOUT_SECONDS = 1.0
 RESTART_INTERVAL_SECONDS = 10.0
@@ -121,9 +121,7 @@ class VerifierPool:
         batch, self._batch = self._batch, _Batch()
         self._request_count += len(batch.waiters)
         children = [child for child in self._children if child.is_ready]
-        if len(batch.waiters) >= MIN_BURST_REQUEST_COUNT or any(
-            child.queued_claim_count for child in children
-        ):
+        if len(batch.waiters) >= MIN_BURST_REQUEST_COUNT:
             if len(children) < self._process_count and self._may_start_children():
                 self._next_start_seconds = self._loop.time() + RESTART_INTERVAL_SECONDS
                 self._start_task = self._loop.create_task(self._start_children())

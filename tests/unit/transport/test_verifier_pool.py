@@ -16,7 +16,7 @@ from hypothesis import strategies as st
 
 from egressgate.tlog.ed25519 import select_uncached_claims
 from egressgate.transport import verifier_pool
-from egressgate.transport.verifier_pool import VerifierPool
+from egressgate.transport.verifier_pool import MIN_BURST_REQUEST_COUNT, VerifierPool
 from egressgate.transport.verifier_process import encode_batch, verify_batches
 from tests.support.site_log import derive_key
 
@@ -34,6 +34,10 @@ def build_claim(flipped_offset=None):
     return bytes(claim)
 
 
+def build_burst_claims():
+    return [build_claim() for _ in range(MIN_BURST_REQUEST_COUNT)]
+
+
 async def send_burst(pool, requests):
     await asyncio.gather(*map(pool.preverify_claims, requests))
 
@@ -41,7 +45,7 @@ async def send_burst(pool, requests):
 async def wait_for_process_count(pool, process_count):
     async with asyncio.timeout(60):
         while pool.collect_metrics()["verifier_processes"] != process_count:
-            await send_burst(pool, [[build_claim()], [build_claim()]])
+            await send_burst(pool, [[claim] for claim in build_burst_claims()])
             await asyncio.sleep(0.01)
 
 
@@ -92,7 +96,10 @@ def test_overlapping_bursts_cache_exactly_their_valid_claims(run_with_pool):
     async def scenario(pool):
         tasks = []
         for _ in range(30):
-            tasks += [asyncio.create_task(send_request(pool)) for _ in range(generator.randint(2, 9))]
+            tasks += [
+                asyncio.create_task(send_request(pool))
+                for _ in range(generator.randint(MIN_BURST_REQUEST_COUNT, 9))
+            ]
             await asyncio.sleep(0)
         await asyncio.gather(*tasks)
 
@@ -101,7 +108,7 @@ def test_overlapping_bursts_cache_exactly_their_valid_claims(run_with_pool):
 
 def test_single_request_is_left_to_its_caller(run_with_pool):
     async def scenario(pool):
-        claims = [build_claim(), build_claim()]
+        claims = build_burst_claims()
         await pool.preverify_claims(claims)
         assert select_uncached_claims(claims) == claims
 
@@ -110,11 +117,11 @@ def test_single_request_is_left_to_its_caller(run_with_pool):
 
 def test_cancelled_request_does_not_affect_the_rest_of_its_batch(run_with_pool):
     async def scenario(pool):
-        claims = [build_claim(), build_claim()]
-        cancelled, other = (asyncio.create_task(pool.preverify_claims([claim])) for claim in claims)
+        claims = build_burst_claims()
+        cancelled, *others = (asyncio.create_task(pool.preverify_claims([claim])) for claim in claims)
         await asyncio.sleep(0)
         cancelled.cancel()
-        await other
+        await asyncio.gather(*others)
         assert not select_uncached_claims(claims[1:])
 
     run_with_pool(scenario)
@@ -125,7 +132,7 @@ def test_failed_child_caches_nothing_and_is_replaced(run_with_pool, monkeypatch,
     async def scenario(pool):
         (pid,) = list_verifier_pids()
         pause_process(pid)
-        claims = [build_claim(), build_claim()]
+        claims = build_burst_claims()
         with monkeypatch.context() as patch:
             if is_killed:
                 asyncio.get_running_loop().call_later(0.05, os.kill, pid, signal.SIGKILL)
