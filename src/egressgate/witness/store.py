@@ -123,7 +123,8 @@ class WitnessStore:
     def put_record(self, record: Record) -> int:
         """Queue `record`, and return the sequence number to pass to `wait_until_durable`."""
         if not self._pending_keys:
-            asyncio.get_running_loop().call_later(MAX_WRITE_DELAY_SECONDS, self._write_requested.set)
+            loop = asyncio.get_running_loop()
+            self._write_timer = loop.call_later(MAX_WRITE_DELAY_SECONDS, self._write_requested.set)
         body = msgspec.json.encode(record)
         self._lines[_get_key(record)] = b"%b %b\n" % (sha256(body).hexdigest().encode(), body)
         self._pending_keys.add(_get_key(record))
@@ -146,6 +147,7 @@ class WitnessStore:
                 self._write_requested.clear()
                 if not self._pending_keys:
                     continue
+                self._write_timer.cancel()
                 keys, self._pending_keys, put_count = self._pending_keys, set(), self._put_count
                 max_size_bytes = max(MIN_COMPACTION_SIZE_BYTES, COMPACTION_FACTOR * self._snapshot_size_bytes)
                 if file.get_size_bytes() < max_size_bytes:
