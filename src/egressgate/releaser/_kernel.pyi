@@ -26,7 +26,7 @@ class Kernel:
         units: Rows,
         unit_hashes: bytes,
         labels: tuple[Labels, ...],
-        numbers: tuple[Rows, ...],
+        numbers: tuple[tuple[Rows, ...], ...],
         /,
     ) -> None:
         """Add the rows to their units' sums. The arguments are the fields of an EncodedBatch."""

@@ -7,7 +7,7 @@ import pyarrow as pa
 
 from egressgate.releaser._kernel import hash_keys
 from egressgate.releaser.keys import encode_labels, encode_units
-from egressgate.releaser.layout import Layout
+from egressgate.releaser.layout import Layout, ValueColumn
 from egressgate.releaser.numbers import encode_numbers
 from egressgate.releaser.rows import Labels, Rows
 
@@ -18,7 +18,7 @@ class EncodedBatch(NamedTuple):
     units: Rows
     unit_hashes: bytes
     labels: tuple[Labels, ...]
-    numbers: tuple[Rows, ...]
+    numbers: tuple[tuple[Rows, ...], ...]  # Each column is consecutive chunks of rows.
     missing_names: frozenset[str]
 
     @property
@@ -27,12 +27,14 @@ class EncodedBatch(NamedTuple):
             self.units.size_bytes
             + len(self.unit_hashes)
             + sum(labels.indexes.nbytes for labels in self.labels)
-            + sum(numbers.size_bytes for numbers in self.numbers)
+            + sum(chunk.size_bytes for chunks in self.numbers for chunk in chunks)
         )
 
 
-def encode_batch(row_count: int, columns: Mapping[str, pa.Array], layout: Layout) -> EncodedBatch:
-    """Encode `columns`, whose names are normalized."""
+def encode_batch(
+    row_count: int, columns: Mapping[str, pa.Array | list[pa.Array]], layout: Layout
+) -> EncodedBatch:
+    """Encode `columns`, by normalized name. One of `layout.vector_only_names` may be a list of chunks."""
     missing_names = frozenset(layout.column_names).difference(columns)
     if missing_names:
         columns = {**columns, **dict.fromkeys(missing_names, pa.nulls(row_count))}
@@ -41,9 +43,13 @@ def encode_batch(row_count: int, columns: Mapping[str, pa.Array], layout: Layout
         units=units,
         unit_hashes=hash_keys(units),
         labels=tuple(encode_labels(columns[column.name], column) for column in layout.label_columns),
-        numbers=tuple(encode_numbers(columns[column.name], column) for column in layout.value_columns),
+        numbers=tuple(_encode_chunks(columns[column.name], column) for column in layout.value_columns),
         missing_names=missing_names,
     )
+
+
+def _encode_chunks(cells: pa.Array | list[pa.Array], column: ValueColumn) -> tuple[Rows, ...]:
+    return tuple(encode_numbers(chunk, column) for chunk in (cells if isinstance(cells, list) else [cells]))
 
 
 def encode_record_batch(batch: pa.RecordBatch, layout: Layout) -> EncodedBatch:

@@ -28,15 +28,10 @@ def split_vectors(texts: pa.Array) -> pa.Array:
     return pc.split_pattern(texts, ",")
 
 
-def cast_numbers(texts: pa.Array) -> pa.Array:
-    """Parse `texts` as float64. Raises ArrowInvalid if any is not a number."""
-    return pc.ascii_trim(texts, _PADDING_CHARACTERS).cast(pa.float64())
-
-
 def parse_numbers(texts: pa.Array, name: str) -> tuple[pa.Array, dict[int, RowStatus]]:
     """Parse `texts` as float64. Also return, by index, the cause for each that is not a number."""
     try:
-        return cast_numbers(texts), {}
+        return pc.ascii_trim(texts, _PADDING_CHARACTERS).cast(pa.float64()), {}
     except pa.ArrowInvalid:
         # The cast is all or nothing, so find the elements at fault.
         texts = pc.utf8_trim(texts, _PADDING_CHARACTERS + "\u00a0\u3000")

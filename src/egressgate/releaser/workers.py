@@ -32,3 +32,14 @@ class Workers:
 
     def map_items(self, function: Callable[[Item], Result], items: Iterable[Item]) -> Iterator[Result]:
         return (get_result() for _, get_result in self.start_items(function, items))
+
+    def prefetch_items(self, items: Iterator[Item]) -> Iterator[Item]:
+        """Yield `items`, none of which is None, while the next one is produced."""
+        if self.executor is None:
+            yield from items
+            return
+        get_item = partial(next, items, None)
+        future = self.executor.submit(get_item)
+        while (item := future.result()) is not None:
+            future = self.executor.submit(get_item)
+            yield item

@@ -47,6 +47,7 @@ def write_table(path: Path, columns: dict[str, Any] | pa.Table) -> Path:
 def compute_values(plan: Plan, *paths: Path) -> dict[str, list[float]]:
     """Return each query's total in its own units, rounded to well above the grid step."""
     payloads = compute_totals(plan, paths).payloads
+    assert compute_totals(plan, paths, thread_count=3).payloads == payloads
     return {
         query.name: [round(value, 5) for value in decode_values(query, payloads[query.name])]
         for query in plan.queries

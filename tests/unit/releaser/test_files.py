@@ -132,6 +132,10 @@ def test_gzip_gives_the_clean_result_unless_truncated(tmp_path: Path, file_forma
         ("a.jsonl", JSONL.encode("cp1252"), "not UTF-8"),
         ("a.jsonl", JSONL.encode("utf-16"), "not UTF-8"),
         ("a.jsonl", f'{JSONL}{{"unit": "{MARKER}'.encode(), "line 4 is not one JSON object"),
+        ("a.jsonl", JSONL.replace("}\n", "}", 1).encode(), "line 1 is not one JSON object"),
+        ("a.jsonl", JSONL.replace("}\n", "}", 1).replace("4, ", "4,\n").encode(), "line 1 is not one"),
+        ("a.jsonl", JSONL.replace('"hours"', '"Hours": 1, "hours"').encode(), "more than one key"),
+        ("a.jsonl", JSONL.replace("2.25", '2.25, "Hours": 1').encode(), "more than one key"),
         ("a.json", f"[{JSONL.splitlines()[0]}]".encode(), "not JSON Lines"),
         ("a.jsonl", b'{"unit": "' + b"x" * 2**23 + b'"}', "longer than"),
         ("a.parquet", CSV.encode(), "unreadable parquet file"),
@@ -141,12 +145,13 @@ def test_gzip_gives_the_clean_result_unless_truncated(tmp_path: Path, file_forma
     ],
     ids=lambda value: value if isinstance(value, str) else "",
 )
+@pytest.mark.parametrize("thread_count", [1, 2])
 def test_unreadable_file_names_the_cause_and_quotes_no_data(
-    tmp_path: Path, name: str, data: bytes, message: str
+    tmp_path: Path, name: str, data: bytes, message: str, thread_count: int
 ) -> None:
     (tmp_path / name).write_bytes(data)
     with pytest.raises(InputError, match=message) as raised:
-        compute_totals(PLAN, tmp_path)
+        compute_totals(PLAN, tmp_path, thread_count=thread_count)
     assert name in str(raised.value)
     assert MARKER not in str(raised.value)
 
@@ -169,8 +174,13 @@ def test_corrupt_arrow_offsets_are_an_error(tmp_path: Path) -> None:
         compute_totals(PLAN, path)
 
 
-@pytest.mark.parametrize("file_format", ["parquet", "arrow"])
-def test_any_corrupt_byte_gives_a_result_or_an_input_error(tmp_path: Path, file_format: str) -> None:
+@pytest.mark.parametrize(
+    ("file_format", "chunk_value_count"), [("parquet", 1), ("parquet", 999), ("arrow", 1)]
+)
+def test_any_corrupt_byte_gives_a_result_or_an_input_error(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, file_format: str, chunk_value_count: int
+) -> None:
+    monkeypatch.setattr("egressgate.releaser.readers.parquet._CHUNK_VALUE_COUNT", chunk_value_count)
     table = TABLE.slice(0, 6).set_column(1, "clause", pa.array(list("abcabc")).dictionary_encode())
     data = write_table(tmp_path / f"clean.{file_format}", table).read_bytes()
     error_count = 0
@@ -182,6 +192,20 @@ def test_any_corrupt_byte_gives_a_result_or_an_input_error(tmp_path: Path, file_
         except InputError:
             error_count += 1
     assert 0 < error_count < len(data)
+
+
+@pytest.mark.parametrize("chunk_row_count", [1, 3, 7, 8, 100])
+def test_parquet_vectors_stay_with_their_rows_in_chunks_of_any_size(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, chunk_row_count: int
+) -> None:
+    vectors = [None if row % 11 == 0 else [row, -row, 1][: 2 + (row % 13 == 0)] for row in range(500)]
+    table = TABLE.set_column(0, "unit", [[row % 17 for row in range(500)]]).set_column(3, "update", [vectors])
+    expected = compute_totals(PLAN, write_table(tmp_path / "a.arrow", table))
+    monkeypatch.setattr("egressgate.releaser.readers.base.BATCH_VALUE_COUNT", 7 * 5)
+    monkeypatch.setattr("egressgate.releaser.readers.parquet._CHUNK_VALUE_COUNT", chunk_row_count * 5)
+    pq.write_table(table, tmp_path / "a.parquet", row_group_size=301)
+    for thread_count in (1, 3):
+        assert compute_totals(PLAN, tmp_path / "a.parquet", thread_count=thread_count) == expected
 
 
 def test_parquet_page_checksums_are_verified(tmp_path: Path) -> None:
@@ -220,7 +244,6 @@ def test_block_may_end_anywhere_in_a_row_with_quoted_newlines(
     text = CSV.replace("first", '5" disk').replace("second", '"a\n""b"",\n\nc"').replace("[5, ", "[5,\n")
     (tmp_path / "a.csv").write_bytes(text.replace("\n", line_ending).encode())
     assert compute_values(PLAN, tmp_path) == EXPECTED
-    assert compute_totals(PLAN, tmp_path, thread_count=3) == compute_totals(PLAN, tmp_path)
 
 
 @pytest.mark.parametrize("thread_count", [1, 3])

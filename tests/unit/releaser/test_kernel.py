@@ -11,7 +11,7 @@ from egressgate.releaser.rows import Labels, Rows
 UNITS = Rows(2, b"ab", np.array([0, 1, 2]), None)
 NUMBERS = Rows(2, np.array([5.0, np.nan]), np.array([0, 1, 2]), bytes(2))
 LABELS = Labels(np.array([1, 1], np.int32), np.array([0, 2], np.int32))
-BATCH = {"units": UNITS, "hashes": hash_keys(UNITS), "labels": (LABELS,), "numbers": (NUMBERS,)}
+BATCH = {"units": UNITS, "hashes": hash_keys(UNITS), "labels": (LABELS,), "numbers": ((NUMBERS,),)}
 SUM = ("sum", 0, 1, 1.0, ())
 INVALID_TEXTS = [
     UNITS._replace(row_count=3),
@@ -32,17 +32,22 @@ def create_kernel(conditions: tuple = ((0, (2,)),), query: tuple = SUM) -> Kerne
 
 
 @pytest.mark.parametrize(
-    "numbers",
+    "chunks",
     [
-        NUMBERS,
-        NUMBERS._replace(offsets=1, statuses=None),
-        NUMBERS._replace(elements=memoryview(b"\0" + NUMBERS.elements.tobytes())[1:].cast("d")),
-        Rows(2, np.array([0, 5, np.inf], np.float32), np.array([1, 2, 3], np.int32), None),
+        (NUMBERS,),
+        (NUMBERS._replace(offsets=1, statuses=None),),
+        (NUMBERS._replace(offsets=np.array([0, 1, 2], np.int32)),),
+        (NUMBERS._replace(elements=memoryview(b"\0" + NUMBERS.elements.tobytes())[1:].cast("d")),),
+        (
+            Rows(1, np.array([5], np.int32), 1, None),
+            Rows(0, np.zeros(0), 1, None),
+            Rows(1, np.array([0, np.inf], np.float32), np.array([1, 2]), None),
+        ),
     ],
 )
-def test_results_use_the_grid_bound_and_row_statuses_that_python_uses(numbers: Rows) -> None:
+def test_results_use_the_grid_bound_and_row_statuses_that_python_uses(chunks: tuple[Rows, ...]) -> None:
     kernel = create_kernel()
-    kernel.add_batch(*(BATCH | {"numbers": (numbers,)}).values())
+    kernel.add_batch(*(BATCH | {"numbers": (chunks,)}).values())
     row_counts = [int(status in (RowStatus.USED, RowStatus.NON_FINITE)) for status in RowStatus]
     assert np.frombuffer(kernel.clip_and_sum(), np.int64).tolist() == [GRID_BOUND, *row_counts, 2, 1]
 
@@ -82,11 +87,12 @@ def test_invalid_definition_is_rejected(conditions: tuple, query: tuple) -> None
         {"labels": (LABELS._replace(indexes=np.array([1], np.int32)),)},
         {"labels": (LABELS._replace(codes=np.array([2, 3], np.int32)),)},
         {"labels": (LABELS._replace(codes=np.array([2, -1], np.int32)),)},
-        {"numbers": (Rows(1, np.zeros(1), 1, None),)},
-        {"numbers": (NUMBERS._replace(offsets=2),)},
-        {"numbers": (NUMBERS._replace(statuses=bytes([0, 6])),)},
-        {"numbers": (NUMBERS._replace(elements=np.zeros(2, np.float16)),)},
-        {"numbers": (NUMBERS._replace(elements=np.zeros(4)[::2]),)},
+        {"numbers": ((),)},
+        {"numbers": ((NUMBERS, NUMBERS),)},
+        {"numbers": ((Rows(1, np.zeros(1), 1, None), Rows(1, np.zeros(1), 2, None)),)},
+        {"numbers": ((NUMBERS._replace(statuses=bytes([0, 6])),),)},
+        {"numbers": ((NUMBERS._replace(elements=np.zeros(2, np.float16)),),)},
+        {"numbers": ((NUMBERS._replace(elements=np.zeros(4)[::2]),),)},
     ],
 )
 def test_invalid_batch_is_rejected_and_adds_nothing(change: dict[str, object]) -> None:

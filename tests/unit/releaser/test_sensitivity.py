@@ -123,6 +123,7 @@ def test_how_a_json_row_is_read_does_not_depend_on_other_units(
     def compute_lines(lines: list[str]) -> list[int]:
         path = tmp_path_factory.getbasetemp() / "rows.jsonl"
         path.write_text("\n".join(lines))
+        assert compute_totals(plan, path, thread_count=2) == compute_totals(plan, path, thread_count=1)
         return compute_grid_values(plan, path)
 
     assert compute_lines(lines) == np.sum([compute_lines([line]) for line in lines], axis=0).tolist()

@@ -131,7 +131,7 @@ static bool add_slice(Kernel *kernel, const Group *group, const Batch *batch, Sl
             for (size_t index = 0; index < slice.count; index++)
                 *(double *)(slice.cells[index] + query->cell_offset) += 1;
         } else if (query->kind == KIND_SUM) {
-            add_to_sums(query, batch->numbers[query->column_index], slice);
+            add_to_sums(query, *batch->numbers[query->column_index], slice);
         } else if (!add_to_histograms(kernel, query, batch->labels[query->column_index], slice)) {
             return false;
         }
@@ -144,7 +144,7 @@ PREFETCHING void prefetch_slice(const Group *group, const Batch *batch, Slice sl
         prefetch_range(slice.cells[index], group->cell_size_bytes);
     for (const Query *query = group->queries; query < group->queries + group->query_count; query++) {
         if (query->kind != KIND_SUM || query->size == 1) continue;
-        const Rows *numbers = &batch->numbers[query->column_index];
+        const Rows *numbers = batch->numbers[query->column_index];
         for (size_t index = 0; index < slice.count; index++) {
             size_t offset = get_offset(numbers, slice.rows[index]);
             prefetch_range(numbers->elements + offset * numbers->element_size_bytes,
@@ -237,10 +237,20 @@ static bool add_matches(Kernel *kernel, size_t group_index, const Batch *batch, 
     return true;
 }
 
-MULTIVERSIONED bool kernel_add_batch(Kernel *kernel, const Batch *batch) {
+/* Select each number column's chunk for row `start`, and return the end of the block that starts there. */
+static size_t start_block(const Kernel *kernel, Batch *batch, size_t start) {
+    size_t end = batch->row_count - start < BLOCK_ROW_COUNT ? batch->row_count : start + BLOCK_ROW_COUNT;
+    for (size_t column = 0; column < kernel->number_column_count; column++) {
+        while (batch->numbers[column]->end_row <= start) batch->numbers[column]++;
+        if (batch->numbers[column]->end_row < end) end = batch->numbers[column]->end_row;
+    }
+    return end;
+}
+
+MULTIVERSIONED bool kernel_add_batch(Kernel *kernel, Batch *batch) {
     Matches matches;
-    for (size_t start = 0; start < batch->row_count; start += BLOCK_ROW_COUNT) {
-        size_t end = batch->row_count - start < BLOCK_ROW_COUNT ? batch->row_count : start + BLOCK_ROW_COUNT;
+    for (size_t start = 0, end; start < batch->row_count; start = end) {
+        end = start_block(kernel, batch, start);
         match_rows(kernel, batch, start, end, &matches);
         if (!find_units(&kernel->units, batch, &matches)) return false;
         for (size_t index = 0; index < kernel->group_count; index++) {

@@ -36,7 +36,7 @@ void release_views(Views *views) {
     arena_free(&views->arena);
 }
 
-bool parse_rows(Views *views, PyObject *object, const char *formats, Rows *rows) {
+bool parse_rows(Views *views, PyObject *object, const char *formats, size_t start_row, Rows *rows) {
     int row_count;
     PyObject *elements, *offsets, *statuses;
     const Py_buffer *buffer;
@@ -46,7 +46,8 @@ bool parse_rows(Views *views, PyObject *object, const char *formats, Rows *rows)
         return false;
     }
     *rows = (Rows){
-        .row_count = (size_t)row_count,
+        .start_row = start_row,
+        .end_row = start_row + (size_t)row_count,
         .elements = buffer->buf,
         .element_count = (size_t)buffer->shape[0],
         .element_size_bytes = (size_t)buffer->itemsize,
@@ -78,6 +79,20 @@ static bool parse_labels(Views *views, PyObject *object, size_t row_count, Label
     return true;
 }
 
+/* Parse a number column's chunks, and add one that starts at `row_count` to mark the end. */
+static Rows *parse_chunks(Views *views, PyObject *objects, size_t row_count) {
+    if (!require(PyTuple_Check(objects), "a number column has the wrong type")) return NULL;
+    size_t chunk_count = (size_t)PyTuple_GET_SIZE(objects), start_row = 0;
+    Rows *chunks = allocate_array(&views->arena, chunk_count + 1, sizeof(Rows));
+    if (chunks == NULL) return NULL;
+    for (size_t index = 0; index < chunk_count; start_row = chunks[index++].end_row) {
+        if (!parse_rows(views, PyTuple_GET_ITEM(objects, index), "fdilq", start_row, &chunks[index]))
+            return NULL;
+    }
+    chunks[chunk_count].start_row = row_count;
+    return require(start_row == row_count, "the columns differ in length") ? chunks : NULL;
+}
+
 bool parse_batch(const Kernel *kernel, PyObject *arguments, Views *views, Batch *batch) {
     PyObject *units, *hash_bytes, *labels, *numbers;
     size_t label_count = kernel->label_column_count, number_count = kernel->number_column_count;
@@ -87,11 +102,11 @@ bool parse_batch(const Kernel *kernel, PyObject *arguments, Views *views, Batch 
                      (size_t)PyTuple_GET_SIZE(numbers) == number_count,
                  "the batch has the wrong number of columns") ||
         (batch->labels = allocate_array(&views->arena, label_count, sizeof(Labels))) == NULL ||
-        (batch->numbers = allocate_array(&views->arena, number_count, sizeof(Rows))) == NULL ||
-        !parse_rows(views, units, "B", &batch->units)) {
+        (batch->numbers = allocate_array(&views->arena, number_count, sizeof(Rows *))) == NULL ||
+        !parse_rows(views, units, "B", 0, &batch->units)) {
         return false;
     }
-    batch->row_count = batch->units.row_count;
+    batch->row_count = batch->units.end_row;
     const Py_buffer *hashes = acquire_column(views, hash_bytes, "B", batch->row_count * sizeof(int64_t));
     if (hashes == NULL) return false;
     batch->unit_hashes = hashes->buf;
@@ -100,20 +115,18 @@ bool parse_batch(const Kernel *kernel, PyObject *arguments, Views *views, Batch 
             return false;
     }
     for (size_t index = 0; index < number_count; index++) {
-        if (!parse_rows(views, PyTuple_GET_ITEM(numbers, index), "fdilq", &batch->numbers[index]) ||
-            !require(batch->numbers[index].row_count == batch->row_count, "the columns differ in length")) {
-            return false;
-        }
+        batch->numbers[index] = parse_chunks(views, PyTuple_GET_ITEM(numbers, index), batch->row_count);
+        if (batch->numbers[index] == NULL) return false;
     }
     return true;
 }
 
 /* A negative offset is above every element count as a size_t, so an ascending sequence has none. */
 bool is_valid_rows(const Rows *rows) {
-    size_t invalid_count = get_offset(rows, rows->row_count) > rows->element_count;
-    for (size_t row = 0; rows->offsets != NULL && row < rows->row_count; row++)
+    size_t invalid_count = get_offset(rows, rows->end_row) > rows->element_count;
+    for (size_t row = rows->start_row; rows->offsets != NULL && row < rows->end_row; row++)
         invalid_count += get_offset(rows, row) > get_offset(rows, row + 1);
-    for (size_t row = 0; rows->statuses != NULL && row < rows->row_count; row++)
+    for (size_t row = rows->start_row; rows->statuses != NULL && row < rows->end_row; row++)
         invalid_count += get_status(rows, row) >= ROW_STATUS_COUNT;
     return invalid_count == 0;
 }
@@ -133,7 +146,9 @@ MULTIVERSIONED bool is_valid_batch(const Kernel *kernel, const Batch *batch) {
         is_valid &=
             is_below_limit(labels->codes, labels->dictionary_size, kernel->label_columns[column].code_count);
     }
-    for (size_t column = 0; column < kernel->number_column_count; column++)
-        is_valid &= is_valid_rows(&batch->numbers[column]);
+    for (size_t column = 0; column < kernel->number_column_count; column++) {
+        for (const Rows *chunk = batch->numbers[column]; chunk->start_row < batch->row_count; chunk++)
+            is_valid &= is_valid_rows(chunk);
+    }
     return is_valid;
 }

@@ -24,7 +24,7 @@ bool require(bool condition, const char *message);
 void *allocate_array(Arena *arena, size_t count, size_t item_size_bytes);
 
 /* Parse a rows.Rows whose elements have one of the struct format codes in `formats`. */
-bool parse_rows(Views *views, PyObject *object, const char *formats, Rows *rows);
+bool parse_rows(Views *views, PyObject *object, const char *formats, size_t start_row, Rows *rows);
 bool parse_batch(const Kernel *kernel, PyObject *arguments, Views *views, Batch *batch);
 void release_views(Views *views);
 

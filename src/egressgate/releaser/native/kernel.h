@@ -104,9 +104,10 @@ typedef struct {
     uint64_t (*hash_key)(const void *key, size_t size_bytes);
 } Kernel;
 
-/* As rows.Rows. The accessors are below. */
+/* A column's values for the rows of a batch from `start_row` to `end_row`. The accessors are below. */
 typedef struct {
-    size_t row_count;
+    size_t start_row;
+    size_t end_row;
     const char *elements;
     size_t element_count;
     size_t element_size_bytes;
@@ -129,27 +130,28 @@ typedef struct {
     Rows units;
     const UnalignedInt64 *unit_hashes;
     Labels *labels;
-    Rows *numbers;
+    Rows **numbers; /* For each column, consecutive chunks that together cover the batch. */
 } Batch;
 
-/* Return the index of the row's first element. For `row_count`, return the end of the last row. */
+/* Return the index of the row's first element. For `end_row`, return the end of the last row. */
 static inline size_t get_offset(const Rows *rows, size_t row) {
-    if (rows->offsets == NULL) return row * rows->width;
+    size_t index = row - rows->start_row;
+    if (rows->offsets == NULL) return index * rows->width;
     if (rows->offset_size_bytes == sizeof(int32_t))
-        return (size_t)((const UnalignedInt32 *)rows->offsets)[row];
-    return (size_t)((const UnalignedInt64 *)rows->offsets)[row];
+        return (size_t)((const UnalignedInt32 *)rows->offsets)[index];
+    return (size_t)((const UnalignedInt64 *)rows->offsets)[index];
 }
 
 static inline RowStatus get_status(const Rows *rows, size_t row) {
-    return rows->statuses == NULL ? ROW_USED : rows->statuses[row];
+    return rows->statuses == NULL ? ROW_USED : rows->statuses[row - rows->start_row];
 }
 
 static inline int32_t get_code(const Labels *labels, size_t row) {
     return labels->codes[labels->indexes[row]];
 }
 
-/* Return false if there is no memory; the kernel's sums are then incomplete. */
-bool kernel_add_batch(Kernel *kernel, const Batch *batch);
+/* Return false if there is no memory; the kernel's sums are then incomplete. Advances `batch->numbers`. */
+bool kernel_add_batch(Kernel *kernel, Batch *batch);
 
 /* Write the results of every query of every group to the zeroed `results`. Return false if there is no
  * memory. */

@@ -188,13 +188,13 @@ static PyObject *hash_keys(PyObject *Py_UNUSED(module), PyObject *argument) {
     Views views = {0};
     Rows keys;
     PyObject *bytes = NULL;
-    if (parse_rows(&views, argument, "B", &keys) &&
-        (bytes = PyBytes_FromStringAndSize(NULL, (Py_ssize_t)(keys.row_count * sizeof(int64_t)))) != NULL) {
+    if (parse_rows(&views, argument, "B", 0, &keys) &&
+        (bytes = PyBytes_FromStringAndSize(NULL, (Py_ssize_t)(keys.end_row * sizeof(int64_t)))) != NULL) {
         UnalignedInt64 *hashes = (UnalignedInt64 *)PyBytes_AS_STRING(bytes);
         bool is_valid;
         Py_BEGIN_ALLOW_THREADS
         is_valid = is_valid_rows(&keys);
-        for (size_t row = 0; is_valid && row < keys.row_count; row++) {
+        for (size_t row = 0; is_valid && row < keys.end_row; row++) {
             size_t offset = get_offset(&keys, row);
             hashes[row] = (int64_t)hash_key(keys.elements + offset, get_offset(&keys, row + 1) - offset);
         }

@@ -138,7 +138,10 @@ class _BlockParser:
     def parse_block(self, block: bytes) -> _ParsedBlock | None:
         """Return None if `block` ends inside a quoted field."""
         # The leading newline stops pyarrow from taking a cell's U+FEFF for a byte-order mark.
-        table, invalid_rows = self._parse_text(b"".join((b"\n", block, b"\n", self._sentinel.encode())))
+        parts = (b"\n", block, b"\n", self._sentinel.encode())
+        data = pa.allocate_buffer(sum(map(len, parts)))  # malloc would map new pages for most blocks.
+        pa.FixedSizeBufferWriter(data).writelines(parts)
+        table, invalid_rows = self._parse_text(data)
         if invalid_rows and invalid_rows[0].text == self._sentinel:
             batches = [encode_record_batch(batch, self._layout) for batch in table.to_batches()]
             return _ParsedBlock(batches, True, invalid_rows[0])
@@ -146,7 +149,7 @@ class _BlockParser:
             return _ParsedBlock([], False, invalid_rows[0])
         return None
 
-    def _parse_text(self, data: bytes) -> tuple[pa.Table, list[arrow_csv.InvalidRow]]:
+    def _parse_text(self, data: pa.Buffer) -> tuple[pa.Table, list[arrow_csv.InvalidRow]]:
         invalid_rows = []
 
         def skip_invalid_row(row: arrow_csv.InvalidRow) -> str:

@@ -1,23 +1,22 @@
 """JSON Lines: one object per line. An absent key is null, and a key's type may differ from row to row.
 
-pyarrow's reader is not used: it infers one type per column, so one odd row would reject the file or round
-large integer identifiers in other rows.
+msgspec defines how a row is read, but holds the GIL. Spare cores therefore give each block to pyarrow first,
+which succeeds if every row fits the keys and types of the first. It is not left to infer types: one odd row
+would then round large integer identifiers in other rows, and each new key would add a column.
 """
 
 import json
-import struct
-from collections.abc import Iterator
 from contextlib import suppress
 from functools import partial
-from itertools import accumulate
-from typing import Any, NamedTuple
+from typing import Any
 
 import msgspec
 import pyarrow as pa
+from pyarrow import json as arrow_json
 
 from egressgate.errors import InputError
 from egressgate.privacy.plan import normalize_label
-from egressgate.releaser.batches import encode_batch
+from egressgate.releaser.batches import EncodedBatch, encode_batch
 from egressgate.releaser.files import OutcomeFile
 from egressgate.releaser.keys import format_key
 from egressgate.releaser.layout import Layout, ValueColumn
@@ -25,19 +24,10 @@ from egressgate.releaser.readers.base import Batches, Segment
 from egressgate.releaser.readers.text import read_blocks, split_lines
 from egressgate.releaser.workers import Workers
 
-# A cell is checked but stays JSON text, so that the elements of a vector never become Python objects.
-_Row = dict[str, msgspec.Raw]
-
-_ROW_DECODER = msgspec.json.Decoder(_Row)
-_NULL_CELL = msgspec.Raw(b"null")
-
-
-class _Block(NamedTuple):
-    """`vector_cells` holds the JSON text of the columns that are not in `arrays` yet."""
-
-    row_count: int
-    arrays: dict[str, pa.Array]
-    vector_cells: dict[str, pa.Array]
+_ROW_DECODER = msgspec.json.Decoder(dict[str, Any])
+_KEY_TYPES = {int: pa.int64(), bool: pa.bool_()}
+_UNUSED_TYPES = {int: pa.float64(), float: pa.float64(), bool: pa.bool_(), list: pa.list_(pa.float64())}
+_OBJECT_ENDINGS = (b"}\n", b"}\r\n", b"}")
 
 
 def list_segments(file: OutcomeFile, layout: Layout) -> list[Segment]:
@@ -45,91 +35,97 @@ def list_segments(file: OutcomeFile, layout: Layout) -> list[Segment]:
 
 
 def _read_batches(file: OutcomeFile, layout: Layout, workers: Workers) -> Batches:
-    """Only vectors are parsed by `workers`: the other steps hold the GIL, or release it too briefly."""
-    blocks = (_split_columns(rows, layout) for rows in _read_rows(file))
-    for block, get_vectors in workers.start_items(partial(_parse_vector_columns, layout=layout), blocks):
-        yield encode_batch(block.row_count, block.arrays | get_vectors(), layout)
-
-
-def _read_rows(file: OutcomeFile) -> Iterator[list[_Row]]:
-    line_number = 0
+    line_number = 1
     with file.open_stream() as stream:
-        for block in read_blocks(stream):
-            rows = []
-            for line in split_lines(block):
-                line_number += 1
-                try:
-                    rows.append(_ROW_DECODER.decode(line))
-                except (ValueError, RecursionError):
-                    if not line.isspace():
-                        rows.append(_decode_lenient_row(line, line_number))
-            yield rows
+        blocks = ((block, split_lines(block)) for block in read_blocks(stream))
+        for (_, lines), get_batch in workers.start_items(
+            lambda item: _parse_uniform_block(*item, layout), blocks
+        ):
+            batch = get_batch() if workers.executor is not None else None
+            yield batch or _parse_lines(lines, line_number, layout)
+            line_number += len(lines)
 
 
-def _split_columns(rows: list[_Row], layout: Layout) -> _Block:
+def _parse_uniform_block(block: bytes, lines: list[bytes], layout: Layout) -> EncodedBatch | None:
+    """Return what `_parse_lines` would, or None unless the rows' keys and types are uniform."""
+    # pyarrow ignores line breaks. With this check and that of the row count, each line is one object.
+    if not all(line.startswith(b"{") and line.endswith(_OBJECT_ENDINGS) for line in lines):
+        return None
+    try:
+        first_row = _ROW_DECODER.decode(lines[0])
+        keys = {name: key for key in first_row if (name := normalize_label(key)) in layout.column_names}
+        if len(set(map(normalize_label, first_row))) < len(first_row) or len(first_row) * len(lines) > len(
+            block
+        ):
+            return (
+                None  # A name has two spellings, or the table would be mostly null and larger than the block.
+            )
+        schema = pa.schema({key: _get_column_type(key, cell, layout) for key, cell in first_row.items()})
+        table = arrow_json.read_json(
+            pa.BufferReader(block),
+            arrow_json.ReadOptions(use_threads=False, block_size=len(block) + 1),
+            arrow_json.ParseOptions(explicit_schema=schema, unexpected_field_behavior="error"),
+        )
+    except (ValueError, RecursionError, pa.ArrowException):
+        return None
+    if table.num_rows != len(lines):
+        return None
+    return encode_batch(len(lines), {name: table[key].combine_chunks() for name, key in keys.items()}, layout)
+
+
+def _get_column_type(key: str, first_cell: object, layout: Layout) -> pa.DataType:
+    name = normalize_label(key)
+    if name in layout.vector_only_names:
+        return pa.list_(pa.float64())
+    if _is_key_column(name, layout):
+        return _KEY_TYPES.get(type(first_cell), pa.string())
+    if name in layout.column_names:
+        return pa.float64()
+    return _UNUSED_TYPES.get(type(first_cell), pa.string())
+
+
+def _is_key_column(name: str, layout: Layout) -> bool:
+    return name == layout.unit_column or any(column.name == name for column in layout.label_columns)
+
+
+def _parse_lines(lines: list[bytes], first_line_number: int, layout: Layout) -> EncodedBatch:
+    rows = [
+        _decode_row(line, number)
+        for number, line in enumerate(lines, first_line_number)
+        if not line.isspace()
+    ]
     keys_by_name: dict[str, list[str]] = {}
     for key in set[str]().union(*rows):
         keys_by_name.setdefault(normalize_label(key), []).append(key)
-    block = _Block(len(rows), {}, {})
-    for name in filter(keys_by_name.__contains__, layout.column_names):
-        cells = _select_cells(rows, name, keys_by_name[name])
-        if name in layout.vector_only_names:
-            offsets = struct.pack(f"{len(cells) + 1}q", 0, *accumulate(map(len, cells)))
-            buffers = [None, pa.py_buffer(offsets), pa.py_buffer(b"".join(cells))]
-            block.vector_cells[name] = pa.Array.from_buffers(pa.large_string(), len(cells), buffers)
-        else:
-            block.arrays[name] = _decode_column(cells, name, layout)
-    return block
+    columns = {
+        name: _build_array(_select_cells(rows, name, keys_by_name[name]), name, layout)
+        for name in layout.column_names
+        if name in keys_by_name
+    }
+    return encode_batch(len(rows), columns, layout)
 
 
-def _decode_lenient_row(line: bytes, line_number: int) -> _Row:
-    """NaN and Infinity are outside strict JSON, but Python writes and reads them."""
-    with suppress(ValueError, RecursionError):
-        if isinstance(row := json.loads(line), dict):
-            return {key: msgspec.Raw(json.dumps(cell).encode()) for key, cell in row.items()}
+def _decode_row(line: bytes, line_number: int) -> dict[str, Any]:
+    try:
+        return _ROW_DECODER.decode(line)
+    except (ValueError, RecursionError):
+        # NaN, Infinity and 1e999 are outside strict JSON or float64, but Python writes and reads them.
+        with suppress(ValueError, RecursionError):
+            if isinstance(row := json.loads(line), dict):
+                return row
     raise InputError(f"line {line_number} is not one JSON object; the file is truncated or is not JSON Lines")
 
 
-def _select_cells(rows: list[_Row], name: str, keys: list[str]) -> list[msgspec.Raw]:
+def _select_cells(rows: list[dict[str, Any]], name: str, keys: list[str]) -> list[Any]:
     """Return each row's value under whichever of the spellings in `keys` it uses."""
     if len(keys) == 1:
         key = keys[0]
-        return [row.get(key, _NULL_CELL) for row in rows]
+        return [row.get(key) for row in rows]
     key_set = set(keys)
     candidates = [[row[key] for key in row.keys() & key_set] for row in rows]
     if max(map(len, candidates)) > 1:
         raise InputError(f"a row has more than one key named {name!r}, ignoring letter case and spaces")
-    return [cells[0] if cells else _NULL_CELL for cells in candidates]
-
-
-def _parse_vector_columns(block: _Block, layout: Layout) -> dict[str, pa.Array]:
-    return {name: _parse_vectors(cells, name, layout) for name, cells in block.vector_cells.items()}
-
-
-def _parse_vectors(cells: pa.Array, name: str, layout: Layout) -> pa.Array:
-    """If every cell is null or a list of numbers, parse their text as that of a CSV file."""
-    import pyarrow.compute as pc
-
-    from egressgate.releaser.number_text import cast_numbers, split_vectors
-
-    is_list = pc.starts_with(cells, "[")
-    if not is_list.false_count or is_list.false_count == pc.equal(cells, "null").true_count:
-        with suppress(pa.ArrowInvalid):
-            lists = split_vectors(pc.if_else(is_list, cells, None) if is_list.false_count else cells)
-            return pa.ListArray.from_arrays(lists.offsets, cast_numbers(lists.values), mask=lists.is_null())
-    return _decode_column(cells.cast(pa.large_binary()).to_pylist(), name, layout)
-
-
-def _decode_column(cells: list[Any], name: str, layout: Layout) -> pa.Array:
-    text = b"[%b]" % b",".join(cells)
-    try:
-        try:
-            values = msgspec.json.decode(text)
-        except ValueError:
-            values = json.loads(text)  # It also reads NaN, Infinity, and 1e999, which is outside float64.
-        return _build_array(values, name, layout)
-    except RecursionError:
-        raise InputError(f"a value of the key {name!r} is nested too deeply") from None
+    return [cells[0] if cells else None for cells in candidates]
 
 
 def _build_array(cells: list[Any], name: str, layout: Layout) -> pa.Array:
@@ -140,7 +136,7 @@ def _build_array(cells: list[Any], name: str, layout: Layout) -> pa.Array:
     cell_types = set(map(type, cells)) - {type(None)}
     if cell_types == {str}:
         return pa.array(cells, pa.string())
-    if name == layout.unit_column or any(column.name == name for column in layout.label_columns):
+    if _is_key_column(name, layout):
         return pa.array(list(map(format_key, cells)), pa.string())
     with suppress(pa.ArrowInvalid, pa.ArrowTypeError, OverflowError):
         if cell_types <= {int, float}:

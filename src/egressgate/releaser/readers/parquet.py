@@ -1,11 +1,12 @@
-"""Parquet. Each row group is a segment, and pyarrow's own threads decode its columns in parallel."""
+"""Parquet. Each row group is a segment."""
 
+from collections.abc import Iterator
 from functools import partial
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from egressgate.releaser.batches import EncodedBatch, encode_record_batch
+from egressgate.releaser.batches import EncodedBatch, encode_batch
 from egressgate.releaser.files import OutcomeFile
 from egressgate.releaser.layout import Layout
 from egressgate.releaser.readers.base import Batches, Segment, find_column_indexes, get_batch_row_count
@@ -13,6 +14,9 @@ from egressgate.releaser.workers import Workers
 
 # Without a stream buffer, pyarrow loads a whole column chunk, and memory would grow with the row group.
 _STREAM_BUFFER_SIZE_BYTES = 64 * 1024
+# pyarrow passes over a vector's values and levels several times, so a chunk of them should fit the L2 cache.
+_CHUNK_VALUE_COUNT = 2**18
+_LENGTH_MESSAGE = "the columns of a row group differ in length"
 
 
 def list_segments(file: OutcomeFile, layout: Layout) -> list[Segment]:
@@ -36,12 +40,9 @@ def _read_row_group(
 ) -> Batches:
     file_names = dict(zip(layout.column_names, names, strict=True))
     label_names = [file_names[column.name] for column in layout.label_columns]
+    chunk_row_count = max(1, _CHUNK_VALUE_COUNT // layout.values_per_row)
 
-    def encode_columns(batch: pa.RecordBatch) -> EncodedBatch:
-        batch.select(label_names).validate(full=True)  # pyarrow does not check dictionary indexes.
-        return encode_record_batch(batch.select(names), layout)
-
-    with file.open_random_access() as source:
+    def read_columns(names: list[str], row_count: int) -> Iterator[pa.RecordBatch]:
         parquet_file = pq.ParquetFile(
             source,
             metadata=metadata,
@@ -50,7 +51,48 @@ def _read_row_group(
             pre_buffer=False,
             page_checksum_verification=True,
         )
-        batches = parquet_file.iter_batches(
-            get_batch_row_count(layout), [index], names, use_threads=workers.executor is not None
+        yield from parquet_file.iter_batches(row_count, [index], names, use_threads=False)
+
+    def encode_columns(item: tuple[pa.RecordBatch, list[pa.RecordBatch]]) -> EncodedBatch:
+        batch, chunks = item
+        batch.select(label_names).validate(full=True)  # pyarrow does not check dictionary indexes.
+        columns = {
+            name: [chunk[file_name] for chunk in chunks] if file_name in chunked_names else batch[file_name]
+            for name, file_name in file_names.items()
+        }
+        return encode_batch(batch.num_rows, columns, layout)
+
+    chunked_names = []
+    if metadata.row_group(index).num_rows > 2 * chunk_row_count:
+        chunked_names = [file_names[name] for name in sorted(layout.vector_only_names)]
+    with file.open_random_access() as source:
+        batches = read_columns(
+            [name for name in names if name not in chunked_names], get_batch_row_count(layout)
         )
-        yield from workers.map_items(encode_columns, batches)
+        if chunked_names:
+            items = _attach_chunks(
+                workers.prefetch_items(batches), read_columns(chunked_names, chunk_row_count)
+            )
+        else:
+            items = ((batch, []) for batch in batches)
+        yield from workers.map_items(encode_columns, items)
+
+
+def _attach_chunks(
+    batches: Iterator[pa.RecordBatch], chunks: Iterator[pa.RecordBatch]
+) -> Iterator[tuple[pa.RecordBatch, list[pa.RecordBatch]]]:
+    """Yield each batch with the chunks, of other columns, that hold the same rows."""
+    excess: list[pa.RecordBatch] = []
+    for batch in batches:
+        own_chunks, excess = excess, []
+        missing_count = batch.num_rows - sum(map(len, own_chunks))
+        while missing_count > 0 and (chunk := next(chunks, None)) is not None:
+            own_chunks.append(chunk)
+            missing_count -= chunk.num_rows
+        if missing_count > 0:
+            raise ValueError(_LENGTH_MESSAGE)
+        if missing_count < 0:
+            own_chunks[-1], excess = own_chunks[-1][:missing_count], [own_chunks[-1][missing_count:]]
+        yield batch, own_chunks
+    if excess or next(chunks, None) is not None:
+        raise ValueError(_LENGTH_MESSAGE)

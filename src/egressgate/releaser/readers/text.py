@@ -12,7 +12,7 @@ import pyarrow as pa
 from egressgate.errors import InputError
 from egressgate.releaser.workers import Workers
 
-BLOCK_SIZE_BYTES = 2**21
+BLOCK_SIZE_BYTES = 2**20
 MAX_ROW_LENGTH = 4 * 2**20
 
 Result = TypeVar("Result")
@@ -58,14 +58,15 @@ def split_lines(block: bytes) -> list[bytes]:
 def read_blocks(stream: pa.NativeFile) -> Iterator[bytes]:
     """Yield blocks that are not empty, and that end with a line."""
     rest = stream.read(len(codecs.BOM_UTF8)).removeprefix(codecs.BOM_UTF8)
-    while data := stream.read(BLOCK_SIZE_BYTES):
+    data = bytearray(BLOCK_SIZE_BYTES)
+    while size_bytes := stream.readinto(data):
         # A CR in the last byte may be the start of a CR LF.
-        end = data.rfind(b"\n") + 1 or data.rfind(b"\r", 0, -1) + 1
+        end = data.rfind(b"\n", 0, size_bytes) + 1 or data.rfind(b"\r", 0, size_bytes - 1) + 1
         if end:
             yield _check_block(b"".join((rest, memoryview(data)[:end])))
-            rest = data[end:]
+            rest = bytes(data[end:size_bytes])
         else:
-            rest += data
+            rest += data[:size_bytes]
             _check_line_lengths(rest)
     if rest:
         yield _check_block(rest)
