@@ -39,7 +39,7 @@ def decode_stream(path: str, _: dict[str, Any]) -> int:
     def decode_row_group(index: int) -> int:
         file = pq.ParquetFile(path, pre_buffer=False, buffer_size=2**16)
         return sum(
-            batch.num_rows for batch in file.iter_batches(8192, [index], use_threads=pa.cpu_count() > 1)
+            batch.num_rows for batch in file.iter_batches(4096, [index], use_threads=pa.cpu_count() > 1)
         )
 
     with ThreadPoolExecutor(pa.cpu_count()) as executor:

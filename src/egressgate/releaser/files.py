@@ -88,7 +88,7 @@ def find_outcome_files(locations: Location | Iterable[Location]) -> list[Outcome
         files += found
     if not files:
         raise InputError("no outcome files were named")
-    return _remove_duplicates(files)
+    return _remove_duplicates(files) if len(files) > 1 else files
 
 
 def list_outcome_files(filesystem: FileSystem, directory: str) -> list[OutcomeFile]:

@@ -180,7 +180,7 @@ def test_corrupt_arrow_offsets_are_an_error(tmp_path: Path) -> None:
 def test_any_corrupt_byte_gives_a_result_or_an_input_error(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, file_format: str, chunk_value_count: int
 ) -> None:
-    monkeypatch.setattr("egressgate.releaser.readers.parquet._CHUNK_VALUE_COUNT", chunk_value_count)
+    monkeypatch.setattr("egressgate.releaser.readers.parquet._MAX_CHUNK_VALUE_COUNT", chunk_value_count)
     table = TABLE.slice(0, 6).set_column(1, "clause", pa.array(list("abcabc")).dictionary_encode())
     data = write_table(tmp_path / f"clean.{file_format}", table).read_bytes()
     error_count = 0
@@ -202,7 +202,7 @@ def test_parquet_vectors_stay_with_their_rows_in_chunks_of_any_size(
     table = TABLE.set_column(0, "unit", [[row % 17 for row in range(500)]]).set_column(3, "update", [vectors])
     expected = compute_totals(PLAN, write_table(tmp_path / "a.arrow", table))
     monkeypatch.setattr("egressgate.releaser.readers.base.BATCH_VALUE_COUNT", 7 * 5)
-    monkeypatch.setattr("egressgate.releaser.readers.parquet._CHUNK_VALUE_COUNT", chunk_row_count * 5)
+    monkeypatch.setattr("egressgate.releaser.readers.parquet._MAX_CHUNK_VALUE_COUNT", chunk_row_count * 5)
     pq.write_table(table, tmp_path / "a.parquet", row_group_size=301)
     for thread_count in (1, 3):
         assert compute_totals(PLAN, tmp_path / "a.parquet", thread_count=thread_count) == expected

@@ -15,7 +15,9 @@ from egressgate.releaser.workers import Workers
 # Without a stream buffer, pyarrow loads a whole column chunk, and memory would grow with the row group.
 _STREAM_BUFFER_SIZE_BYTES = 64 * 1024
 # pyarrow passes over a vector's values and levels several times, so a chunk of them should fit the L2 cache.
-_CHUNK_VALUE_COUNT = 2**18
+# A small row group has smaller chunks, because its time goes on the first touch of the decoder's buffers.
+_MIN_CHUNK_VALUE_COUNT, _MAX_CHUNK_VALUE_COUNT = 2**16, 2**18
+_MIN_CHUNK_COUNT = 8
 _LENGTH_MESSAGE = "the columns of a row group differ in length"
 
 
@@ -40,7 +42,8 @@ def _read_row_group(
 ) -> Batches:
     file_names = dict(zip(layout.column_names, names, strict=True))
     label_names = [file_names[column.name] for column in layout.label_columns]
-    chunk_row_count = max(1, _CHUNK_VALUE_COUNT // layout.values_per_row)
+    group_row_count = metadata.row_group(index).num_rows
+    chunk_row_count = _get_chunk_row_count(group_row_count, layout)
 
     def read_columns(names: list[str], row_count: int) -> Iterator[pa.RecordBatch]:
         parquet_file = pq.ParquetFile(
@@ -63,7 +66,7 @@ def _read_row_group(
         return encode_batch(batch.num_rows, columns, layout)
 
     chunked_names = []
-    if metadata.row_group(index).num_rows > 2 * chunk_row_count:
+    if group_row_count > 2 * chunk_row_count:
         chunked_names = [file_names[name] for name in sorted(layout.vector_only_names)]
     with file.open_random_access() as source:
         batches = read_columns(
@@ -76,6 +79,11 @@ def _read_row_group(
         else:
             items = ((batch, []) for batch in batches)
         yield from workers.map_items(encode_columns, items)
+
+
+def _get_chunk_row_count(group_row_count: int, layout: Layout) -> int:
+    value_count = max(group_row_count * layout.values_per_row // _MIN_CHUNK_COUNT, _MIN_CHUNK_VALUE_COUNT)
+    return max(1, min(value_count, _MAX_CHUNK_VALUE_COUNT) // layout.values_per_row)
 
 
 def _attach_chunks(
