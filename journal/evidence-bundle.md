@@ -39,9 +39,8 @@ Without the predicted run, the ratio stayed above 3 however the calls were trimm
 hashes. Within a night, an entry follows from the previous one, the plan and its payload, so the verifier builds the expected bytes and
 compares them.
 
-**The trade-off.** `apply_run` is a second path that accepts releases. At first it had its own copy of the cap checks; it now passes the
-run's sum to the same function as `apply_leaf`. It still repeats three comparisons: a used key, a zero charge and the payload's size. It
-lives beside the rules and rejects nothing, and tests compare its state with that of `apply_leaf` at each rule's boundary.
+**The trade-off.** `apply_run` was a second path that accepted releases, with its own copy of some rules. It now only predicts the
+entries, and passes them to the same checks as `apply_leaf` ([vendor-throughput.md](vendor-throughput.md)).
 
 **What did not help.** Disabling the garbage collector looked useless at first (1.43 s against 1.47 s), because noise hid its 0.11 s.
 Cheaper conversion of the entry's bytes, and untracked leaves, were below the noise and were reverted. The faster signature library

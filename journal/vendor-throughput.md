@@ -1,0 +1,97 @@
+# Throughput of a shard and a witness
+
+**The problem.** The fleet night ended when the one shard leader had worked through its queue: 340 deliveries at about 2 ms
+of its event loop each. Before that, each witness needed about 1 ms for each site. With one release in a request, the same
+loop capped a shard near 590 releases a second.
+
+## How it was measured
+
+`python -m benchmarks.vendor_burst` runs one real shard group and one real witness, with TLS and syncs, under 340 scripted
+sites whose requests are signed in advance. It verifies every reply. *Loop* is the CPU time of the server's event loop for one
+request, *node* adds its threads and child processes, and *burst* is the elapsed time of 340 requests, divided by 340.
+
+The figures are from 8 vCPUs of a 32-vCPU AMD EPYC whose other cores were busy, which makes everything up to twice as slow as
+on an idle machine, as it is during a night. Consecutive runs of one commit differed by 50%. So the versions in one table ran
+as separate clusters that took turns, burst by burst; two copies of one commit then agreed within 5%. Cells are the medians of
+10 to 14 bursts, in microseconds. Compare within a table only.
+
+Ed25519 verification was 28% of a shard leader's loop and 35% of a witness's. Replaying 40 leaves was 16% of the shard's, and
+the rest was flat.
+
+## Result
+
+Commit `55ce2fc` against the result. This includes the cheaper Raft, syncs and clock of the same period.
+
+| Request | Loop | Node | Each follower | Burst |
+| --- | --- | --- | --- | --- |
+| Delivery of 40 releases | 1,581 to 918 | 1,620 to 1,424 | 617 to 370 | 1,636 to 942 |
+| Delivery of 1 release | 1,458 to 644 | 1,508 to 1,227 | 494 to 200 | 1,528 to 721 |
+| Mirror head | 423 to 286 | 423 to 391 | 53 to 27 | 469 to 315 |
+| `add-checkpoint` | 646 to 340 | 699 to 631 | | 664 to 353 |
+| Witness report | 355 to 286 | 355 to 391 | | 362 to 294 |
+
+The goal of 0.4 ms of a witness's loop is met. That of 0.5 ms of a shard's is **missed**: the best bursts took 621 and 268 us.
+One request to an idle server is only 0 to 18% quicker; it waits for wake-ups and syncs. At 340 sites the shard's queue no
+longer ends the night. Total CPU time does, and that decided the trade-offs below.
+
+## Signatures off the event loop
+
+In a burst, handlers hand their signatures to a pool, which verifies them in batches and caches the valid ones. The handlers
+then make all their checks as before. Burst time, and the node's CPU time in brackets:
+
+| Request | On the loop | Threads | Two child processes |
+| --- | --- | --- | --- |
+| Delivery of 40 | 2,034 (2,011) | 2,486 (3,173) | 1,363 (1,930) |
+| Delivery of 1 | 1,419 (1,427) | 1,533 (2,303) | 794 (1,348) |
+| `add-checkpoint` | 573 (595) | 499 (785) | 401 (658) |
+
+**Wrong guess.** libsodium releases the GIL, so threads were expected to work. They were slower than no pool on a shard. A
+thread must take the GIL back after each signature, and each handover stops the loop.
+
+**When to use the children.** With arrivals spread over 0.5 s, the children cost CPU time, because each small batch wakes one.
+
+| Requests in one loop iteration that go to a child | Shard's CPU time | Shard's p95 latency | Witness's CPU time |
+| --- | --- | --- | --- |
+| Never | 1,557 | 66 ms | 922 |
+| 2, or any while a child is busy | 2,013 | 32 ms | 981 |
+| **3** | 1,859 | 31 ms | 903 |
+| 5 | 1,838 | 43 ms | 847 |
+
+The rule regulates itself: verifying on the loop lengthens an iteration, so more requests arrive in the next.
+
+**Whole checks in the children** is commit `08c177b`, reverted in `32f919c`. A child replayed the leaves, verified the checkpoint
+and returned the new ledger. For 40 releases the loop went from 1,175 to 904 and the burst from 1,246 to 1,066, but the node's
+CPU time from 1,846 to 2,327. It would be the right design if one shard's queue became the limit again.
+
+## Other changes
+
+| Change | Gain by itself |
+| --- | --- |
+| A shard saves its derived state after 16 MiB of records, not 256 KiB | Loop 1,499 to 1,320, follower 731 to 647; measured with a cheaper Raft. The save moves behind the burst, and a restart replays more. |
+| Segment rows are written with that save; a follower compares the checkpoint without parsing its signatures | Loop 1,320 to 1,268, within the noise; follower 647 to 536 |
+| Notes and checkpoints are msgspec structs; rosters cache their keys | Parsing a note -38%, checking a cached checkpoint -20%, in a tight loop |
+| Complete siblings are read directly | Building an inclusion proof -40%, in a tight loop |
+| A process caches the note lines that it signs | Two verifications fewer in a gate leader's round; not timed |
+
+**One set of ledger rules.** `apply_run` had its own copy of three admission rules. Now `verify_admissions` checks any number of
+queries, and `apply_leaf` is a run of one leaf. Prediction remains, but only as a quick way to decode. A run of 40 takes the
+same 110 us as before, of which hashing is 60, and a single leaf takes 2 us more. Parsing every entry instead of predicting it
+was simpler, and 20 to 30% slower.
+
+## What failed or was rejected
+
+- **A batching delay under load.** With arrivals spread over 0.5 s, a delay of 4 ms saved 15% of a witness's CPU time and 15% of
+  a shard group's, and added 4 and 20 ms to their p95 latency. The saving is about 1 ms for each site, or 12 ms of the night.
+- **A native module**, with SHA-256 on the x86 SHA extensions and a loop that calls libsodium without the GIL. A Merkle node took
+  0.24 us against 0.89, a run of 40 about a third less, and an inclusion proof half. It was never committed: that is about 2% of the
+  night, for a hash function of our own and a private address inside PyNaCl.
+- **Another Ed25519 library.** One verification: PyNaCl 85 us, solders 72, ed25519-zebra 61, cryptography 144. The quicker two are
+  bindings made for blockchains, and verification is only about 6% of the night's CPU time.
+- **Verifying fewer signatures.** A gate already sends exactly the quorums.
+- **Preallocating the witness's file.** A write and sync took 681 us against 797, which is not worth a new file format.
+- **Cheaper reads for auditors.** A poll reaches only the gate. Shards and witnesses see an auditor once a minute.
+
+## A fault found on the way
+
+`SiteLedger.lifetime_rho` exceeded 64 bits after 19 fully spent periods at epsilon 1e6. The snapshot could then not be encoded,
+which would have stopped that site's gate and every replica of its shard. The field now saturates. Reports never used it.
