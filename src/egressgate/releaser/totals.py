@@ -77,13 +77,12 @@ def compute_file_totals(
             segments.extend((file, segment) for segment in _SEGMENT_LISTERS[file.format](file, layout))
     if thread_count is None:
         thread_count = choose_thread_count(files, len(segments))
-    shard_count = max(1, thread_count)
 
     # Batches arrive in file order, so each unit's rows are added in the same order in every run.
     row_count = null_unit_row_count = 0
     missing_names = set(layout.column_names)
     with (
-        closing(Accumulator(layout, shard_count)) as accumulator,
+        closing(Accumulator(layout, shard_count=max(1, thread_count))) as accumulator,
         closing(_read_segments(segments, layout, thread_count)) as batches,
     ):
         for batch in batches:
@@ -129,10 +128,7 @@ def _read_segments(
     decoders = ThreadPoolExecutor(thread_count, "decoder")
     workers = Workers(decoders, look_ahead_count=thread_count // reader_count)
     producers = (partial(produce_batches, file, segment) for file, segment in segments)
-    with (
-        decoders,
-        ThreadPoolExecutor(reader_count, "reader") as readers,
-    ):
+    with decoders, ThreadPoolExecutor(reader_count, "reader") as readers:
         yield from read_ahead(
             producers, readers, reader_count, _READ_AHEAD_SIZE_BYTES, _NEXT_READ_AHEAD_SIZE_BYTES
         )

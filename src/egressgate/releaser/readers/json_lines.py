@@ -8,7 +8,7 @@ would then round large integer identifiers in other rows, and each new key would
 import json
 from contextlib import suppress
 from functools import partial
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 import pyarrow as pa
@@ -30,6 +30,11 @@ _UNUSED_TYPES = {int: pa.float64(), float: pa.float64(), bool: pa.bool_(), list:
 _OBJECT_ENDINGS = (b"}\n", b"}\r\n", b"}")
 
 
+class _Block(NamedTuple):
+    text: bytes
+    lines: list[bytes]
+
+
 def list_segments(file: OutcomeFile, layout: Layout) -> list[Segment]:
     return [partial(_read_batches, file, layout)]
 
@@ -37,40 +42,36 @@ def list_segments(file: OutcomeFile, layout: Layout) -> list[Segment]:
 def _read_batches(file: OutcomeFile, layout: Layout, workers: Workers) -> Batches:
     line_number = 1
     with file.open_stream() as stream:
-        blocks = ((block, split_lines(block)) for block in read_blocks(stream))
-        for (_, lines), get_batch in workers.start_items(
-            lambda item: _parse_uniform_block(*item, layout), blocks
-        ):
-            batch = get_batch() if workers.executor is not None else None
-            yield batch or _parse_lines(lines, line_number, layout)
-            line_number += len(lines)
+        blocks = (_Block(text, split_lines(text)) for text in read_blocks(stream))
+        for block, get_batch in workers.start_items(partial(_parse_uniform_block, layout=layout), blocks):
+            batch = None if workers.executor is None else get_batch()
+            yield _parse_lines(block.lines, line_number, layout) if batch is None else batch
+            line_number += len(block.lines)
 
 
-def _parse_uniform_block(block: bytes, lines: list[bytes], layout: Layout) -> EncodedBatch | None:
+def _parse_uniform_block(block: _Block, layout: Layout) -> EncodedBatch | None:
     """Return what `_parse_lines` would, or None unless the rows' keys and types are uniform."""
+    text, lines = block
     # pyarrow ignores line breaks. With this check and that of the row count, each line is one object.
     if not all(line.startswith(b"{") and line.endswith(_OBJECT_ENDINGS) for line in lines):
         return None
     try:
         first_row = _ROW_DECODER.decode(lines[0])
-        keys = {name: key for key in first_row if (name := normalize_label(key)) in layout.column_names}
-        if len(set(map(normalize_label, first_row))) < len(first_row) or len(first_row) * len(lines) > len(
-            block
-        ):
-            return (
-                None  # A name has two spellings, or the table would be mostly null and larger than the block.
-            )
+        keys = {normalize_label(key): key for key in first_row}
+        if len(keys) < len(first_row) or len(keys) * len(lines) > len(text):
+            return None  # A name has two spellings, or the table would have more cells than `text` has bytes.
         schema = pa.schema({key: _get_column_type(key, cell, layout) for key, cell in first_row.items()})
         table = arrow_json.read_json(
-            pa.BufferReader(block),
-            arrow_json.ReadOptions(use_threads=False, block_size=len(block) + 1),
+            pa.BufferReader(text),
+            arrow_json.ReadOptions(use_threads=False, block_size=len(text) + 1),
             arrow_json.ParseOptions(explicit_schema=schema, unexpected_field_behavior="error"),
         )
     except (ValueError, RecursionError, pa.ArrowException):
         return None
     if table.num_rows != len(lines):
         return None
-    return encode_batch(len(lines), {name: table[key].combine_chunks() for name, key in keys.items()}, layout)
+    columns = {name: table[keys[name]].combine_chunks() for name in layout.column_names if name in keys}
+    return encode_batch(len(lines), columns, layout)
 
 
 def _get_column_type(key: str, first_cell: object, layout: Layout) -> pa.DataType:

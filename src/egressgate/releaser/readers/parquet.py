@@ -1,4 +1,8 @@
-"""Parquet. Each row group is a segment."""
+"""Parquet. Each row group is a segment.
+
+Vectors are decoded in small chunks. The other columns, which cost more for each batch than for each value,
+are decoded in large batches by a second reader, on another thread if there is one.
+"""
 
 from collections.abc import Iterator
 from functools import partial
@@ -42,7 +46,8 @@ def _read_row_group(
 ) -> Batches:
     file_names = dict(zip(layout.column_names, names, strict=True))
     label_names = [file_names[column.name] for column in layout.label_columns]
-    group_row_count = metadata.row_group(index).num_rows
+    # Do not ask for the metadata of a column chunk: pyarrow aborts the process if it is damaged or encrypted.
+    group_row_count, batch_row_count = metadata.row_group(index).num_rows, get_batch_row_count(layout)
     chunk_row_count = _get_chunk_row_count(group_row_count, layout)
 
     def read_columns(names: list[str], row_count: int) -> Iterator[pa.RecordBatch]:
@@ -65,17 +70,15 @@ def _read_row_group(
         }
         return encode_batch(batch.num_rows, columns, layout)
 
-    chunked_names = []
-    if group_row_count > 2 * chunk_row_count:
-        chunked_names = [file_names[name] for name in sorted(layout.vector_only_names)]
+    if group_row_count <= batch_row_count:
+        workers = Workers()  # One batch has nothing to overlap with, except other row groups.
+    is_chunked = group_row_count > 2 * chunk_row_count
+    chunked_names = [file_names[name] for name in sorted(layout.vector_only_names) if is_chunked]
     with file.open_random_access() as source:
-        batches = read_columns(
-            [name for name in names if name not in chunked_names], get_batch_row_count(layout)
-        )
+        batches = read_columns([name for name in names if name not in chunked_names], batch_row_count)
         if chunked_names:
-            items = _attach_chunks(
-                workers.prefetch_items(batches), read_columns(chunked_names, chunk_row_count)
-            )
+            chunks = read_columns(chunked_names, chunk_row_count)
+            items = _attach_chunks(workers.prefetch_items(batches), chunks)
         else:
             items = ((batch, []) for batch in batches)
         yield from workers.map_items(encode_columns, items)
