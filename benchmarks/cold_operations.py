@@ -15,6 +15,7 @@ import statistics
 import time
 from typing import Any
 
+from benchmarks.alternatives.raft_variants import replicate_to_quorum_first, sync_on_event_loop
 from benchmarks.network_primitives import ECHO, MESSAGE_BYTES, Blob
 from benchmarks.raft_group import (
     TIMEOUT_SECONDS,
@@ -29,6 +30,7 @@ from egressgate.transport.http_client import create_internal_client
 from egressgate.transport.rpc import GroupClient, Router
 
 OPERATIONS = ("idle", "commit", "barrier", "call", "rpc", "connection")
+VARIANTS = {"product": None, "inline-sync": sync_on_event_loop, "quorum-first": replicate_to_quorum_first}
 MESSAGE = Blob(bytes(MESSAGE_BYTES))
 
 
@@ -93,11 +95,12 @@ def run_benchmark() -> None:
     parser.add_argument("--count", type=int, default=25, help="operations of each kind in each group")
     parser.add_argument("--interval-seconds", type=float, default=0.1)
     parser.add_argument("--operations", nargs="+", choices=OPERATIONS, default=OPERATIONS)
+    parser.add_argument("--variant", choices=VARIANTS, default="product")
     parser.add_argument("--start-time", type=float, default=0, help="in POSIX seconds, to align two runs")
     arguments = parser.parse_args()
     with contextlib.ExitStack() as stack:
         groups = [
-            stack.enter_context(start_group(RaftTiming(), service_type=PacedService))
+            stack.enter_context(start_group(RaftTiming(), VARIANTS[arguments.variant], PacedService))
             for _ in range(arguments.groups)
         ]
         time.sleep(max(0, arguments.start_time - time.time()))

@@ -55,5 +55,6 @@ so a stopped cluster's are reused last. Clusters of different users are separate
 
 ## The clock
 
-Simulated time is real time plus an offset in a file, read at every use. A cached offset would need a message to each node
-before `cluster clock` could return, and a paused node cannot answer one.
+Simulated time is real time plus an offset in a file. A cached offset seemed to need a message to each node before
+`cluster clock` could return, and a paused node cannot answer one, so nodes first read the file at every use. That was 2 to 3% of
+their CPU in a night. They now compare 8 bytes of a shared memory mapping, which every change rewrites.

@@ -32,6 +32,7 @@ What each part gains by itself:
 | Check-quorum counts heartbeats, not seconds | A leader that was itself paused does not step down. Tested in virtual time only. |
 | An idle follower answers one heartbeat in four | 3.1 to 2.7 cores. |
 | The heartbeat slows to 400 ms after 8 rounds with no other traffic | 2.7 to 1.7 cores. |
+| A round of entries or reads replaces a heartbeat, if the previous round completed | See [cold-operations.md](cold-operations.md). |
 | A notice precedes any entry above 1 MiB, and both detectors then allow for an 8 MB/s link | Without it, a 64 MiB record on a 10 MB/s link blocked the heartbeats and deposed its leader. Tested in virtual time only. |
 
 **Wrong guesses.**

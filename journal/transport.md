@@ -98,6 +98,22 @@ second connection for a reply that takes 0.99 s.
   cluster), the median queue delay fell from 62 to 12 ms at 0.3 ms per refusal, and from 299 to 80 ms at 1 ms. The last
   delivery finished at the same time. The first refusal is exempt, because its latency is mostly the handshake.
 
+## Long polls behind a slow gate
+
+Polling finds a paused leader's successor quickly, but a leader that is merely slow costs 50 complete requests a second, just
+when the machine has no time for them. A releaser now names the overdue member in a header, and a follower holds the request
+until it knows another leader, for 2 s at most. A follower that wins the election serves the request that it holds.
+
+| Case | Polling | Long polls |
+| --- | --- | --- |
+| A night with the shard paused for 3 s: CPU for each site, ms (two fleets of 42 sites side by side) | 152 | 82 |
+| Of which the followers; the releaser | 53; 52 | 18; 16 |
+| Outage after a pause, ms (8 trials; the polling run also lacks the changes of `cold-operations.md`) | 1,038 | 1,027 |
+| Outage after a kill, ms (the same runs) | 87 | 71 |
+
+Nights of up to 2 s on three cores showed no gain, probably because single calls stayed under a second. Gates still poll their
+shard, because the header would widen the closed schema of what leaves a site.
+
 ## Replication links
 
 Dead links are left to the kernel (`TCP_USER_TIMEOUT` of 3 s, and keepalive probes), so the transport adds no wake-up to an

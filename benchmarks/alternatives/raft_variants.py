@@ -1,7 +1,7 @@
-"""Designs that the product does not use: a batching delay, and an election timer with no grace period.
+"""Raft designs that the product does not use.
 
-`python -m benchmarks.raft_group` compares them with the product. journal/raft-batching.md and
-journal/raft-failure-detection.md have the results.
+`benchmarks.raft_group` and `benchmarks.cold_operations` compare them with the product. The results are in
+journal/raft-batching.md, journal/raft-failure-detection.md and journal/cold-operations.md.
 """
 
 import asyncio
@@ -10,6 +10,8 @@ from egressgate.raft.core import RaftCore
 from egressgate.raft.driver import RaftDriver
 from egressgate.raft.follower import Followership
 from egressgate.raft.leader import Leadership
+from egressgate.raft.messages import Message
+from egressgate.transport.disk import LocalFile
 
 
 def delay_proposals(delay_seconds: float) -> None:
@@ -38,3 +40,33 @@ def skip_grace_period() -> None:
         core.handle_timer(now_seconds)
 
     RaftCore._suspect_leader = suspect_leader_at_once
+
+
+def sync_on_event_loop() -> None:
+    """Patch this process, so that a sync blocks its event loop instead of a thread."""
+
+    async def sync(file: LocalFile) -> None:
+        file._sync_in_thread()
+
+    LocalFile.sync = sync
+
+
+def replicate_to_quorum_first() -> None:
+    """Patch this process, so that the last follower gets its entries and reads only with the heartbeats."""
+    collect_messages, handle_timer = Leadership.collect_messages, Leadership.handle_heartbeat_timer
+
+    def handle_heartbeat_timer(leadership: Leadership) -> bool:
+        leadership.is_heartbeat_due = True
+        return handle_timer(leadership)
+
+    def collect_quorum_messages(leadership: Leadership) -> list[tuple[int, Message]]:
+        followers = leadership._followers
+        if vars(leadership).pop("is_heartbeat_due", False) or not followers[-1][1].is_verified:
+            return collect_messages(leadership)
+        leadership._followers = followers[:-1]
+        messages = collect_messages(leadership)
+        leadership._followers, leadership.is_heartbeat_replaced = followers, False
+        return messages
+
+    Leadership.handle_heartbeat_timer = handle_heartbeat_timer
+    Leadership.collect_messages = collect_quorum_messages
