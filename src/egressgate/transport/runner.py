@@ -130,7 +130,7 @@ async def _serve_node(
         http = await stack.enter_async_context(create_outbound_client(config.outbound))
         network = TlsPeerNetwork(config) if isinstance(config, ReplicaConfig) else None
         verifiers = VerifierPool()
-        stack.callback(verifiers.close_processes)
+        stack.push_async_callback(verifiers.close_processes)
         state.metric_sources.append(verifiers.collect_metrics)
         environment = Environment(
             get_time_seconds, random.SystemRandom(), disk, http, workers.run_job, verifiers.preverify_claims

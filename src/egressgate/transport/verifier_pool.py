@@ -47,7 +47,7 @@ class _Child(asyncio.SubprocessProtocol):
 
     def __init__(self) -> None:
         self.is_ready = False
-        self.is_closed = False
+        self.exited = asyncio.Event()
         self.queued_claim_count = 1
         self._batches = deque([_Batch([b""])])
         self._results = bytearray()
@@ -76,8 +76,11 @@ class _Child(asyncio.SubprocessProtocol):
     def pipe_connection_lost(self, fd: int, exc: Exception | None) -> None:
         self.close_process()
 
+    def process_exited(self) -> None:
+        self.exited.set()
+
     def close_process(self) -> None:
-        self.is_ready, self.is_closed = False, True
+        self.is_ready = False
         while self._batches:
             self._batches.popleft().release_waiters()
         self._transport.close()  # This kills the process.
@@ -110,12 +113,14 @@ class VerifierPool:
             "verifier_signatures_total": self._sent_claim_count,
         }
 
-    def close_processes(self) -> None:
+    async def close_processes(self) -> None:
+        """Kill and reap the children."""
         self._process_count = 0
         if self._start_task is not None:
-            self._start_task.cancel()
+            await self._start_task
         for child in self._children:
             child.close_process()
+            await child.exited.wait()
 
     def _flush_batch(self) -> None:
         batch, self._batch = self._batch, _Batch()
@@ -137,7 +142,7 @@ class VerifierPool:
         )
 
     async def _start_children(self) -> None:
-        self._children = [child for child in self._children if not child.is_closed]
+        self._children = [child for child in self._children if not child.exited.is_set()]
         command = (sys.executable, "-P", "-m", verifier_process.__name__)
         try:
             for _ in range(self._process_count - len(self._children)):

@@ -71,14 +71,12 @@ def run_with_pool(monkeypatch):
     monkeypatch.setattr(verifier_pool, "BATCH_TIMEOUT_SECONDS", 60)
 
     async def run(scenario):
-        with contextlib.ExitStack() as stack:
+        async with contextlib.AsyncExitStack() as stack:
             pool = VerifierPool()
-            stack.callback(pool.close_processes)
+            stack.push_async_callback(pool.close_processes)
             await wait_for_process_count(pool, 1)
             await scenario(pool)
-        async with asyncio.timeout(60):
-            while list_verifier_pids():  # noqa: ASYNC110
-                await asyncio.sleep(0.01)
+        assert not list_verifier_pids()
 
     return lambda scenario: uvloop.run(run(scenario))
 
