@@ -29,15 +29,15 @@ class RequestCounts:
 
     query_count: int
     handshake_count: int
-    sign_count: int = 11  # Log key, 3 replicas, 4 witnesses; the delivery, its reply and its receipt.
-    verify_count: int = 32  # The gate 6, the witnesses 4 x 3, the shard 7 and the releaser 7.
-    http_count: int = 6  # The release, 4 witnesses and the delivery.
-    frame_count: int = 8  # 3 commits and 1 cosignature request, to 2 followers.
-    sync_count: int = 10  # 3 commits on 3 replicas, and the journal. Witnesses and shards share theirs.
+    sign_count: int = 9  # Log key, 2 replicas, 3 witnesses; the delivery, its reply and its receipt.
+    verify_count: int = 29  # The gate 6, the witnesses 3 x 3, the shard 7 and the releaser 7.
+    http_count: int = 5  # The release, 3 witnesses and the delivery.
+    frame_count: int = 5  # 2 commits to 2 followers, and 1 cosignature request.
+    sync_count: int = 7  # 2 commits on 3 replicas, and the journal. Witnesses and shards share theirs.
 
 
-# A night also has a new connection, the plan with its read barrier, and an auditor that verifies it.
-NIGHT = RequestCounts(query_count=40, handshake_count=1, verify_count=39, http_count=10, frame_count=10)
+# A night also has a new connection, the plan with its read barrier, and an auditor that verifies the leaves.
+NIGHT = RequestCounts(query_count=40, handshake_count=1, verify_count=35, http_count=8, frame_count=7)
 SINGLE_QUERY = RequestCounts(query_count=1, handshake_count=0)
 
 
@@ -64,8 +64,7 @@ def compute_bounds_us(counts: RequestCounts, cpu_us: float, costs: Results) -> d
     return {
         "all cores": cpu_us / len(os.sched_getaffinity(0)),
         "disk syncs": counts.sync_count / costs["fdatasync_concurrent"]["syncs_per_second"] * 1e6,
-        "one shard leader": 7 * costs["ed25519_verify"]["cpu_us"]
-        + 2 * costs["ed25519_sign"]["cpu_us"]
+        "one shard leader": 2 * costs["ed25519_sign"]["cpu_us"]
         + costs["http_round_trip"]["server_cpu_us"]
         + counts.query_count * 3 * costs["sha256_merkle_node"]["cpu_us"],
     }
