@@ -23,7 +23,7 @@ No kernel function dominates. Waking is what costs: an RPC takes its server abou
 
 ## Result
 
-Microseconds for one operation, before and after, from one of three paired runs. The CPU columns include the timer that starts the
+Microseconds for one operation, before and after, each row from one of three paired runs. The CPU columns include the timer that starts the
 operation and the heartbeats of its 100 ms, which the first row shows alone.
 
 | Operation | Latency | Leader's CPU | Both followers' CPU |
