@@ -32,7 +32,7 @@ _MAX_THREAD_COUNT = 8
 _MIN_THREADED_SIZE_BYTES = 32 * 2**20
 _MIN_THREADED_SEGMENT_SIZE_BYTES = 2**20  # The measured break-even (journal/command-times.md).
 _READ_AHEAD_SIZE_BYTES = 16 * 2**20
-_NEXT_READ_AHEAD_SIZE_BYTES = 256 * 2**20
+_NEXT_READ_AHEAD_SIZE_BYTES = 192 * 2**20
 
 
 def compute_totals(

@@ -9,7 +9,7 @@
 #include "kernel.h"
 
 enum {
-    SLICE_ROW_COUNT = 16,
+    SLICE_ROW_COUNT = 8,
     CACHE_LINE_BYTES = 64,
     MAX_PREFETCH_BYTES = 1024, /* The hardware prefetcher follows a longer cell or vector by itself. */
 };
@@ -153,6 +153,14 @@ PREFETCHING void prefetch_slice(const Group *group, const Batch *batch, Slice sl
     }
 }
 
+/* Remove and return the first rows of `remaining`. */
+static Slice take_slice(Slice *remaining) {
+    Slice slice = *remaining;
+    if (slice.count > SLICE_ROW_COUNT) slice.count = SLICE_ROW_COUNT;
+    *remaining = (Slice){remaining->count - slice.count, slice.rows + slice.count, slice.cells + slice.count};
+    return slice;
+}
+
 /* Step 1: find the matches, and list each in the groups whose filters it passes. */
 static void match_rows(Kernel *kernel, const Batch *batch, size_t start, size_t end, Matches *matches) {
     /* This loop has no branch, which would be mispredicted for about every second row. */
@@ -197,7 +205,7 @@ static bool find_units(KeyTable *table, const Batch *batch, Matches *matches) {
     for (size_t index = 0; index < matches->count; index++)
         __builtin_prefetch(key_table_get_first_slot(table, (uint64_t)hashes[matches->rows[index]]));
     for (size_t index = 0; index < matches->count; index++) {
-        const char *record = key_table_get_first_slot(table, (uint64_t)hashes[matches->rows[index]])->record;
+        const char *record = key_table_find_candidate(table, (uint64_t)hashes[matches->rows[index]]);
         if (record == NULL) continue;
         __builtin_prefetch(record);
         __builtin_prefetch(record + table->value_size_bytes);
@@ -228,12 +236,13 @@ static bool add_matches(Kernel *kernel, size_t group_index, const Batch *batch, 
     }
     group->row_count += (int64_t)count;
     group->match_count = 0;
-    for (size_t start = 0; start < count; start += SLICE_ROW_COUNT) {
-        Slice slice = {count - start < SLICE_ROW_COUNT ? count - start : SLICE_ROW_COUNT, &rows[start],
-                       &cells[start]};
-        prefetch_slice(group, batch, slice);
-        if (!add_slice(kernel, group, batch, slice)) return false;
-    }
+    Slice remaining = {count, rows, cells}, slice = {0};
+    do {
+        Slice next = take_slice(&remaining);
+        prefetch_slice(group, batch, next);
+        if (slice.count > 0 && !add_slice(kernel, group, batch, slice)) return false;
+        slice = next;
+    } while (slice.count > 0);
     return true;
 }
 

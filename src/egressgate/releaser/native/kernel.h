@@ -14,7 +14,7 @@
 #define GRID_BOUND (INT64_C(1) << 30) /* As in privacy/accounting.py. */
 
 enum { MAX_GROUP_COUNT = 256, MASK_WORD_COUNT = MAX_GROUP_COUNT / 64, NULL_CODE = 0 };
-enum { BLOCK_ROW_COUNT = 1024 }; /* The rows that add_rows.c takes through its steps together. */
+enum { BLOCK_ROW_COUNT = 512 }; /* The rows that add_rows.c takes through its steps together. */
 
 /* Values are read where Arrow's buffers have them, at any address. */
 typedef int32_t UnalignedInt32 __attribute__((aligned(1), may_alias));

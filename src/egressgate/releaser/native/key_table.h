@@ -26,6 +26,14 @@ void key_table_free(KeyTable *table);
  */
 void *key_table_find_or_insert(KeyTable *table, uint64_t hash, const char *key, size_t key_size_bytes);
 
+/* Return the first record with this hash, or NULL, so that a caller can prefetch it. */
+static inline const char *key_table_find_candidate(const KeyTable *table, uint64_t hash) {
+    size_t index_mask = table->slot_count - 1, index = hash & index_mask;
+    while (table->slots[index].hash != hash && table->slots[index].record != NULL)
+        index = (index + 1) & index_mask;
+    return table->slots[index].record;
+}
+
 /* Return the slot at which the search for `hash` starts, so that a caller can prefetch it. */
 static inline const KeySlot *key_table_get_first_slot(const KeyTable *table, uint64_t hash) {
     return &table->slots[hash & (table->slot_count - 1)];

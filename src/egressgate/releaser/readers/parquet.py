@@ -20,7 +20,7 @@ from egressgate.releaser.workers import Workers
 _STREAM_BUFFER_SIZE_BYTES = 64 * 1024
 # pyarrow passes over a vector's values and levels several times, so a chunk of them should fit the L2 cache.
 # A small row group has smaller chunks, because its time goes on the first touch of the decoder's buffers.
-_MIN_CHUNK_VALUE_COUNT, _MAX_CHUNK_VALUE_COUNT = 2**16, 2**18
+_MIN_CHUNK_VALUE_COUNT, _MAX_CHUNK_VALUE_COUNT = 2**16, 2**19
 _MIN_CHUNK_COUNT = 8
 _LENGTH_MESSAGE = "the columns of a row group differ in length"
 
