@@ -90,18 +90,22 @@ class LogFollower(Generic[Copy]):
         name = self.history.name
         candidate = self.history.create_candidate(generation)
         start = candidate.size
+        has_staged = False
         try:
             async for leaves in _read_pages(read_page, start, size):
-                self._store.stage_leaves(name, candidate.size, leaves)
+                if candidate.size + len(leaves) < size:  # A poll's only page needs no staging.
+                    has_staged = True
+                    self._store.stage_leaves(name, candidate.size, leaves)
                 candidate.apply_leaves(leaves)
                 # The owner signed the chain, so it names the witnesses even if the rest never verifies.
                 self.history.add_chain(candidate.state.chain)
             self.history.verify_candidate(generation, candidate, note)
-            if is_committed := self._store.commit_staged(name, generation, start, size, note):
+            if is_committed := self._store.commit_leaves(name, generation, start, size, note, leaves):
                 self.history.adopt_candidate(generation, candidate)
             return is_committed
         finally:
-            self._store.discard_staged(name)
+            if has_staged:
+                self._store.discard_staged(name)
 
     async def _find_fork(self, generation: int, note: bytes, read_page: PageReader) -> None:
         """Raise `ForkError` if the source's own entries prove that `note` does not extend the copy."""

@@ -86,16 +86,24 @@ class AuditStore:
         with self._open_transaction("DEFERRED"):
             self._connection.execute("DELETE FROM staged WHERE log = ?", (log,))
 
-    def commit_staged(self, log: LogName, generation: int, start: int, end: int, checkpoint: bytes) -> bool:
-        """Durably append the staged leaves. Return False if the stored size is no longer `start`."""
+    def commit_leaves(
+        self, log: LogName, generation: int, start: int, end: int, checkpoint: bytes, last_page: list[Leaf]
+    ) -> bool:
+        """Durably append the staged leaves and `last_page`, unless the stored size is no longer `start`."""
         with self._open_transaction("IMMEDIATE"):
             sizes = {stored_generation: size for stored_generation, size, _ in self.list_heads(log)}
             if sizes.get(generation, 0) != start:
                 return False
-            self._connection.execute(
-                "INSERT INTO leaves SELECT log, ?, leaf_index, entry, payload FROM staged WHERE log = ?",
-                (generation, log),
-            )
+            if (page_start := end - len(last_page)) > start:
+                self._connection.execute(
+                    "INSERT INTO leaves SELECT log, ?, leaf_index, entry, payload FROM staged WHERE log = ?",
+                    (generation, log),
+                )
+            rows = [
+                (log, generation, index, leaf.entry, leaf.payload)
+                for index, leaf in enumerate(last_page, page_start)
+            ]
+            self._connection.executemany("INSERT INTO leaves VALUES (?, ?, ?, ?, ?)", rows)
             self._connection.execute(
                 "REPLACE INTO heads VALUES (?, ?, ?, ?)", (log, generation, end, checkpoint)
             )

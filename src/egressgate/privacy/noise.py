@@ -17,6 +17,7 @@ from opendp.mod import enable_features
 
 from egressgate.errors import InputError
 from egressgate.privacy.accounting import MAX_GRID_TOTAL, compute_grid_sigma
+from egressgate.privacy.payload import decode_grid_values, encode_grid_values
 from egressgate.privacy.plan import VALUE_SIZE_BYTES
 
 MAX_GRID_SIGMA = compute_grid_sigma(1)
@@ -56,14 +57,14 @@ def _apply_measurement(exact_values: NDArray[np.int64], sigma: int) -> bytes:
     else:
         with ThreadPoolExecutor(thread_count, "noise") as executor:
             chunks = list(executor.map(measurement, np.array_split(exact_values, thread_count)))
-    return b"".join(np.array(chunk, dtype="<i8").tobytes() for chunk in chunks)
+    return b"".join(map(encode_grid_values, chunks))
 
 
 def _decode_totals(totals: bytes) -> NDArray[np.int64]:
-    values = np.frombuffer(totals, dtype="<i8").astype(np.int64)
-    if values.min() < -MAX_GRID_TOTAL or values.max() > MAX_GRID_TOTAL:
+    values = decode_grid_values(totals)
+    if min(values) < -MAX_GRID_TOTAL or max(values) > MAX_GRID_TOTAL:
         raise InputError(f"a total exceeds the limit of {MAX_GRID_TOTAL} grid units")
-    return values
+    return np.array(values, dtype=np.int64)
 
 
 @lru_cache(maxsize=1024)

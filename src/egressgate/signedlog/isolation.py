@@ -18,11 +18,9 @@ class IsolationMonitor:
 
     def record_attempt(self, peer: str, *, is_reached: bool) -> None:
         """Take note of whether the leader's latest attempt reached `peer`: the witnesses, or the mirror."""
-        if is_reached:
-            self._unreachable_peers.discard(peer)
-        else:
-            self._unreachable_peers.add(peer)
-        self._changes.notify_waiters()
+        if is_reached == (peer in self._unreachable_peers):
+            self._unreachable_peers ^= {peer}
+            self._changes.notify_waiters()
 
     async def monitor_forever(self) -> None:
         """Run for one term of leadership."""

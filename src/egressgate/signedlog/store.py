@@ -13,10 +13,9 @@ from egressgate.ledger.log_state import Leaf, format_roster_key
 from egressgate.signedlog.draft import Draft, State
 from egressgate.signedlog.records import AppendLeaves, StoreCheckpoint, StoreReceipt, decode_record
 from egressgate.signedlog.tables import ReportDamage, Table
-from egressgate.tlog.checkpoint import Checkpoint, parse_checkpoint
+from egressgate.tlog.checkpoint import Checkpoint
 from egressgate.tlog.encoding import HASH_SIZE_BYTES
 from egressgate.tlog.merkle import SubtreeReader, compute_root
-from egressgate.tlog.note import parse_note
 from egressgate.transport.messages.log import PAGE_SIZE_BYTES
 
 _CACHED_SUBTREE_COUNT = 512
@@ -179,7 +178,7 @@ class LogStore(Generic[State]):
             or not self.head.witnessed_size < record.size <= self.head.size
         ):
             return
-        if parse_checkpoint(parse_note(record.note).text) != self.build_checkpoint(record.size):
+        if not record.note.startswith(self.build_checkpoint(record.size).encode() + b"\n"):
             raise CorruptStateError(f"the witnessed checkpoint of size {record.size} is not of this tree")
         self._checkpoints.buffer_values(record.generation, [(record.size, record)])
         size_bytes = 0 if record.size == self.head.size else self.head.unwitnessed_size_bytes

@@ -117,10 +117,10 @@ class WitnessClient:
             old_size = min(self._sizes.get(size_key, self._store.head.witnessed_size), state.size)
             proof = build_consistency_proof(old_size, state.size, self._store.get_subtree_reader(generation))
             response = await self._outbound.send_checkpoint(witness, note, old_size, proof)
-            witness_size = read_conflict_size(response)
             if response.status == 200:
                 self._sizes[size_key] = state.size
                 return response.body
+            witness_size = read_conflict_size(response)
             if response.status in (403, 404) and not witness.is_standard:
                 self.has_conflict |= response.status == 403
                 await self._outbound.send_roster(witness)

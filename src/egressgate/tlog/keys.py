@@ -3,11 +3,11 @@
 import base64
 import os
 import re
-from dataclasses import dataclass, field
 from enum import IntEnum
-from functools import lru_cache
+from functools import cached_property, lru_cache
 from hashlib import sha256
 
+import msgspec
 from nacl import bindings
 
 from egressgate.errors import FormatError, VerificationError
@@ -28,22 +28,20 @@ class KeyType(IntEnum):
     COSIGNATURE = 4  # Signs a timestamp and the note text.
 
 
-@dataclass(frozen=True, slots=True)
-class VerifierKey:
+class VerifierKey(msgspec.Struct, frozen=True, cache_hash=True, dict=True):
     name: str
     key_type: KeyType
     public_key: bytes
-    key_id: bytes = field(init=False, compare=False)
 
     def __post_init__(self) -> None:
         check_key_name(self.name)
         if len(self.public_key) != KEY_SIZE_BYTES:
             raise FormatError(f"public_key has {len(self.public_key)} bytes; expected {KEY_SIZE_BYTES}")
-        digest = sha256(self.name.encode() + b"\n" + bytes([self.key_type]) + self.public_key).digest()
-        object.__setattr__(self, "key_id", digest[:KEY_ID_SIZE_BYTES])
 
-    def __hash__(self) -> int:
-        return hash(self.public_key)
+    @cached_property
+    def key_id(self) -> bytes:
+        digest = sha256(self.name.encode() + b"\n" + bytes([self.key_type]) + self.public_key).digest()
+        return digest[:KEY_ID_SIZE_BYTES]
 
     def encode(self) -> str:
         """Return the vkey: `<name>+<key ID>+<type and public key>`."""
