@@ -51,7 +51,8 @@ shard leader has worked through its 0.75 s.
 - **Serving the plan without a read barrier** saved about 1 ms for each site, and was wrong: a deposed leader's old plan made
   a newly approved query fail as bad input. The fault suite caught it.
 - **Slower hedging behind a slow leader.** Past 1 s, clients poll the followers, which adds load just when there is too much.
-  Backing off sooner delayed finding a paused leader's successor by up to 450 ms, so it was reverted. The feedback remains.
+  Backing off sooner delayed finding a paused leader's successor by up to 450 ms, so it was reverted. Long polls later
+  ended that feedback at the gates ([cold-operations.md](cold-operations.md)); gates still poll a slow shard.
 - **A smaller grid to speed up OpenDP:** 712 values take 12.1-13.9 ms at every sigma from 45,000 to 45,000,000,000.
 - **A session for each releaser in the benchmark.** Linux shares CPU among sessions first. With one each, the baseline fell
   into the hedging feedback and took 5.8 s against 1.39 s, a ratio of 4.2 that says more about the harness than the product.
@@ -69,7 +70,7 @@ a security team already knows. Neither is worth a fifth.
 Here nothing is amortised. A release costs about 42 ms of CPU under this load (gate leader 17, followers 11, witnesses 5,
 auditor 4, shard 2.5, releaser 2), and the shard leader alone needs 1.7 ms, which caps one shard near 590 a second. Committing
 the checkpoint and the receipt together would remove one commit of three, but would let the mirror run ahead of the gate's
-stored checkpoint. It was not tried.
+stored checkpoint. It was not built; "Fewer wake-ups" below has what was.
 
 ## One release on an idle cluster
 
@@ -77,3 +78,68 @@ Timestamps in the leader show no single stall. In a median of 100 releases, from
 1.1 ms, is proposed at 3.0, committed at 6.0, cosigned by the replicas at 7.7 and by the witnesses at 12.1, stored at 14.8,
 and has its receipt at 20.9 and stored at 23.7. Each step wakes idle processes and most wait for a sync. An idle Tessera log
 has one process and no quorum, and takes 7.6 ms.
+
+## Fewer wake-ups
+
+At `55ce2fc` a follower spent 7 ms on a night that takes about 1.5 ms in a loop. Every message wakes a process whose caches
+are cold, so the aim became fewer messages on the critical path.
+
+| Change | Removes from a request |
+| --- | --- |
+| The reply does not wait for the receipt's commit, which shares the next record's | One commit of three |
+| Only the follower that formed the last quorum is asked to cosign | One call of two |
+| Only the three witnesses of the last quorum are asked | One request of four |
+| Index rows are written with the database's commit | Four SQLite statements on each replica |
+
+They were timed together, in three alternating runs of five nights at 340 sites. The followers' CPU time fell from 4.6 to 3.4 s,
+the leaders' from 13.0 to 11.7 s and the witnesses' from 1.5 to 1.2 s. **The p99 moved only from 1.25 to 1.21 s**, because the
+shard's queue still ended the night. [vendor-throughput.md](vendor-throughput.md) removed that limit, and
+[cold-operations.md](cold-operations.md) and [releaser-kernel.md](releaser-kernel.md) cut the rest.
+
+In a night, some of this work is deferred, not saved: the last receipt's commit and the fourth witness follow 2 s later. With
+consecutive requests it is saved.
+
+**At most one receipt is uncommitted.** The first version kept a list. But the shard's head repeats only its newest receipt, so a
+crash could have lost an older one and moved a release's `delivered_at`. A delivery now waits for the previous receipt's commit.
+
+**Not built: deferring the checkpoint's commit too.** It would leave one commit on the path. But data would then leave under a
+checkpoint that no replica had stored, and a gate that lost its quorum at that moment could not show its owner what had left.
+
+**A bug that the simulator caught.** The shard uses the gate's table class. Buffering inside that class lost the shard's rows at a
+restart, in 24 seeds of 400. Buffering is now a separate method. The change also showed that
+`test_long_outage_causes_few_requests` had passed by its seed: four of five others exceeded its limit. The backoff now reaches its
+maximum after 60 failures, and six seeds give 544 to 561 requests against the limit of 600.
+
+### Where the time is now
+
+CPU time between timestamps in each process, as the median of 340 requests on a loaded machine, in ms:
+
+| Gate leader | | Releaser | |
+| --- | --- | --- | --- |
+| TLS handshake | 3.7 | Listing the files | 0.7 |
+| Plan, with its read barrier | 0.5 | TLS handshake and plan | 4.6 |
+| Reading and admitting the request | 1.8 | Reading and clipping | 7.0 |
+| Noise, and building the leaves | 17.8 | The request | 1.2 |
+| Two commits | 4.6 | Verifying proofs and signatures | 2.4 |
+| Follower's and witnesses' cosignatures | 3.7 | | |
+| Delivery and reply | 2.8 | | |
+
+### What failed
+
+- **Removing repeated calls.** A single release made 4,300 Python calls in the leader, among them 29 signature checks of which 20
+  hit a cache. Memoising those, hashing keys in C and reading the clock less often gained 1% of the leader, with both versions
+  running at once. A repeated call is warm, and so nearly free; the first one costs. The memo and the clock test were dropped.
+- **One session for all gates**, so that Linux would schedule them as one group. Leaders then waited for over a second, and four
+  nights of six had 32 to 87 elections and a p99 of 2.3 to 3.1 s. The checker passed. A machine that oversubscribes its cores
+  this far needs a scheduling group for each node, which the launcher and systemd both give.
+- **Spreading the releasers over the cores before the start.** On a loaded machine, 4 to 8 cores idled while 200 threads were
+  runnable. On a quiet one, the p99 was 0.88-0.98 s with and without it, and 0.82-1.05 s with a session for each releaser. The
+  benchmark is unchanged.
+
+### A sampler of our own: built, and rejected
+
+OpenDP calls OpenSSL, and through it `getpid`, for every few random bytes, and reduces fractions as it goes.
+`benchmarks/alternatives/python_sampler.py` is the same exact algorithm in 45 lines of Python. It draws a night's 712 values in
+2.3 ms against OpenDP's 7.5-8.6, which would remove about a sixth of the night's CPU time. It was not timed in a fleet. It would
+lower the roofline by more than it lowers the night, so the target would still be missed. It holds the GIL, so wide vectors would
+gain nothing over OpenDP on eight threads. And the privacy guarantee would rest on a sampler that nobody outside has reviewed.
