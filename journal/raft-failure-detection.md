@@ -41,3 +41,24 @@ What each part gains by itself:
   heartbeat, but a wake-up with cold caches costs about 450 µs here. Only fewer wake-ups help.
 - Saturating a whole machine was expected to separate the timeouts. With the grace period it does not, because the
   followers' timers are as late as the leader's heartbeats. Only a stall of the leader alone does.
+
+## Slow disks prevented every election
+
+**Problem.** An election takes two syncs in sequence: the candidate's vote, then each voter's. With a fixed timeout of 1 s, syncs
+of 0.6 s made the candidate start over just before the votes arrived, in every term. A group whose leader failed then had none for
+as long as its disks stayed slow. The tests had missed it: they slow all disks to 0.3 s, or single disks for a short time.
+
+**First attempt.** Count votes that arrive after the timeout, and keep a member out of pre-votes while it stores a vote. That fixed
+three members. With five, a second candidate's timeout still deposed each winner, and 12 of 15 cases failed.
+
+**Choice.** The timeout doubles with each consecutive term that elects no leader, up to 16 s. The first election keeps its timing.
+Seconds from the leader's death to the next commit, in virtual time, as the median and maximum of 20 seeds:
+
+| Every sync takes, s | Three members | Five members |
+| --- | --- | --- |
+| 0.4 | 1.6, 1.7 | 1.6, 1.7 |
+| 0.6 | 3.6, 3.7 | 3.6, 3.7 |
+| 1.5 | 12.1, 12.3 | 11.9, 15.5 |
+| 4 | 40, 48 | 40, 75 |
+
+Before the change, the last three rows had no leader after 30 s. Syncs above about 8 s still prevent an election.

@@ -59,6 +59,7 @@ class RaftCore:
         # While an entry awaits repair, this member neither stands for election nor becomes verified.
         self.is_damaged = False
         self.election_count = 0
+        self._leaderless_term_count = 0  # The terms that this member has entered since it last knew a leader.
         self._outbox: deque[tuple[int, Message]] = deque(maxlen=MAX_HELD_MESSAGE_COUNT)
         self._durable_vote = replica.vote
         self._write_in_flight: Write | None = None
@@ -108,6 +109,7 @@ class RaftCore:
             return
         if message.term > self.replica.vote.term and not _has_prospective_term(message):
             self.replica.vote = Vote(message.term)
+            self._leaderless_term_count += 1
             self._wait_for_leader(now_seconds)
         is_current_term = message.term == self.replica.vote.term
         match message:
@@ -166,8 +168,11 @@ class RaftCore:
 
     def _wait_for_leader(self, now_seconds: float) -> None:
         self.role = None
-        stagger_seconds = self.replica.member_id * self._timing.stagger_seconds
-        self.deadline_seconds = now_seconds + self._timing.election_timeout_seconds + stagger_seconds
+        timing = self._timing
+        timeout_seconds = timing.election_timeout_seconds + self.replica.member_id * timing.stagger_seconds
+        # An election takes two syncs in sequence. On slow disks, a fixed timeout would end every one of them.
+        doubling_count = min(max(self._leaderless_term_count - 1, 0), timing.max_election_doubling_count)
+        self.deadline_seconds = now_seconds + timeout_seconds * (1 << doubling_count)
 
     def _trust_leader(self, role: Followership, silence_start_seconds: float) -> None:
         role.is_leader_suspected = False
@@ -188,6 +193,7 @@ class RaftCore:
             return
         if not isinstance(role, Followership) or role.leader_incarnation != request.incarnation:
             role = self.role = Followership(replica, leader_id, request.incarnation)
+            self._leaderless_term_count = 0
         self._trust_leader(role, now_seconds)
         is_verifying = self._is_verification_notice(request) and not self.is_damaged
         if reply := role.handle_request(request, is_verifying=is_verifying):
@@ -211,6 +217,7 @@ class RaftCore:
         replica = self.replica
         replica.vote = Vote(replica.vote.term + 1, replica.member_id, replica.incarnation)
         self.election_count += 1
+        self._leaderless_term_count += 1
         self._wait_for_leader(now_seconds)
         self.role = Candidacy(is_pre_vote=False, retry_seconds=0.0)
         self._request_votes(self.role)
@@ -290,6 +297,7 @@ class RaftCore:
         elif level.value:
             replica.weak_quorum_count += level.is_weak
             self.role = Leadership(replica, self._timing, role.voters)
+            self._leaderless_term_count = 0
             self.deadline_seconds = now_seconds + self._timing.heartbeat_seconds
 
     def _count_votes(self, candidacy: Candidacy) -> QuorumLevel:

@@ -10,6 +10,8 @@ class RaftTiming:
     idle_heartbeat_factor: float = 1.6
     # The silence after which the first follower starts a pre-vote. It includes `grace_seconds`.
     election_timeout_seconds: float = 1.0
+    # The timeout doubles with each consecutive term that elects no leader, at most this many times.
+    max_election_doubling_count: int = 4
     # How long a follower that suspects its leader keeps reading frames before it starts a pre-vote.
     grace_seconds: float = 0.15
     # The delay between the pre-votes of successive members, which keeps votes from splitting.

@@ -280,3 +280,20 @@ async def test_steady_requests_do_not_postpone_the_step_down_of_a_failed_leader(
         await asyncio.sleep(0.125)
     assert not leader.is_leader
     await asyncio.gather(*calls, return_exceptions=True)
+
+
+@pytest.mark.parametrize("seed", range(5))
+@pytest.mark.parametrize("sync_seconds", [0.6, 1.5, 4])
+@pytest.mark.parametrize("member_count", [3, 5])
+async def test_election_completes_when_storing_the_votes_outlasts_its_timeout(
+    member_count, sync_seconds, seed
+):
+    group = RaftGroup(member_count, seed)
+    await group.start_members()
+    await group.commit_records(b"a")
+    await group.wait_for_convergence()
+    for host in group.hosts:
+        host.drive.wait_for_sync = lambda: asyncio.sleep(sync_seconds * group.world.random.uniform(0.9, 1.1))
+    group.hosts[0].kill_process()
+    await wait_until(group.find_leader, 30 * sync_seconds)
+    await group.commit_records(b"b")
