@@ -95,3 +95,9 @@ was simpler, and 20 to 30% slower.
 
 `SiteLedger.lifetime_rho` exceeded 64 bits after 19 fully spent periods at epsilon 1e6. The snapshot could then not be encoded,
 which would have stopped that site's gate and every replica of its shard. The field now saturates. Reports never used it.
+
+## A child's output could validate a forged signature
+
+The pool took every non-zero byte on a child's stdout as "valid". A `sitecustomize` module or `.pth` file that prints a line, as
+monitoring agents can, thus made the first claims valid whatever their signatures, and shifted all later results. A test with such a
+module cached three forged claims. Now any byte other than 0 or 1 stops the child, and the node verifies the signatures itself.

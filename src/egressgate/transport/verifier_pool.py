@@ -64,6 +64,10 @@ class _Child(asyncio.SubprocessProtocol):
         self._stdin.write(verifier_process.encode_batch(batch.claims))
 
     def pipe_data_received(self, fd: int, data: bytes) -> None:
+        if data.translate(None, b"\0\1"):
+            # A start-up hook of the interpreter can print. Its text must not be taken for results.
+            logger.warning("stopping a signature verifier process after unexpected output: %r", data[:80])
+            self.close_process()
         self._results += data
         while self._batches and len(self._results) >= (claim_count := len(self._batches[0].claims)):
             batch = self._batches.popleft()

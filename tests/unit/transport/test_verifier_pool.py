@@ -154,3 +154,22 @@ def test_child_answers_each_claim_and_ignores_a_truncated_batch(batches, truncat
     output = io.BytesIO()
     verify_batches(io.BytesIO(data + encode_batch([build_claim()])[:truncated_size_bytes]), output)
     assert output.getvalue() == bytes(each is None for batch in batches for each in batch)
+
+
+def test_text_that_a_child_prints_validates_no_claim(monkeypatch, tmp_path, caplog):
+    (tmp_path / "sitecustomize.py").write_text("print('monitoring agent started', flush=True)\n")
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    monkeypatch.setattr(verifier_pool, "MIN_START_REQUEST_COUNT", 0)
+    claims = [build_claim(flipped_offset=40) for _ in range(MIN_BURST_REQUEST_COUNT)]
+
+    async def run():
+        async with contextlib.AsyncExitStack() as stack, asyncio.timeout(60):
+            pool = VerifierPool()
+            stack.push_async_callback(pool.close_processes)
+            while "unexpected output" not in caplog.text:
+                await send_burst(pool, [[claim] for claim in claims])
+                assert select_uncached_claims(claims) == claims
+                await asyncio.sleep(0.01)
+            assert pool.collect_metrics()["verifier_processes"] == 0
+
+    uvloop.run(run())
