@@ -3,9 +3,13 @@
 import asyncio
 import collections
 
+import pytest
+from msgspec.structs import replace
+
 from egressgate.signedlog.quorum_client import HEDGE_DELAY_SECONDS
 from egressgate.signedlog.witness_signing import SKIPPED_WITNESS_DELAY_SECONDS
-from egressgate.tlog.note import parse_note
+from egressgate.tlog.note import parse_note, parse_signature_lines
+from egressgate.transport.environment import Response
 from egressgate.transport.messages import gate
 from tests.simulation.runtime.loop import get_loop_seconds
 from tests.unit.gate.site import list_statuses, simulate_site
@@ -87,3 +91,49 @@ async def test_silent_follower_delays_only_one_release(site):
     site.world.network.block_links([cosigner.name], [leader.name])
     assert HEDGE_DELAY_SECONDS <= await time_release(site, 1) < 2 * HEDGE_DELAY_SECONDS
     assert await time_release(site, 2) < HEDGE_DELAY_SECONDS
+
+
+@simulate_site()
+async def test_witness_with_a_wrong_clock_is_replaced_without_the_hedge_delay(site):
+    (await find_first_witness(site)).clock_skew_seconds = 86_400
+    for age_days in (1, 2):
+        assert await time_release(site, age_days) < HEDGE_DELAY_SECONDS
+    assert site.find_leader().program.log.delay_reason is None
+
+
+@pytest.mark.parametrize("fault", ["forged", "foreign", "empty", "conflict"])
+def test_lying_witness_is_replaced_without_the_hedge_delay(fault):
+    @simulate_site()
+    async def run_scenario(site):
+        service = (await find_first_witness(site)).program
+        handle_request = service.handle_request
+
+        async def falsify_reply(request):
+            response = await handle_request(request)
+            if request.path != "/add-checkpoint" or response.status != 200:
+                return response
+            if fault == "conflict":
+                return Response(422)
+            (line,) = parse_signature_lines(response.body)
+            bodies = {
+                "forged": replace(line, signature=line.signature[:-1] + b"\xff").encode(),
+                "foreign": replace(line, name="other").encode(),
+                "empty": b"",
+            }
+            return Response(200, bodies[fault])
+
+        service.handle_request = falsify_reply
+        for age_days in (1, 2, 3):
+            assert await time_release(site, age_days) < HEDGE_DELAY_SECONDS
+
+    run_scenario()
+
+
+@simulate_site()
+async def test_follower_with_a_wrong_clock_is_replaced_without_the_hedge_delay(site):
+    followers = [host for host in site.gates if host is not site.find_leader()]
+    for age_days in range(4):  # Each follower is at some time the one that the leader asks first.
+        followers[age_days % 2].clock_skew_seconds = 86_400
+        followers[1 - age_days % 2].clock_skew_seconds = 0
+        assert await time_release(site, age_days) < HEDGE_DELAY_SECONDS
+        assert site.find_leader().program.log.delay_reason is None
