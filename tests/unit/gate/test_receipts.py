@@ -5,7 +5,7 @@ import asyncio
 from egressgate.gate.delivery import RECEIPT_COMMIT_DELAY_SECONDS
 from egressgate.transport.messages import gate
 from tests.simulation.runtime.loop import wait_until
-from tests.unit.gate.site import simulate_site
+from tests.unit.gate.site import list_statuses, simulate_site
 
 
 async def release_with_receipt(site, age_days: int = 0) -> str:
@@ -46,3 +46,14 @@ async def test_successor_stores_every_receipt_that_a_crashed_leader_returned(sit
     )
     assert len(set(receipts)) > 3
     assert set(receipts) <= set(list_stored_receipts(site.find_leader()))
+
+
+@simulate_site()
+async def test_release_stays_delivered_after_a_planned_stop_of_the_leader_while_the_shard_is_down(site):
+    await release_with_receipt(site)
+    for host in site.shards:
+        host.kill_process()
+    leader = site.find_leader()
+    await leader.process.create_task(leader.program.prepare_shutdown())
+    leader.kill_process()
+    assert list_statuses(await site.release_window()) == ["delivered"] * 2
