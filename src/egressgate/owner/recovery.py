@@ -1,7 +1,6 @@
 """Recovery of a gate that halted because a witness holds a longer log than its replicas do."""
 
 import asyncio
-import dataclasses
 import datetime
 from collections.abc import Sequence
 
@@ -118,7 +117,7 @@ async def _start_successor(
 ) -> None:
     generation = chain.roster.generation + 1
     origin = chain.enrolment.format_origin(generation)
-    log_key = dataclasses.replace(parse_verifier_key(chain.roster.log_key), name=origin)
+    log_key = msgspec.structs.replace(parse_verifier_key(chain.roster.log_key), name=origin)
     roster = build_next_roster(
         chain, generation=generation, log_key=log_key.encode(), last_witnessed=last_witnessed
     )
