@@ -58,3 +58,9 @@ so a stopped cluster's are reused last. Clusters of different users are separate
 Simulated time is real time plus an offset in a file. A cached offset seemed to need a message to each node before
 `cluster clock` could return, and a paused node cannot answer one, so nodes first read the file at every use. That was 2 to 3% of
 their CPU in a night. They now compare 8 bytes of a shared memory mapping, which every change rewrites.
+
+## One cluster deleted another's markers
+
+In one of 108 parallel fault tests, two witnesses stopped because their runtime directories had vanished. A new cluster removes the
+runtime roots whose link to their cluster dangles, and it tested that in two steps: is it a link, and does it resolve. A live cluster
+replaces its link whenever it starts nodes, and between the two steps that looked like a deleted cluster. The link is now read once.

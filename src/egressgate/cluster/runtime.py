@@ -1,5 +1,6 @@
 """Runtime directories of local clusters. They outlive `cluster down`, which is not a reboot."""
 
+import contextlib
 import os
 import secrets
 import shutil
@@ -24,9 +25,11 @@ def get_shared_directory() -> Path:
 def generate_runtime_root() -> Path:
     """Return an unused path, and remove the runtime roots of clusters that were deleted."""
     directory = get_shared_directory()
-    for link in [root / _OWNER_LINK_NAME for root in directory.iterdir()]:
-        if link.is_symlink() and not link.exists():
-            shutil.rmtree(link.parent, ignore_errors=True)
+    for root in list(directory.iterdir()):
+        # The link is read only once, because a live cluster unlinks it for a moment when it starts nodes.
+        with contextlib.suppress(OSError):
+            if not (root / (root / _OWNER_LINK_NAME).readlink()).exists():
+                shutil.rmtree(root, ignore_errors=True)
     return directory / secrets.token_hex(8)
 
 
