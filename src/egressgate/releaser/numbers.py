@@ -45,8 +45,8 @@ def _record_causes(statuses: bytearray, offsets: memoryview | int, causes: dict[
 
 def _unwrap_array(array: pa.Array) -> pa.Array:
     if isinstance(array, pa.ExtensionArray):
-        return array.storage
-    return array.dictionary_decode() if isinstance(array, pa.DictionaryArray) else array
+        return _unwrap_array(array.storage)
+    return _unwrap_array(array.dictionary_decode()) if isinstance(array, pa.DictionaryArray) else array
 
 
 def _flatten_rows(array: pa.Array) -> tuple[pa.Array, memoryview | int]:

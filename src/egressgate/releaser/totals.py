@@ -143,5 +143,5 @@ def _attribute_errors(file: OutcomeFile) -> Iterator[None]:
         raise InputError(f"{file.path}: {error}") from None
     except UnicodeError:
         raise InputError(f"{file.path}: the file is not UTF-8 text; save it as UTF-8") from None
-    except (OSError, ValueError, OverflowError, pa.ArrowException) as error:
+    except (OSError, ValueError, ArithmeticError, pa.ArrowException) as error:
         raise InputError(f"{file.path}: unreadable {file.format} file: {error}") from None

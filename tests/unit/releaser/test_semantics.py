@@ -181,6 +181,13 @@ def test_columns_of_the_null_type_contribute_nothing(path: Path) -> None:
     assert compute_values(plan, write_table(path, {"unit": ["a"], "x": pa.nulls(1)})) == {"q": [0], "h": [0]}
 
 
+def test_null_in_the_dictionary_of_an_extension_type_is_a_null_value(tmp_path: Path) -> None:
+    storage = pa.DictionaryArray.from_arrays([0, 1], [1.5, None])
+    values = pa.ExtensionArray.from_storage(pa.opaque(storage.type, "amount", "vendor"), storage)
+    totals = compute_totals(SUM_PLAN, write_table(tmp_path / "a.arrow", {"unit": ["a", "b"], "x": values}))
+    assert totals.diagnostics.queries["q"].skipped_rows == {"null_value": 1}
+
+
 def test_booleans_sum_as_zero_and_one(path: Path) -> None:
     assert compute_values(SUM_PLAN, write_table(path, {"unit": list("abc"), "x": [True, False, True]})) == {
         "q": [2]
