@@ -1,11 +1,14 @@
 """Outcome files as people save them: the clean file's result, or an error that names the cause."""
 
 import codecs
+import csv
 import dataclasses
 import gzip
+import io
 import threading
 from collections.abc import Callable
 from pathlib import Path
+from unittest import mock
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -18,6 +21,7 @@ from egressgate.privacy.plan import Query, encode_plan
 from egressgate.releaser.files import find_outcome_files
 from egressgate.releaser.layout import ValueColumn
 from egressgate.releaser.numbers import encode_numbers
+from egressgate.releaser.readers.text import MAX_ROW_LENGTH
 from egressgate.releaser.totals import choose_thread_count, compute_file_totals, compute_totals
 from tests.unit.releaser.outcomes import FORMATS, build_plan, compute_values, write_table
 
@@ -44,6 +48,9 @@ TABLE = pa.table(
 )
 SAMPLES = {"csv": CSV, "jsonl": JSONL}
 MARKER = "SECRET-MARKER"
+CSV_CELLS = st.text('a"').map("a{}".format) | st.text('a,"\r\né').map(
+    lambda text: '"' + text.replace('"', '""') + '"'
+)
 
 TEXT_VARIANTS: dict[str, Callable[[str], str]] = {
     "clean": lambda text: text,
@@ -68,6 +75,7 @@ FORMAT_VARIANTS = [
     ("csv", CSV.replace("1.5", " +15e-1 ")),
     ("csv", CSV.replace('"[1, 2]"', "[1. 2.]").replace('"[3, 4]"', '"{3,4}"')),
     ("csv", CSV.replace("\n", ",\n")),
+    ("csv", CSV + '7,"two\nlines",5" disk,,'),
     ("jsonl", JSONL.replace('"7"', "7", 1)),
     ("jsonl", JSONL.replace('"7"', "7.0", 1)),
     ("jsonl", JSONL.replace("2.25", '"2.25"').replace("[3, 4]", '"[3, 4]"')),
@@ -174,6 +182,13 @@ def test_corrupt_arrow_offsets_are_an_error(tmp_path: Path) -> None:
         compute_totals(PLAN, path)
 
 
+def test_decimal_unit_with_a_corrupt_scale_is_an_error(tmp_path: Path) -> None:
+    units = pa.array([1] * len(TABLE), pa.decimal128(9, 0)).view(pa.decimal128(9, 100))
+    path = write_table(tmp_path / "a.arrow", TABLE.set_column(0, "unit", units))
+    with pytest.raises(InputError, match="unreadable"):
+        compute_totals(PLAN, path)
+
+
 @pytest.mark.parametrize(
     ("file_format", "chunk_value_count"), [("parquet", 1), ("parquet", 999), ("arrow", 1)]
 )
@@ -255,6 +270,31 @@ def test_block_that_starts_inside_a_quoted_field_is_not_read_as_rows(
     expected = compute_totals(PLAN, tmp_path)
     monkeypatch.setattr("egressgate.releaser.readers.text.BLOCK_SIZE_BYTES", block_size_bytes)
     assert compute_totals(PLAN, tmp_path, thread_count=thread_count) == expected
+
+
+@settings(derandomize=True, deadline=None, max_examples=300)
+@given(st.lists(st.tuples(CSV_CELLS, CSV_CELLS), max_size=6), st.integers(1, 40), st.sampled_from([1, 3]))
+def test_csv_rows_match_the_standard_library_for_any_block_size(
+    tmp_path_factory: pytest.TempPathFactory,
+    rows: list[tuple[str, str]],
+    block_size_bytes: int,
+    thread_count: int,
+) -> None:
+    text = "unit,x,note" + "".join(f"\n{unit},{2**index},{note}" for index, (unit, note) in enumerate(rows))
+    units = [row["unit"] for row in csv.DictReader(io.StringIO(text, newline=""))]
+    columns = {"unit": pa.array(units, pa.string()), "x": [2**index for index in range(len(rows))]}
+    plan = build_plan(Query(name="q", kind="sum", column="x", clip_norm=20))
+    directory = tmp_path_factory.getbasetemp()
+    expected = compute_totals(plan, write_table(directory / "rows.arrow", columns))
+    (directory / "rows.csv").write_bytes(text.encode())
+    with mock.patch("egressgate.releaser.readers.text.BLOCK_SIZE_BYTES", block_size_bytes):
+        assert compute_totals(plan, directory / "rows.csv", thread_count=thread_count) == expected
+
+
+def test_unclosed_quote_is_rejected_without_reading_the_rest_of_the_file(tmp_path: Path) -> None:
+    (tmp_path / "a.csv").write_text(CSV + '7,audit,"' + "x\n" * (MAX_ROW_LENGTH // 2 + 2**20) + "\0")
+    with pytest.raises(InputError, match="not closed"):
+        compute_totals(PLAN, tmp_path)
 
 
 @pytest.mark.parametrize("block_size_bytes", range(1, 60, 7))

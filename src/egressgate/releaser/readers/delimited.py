@@ -26,7 +26,6 @@ from egressgate.releaser.workers import Workers
 _DELIMITERS = ",;\t|"
 _BLANK_ROW_CHARACTERS = _DELIMITERS + ' "\r\n'
 _MAX_HEADER_LINE_COUNT = 1000
-_MAX_PARSE_ATTEMPT_COUNT = 100
 _UNCLOSED_QUOTE_MESSAGE = "a quoted field is not closed; the file is truncated, or has a stray quote"
 
 
@@ -35,10 +34,9 @@ def list_segments(file: OutcomeFile, layout: Layout) -> list[Segment]:
 
 
 class _ParsedBlock(NamedTuple):
-    """`last_row`, numbered within the block, is the sentinel if `is_complete`, or else an invalid row."""
+    """`last_row`, numbered within the block, ends with the sentinel, or else is the first invalid row."""
 
     batches: list[EncodedBatch]
-    is_complete: bool
     last_row: arrow_csv.InvalidRow
 
 
@@ -51,26 +49,23 @@ def _read_batches(file: OutcomeFile, layout: Layout, workers: Workers) -> Batche
         except InputError as error:
             raise InputError(f"{error}; the first row must be the header, with no title above it") from None
         parser = _BlockParser(delimiter, len(names), indexes, layout)
-        previous_row_count = 1
-        for block, get_result in reader.start_blocks(parser.parse_block, workers):
-            batches, is_complete, last_row = get_result() or _extend_block(block, reader, parser)
-            if not is_complete:
+        previous_row_count, open_row = 1, ""
+        for block, get_result in workers.start_items(parser.parse_block, reader.read_remaining_blocks()):
+            # `get_result` is wrong for a block that starts inside a quoted field.
+            batches, last_row = parser.parse_block(open_row.encode() + block) if open_row else get_result()
+            if not last_row.text.endswith(parser.sentinel):
                 raise InputError(
                     f"row {previous_row_count + last_row.number} has {last_row.actual_columns} fields but "
                     f"the header has {last_row.expected_columns}; the file is truncated, or a field with the "
                     "delimiter in it is unquoted"
                 )
             previous_row_count += last_row.number - 1
+            open_row = last_row.text.removesuffix(parser.sentinel).removesuffix("\n")
+            if len(open_row) > MAX_ROW_LENGTH:
+                break
             yield from batches
-
-
-def _extend_block(block: bytes, reader: TextReader, parser: "_BlockParser") -> _ParsedBlock:
-    """Parse a block that ends inside a quoted field, with as many more lines as its last row needs."""
-    for _ in range(_MAX_PARSE_ATTEMPT_COUNT):
-        block += _read_to_closing_quote(reader.read_lines()).encode()
-        if (result := parser.parse_block(block)) is not None:
-            return result
-    raise InputError(_UNCLOSED_QUOTE_MESSAGE)
+        if open_row:
+            raise InputError(_UNCLOSED_QUOTE_MESSAGE)
 
 
 def _read_header(reader: TextReader, layout: Layout) -> tuple[str, list[str]]:
@@ -116,15 +111,15 @@ class _BlockParser:
     """Parses blocks of lines that start with a row, on any thread.
 
     pyarrow silently ends an open quoted field at the end of its input, which would hide a truncated file. So
-    each block gets a sentinel row with one field too many: if pyarrow does not report that row, the block
-    ended inside quotes.
+    each block gets a sentinel line, which has too many fields both as a row and as the end of a quoted field.
+    pyarrow therefore always reports it, together with the start of any row that the block leaves open.
     """
 
     def __init__(self, delimiter: str, column_count: int, indexes: list[int], layout: Layout) -> None:
         self._layout = layout
         self._delimiter = delimiter
         self._column_names = [str(index) for index in range(column_count)]
-        self._sentinel = delimiter * column_count + secrets.token_hex(16)
+        self.sentinel = f'{secrets.token_hex(16)}"{delimiter * column_count}'
         selected_names = [str(index) for index in indexes]
         self._convert_options = arrow_csv.ConvertOptions(
             check_utf8=False,
@@ -135,19 +130,14 @@ class _BlockParser:
             quoted_strings_can_be_null=False,
         )
 
-    def parse_block(self, block: bytes) -> _ParsedBlock | None:
-        """Return None if `block` ends inside a quoted field."""
+    def parse_block(self, block: bytes) -> _ParsedBlock:
         # The leading newline stops pyarrow from taking a cell's U+FEFF for a byte-order mark.
-        parts = (b"\n", block, b"\n", self._sentinel.encode())
+        parts = (b"\n", block, b"\n", self.sentinel.encode())
         data = pa.allocate_buffer(sum(map(len, parts)))  # malloc would map new pages for most blocks.
         pa.FixedSizeBufferWriter(data).writelines(parts)
         table, invalid_rows = self._parse_text(data)
-        if invalid_rows and invalid_rows[0].text == self._sentinel:
-            batches = [encode_record_batch(batch, self._layout) for batch in table.to_batches()]
-            return _ParsedBlock(batches, True, invalid_rows[0])
-        if invalid_rows and not invalid_rows[0].text.endswith(self._sentinel):
-            return _ParsedBlock([], False, invalid_rows[0])
-        return None
+        batches = table.to_batches() if len(invalid_rows) == 1 else []
+        return _ParsedBlock([encode_record_batch(batch, self._layout) for batch in batches], invalid_rows[0])
 
     def _parse_text(self, data: pa.Buffer) -> tuple[pa.Table, list[arrow_csv.InvalidRow]]:
         invalid_rows = []

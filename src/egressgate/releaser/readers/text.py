@@ -3,19 +3,14 @@
 import codecs
 import io
 from collections import deque
-from collections.abc import Callable, Iterator
-from functools import partial
-from typing import TypeVar
+from collections.abc import Iterator
 
 import pyarrow as pa
 
 from egressgate.errors import InputError
-from egressgate.releaser.workers import Workers
 
 BLOCK_SIZE_BYTES = 2**20
 MAX_ROW_LENGTH = 4 * 2**20
-
-Result = TypeVar("Result")
 
 
 class TextReader:
@@ -29,25 +24,11 @@ class TextReader:
                 self._lines.extend(split_lines(block))
             yield self._lines.popleft().decode()
 
-    def start_blocks(
-        self, parse_block: Callable[[bytes], Result], workers: Workers
-    ) -> Iterator[tuple[bytes, Callable[[], Result]]]:
-        """Yield the unread blocks as `Workers.start_items` does. Call this only once.
-
-        `read_lines` may take lines from the start of the next block. What `workers` made of that block is
-        then discarded, and the rest of it is parsed again.
-        """
-        started = workers.start_items(parse_block, self._blocks)
-        self._blocks = (block for block, _ in started)
-        while True:
-            if self._lines:
-                block = b"".join(self._lines)
-                self._lines.clear()
-                yield block, partial(parse_block, block)
-            elif item := next(started, None):
-                yield item
-            else:
-                return
+    def read_remaining_blocks(self) -> Iterator[bytes]:
+        """Yield the text that `read_lines` has not, in blocks. Do not call `read_lines` afterwards."""
+        if self._lines:
+            yield b"".join(self._lines)
+        yield from self._blocks
 
 
 def split_lines(block: bytes) -> list[bytes]:
