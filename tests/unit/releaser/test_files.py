@@ -7,6 +7,7 @@ import gzip
 import io
 import threading
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 from unittest import mock
 
@@ -207,6 +208,19 @@ def test_any_corrupt_byte_gives_a_result_or_an_input_error(
         except InputError:
             error_count += 1
     assert 0 < error_count < len(data)
+
+
+@pytest.mark.parametrize("byte", [b"\x00", b"\x02"])
+def test_no_corrupt_byte_silently_drops_parquet_rows(tmp_path: Path, byte: bytes) -> None:
+    path, plan = tmp_path / "a.parquet", build_plan(Query(name="q", kind="count", clip_norm=1))
+    pq.write_table(pa.table({"unit": list("abcdef")}), path, row_group_size=3, store_schema=False)
+    data = path.read_bytes()
+    row_counts = set()
+    for offset in range(len(data)):
+        path.write_bytes(data[:offset] + byte + data[offset + 1 :])
+        with suppress(InputError):
+            row_counts.add(compute_totals(plan, path).diagnostics.row_count)
+    assert row_counts == {6}
 
 
 @pytest.mark.parametrize("chunk_row_count", [1, 3, 7, 8, 100])

@@ -30,10 +30,10 @@ def list_segments(file: OutcomeFile, layout: Layout) -> list[Segment]:
         parquet_file = pq.ParquetFile(source)
         metadata, file_names = parquet_file.metadata, parquet_file.schema_arrow.names
     names = [file_names[index] for index in find_column_indexes(file_names, layout)]
-    return [
-        partial(_read_row_group, file, layout, metadata, names, index)
-        for index in range(metadata.num_row_groups)
-    ]
+    group_indexes = range(metadata.num_row_groups)
+    if sum(metadata.row_group(index).num_rows for index in group_indexes) < metadata.num_rows:
+        raise ValueError("the row groups have fewer rows than the footer states")
+    return [partial(_read_row_group, file, layout, metadata, names, index) for index in group_indexes]
 
 
 def _read_row_group(
@@ -59,7 +59,13 @@ def _read_row_group(
             pre_buffer=False,
             page_checksum_verification=True,
         )
-        yield from parquet_file.iter_batches(row_count, [index], names, use_threads=False)
+        # pyarrow ends a damaged row group early, without an error.
+        decoded_row_count = 0
+        for batch in parquet_file.iter_batches(row_count, [index], names, use_threads=False):
+            decoded_row_count += batch.num_rows
+            yield batch
+        if decoded_row_count != group_row_count:
+            raise ValueError(f"row group {index} does not have the number of rows that the footer states")
 
     def encode_columns(item: tuple[pa.RecordBatch, list[pa.RecordBatch]]) -> EncodedBatch:
         batch, chunks = item
