@@ -47,7 +47,7 @@ after truncation or with 1 to 5 bytes changed.
 | An address space limit that the sums exceed, in each format | The "not enough memory" error |
 | 150,000 JSON blocks with one generated cell | pyarrow accepted 4,668, and read each as msgspec does |
 
-It found four faults, none in the kernel:
+It found five faults, none in the kernel:
 
 - **A damaged Parquet file lost rows silently**, in both versions: 257 of 513 were read. pyarrow can end a damaged row group
   early without an error. The rows are now counted against the footer, and a test changes every byte of a file.
@@ -56,6 +56,8 @@ It found four faults, none in the kernel:
   The sentinel now holds a quote and then delimiters, so pyarrow reports the open row itself, and it is prepended to the next
   block. This also removed the loop that parsed a block again.
 - **A null in the dictionary of an extension type** was added as whatever lay under it, since numpy no longer turned it into NaN.
+- **A valid Arrow file was rejected** if its lists had dictionary-encoded elements with both NaN and null. A sliced list was flattened,
+  which concatenates around null rows. Its offsets are now rebased instead, without a copy of the elements.
 - **A corrupt decimal scale** raised a traceback in both versions.
 
 Three differences remain. A file with two faults may name either, depending on the threads. A skipped JSON vector's cause depends

@@ -56,9 +56,13 @@ def _flatten_rows(array: pa.Array) -> tuple[pa.Array, memoryview | int]:
         return array.values.slice(array.offset * width, len(array) * width), width
     if isinstance(array, pa.ListArray | pa.LargeListArray):
         offsets = view_values(array.offsets)
-        if offsets[0] == 0:
-            return array.values[: offsets[-1]], offsets
-    elif not isinstance(array, pa.ListViewArray | pa.LargeListViewArray):
+        elements = array.values[offsets[0] : offsets[-1]]
+        if offsets[0]:
+            import pyarrow.compute as pc
+
+            offsets = view_values(pc.subtract(array.offsets, array.offsets[0]))
+        return elements, offsets
+    if not isinstance(array, pa.ListViewArray | pa.LargeListViewArray):
         return array, 1
     import pyarrow.compute as pc
 

@@ -88,3 +88,11 @@ def test_slices_of_any_physical_layout_equal_the_plain_rows(rows: list[tuple], d
         for bounds in (slice(start, middle), slice(middle, end))
     ]
     assert sum_batches(slices) == sum_batches([plain_columns])
+
+
+def test_sliced_lists_of_dictionary_elements_with_nan_and_null_are_read() -> None:
+    """pyarrow cannot concatenate such elements, which flattening around a null row would do."""
+    elements = pa.array([7, 7, 1, 2, math.nan, None, 3, 4]).dictionary_encode("encode")
+    vectors = pa.ListArray.from_arrays([0, 2, 4, 6, 8], elements, mask=pa.array([False, False, True, False]))
+    columns = {"unit": pa.array(["a"] * 3), "x": pa.array([[1, 2], None, [3, 4]])}
+    assert sum_batches([columns | {"x": vectors[1:]}]) == sum_batches([columns])
