@@ -3,6 +3,7 @@
 Each row holds one checksummed value that repeats the row's key, so a flipped bit is detected on read.
 """
 
+import operator
 import sqlite3
 from collections.abc import Callable, Iterable
 from typing import Any, Generic, TypeVar
@@ -15,6 +16,8 @@ from egressgate.raft.sealed import seal, unseal
 Value = TypeVar("Value")
 Key = int | str
 ReportDamage = Callable[[str], CorruptStateError]  # Starts a rebuild, and returns the error to raise.
+
+_COMPARISONS = {"=": operator.eq, ">": operator.gt}
 
 
 class Table(Generic[Value]):
@@ -51,16 +54,17 @@ class Table(Generic[Value]):
             self._unwritten = []
 
     def find_value(self, generation: int, key: Key) -> Value | None:
-        values = self._select_values("key = ?", generation, key, 1)
+        values = self._select_values("=", generation, key, 1)
         return values[0] if values else None
 
     def list_values_after(self, generation: int, key: int, max_count: int) -> list[Value]:
         """Return the values whose keys are above `key`, in key order."""
-        return self._select_values("key > ?", generation, key, max_count)
+        return self._select_values(">", generation, key, max_count)
 
-    def _select_values(self, condition: str, generation: int, key: Key, max_count: int) -> list[Value]:
+    def _select_values(self, comparison: str, generation: int, key: Key, max_count: int) -> list[Value]:
         query = (
-            f"SELECT key, value FROM {self._name} WHERE generation = ? AND {condition} ORDER BY key LIMIT ?"
+            f"SELECT key, value FROM {self._name} "
+            f"WHERE generation = ? AND key {comparison} ? ORDER BY key LIMIT ?"
         )
         values = []
         try:
@@ -69,6 +73,9 @@ class Table(Generic[Value]):
                 stored_generation, stored_key, value = self._decoder.decode(unseal(blob))
                 if (stored_generation, stored_key) != (generation, row_key):
                     raise CorruptStateError("a row is stored under the wrong key")
+                # SQLite trusts the order of its index, so a damaged index can return another key's row.
+                if not _COMPARISONS[comparison](stored_key, key):
+                    raise CorruptStateError(f"a query for key {comparison} {key} returned key {stored_key}")
                 values.append(value)
         except (CorruptStateError, sqlite3.DatabaseError, msgspec.DecodeError, TypeError) as error:
             raise self._report_damage(f"table {self._name} is unreadable: {error}") from error
