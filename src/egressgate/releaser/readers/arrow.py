@@ -34,7 +34,7 @@ def _read_file(file: OutcomeFile, layout: Layout) -> Iterator[pa.RecordBatch]:
 
 
 def _read_mapped_file(file: OutcomeFile, layout: Layout) -> Iterator[pa.RecordBatch]:
-    """Read without a copy, so that memory stays bounded even if the whole table is one record batch."""
+    """Map the file, so that memory stays bounded even if the whole table is one record batch."""
     with Path(file.path).open("rb") as source:
         mapping = mmap.mmap(source.fileno(), 0, access=mmap.ACCESS_READ)  # It lives as long as any batch.
     resident_size_bytes = 0
@@ -69,17 +69,35 @@ def _check_end_of_stream(source: pa.NativeFile) -> None:
 
 
 def _split_batch(batch: pa.RecordBatch, layout: Layout) -> Iterator[pa.RecordBatch]:
-    """Yield validated slices, because the IPC reader checks neither offsets nor dictionary indexes."""
-    # Validating a slice of a list or dictionary column would check all its child values again each time.
-    flat_indexes = [
-        index
-        for index, field in enumerate(batch.schema)
-        if not pa.types.is_nested(field.type) and not pa.types.is_dictionary(field.type)
+    """Yield validated slices in private memory.
+
+    The IPC reader checks neither offsets nor dictionary indexes, and the kernel trusts both. A file's writer
+    can change mapped bytes at any time, so only the validation of a copy stays true.
+    """
+    is_copied_by_slice = [_has_separable_rows(field.type) for field in batch.schema]
+    columns = [
+        column if is_by_slice else _validate_array(column.copy_to(pa.default_cpu_memory_manager()))
+        for column, is_by_slice in zip(batch.columns, is_copied_by_slice, strict=True)
     ]
-    for index, column in enumerate(batch.columns):
-        column.validate(full=index not in flat_indexes)
+    for column in columns:
+        column.validate()
     row_count = get_batch_row_count(layout)
     for offset in range(0, batch.num_rows, row_count):
-        rows = batch.slice(offset, row_count)
-        rows.select(flat_indexes).validate(full=True)
-        yield rows
+        slices = [column.slice(offset, row_count) for column in columns]
+        arrays = [
+            _validate_array(pa.concat_arrays([rows])) if is_by_slice else rows
+            for rows, is_by_slice in zip(slices, is_copied_by_slice, strict=True)
+        ]
+        yield pa.RecordBatch.from_arrays(arrays, schema=batch.schema)
+
+
+def _has_separable_rows(data_type: pa.DataType) -> bool:
+    """Return whether copying a slice copies all its data. That of a dictionary or view stays shared."""
+    if isinstance(data_type, pa.ListType | pa.LargeListType | pa.FixedSizeListType):
+        return bool(pa.types.is_primitive(data_type.value_type))
+    return pa.types.is_primitive(data_type) or data_type in (pa.string(), pa.large_string())
+
+
+def _validate_array(array: pa.Array) -> pa.Array:
+    array.validate(full=True)
+    return array
