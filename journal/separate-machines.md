@@ -106,7 +106,7 @@ error, exited by itself or halted, and no canary is on a final machine's disk or
 ### Receipts around a change of leader
 
 The script also demanded more than the documents promise: equal lists in gate and mirror, and a `delivered_at` that never
-changes. Both failed rarely. `docs/protocol.md` now states this; the code is unchanged.
+changes. Both failed rarely. `docs/protocol.md` states the first case.
 
 - First run: 2 of 23,520 receipts are in the mirror only. A deposed leader's delivery was committed by the shard between its
   successor's read of the mirror's head and its successor's delivery. The next receipt covers those releases, and the
@@ -114,6 +114,8 @@ changes. Both failed rarely. `docs/protocol.md` now states this; the code is unc
 - Second run: 3 of 5,617 audits showed a `delivered_at` that was 2 to 7 s late, for 39 releases, and a later audit had the
   right time. In the case that was traced, the leader changed within seconds of the receipt, and the audit overlapped the
   failover, so it saw only the shard's next receipt. The deferred commit widens this window from one commit to 2 s.
+  After this run, the auditor was changed to read from the mirror every receipt newer than the gate's. A unit test covers that; the
+  run was not repeated.
 
 ### Three simulator failures
 

@@ -82,7 +82,11 @@ class SiteReader(LogReader[SiteCopy, gate.HeadReply]):
         head = await await_reply(client.call(shard.READ_MIRROR_HEAD, request, timeout_seconds))
         if head.checkpoint is None:
             return 0
+        start, copied_size = self.receipts.get_delivered_size(generation), self.history.get_size(generation)
         size = await self.follower.follow_checkpoint(generation, head.checkpoint, read_page)
+        # The gate may have served leaves whose receipts it lacks so far. A later receipt would misdate them.
+        while start < min(copied_size, size) and (leaves := await read_page(start, size)):
+            start += len(leaves)
         self._add_receipts(generation, [*notes, head.receipt] if head.receipt else notes)
         return size
 

@@ -342,3 +342,14 @@ def test_model_pull_returns_the_newest_or_the_named_version(site):
         site.merge_version("second")
         assert asyncio.run(auditor.pull_model())[1] == site.model.models[1]
         assert asyncio.run(auditor.pull_model(1))[1] == site.model.models[0]
+
+
+def test_receipts_that_the_gate_lacks_so_far_date_their_own_releases(site):
+    first_time = site.run_nights().log.time_seconds
+    second_time = site.run_nights().log.time_seconds
+    del site.gate[0].receipts[-2:]
+    report = site.run_audit()
+    assert report.ok
+    assert [row.delivered_at.timestamp() for row in report.releases[-4:]] == [first_time] * 2 + [
+        second_time
+    ] * 2
