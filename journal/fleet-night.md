@@ -141,5 +141,15 @@ CPU time between timestamps in each process, as the median of 340 requests on a 
 OpenDP calls OpenSSL, and through it `getpid`, for every few random bytes, and reduces fractions as it goes.
 `benchmarks/alternatives/python_sampler.py` is the same exact algorithm in 45 lines of Python. It draws a night's 712 values in
 2.3 ms against OpenDP's 7.5-8.6, which would remove about a sixth of the night's CPU time. It was not timed in a fleet. It would
-lower the roofline by more than it lowers the night, so the target would still be missed. It holds the GIL, so wide vectors would
+lower the roofline by a larger share than the night, so the target would still be missed. It holds the GIL, so wide vectors would
 gain nothing over OpenDP on eight threads. And the privacy guarantee would rest on a sampler that nobody outside has reviewed.
+
+### The result, and two kinds of night
+
+With the work on the shard, the transport and the releaser, three runs alternating with `baseline` gave a p99 of 0.92 s (0.91-1.04)
+against 2.31 s (2.00-2.54). Alternating with `55ce2fc`, single-query requests went from 470 a second (390-500) to 930 (860-1,050).
+
+Nights on one cluster fall into two groups. In one, the p50 is near 0.5 s and the p99 near 0.72 s. In the other they are near 0.8 and
+0.9 s, few sites finish before 0.6 s, and the shard and witnesses use a quarter less CPU, as they do with larger batches. The guess is
+that the scheduler either admits the releasers gradually or lets all sites advance together. It was not traced. Making every night
+the first kind is the largest gain left that needs no less CPU time.

@@ -71,3 +71,12 @@ their validation are trusted, by the kernel as by pyarrow. Reading without the m
 A spreadsheet's total row is a unit like any other, and `accepted.` is not the label `accepted`. Both would need a guess.
 A CSV file that is cut at a row boundary, or inside its last unquoted cell, cannot be told from a complete one; the
 completion marker and `OutcomeWriter`'s atomic rename exist for that.
+
+## A mapped Arrow file is copied before it is trusted
+
+The kernel reads offsets and dictionary indexes in place once pyarrow has validated them. In a memory-mapped file, the writer of the
+rows could change them in between. Reading without a mapping would hold a whole record batch in memory, and many writers put the whole
+table in one. So the file stays mapped, each slice is copied, and the copy is validated. Dictionary and view columns share their data
+between slices, and are copied once for each record batch. In separate runs, the reference site in Arrow format took 1.16 and 0.68 s
+on one and four cores before, and 1.11 and 0.76 s after. pyarrow itself still reads the mapping while it copies. Of 24,000 files with
+one to three changed bytes, each was read or refused with an input error.
