@@ -114,8 +114,23 @@ changes. Both failed rarely. `docs/protocol.md` states the first case.
 - Second run: 3 of 5,617 audits showed a `delivered_at` that was 2 to 7 s late, for 39 releases, and a later audit had the
   right time. In the case that was traced, the leader changed within seconds of the receipt, and the audit overlapped the
   failover, so it saw only the shard's next receipt. The deferred commit widens this window from one commit to 2 s.
-  After this run, the auditor was changed to read from the mirror every receipt newer than the gate's. A unit test covers that; the
-  run was not repeated.
+  After this run, the auditor was changed to read from the mirror every receipt newer than the gate's. A unit test covers that, and
+  a shorter run followed.
+
+### The run after the auditor's change
+
+At `02b558b`, the same 168 sites ran for 266 s, with an audit interval of 6 s instead of 15 s. There were 130 faults: 15 power
+cuts (one of all six machines), 24 partitions (3 one-way), 3 paused machines, 59 signals to a third of a machine's nodes, and
+29 to its verifier processes.
+
+- `tests.history` found **0 violations** in 18,712 release calls, 111,932 boundary requests, 6,309 audits and 17 merge calls.
+- All 138,672 releases were delivered, and `model verify` recomputed the 13 versions that list them.
+- No audit showed a `delivered_at` that later changed. At the earlier rate only about 3 would have, so this agrees with the
+  fix but does not prove it. The 15,151 receipts are the same on all three replicas of each site and in its mirror.
+- No node logged an error, exited by itself or halted, and no canary is on a node's disk or in its log.
+
+This run had no destroyed machine, slow disk, lossy link or recorded quorum loss. Its inputs were JSON Lines, so it did not
+run the Arrow reader, which had also changed.
 
 ### Three simulator failures
 
