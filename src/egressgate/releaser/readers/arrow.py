@@ -34,7 +34,7 @@ def _read_file(file: OutcomeFile, layout: Layout) -> Iterator[pa.RecordBatch]:
 
 
 def _read_mapped_file(file: OutcomeFile, layout: Layout) -> Iterator[pa.RecordBatch]:
-    """Map the file, so that memory stays bounded even if the whole table is one record batch."""
+    """Map the file, so that its plain columns take bounded memory even if the table is one record batch."""
     with Path(file.path).open("rb") as source:
         mapping = mmap.mmap(source.fileno(), 0, access=mmap.ACCESS_READ)  # It lives as long as any batch.
     resident_size_bytes = 0
