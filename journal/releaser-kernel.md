@@ -109,3 +109,9 @@ that holds raw rows, and it needs detection and a fallback.
   estimated 1.1 GiB instead of 1.6, but every other unit would pay for a copy, in the code that the guarantee rests on.
 - **Adding row groups out of order**, which would need no read-ahead memory. It breaks the constraint above.
 - **A faster, unkeyed hash.** Python's SipHash was 1.3% of the samples, and whoever writes the rows chooses the keys.
+
+## The whole command, version against version
+
+Nine alternating runs on a busy host, in seconds on one and four cores: `55ce2fc` took 2.08 (1.47-3.13) and 1.06 (0.95-2.09), with
+peaks of 515 and 881 MiB, and the second pass 1.57 (1.38-2.00) and 0.87 (0.74-1.67). A calmer run before the last kernel change showed
+only about 10%. The `baseline` tag was not in these runs; in an earlier comparison it took 2.3x and 2.7x as long as `55ce2fc`.
