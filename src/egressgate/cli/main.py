@@ -6,8 +6,9 @@ import traceback
 from collections.abc import Sequence
 
 import typer
-from typer.core import TyperCommand, TyperGroup
+from typer.core import TyperCommand, TyperGroup, TyperOption
 
+from egressgate import __version__
 from egressgate.cli.common import (
     SIGNAL_EXIT_CODE_BASE,
     escape_text,
@@ -15,6 +16,7 @@ from egressgate.cli.common import (
     output_state,
     print_json,
     print_progress,
+    print_text,
 )
 from egressgate.errors import EgressGateError, InputError, VerificationError
 from egressgate.transport.imports import import_frozen_module
@@ -91,9 +93,25 @@ def _build_root_command() -> TyperGroup:
             TyperCommand(name, short_help=summary, callback=_reject_separator)
             for name, summary in COMMAND_SUMMARIES.items()
         ],
+        params=[
+            TyperOption(
+                param_decls=["--version"],
+                is_flag=True,
+                is_eager=True,
+                expose_value=False,
+                callback=_print_version,
+                help="Print the version and exit.",
+            )
+        ],
         context_settings={"help_option_names": ["-h", "--help"]},
         rich_markup_mode=None,
     )
+
+
+def _print_version(_context: object, _option: object, is_requested: bool) -> None:
+    if is_requested:
+        print_text(f"egressgate {__version__}")
+        raise typer.Exit
 
 
 def _reject_separator() -> None:

@@ -1,6 +1,7 @@
 """What every command has in common."""
 
 import importlib
+import importlib.metadata
 import json
 import subprocess
 import sys
@@ -111,3 +112,8 @@ def test_json_output_escapes_exactly_like_the_standard_library(capsys):
     result = {"\x7f\\": ["\U0001f512\\é", 2**62, 0.1, None]}
     print_json(result)
     assert capsys.readouterr().out == json.dumps(result) + "\n"
+
+
+def test_version_option_prints_the_installed_version(capsys):
+    assert main.run_command(["--version"]) == 0
+    assert capsys.readouterr().out == f"egressgate {importlib.metadata.version('egressgate')}\n"

@@ -1,0 +1,33 @@
+"""The released Python names are defined at their released import paths."""
+
+import importlib
+
+import pytest
+
+RELEASED_NAMES = {
+    "releaser.client": "release_outcomes ReleaseClient",
+    "releaser.writer": "OutcomeWriter",
+    "releaser.totals": "compute_totals",
+    "audit.auditor": "open_auditor Auditor",
+    "audit.config": "AuditorConfig",
+    "audit.bundle_verifier": "verify_file",
+    "aggregator.session": "run_operation open_session",
+    "aggregator.versions": "merge_releases initialize_model revert_model",
+    "aggregator.inspection": "list_versions describe_version recompute_version fetch_model",
+    "aggregator.fleet": "fetch_fleet_status propose_plan",
+    "privacy.plan": "decode_plan",
+    "lineage.recipe": "Recipe",
+    "transport.config": "load_config",
+    "cluster.provisioning": "provision_cluster",
+    "errors": (
+        "EgressGateError VerificationError FormatError UpgradeNeededError InputError AuthorizationError "
+        "NotFoundError ConflictError RefusedError UnavailableError NotLeaderError CorruptStateError"
+    ),
+}
+
+
+@pytest.mark.parametrize(("module_name", "names"), RELEASED_NAMES.items())
+def test_released_names_are_defined_in_their_released_modules(module_name: str, names: str) -> None:
+    module = importlib.import_module(f"egressgate.{module_name}")
+    for name in names.split():
+        assert getattr(module, name).__module__ == module.__name__
