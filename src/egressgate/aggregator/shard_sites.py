@@ -58,14 +58,14 @@ class SiteEndpoints:
         async with self._delivery_locks[chain.enrolment.origin]:
             mirror = self._store.find_mirror(origin)
             ledger = mirror.ledger if mirror else SiteLedger()
-            if not delivery.start <= ledger.size < delivery.start + len(delivery.leaves):
-                # A gap or a replay stores nothing, so no commit shows that this replica still leads.
+            if delivery.start != ledger.size or not delivery.leaves:
+                # An overlap stores nothing either: its sender lacks the head's receipt, which is repeated
+                # only while it is the newest. No commit shows that this replica still leads.
                 await self._refuse_conflict(chain, mirror, delivery)
                 await self._replica.confirm_leadership()
                 return self._build_head(origin)
-            new_leaves = delivery.leaves[ledger.size - delivery.start :]
             time_seconds = self._replica.get_time_seconds()
-            record = AppendLeaves(origin, ledger.size, time_seconds, delivery.checkpoint, new_leaves)
+            record = AppendLeaves(origin, ledger.size, time_seconds, delivery.checkpoint, delivery.leaves)
             try:
                 # 2. Each new leaf has its payload and obeys the ledger's rules.
                 replay = replay_leaves(ledger, record)

@@ -39,7 +39,7 @@ async def submit_command(
         raise ConflictError(f"another command already has sequence {sequence}")
     # A merge reads only the mirror, so a withdrawal binds later merges once the shard has signed for it.
     if isinstance(command.action, Withdraw) and not await log.wait_as_leader(
-        lambda: log.store.get_receipted_size(generation) > index, WAIT_TIMEOUT_SECONDS
+        lambda: log.store.heads[generation].delivered_size > index, WAIT_TIMEOUT_SECONDS
     ):
         raise UnavailableError("the withdrawal is logged, but the aggregator has not received it yet")
     return await log.acknowledge_leaf(index)

@@ -14,9 +14,6 @@ from egressgate.tlog.merkle import compute_root, read_frontier
 from egressgate.transport.messages.log import MAX_BATCH_BYTES
 from egressgate.transport.messages.shard import MirrorHead
 
-# A receipt shares the commit of the next record. If none comes in this time, it is committed alone.
-RECEIPT_COMMIT_DELAY_SECONDS = 2.0
-
 logger = logging.getLogger(__name__)
 
 
@@ -44,22 +41,12 @@ class Deliverer:
             else:
                 self._failure_count, self.delay_reason = 0, None
                 log.isolation.record_attempt("mirror", is_reached=True)
-                is_recheck = not await self._wait_for_backlog()
-
-    async def _wait_for_backlog(self) -> bool:
-        """Return False if a recheck is due first."""
-        log = self._log
-        if log.store.pending_receipt is not None:
-            if await log.wait_as_leader(self._has_backlog, RECEIPT_COMMIT_DELAY_SECONDS):
-                return True
-            await log.commit_pending_receipt()
-        return await log.wait_as_leader(self._has_backlog, log.draw_recheck_delay_seconds())
+                is_recheck = not await log.wait_as_leader(self._has_backlog, log.draw_recheck_delay_seconds())
 
     def _has_backlog(self) -> bool:
         store = self._log.store
         return any(
-            store.get_receipted_size(generation) < head.witnessed_size
-            and generation not in self._abandoned_generations
+            head.delivered_size < head.witnessed_size and generation not in self._abandoned_generations
             for generation, head in enumerate(store.heads)
         )
 
@@ -78,14 +65,12 @@ class Deliverer:
         """Send what the mirror lacks. Unless `is_recheck`, assume at first that it has what it signed for."""
         log = self._log
         head = log.store.heads[generation]
-        mirror_size = log.store.get_receipted_size(generation)
+        mirror_size = head.delivered_size
         if is_recheck:
             mirror_size = await self._accept_head(
                 generation, await log.outbound.fetch_mirror_head(generation)
             )
         while mirror_size < head.witnessed_size:
-            # The shard repeats only its newest receipt, so the previous one must be durable first.
-            await log.commit_pending_receipt()
             leaves, checkpoint = self._read_batch(generation, mirror_size)
             frontier = read_frontier(mirror_size, log.store.get_subtree_reader(generation))
             reply = await log.outbound.send_leaves(frontier, leaves, checkpoint)
@@ -109,13 +94,13 @@ class Deliverer:
         return leaves[: checkpoint.size - start], checkpoint
 
     async def _accept_head(self, generation: int, mirror: MirrorHead) -> int:
-        """Keep the mirror's receipt if it is new, and return the mirror's size."""
+        """Commit the mirror's receipt if it is new, and return the mirror's size."""
         store = self._log.store
         if mirror.receipt is not None:
-            await add_receipt(self._log, generation, mirror.receipt)
+            await commit_receipt(self._log, generation, mirror.receipt)
         witnessed_size, receipted_size = (
             store.heads[generation].witnessed_size,
-            store.get_receipted_size(generation),
+            store.heads[generation].delivered_size,
         )
         if mirror.size > witnessed_size > receipted_size:
             # Either a deposed leader is behind its successor, or this log was restored from a backup.
@@ -128,17 +113,15 @@ class Deliverer:
         return mirror.size
 
 
-async def add_receipt(log: GateLog, generation: int, receipt_note: str) -> None:
-    """Verify a receipt against this log's tree and make it pending, unless it is old or beyond the log."""
-    await log.commit_pending_receipt()
+async def commit_receipt(log: GateLog, generation: int, receipt_note: str) -> None:
+    """Verify a receipt against this log's tree and commit it, unless it is old or beyond the log."""
     head = log.store.heads[generation]
     signed = parse_statement(receipt_note, Receipt)
-    if not log.store.get_receipted_size(generation) < signed.body.size <= head.witnessed_size:
+    if not head.delivered_size < signed.body.size <= head.witnessed_size:
         return
     receipt = signed.verify_signer(get_mirror(log.store.state.chain).key)
     origin = log.store.state.chain.enrolment.format_origin(generation)
     root = compute_root(receipt.size, log.store.get_subtree_reader(generation))
     if (receipt.origin, receipt.root) != (origin, root.hex()):
         raise VerificationError("receipt", f"the receipt for size {receipt.size} is not for this log")
-    log.store.pending_receipt = StoreReceipt(generation, receipt.size, receipt_note)
-    log.changes.notify_waiters()
+    await log.commit_record(StoreReceipt(generation, receipt.size, receipt_note))

@@ -39,7 +39,6 @@ class ReadEndpoints:
     async def _read_head(self, message: gate.HeadRequest, _: Request) -> gate.HeadReply:
         if message.is_linearizable:
             await self._log.confirm_leadership()
-            await self._log.commit_pending_receipt()
         self._log.check_serving()
         heads = [
             gate.LogHead(

@@ -3,7 +3,7 @@
 import contextlib
 
 from egressgate.errors import ConflictError, RefusedError, UnavailableError, VerificationError
-from egressgate.gate.delivery import add_receipt
+from egressgate.gate.delivery import commit_receipt
 from egressgate.gate.periods import GateLog
 from egressgate.ledger.chain import RosterChain, verify_chain
 from egressgate.ledger.entries import CommandEntry
@@ -102,8 +102,7 @@ async def _refill_page(log: GateLog, chain: RosterChain, generation: int) -> int
     for receipt_note in page.receipts:
         # Until the refill reaches a change of shard, the new shard's receipts do not verify.
         with contextlib.suppress(VerificationError):
-            await add_receipt(log, generation, receipt_note)
-    await log.commit_pending_receipt()
+            await commit_receipt(log, generation, receipt_note)
     return len(draft.leaves)
 
 

@@ -47,11 +47,11 @@ async def run_release(
         lambda: log.store.heads[generation].witnessed_size >= end, deadline - loop.time()
     )
 
-    # 5. The shard mirrors the log and signs a receipt (`Deliverer`). A crash leaves witnessed releases, which
-    #    the next leader sends again, or a receipt that is not committed yet, which the shard repeats.
+    # 5. The shard mirrors the log and signs a receipt, which is committed (`Deliverer`). A crash leaves
+    #    witnessed releases, which the next leader sends again, or a receipt, which the shard repeats.
     if request.wait_for == "delivered":
         await log.wait_as_leader(
-            lambda: log.store.get_receipted_size(generation) >= end, deadline - loop.time()
+            lambda: log.store.heads[generation].delivered_size >= end, deadline - loop.time()
         )
 
     delay_reason = log.delay_reason or sequencer.delay_reason or deliverer.delay_reason
@@ -89,7 +89,7 @@ def _build_reply(
     delay_reason: str | None,
 ) -> ReleaseReply:
     store = log.store
-    checkpoint, receipt = store.heads[generation].checkpoint, store.get_newest_receipt(generation)
+    checkpoint, receipt = store.heads[generation].checkpoint, store.heads[generation].receipt
     witnessed_size, receipted_size = store.heads[generation].witnessed_size, receipt.size if receipt else 0
     indexes = {
         query: position.index

@@ -1,11 +1,9 @@
 """A gate replica as a service: its routes, its roles and its leader duties."""
 
-import asyncio
-import contextlib
 import functools
 from collections.abc import Mapping
 
-from egressgate.errors import InputError, UnavailableError
+from egressgate.errors import InputError
 from egressgate.gate import recovery
 from egressgate.gate.commands import check_bootstrap, submit_bootstrap, submit_command
 from egressgate.gate.config import GateConfig
@@ -22,8 +20,6 @@ from egressgate.transport.messages import gate
 from egressgate.transport.messages.log import CHANGE_ROSTER, Empty
 from egressgate.transport.messages.shard import Proposal
 from egressgate.transport.rpc import Router, parse_overdue_member
-
-SHUTDOWN_COMMIT_TIMEOUT_SECONDS = 0.5
 
 
 class GateService:
@@ -74,10 +70,6 @@ class GateService:
         return await self._router.handle_request(request)
 
     async def prepare_shutdown(self) -> None:
-        # A releaser has seen the pending receipt, and the next leader may be unable to reach the shard.
-        with contextlib.suppress(UnavailableError, TimeoutError):
-            async with asyncio.timeout(SHUTDOWN_COMMIT_TIMEOUT_SECONDS):
-                await self.log.commit_pending_receipt()
         await self.log.node.transfer_leadership()
 
     def is_ready(self) -> bool:

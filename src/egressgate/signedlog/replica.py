@@ -81,13 +81,7 @@ class Replica(Generic[State]):
         self._enforced_epoch_count = 1
 
     async def commit_record(self, record: Record) -> None:
-        """Commit `record`, and with it the pending receipt."""
-        receipt = self.store.pending_receipt
-        await propose_record(self.node, record, [receipt] if receipt else [])
-
-    async def commit_pending_receipt(self) -> None:
-        if self.store.pending_receipt is not None:
-            await propose_record(self.node, self.store.pending_receipt)
+        await propose_record(self.node, record)
 
     async def commit_draft(self, draft: Draft[State]) -> None:
         """Commit the draft's leaves as one record, on condition that the log is still its base state."""

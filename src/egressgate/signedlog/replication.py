@@ -1,7 +1,7 @@
 """How the state machines of a signed log and of a shard use their Raft node."""
 
 import asyncio
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from typing import Any
 
 import msgspec
@@ -10,12 +10,9 @@ from egressgate.errors import CorruptStateError, UnavailableError, UpgradeNeeded
 from egressgate.raft.node import RaftNode
 
 
-async def propose_record(
-    node: RaftNode, record: msgspec.Struct, preceding: Sequence[msgspec.Struct] = ()
-) -> None:
-    """Return once `preceding` and `record` are committed and applied. Raise if `record` was rejected."""
-    encode = msgspec.msgpack.encode
-    if (rejection := await node.propose(encode(record), list(map(encode, preceding)))) is not None:
+async def propose_record(node: RaftNode, record: msgspec.Struct) -> None:
+    """Return once `record` is committed and applied. Raise if it was rejected."""
+    if (rejection := await node.propose(msgspec.msgpack.encode(record))) is not None:
         raise UnavailableError(f"the replicas rejected a record: {rejection}")
 
 

@@ -72,8 +72,6 @@ class LogStore(Generic[State]):
         self.state = state_type()
         self.heads: list[Head] = []  # By generation.
         self.proposed_draft: Draft[State] | None = None  # It spares the leader a second validation.
-        # The shard's newest receipt, verified, until it is committed. If it is lost, the shard repeats it.
-        self.pending_receipt: StoreReceipt | None = None
 
     @property
     def generation(self) -> int:
@@ -87,16 +85,6 @@ class LogStore(Generic[State]):
         if not 0 <= generation < len(self.heads):
             raise NotFoundError(f"this replica has no log of generation {generation}")
         return self.heads[generation]
-
-    def get_newest_receipt(self, generation: int) -> StoreReceipt | None:
-        """Return the generation's newest receipt, whether it is committed or pending."""
-        if self.pending_receipt is not None and self.pending_receipt.generation == generation:
-            return self.pending_receipt
-        return self.heads[generation].receipt
-
-    def get_receipted_size(self, generation: int) -> int:
-        receipt = self.get_newest_receipt(generation)
-        return receipt.size if receipt else 0
 
     def load_state(self, database: sqlite3.Connection) -> None:
         create_table = functools.partial(Table, database, self._report_damage)
@@ -112,7 +100,6 @@ class LogStore(Generic[State]):
         self._recent_record: tuple[int, AppendLeaves] | None = None
         self.state = self._saved_state = self._states.find_value(0, 0) or self._state_type()
         self.heads = self._heads.find_value(0, 0) or []
-        self.pending_receipt = None
         if self.state.size != self.head.size:
             raise CorruptStateError("the stored ledger snapshot does not match the stored log size")
         self._notify_change()
@@ -190,9 +177,6 @@ class LogStore(Generic[State]):
             row = _ReceiptRow(head.delivered_size, record.size, record.note)
             self._receipts.buffer_values(record.generation, [(record.size, row)])
             self.heads[record.generation] = replace(head, receipt=record)
-            pending = self.pending_receipt
-            if pending and pending.generation == record.generation and pending.size <= record.size:
-                self.pending_receipt = None
 
     def build_checkpoint(self, size: int) -> Checkpoint:
         """Return the checkpoint of the newest generation's first `size` committed leaves."""

@@ -77,6 +77,14 @@ async def test_gap_stores_nothing(vendor):
     assert (await vendor.deliver_log(site, start=4)).size == 6
 
 
+@simulate_vendor()
+async def test_overlap_returns_the_receipt_that_its_sender_lacks(vendor):
+    site = vendor.sites[0]
+    head = await vendor.deliver_log(site)
+    append_update(site)
+    assert await vendor.call_shard(site, shard.DELIVER, build_delivery(site, start=0)) == head
+
+
 @simulate_vendor(site_count=12)
 async def test_concurrent_duplicates_are_stored_once(vendor):
     heads = await asyncio.gather(*map(vendor.deliver_log, vendor.sites * 3))

@@ -134,7 +134,11 @@ class SimulatedVendor:
         return await group.call(endpoint, message, TIMEOUT_SECONDS)
 
     async def deliver_log(self, site: SiteLogBuilder, start: int = 0, **changes) -> shard.MirrorHead:
-        return await self.call_shard(site, shard.DELIVER, build_delivery(site, start, **changes))
+        """Deliver from `start`, and then from the mirror's head if that is further, as a gate does."""
+        head = await self.call_shard(site, shard.DELIVER, build_delivery(site, start, **changes))
+        if start < head.size < len(site.leaves):
+            return await self.deliver_log(site, head.size, **changes)
+        return head
 
     async def deliver_updates(self, age_days: int = 0, **options) -> None:
         for site in self.sites:

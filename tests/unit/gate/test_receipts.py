@@ -1,8 +1,7 @@
-"""A receipt reaches the releaser before the gate commits it, and the gate still ends up with every one."""
+"""The gate commits a receipt before the releaser sees it, and ends up with every one that was signed."""
 
 import asyncio
 
-from egressgate.gate.delivery import RECEIPT_COMMIT_DELAY_SECONDS
 from egressgate.transport.messages import gate
 from tests.simulation.runtime.loop import wait_until
 from tests.unit.gate.site import list_statuses, simulate_site
@@ -17,11 +16,9 @@ def list_stored_receipts(host) -> list[str]:
 
 
 @simulate_site()
-async def test_receipt_of_an_idle_gate_reaches_every_replica(site):
+async def test_receipt_is_committed_before_the_reply(site):
     receipt = await release_with_receipt(site)
-    assert receipt not in list_stored_receipts(site.find_leader())
-    await asyncio.sleep(RECEIPT_COMMIT_DELAY_SECONDS + 1)
-    assert [list_stored_receipts(host)[-1] for host in site.gates] == [receipt] * 3
+    assert list_stored_receipts(site.find_leader())[-1] == receipt
 
 
 @simulate_site()
@@ -39,7 +36,6 @@ async def test_successor_stores_every_receipt_that_a_crashed_leader_returned(sit
 
     receipts = await asyncio.gather(*map(release_later, range(30)))
     leader = site.find_leader()
-    assert leader.program.log.store.pending_receipt is not None
     leader.kill_process()
     await wait_until(
         lambda: (host := site.find_leader()) and host.program.log.store.head.delivered_size == 64
@@ -49,11 +45,9 @@ async def test_successor_stores_every_receipt_that_a_crashed_leader_returned(sit
 
 
 @simulate_site()
-async def test_release_stays_delivered_after_a_planned_stop_of_the_leader_while_the_shard_is_down(site):
+async def test_release_stays_delivered_after_a_crash_of_the_leader_while_the_shard_is_down(site):
     await release_with_receipt(site)
     for host in site.shards:
         host.kill_process()
-    leader = site.find_leader()
-    await leader.process.create_task(leader.program.prepare_shutdown())
-    leader.kill_process()
+    site.find_leader().kill_process()
     assert list_statuses(await site.release_window()) == ["delivered"] * 2

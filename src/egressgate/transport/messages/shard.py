@@ -26,8 +26,8 @@ class MirrorHead(Message, frozen=True, kw_only=True):
 class Delivery(MirrorRequest, frozen=True, kw_only=True):
     """The leaves from `start` up to a witnessed checkpoint.
 
-    The shard skips leaves that it has, and stores nothing if `start` is beyond its size. Either way it
-    replies with its committed head, from which the gate continues.
+    The shard stores them only if `start` is its size. Either way it replies with its committed head, from
+    which the gate continues.
     """
 
     start: Count
