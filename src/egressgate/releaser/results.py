@@ -5,6 +5,8 @@ from enum import IntEnum
 
 import msgspec
 
+from egressgate.releaser.causes import Cause
+
 
 class RowStatus(IntEnum):
     """What a query did with a row that passed its filter. Every member but USED is a cause of skipping."""
@@ -27,15 +29,22 @@ class QueryDiagnostics(msgspec.Struct, frozen=True):
 
 
 class Diagnostics(msgspec.Struct, frozen=True):
-    """Exact local counts. They are shown to the operator and never sent to the gate."""
+    """Exact local counts. They are shown to the operator and never sent to the gate.
+
+    `causes` maps each lower-case Cause name to a positive count. Only an unattended pass has any.
+    """
 
     file_count: int
     row_count: int
     null_unit_row_count: int
     queries: dict[str, QueryDiagnostics]
+    causes: dict[str, int] = {}
 
     def list_warnings(self) -> list[str]:
-        """Describe each query whose input looks wrong. No text holds a count or a cell."""
+        """Describe each cause, and each query whose input looks wrong. No text holds a count or a cell."""
+        return [f"{name}: {Cause[name.upper()].value}" for name in self.causes] + self._list_query_warnings()
+
+    def _list_query_warnings(self) -> list[str]:
         if self.row_count == 0:
             return []
         if self.null_unit_row_count == self.row_count:

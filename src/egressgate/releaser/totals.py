@@ -14,8 +14,10 @@ from egressgate.errors import InputError, UnavailableError
 from egressgate.privacy.plan import Plan, encode_plan
 from egressgate.releaser.accumulator import Accumulator
 from egressgate.releaser.batches import EncodedBatch
+from egressgate.releaser.causes import Cause, CauseCounter, Finding
 from egressgate.releaser.files import FileFormat, Location, OutcomeFile, find_outcome_files
 from egressgate.releaser.layout import Layout, compile_layout
+from egressgate.releaser.options import DEFAULT_READ_OPTIONS, ReadOptions, UnitMatching
 from egressgate.releaser.read_ahead import read_ahead
 from egressgate.releaser.readers import arrow, delimited, json_lines, parquet
 from egressgate.releaser.readers.base import Segment
@@ -40,23 +42,32 @@ def compute_totals(
     outcomes: Location | Iterable[Location],
     query_names: Iterable[str] = (),
     thread_count: int | None = None,
+    *,
+    unit_matching: UnitMatching | None = None,
+    is_unattended: bool = False,
 ) -> Totals:
     """Compute the totals of the named queries (default: all) from outcome files and directories.
 
     The result does not depend on `thread_count`, which defaults to the available cores. Raises InputError for
-    an unreadable file or a missing column.
+    an unreadable file or a missing column and, unless `is_unattended`, for any `causes.Cause`.
     """
-    return compute_file_totals(encode_plan(plan), find_outcome_files(outcomes), query_names, thread_count)
+    options = ReadOptions(is_unattended=is_unattended, unit_matching=unit_matching)
+    files = find_outcome_files(outcomes)
+    return compute_file_totals(encode_plan(plan), files, query_names, thread_count, options=options)
 
 
 async def compute_totals_in_thread(
-    encoded_plan: bytes, files: Sequence[OutcomeFile], query_names: Iterable[str] = ()
+    encoded_plan: bytes,
+    files: Sequence[OutcomeFile],
+    query_names: Iterable[str] = (),
+    *,
+    options: ReadOptions = DEFAULT_READ_OPTIONS,
 ) -> Totals:
     """Run `compute_file_totals` off the event loop. If this is cancelled, reading stops at the next batch."""
     cancellation = threading.Event()
     try:
         return await asyncio.to_thread(
-            compute_file_totals, encoded_plan, files, query_names, None, cancellation
+            compute_file_totals, encoded_plan, files, query_names, None, cancellation, options=options
         )
     finally:
         cancellation.set()
@@ -68,6 +79,8 @@ def compute_file_totals(
     query_names: Iterable[str] = (),
     thread_count: int | None = None,
     cancellation: threading.Event | None = None,
+    *,
+    options: ReadOptions = DEFAULT_READ_OPTIONS,
 ) -> Totals:
     """Like `compute_totals`, for files that are already listed. No files is a table with no rows."""
     layout = compile_layout(encoded_plan, frozenset(query_names))
@@ -80,6 +93,7 @@ def compute_file_totals(
 
     # Batches arrive in file order, so each unit's rows are added in the same order in every run.
     row_count = null_unit_row_count = 0
+    causes = CauseCounter(options.is_unattended)
     missing_names = set(layout.column_names)
     with (
         closing(Accumulator(layout, shard_count=max(1, thread_count))) as accumulator,
@@ -93,12 +107,14 @@ def compute_file_totals(
             null_unit_row_count += (batch.units.statuses or b"").count(RowStatus.NULL_VALUE)
             missing_names &= batch.missing_names
         if row_count and missing_names:
-            raise InputError(f"missing column {min(missing_names)!r}: no JSON Lines row has that key")
+            causes.add_findings([Finding(Cause.MISSING_KEY, f"missing column {min(missing_names)!r}")])
         results = accumulator.clip_and_sum()
     query_diagnostics = {query.name: results[query.name][1] for query in layout.queries}
     return Totals(
         payloads={query.name: results[query.name][0] for query in layout.queries},
-        diagnostics=Diagnostics(len(files), row_count, null_unit_row_count, query_diagnostics),
+        diagnostics=Diagnostics(
+            len(files), row_count, null_unit_row_count, query_diagnostics, causes.get_counts()
+        ),
     )
 
 
