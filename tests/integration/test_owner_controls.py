@@ -129,11 +129,24 @@ def test_withdrawal_excludes_only_unmerged_releases(cluster):
     cluster.run_as("operator", "model", "merge", "--label", "first")
     cluster.run_release(1)
     cluster.run_release(0)
-    cluster.run_as("owner", "policy", "withdraw", "--to", "2030-02-14")
+    result = cluster.run_as("owner", "policy", "withdraw", "--to", "2030-02-14")
+    assert (result["matched_count"], result["unknown_reason"]) == (4, None)
+    assert [(row["window"], row["model_version"]) for row in result["merged_releases"]] == [
+        ("2030-02-13", 1)
+    ] * 2
+    assert list_statuses(cluster.run_release(3, expected_exit_code=3)) == ["refused", "refused"]
     assert cluster.run_as("operator", "model", "merge", "--label", "second")["release_count"] == 2
     releases = cluster.run_as("auditor", "audit", "--query", "tasks")["releases"]
     outcomes = [(row["model_version"], row["exclusion_reason"]) for row in releases]
     assert outcomes == [(1, None), (None, "withdrawn"), (2, None)]
+
+
+def test_withdrawal_reports_merges_as_unknown_without_the_model_log(cluster):
+    cluster.run_release()
+    cluster.run_as("operator", "model", "merge", "--label", "first")
+    cluster.kill_nodes(*cluster.list_members("model-log"))
+    result = run_cli("policy", "withdraw", "--all", "--timeout", 5, "--config", cluster.get_config("owner"))
+    assert "already merged is unknown" in result.stdout and "None of them" not in result.stdout
 
 
 def test_close_is_unfinished_and_writes_no_bundle_while_a_receipt_is_outstanding(cluster, tmp_path):

@@ -80,5 +80,9 @@ def test_stored_cluster_keeps_its_history_and_continues(stored_cluster):
     releases = [release | {"duplicate": True} for release in expected["release"]["releases"]]
     assert select_keys(cluster.run_release(2)["releases"], releases) == releases
     cluster.run_as("owner", "roster", "rotate-key", "owner")
-    cluster.run_release()
-    assert cluster.run_as("operator", "model", "merge", "--label", "third")["release_count"] == 2
+    # The stored log withdrew the query `tasks` on this date, which covers today's window and no later one.
+    statuses = [release["status"] for release in cluster.run_release(expected_exit_code=3)["releases"]]
+    assert statuses == ["refused", "delivered"]
+    cluster.set_clock(START_TIME + datetime.timedelta(days=1))
+    cluster.run_release(-1)
+    assert cluster.run_as("operator", "model", "merge", "--label", "third")["release_count"] == 3

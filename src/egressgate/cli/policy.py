@@ -1,6 +1,7 @@
 """`egressgate policy`: the owner's signed controls."""
 
 import datetime
+import time
 from pathlib import Path
 from typing import Annotated
 
@@ -21,6 +22,7 @@ from egressgate.cli.common import (
     TimeoutOption,
     create_app,
     format_example,
+    format_table,
     print_progress,
     print_result,
 )
@@ -32,6 +34,7 @@ from egressgate.owner.plan_file import read_plan_file
 from egressgate.owner.policy import DEFAULT_BUDGET, Policy, build_approval
 from egressgate.privacy.accounting import compute_epsilon
 from egressgate.privacy.plan import DEFAULT_MAX_QUERY_COUNT
+from egressgate.provision.withdrawal import WithdrawalEffect, audit_withdrawal
 from egressgate.transport.config import load_signing_key
 from egressgate.transport.messages.log import Acknowledgement
 
@@ -175,6 +178,7 @@ def withdraw_releases(
 ) -> None:
     """Exclude logged releases from every model version that has not merged them yet.
 
+    Matching windows up to today (UTC) that are not logged yet are refused from now on.
     It returns once the aggregator has the command, so every merge that starts later obeys it.
     It cannot be undone, and refunds no budget. `egressgate audit` shows the proof of each exclusion.
     """
@@ -185,8 +189,11 @@ def withdraw_releases(
     )
     if is_all != (selection == Withdraw()):
         raise InputError("give either --all, or any of --from, --to and --query")
-    owner = Owner(config, timeout_seconds)
-    _print_change(owner, owner.withdraw_releases(selection), "The withdrawal", is_json)
+    owner, deadline = Owner(config, timeout_seconds), time.monotonic() + timeout_seconds
+    acknowledgement = owner.withdraw_releases(selection)
+    effect = audit_withdrawal(config, selection, acknowledgement, deadline - time.monotonic())
+    result, text = _describe_change(owner, acknowledgement, "The withdrawal")
+    print_result(result | msgspec.structs.asdict(effect), f"{text}\n{_format_effect(effect)}", is_json)
 
 
 @app.command("create-key", epilog=format_example("egressgate policy create-key owner.key --name acme/owner"))
@@ -219,11 +226,34 @@ def sign_statements(
 def _print_change(
     owner: Owner, acknowledgement: Acknowledgement, subject: str, is_json: bool, is_deferred: bool = False
 ) -> None:
+    print_result(*_describe_change(owner, acknowledgement, subject, is_deferred), is_json)
+
+
+def _describe_change(
+    owner: Owner, acknowledgement: Acknowledgement, subject: str, is_deferred: bool = False
+) -> tuple[dict[str, object], str]:
+    """Return the JSON result and the text."""
     text = f"{subject} is entry {acknowledgement.index} of the log of {owner.config.site}, and is witnessed."
     if is_deferred:
         text += " It takes effect when the next period opens; until then the present one applies."
     result = {"site": owner.config.site, "index": acknowledgement.index, "is_deferred": is_deferred}
-    print_result(result | {"proof": acknowledgement}, text, is_json)
+    return result | {"proof": acknowledgement}, text
+
+
+def _format_effect(effect: WithdrawalEffect) -> str:
+    count = "an unknown number of" if effect.matched_count is None else effect.matched_count
+    lines = [f"It matches {count} logged releases. The gate refuses matching windows up to today (UTC)."]
+    if merged := effect.merged_releases:
+        rows = [(row.index, row.window, row.query, row.model_version) for row in merged]
+        lines.append(f"{len(merged)} of them are already merged, and stay in these model versions:")
+        lines.append(format_table(("Index", "Window", "Query", "Version"), rows))
+    if effect.unknown_reason is not None:
+        subject = "others" if merged else "any"
+        lines.append(f"Whether {subject} are already merged is unknown: {effect.unknown_reason}.")
+        lines.append("Run `egressgate audit` to find out.")
+    elif not merged:
+        lines.append("None of them is merged.")
+    return "\n".join(lines)
 
 
 def _format_policy(policy: Policy) -> str:

@@ -15,6 +15,7 @@ from egressgate.errors import (
     VerificationError,
 )
 from egressgate.gate.periods import GateLog, is_period_due, update_time
+from egressgate.gate.withdrawals import WithdrawalIndex
 from egressgate.ledger.entries import ReleaseEntry
 from egressgate.ledger.period import convert_to_date
 from egressgate.ledger.schedule import Charge, Schedule
@@ -52,6 +53,7 @@ class Sequencer:
         self.delay_reason: str | None = None
         self._log = log
         self._add_noise = add_noise
+        self._withdrawals = WithdrawalIndex(log)
         self._prepared_schedule: Schedule | None = None
         self._queue: collections.deque[_Submission] = collections.deque()
 
@@ -123,7 +125,12 @@ class Sequencer:
 
     async def _add_releases(self, draft: Draft[SiteLedger], submission: _Submission) -> None:
         request, time_seconds = submission.request, draft.time_seconds
-        charges, submission.refusals = _admit_queries(draft, request, _list_new_queries(draft, submission))
+        queries = _list_new_queries(draft, submission)
+        withdrawn = self._withdrawals.find_refusals(request.window, queries, time_seconds)
+        charges, refusals = _admit_queries(
+            draft, request, [each for each in queries if each not in withdrawn]
+        )
+        submission.refusals = withdrawn | refusals
         totals = [(request.totals[query], charge.grid_sigma) for query, charge in charges.items()]
         if sum(charge.payload_size_bytes for charge in charges.values()) <= _MAX_INLINE_NOISE_BYTES:
             payloads = self._add_noise(totals)

@@ -1,0 +1,78 @@
+"""The admission rule that refuses a withdrawn window which is not logged yet.
+
+Replay does not apply this rule, so a stored log that has such a release stays valid.
+"""
+
+import datetime
+
+from msgspec.structs import replace
+
+from egressgate.gate.periods import GateLog
+from egressgate.ledger.commands import Withdraw
+from egressgate.ledger.entries import CommandEntry, format_command_key
+from egressgate.ledger.log_state import Entry
+from egressgate.ledger.period import convert_to_date
+from egressgate.ledger.site_ledger import SiteLedger
+from egressgate.tlog.note import parse_note
+
+
+class WithdrawalIndex:
+    """Caches the newest generation's withdrawals. A successor log closes every earlier window anyway."""
+
+    def __init__(self, log: GateLog) -> None:
+        self._log = log
+        self._generation = 0
+        self._next_sequence = 0
+        self._withdrawals: dict[int, Withdraw] = {}  # By entry index, each ending by its command's date.
+
+    def find_refusals(self, window: datetime.date, queries: list[str], now_seconds: int) -> dict[str, str]:
+        """Return the reason for each of `queries` that is withdrawn. `now_seconds` is the agreed time."""
+        self._read_new_commands(now_seconds)
+        return {
+            query: f"withdrawn: the owner withdrew window {window} in entry {index}"
+            for index, withdrawal in self._withdrawals.items()
+            for query in queries
+            if withdrawal.matches_release(window, query)
+        }
+
+    def _read_new_commands(self, now_seconds: int) -> None:
+        store = self._log.store
+        if self._generation != store.generation:
+            self._generation, self._next_sequence, self._withdrawals = store.generation, 0, {}
+        while self._next_sequence < store.state.next_sequence:
+            index = find_command_index(self._log, self._next_sequence)
+            entry = self._read_entry(index)
+            if isinstance(entry, CommandEntry) and isinstance(
+                action := entry.parse_command().action, Withdraw
+            ):
+                date = convert_to_date(self._find_command_time(index, entry.time, now_seconds))
+                self._withdrawals[index] = replace(action, last_window=min(action.last_window or date, date))
+            self._next_sequence += 1
+
+    def _find_command_time(self, index: int, entry_time_seconds: int, now_seconds: int) -> int:
+        """Return when entry `index` was logged, or the closest known upper bound.
+
+        While the clocks disagree, a command repeats the previous entry's time, which may be days old.
+        """
+        if entry_time_seconds > self._read_entry(index - 1).time:
+            return entry_time_seconds
+        store = self._log.store
+        later_times = (self._read_entry(later).time for later in range(index + 1, store.state.size))
+        bound_seconds = next((time for time in later_times if time > entry_time_seconds), now_seconds)
+        if checkpoints := store.list_checkpoints(self._generation, after_size=index):
+            roster = store.state.chain.rosters[checkpoints[0].epoch]
+            cosigned_seconds = roster.find_replica_time(
+                roster.read_cosignatures(parse_note(checkpoints[0].note))
+            )
+            bound_seconds = min(bound_seconds, cosigned_seconds or bound_seconds)
+        return max(entry_time_seconds, bound_seconds)
+
+    def _read_entry(self, index: int) -> Entry:
+        return SiteLedger.decode_entry(self._log.store.read_leaf(self._generation, index)[0].entry)
+
+
+def find_command_index(log: GateLog, sequence: int) -> int:
+    """Return the index of a command that the newest generation has."""
+    if (index := log.store.find_index(log.store.generation, format_command_key(sequence))) is None:
+        raise log.report_damage(f"the index lacks command {sequence}")
+    return index
