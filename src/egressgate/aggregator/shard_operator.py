@@ -38,6 +38,10 @@ class OperatorEndpoints:
         router.add_endpoint(vendor.READ_PLAN, self._read_plan, vendor.OPERATOR_ROLES)
         router.add_endpoint(vendor.READ_STATUS, self._read_status, vendor.OPERATOR_ROLES)
         router.add_endpoint(vendor.PUBLISH_PROPOSAL, self._publish_proposal, vendor.OPERATOR_ROLES)
+        router.add_endpoint(vendor.READ_FEATURES, self._read_features, vendor.OPERATOR_ROLES)
+
+    async def _read_features(self, request: Empty, _: Request) -> vendor.Features:
+        return vendor.Features(names=(vendor.MODEL_MIRROR_FEATURE,))
 
     async def _read_logs(self, request: vendor.SitesRequest, _: Request) -> vendor.MirroredLogs:
         await self._replica.confirm_leadership()
@@ -105,7 +109,7 @@ class OperatorEndpoints:
             conflicts=[conflict for mirror in mirrors for conflict in self._list_conflicts(mirror)],
         )
 
-    def _list_conflicts(self, mirror: MirrorState) -> list[vendor.Conflict]:
+    def _list_conflicts(self, mirror: MirrorState[SiteLedger]) -> list[vendor.Conflict]:
         """Return the refused checkpoints, except those that a later delivery showed to be of this tree."""
         return [
             vendor.Conflict(refused_checkpoint=note.decode(), mirror_checkpoint=mirror.checkpoint.decode())

@@ -2,9 +2,11 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass
+from typing import ClassVar
 
 import msgspec
 
+from egressgate.aggregator.shard_logs import MirroredLedger, ModelLogCopy
 from egressgate.errors import VerificationError
 from egressgate.ledger.entries import CommandEntry
 from egressgate.ledger.log_state import Leaf
@@ -13,13 +15,19 @@ from egressgate.signedlog.replication import create_record_decoder
 
 
 class AppendLeaves(msgspec.Struct, frozen=True, array_like=True, tag="mirror/1"):
-    """Leaves up to a witnessed checkpoint, on condition that the mirror still has `start` leaves."""
+    """Leaves up to a checkpoint, on condition that the mirror still has `start` leaves."""
+
+    ledger_type: ClassVar[type[MirroredLedger]] = SiteLedger
 
     origin: str  # Of this generation.
     start: int
     time: int  # Of the receipt.
     checkpoint: bytes
     leaves: list[Leaf]
+
+
+class AppendModelLeaves(AppendLeaves, frozen=True, tag="model-mirror/1"):
+    ledger_type: ClassVar[type[MirroredLedger]] = ModelLogCopy
 
 
 class StoreConflict(msgspec.Struct, frozen=True, array_like=True, tag="conflict/1"):
@@ -35,7 +43,7 @@ class StoreProposal(msgspec.Struct, frozen=True, array_like=True, tag="proposal/
     plan: bytes
 
 
-Record = AppendLeaves | StoreConflict | StoreProposal
+Record = AppendLeaves | AppendModelLeaves | StoreConflict | StoreProposal
 decode_record: Callable[[bytes], Record] = create_record_decoder(Record)
 
 
@@ -43,11 +51,11 @@ decode_record: Callable[[bytes], Record] = create_record_decoder(Record)
 class Replay:
     """The result of applying a record's leaves."""
 
-    ledger: SiteLedger
+    ledger: MirroredLedger
     plans: dict[str, bytes]  # The plans that the leaves approve, by digest.
 
 
-def replay_leaves(ledger: SiteLedger, record: AppendLeaves) -> Replay:
+def replay_leaves(ledger: MirroredLedger, record: AppendLeaves) -> Replay:
     """Apply the record to a copy of `ledger`, checking every payload digest and ledger rule."""
     if ledger.size != record.start:
         raise VerificationError("append-position", "the mirror has changed since the record was built")

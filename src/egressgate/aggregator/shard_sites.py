@@ -1,4 +1,4 @@
-"""The endpoints that a shard offers to sites and witnesses: deliveries, and reads of a site's own mirror."""
+"""The endpoints that a shard offers to logs and witnesses: deliveries, and reads of a log's own mirror."""
 
 import asyncio
 import functools
@@ -7,14 +7,14 @@ from collections import defaultdict
 
 from msgspec.structs import replace
 
-from egressgate.aggregator.shard_records import AppendLeaves, StoreConflict, replay_leaves
+from egressgate.aggregator.shard_logs import authorize_reader, is_model_log, verify_delivered_checkpoint
+from egressgate.aggregator.shard_records import AppendLeaves, AppendModelLeaves, StoreConflict, replay_leaves
 from egressgate.aggregator.shard_replica import ShardReplica
 from egressgate.aggregator.shard_store import MirrorState, is_new_conflict
 from egressgate.errors import AuthorizationError, VerificationError
 from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
 from egressgate.ledger.commands import Receipt
-from egressgate.ledger.log_state import Leaf
-from egressgate.ledger.site_ledger import SiteLedger
+from egressgate.ledger.log_state import Leaf, LogState
 from egressgate.tlog.checkpoint import Checkpoint, parse_checkpoint
 from egressgate.tlog.keys import VerifierKey
 from egressgate.tlog.merkle import hash_leaf
@@ -49,7 +49,7 @@ class SiteEndpoints:
 
     async def _accept_delivery(self, delivery: shard.Delivery, signer: VerifierKey) -> shard.MirrorHead:
         await self._replica.require_leadership()
-        # 1. A current replica of a site that the vendor enrolled on this shard signed the request.
+        # 1. A current replica of a log that the vendor enrolled on this shard signed the request.
         chain = self._select_chain(delivery.roster_notes)
         chain.authorize_replica(signer)
         origin = chain.enrolment.format_origin(delivery.generation)
@@ -57,7 +57,8 @@ class SiteEndpoints:
         await self._replica.preverify_claims(list_claims(note, chain.roster.signer_keys))
         async with self._delivery_locks[chain.enrolment.origin]:
             mirror = self._store.find_mirror(origin)
-            ledger = mirror.ledger if mirror else SiteLedger()
+            record_type = AppendModelLeaves if is_model_log(chain) else AppendLeaves
+            ledger = mirror.ledger if mirror else record_type.ledger_type()
             if delivery.start != ledger.size or not delivery.leaves:
                 # An overlap stores nothing either: its sender lacks the head's receipt, which is repeated
                 # only while it is the newest. No commit shows that this replica still leads.
@@ -65,12 +66,12 @@ class SiteEndpoints:
                 await self._replica.confirm_leadership()
                 return self._build_head(origin)
             time_seconds = self._replica.get_time_seconds()
-            record = AppendLeaves(origin, ledger.size, time_seconds, delivery.checkpoint, delivery.leaves)
+            record = record_type(origin, ledger.size, time_seconds, delivery.checkpoint, delivery.leaves)
             try:
                 # 2. Each new leaf has its payload and obeys the ledger's rules.
                 replay = replay_leaves(ledger, record)
-                # 3. The leaves lead to the root of a checkpoint that both quorums signed.
-                replay.ledger.verify_checkpoint_note(note)
+                # 3. The leaves lead to the root of a checkpoint that the log's quorums signed.
+                verify_delivered_checkpoint(chain, replay.ledger, note)
             except VerificationError:
                 await self._refuse_conflict(chain, mirror, delivery)
                 raise
@@ -86,7 +87,7 @@ class SiteEndpoints:
             return self._build_head(origin)
 
     async def _refuse_conflict(
-        self, chain: RosterChain, mirror: MirrorState | None, delivery: shard.Delivery
+        self, chain: RosterChain, mirror: MirrorState[LogState] | None, delivery: shard.Delivery
     ) -> None:
         """Raise if the delivery's checkpoint contradicts the mirror, and keep it if it is witnessed."""
         if mirror is None or delivery.start > mirror.ledger.size or delivery.checkpoint == mirror.checkpoint:
@@ -141,6 +142,8 @@ class SiteEndpoints:
     async def _read_known_checkpoints(self, query: LogQuery, _: Request) -> KnownCheckpoints:
         mirror = self._store.find_mirror(query.origin)
         chain = self._store.find_chain(mirror.ledger.chain.enrolment.origin if mirror else query.origin)
+        if chain is not None and is_model_log(chain):
+            chain = mirror = None  # Its checkpoints are not witnessed, and any site could ask.
         return KnownCheckpoints(
             roster_notes=chain.notes if chain else (), checkpoints=[mirror.checkpoint] if mirror else []
         )
@@ -149,7 +152,7 @@ class SiteEndpoints:
         """Return the origin of the requested log, once the store is current."""
         await self._replica.confirm_leadership()
         chain = self._select_chain(request.roster_notes)
-        chain.authorize_reader(signer)
+        authorize_reader(chain, signer)
         return chain.enrolment.format_origin(request.generation)
 
     def _select_chain(self, roster_notes: RosterNotes) -> RosterChain:

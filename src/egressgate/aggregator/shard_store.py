@@ -1,4 +1,4 @@
-"""A shard's replicated state machine: one mirror for each site log.
+"""A shard's replicated state machine: one mirror for each site log, and one for the model log.
 
 Memory holds one ledger for each log. Leaves stay in the Raft log, and SQLite maps leaf ranges to records.
 """
@@ -7,10 +7,12 @@ import contextlib
 import functools
 import sqlite3
 from collections.abc import Callable, Iterator
+from typing import Any, Generic, TypeVar
 
 import msgspec
 from msgspec.structs import replace
 
+from egressgate.aggregator.shard_logs import MirroredLedger, ModelLogCopy
 from egressgate.aggregator.shard_records import (
     AppendLeaves,
     Replay,
@@ -21,7 +23,7 @@ from egressgate.aggregator.shard_records import (
 )
 from egressgate.errors import CorruptStateError, VerificationError
 from egressgate.ledger.chain import RosterChain
-from egressgate.ledger.log_state import Leaf
+from egressgate.ledger.log_state import Leaf, LogState
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.signedlog.tables import ReportDamage, Table
 from egressgate.tlog.merkle import Frontier, hash_leaf
@@ -30,12 +32,14 @@ from egressgate.tlog.note import parse_note
 MAX_CONFLICT_COUNT = 8  # For each log.
 _SEGMENT_PAGE_COUNT = 64
 
+Ledger = TypeVar("Ledger", bound=LogState, covariant=True)
 
-class MirrorState(msgspec.Struct, frozen=True):
-    """One generation of one site's log, up to its newest delivered checkpoint."""
+
+class MirrorState(msgspec.Struct, Generic[Ledger], frozen=True):
+    """One generation of one log, up to its newest delivered checkpoint."""
 
     log_id: int  # From 0, in the order of first delivery.
-    ledger: SiteLedger
+    ledger: Ledger
     checkpoint: bytes
     receipt_time: int
     conflicts: tuple[bytes, ...] = ()
@@ -62,22 +66,26 @@ class ShardStore:
     def __init__(self, read_record: Callable[[int], bytes], report_damage: ReportDamage) -> None:
         self._read_record = read_record
         self._report_damage = report_damage
-        self._mirrors: dict[str, MirrorState] = {}  # By the generation's origin.
-        self._sites: dict[str, dict[int, MirrorState]] = {}  # By `Enrolment.origin` and generation.
-        self._changed_mirrors: dict[int, MirrorState] = {}
+        self._mirrors: dict[str, MirrorState[Any]] = {}  # By the generation's origin.
+        self._logs: dict[str, dict[int, MirrorState[Any]]] = {}  # By `Enrolment.origin` and generation.
+        self._changed_mirrors: dict[int, MirrorState[Any]] = {}
         self._replays: dict[tuple[int, bytes], Replay] = {}
         self.totals = _Totals()
 
     def load_state(self, database: sqlite3.Connection) -> None:
         create_table = functools.partial(Table, database, self._report_damage)
-        self._mirror_table: Table[MirrorState] = create_table("mirrors", MirrorState)  # By log ID.
+        self._mirror_tables: dict[type, Table[MirrorState[Any]]] = {  # Each is by log ID.
+            SiteLedger: create_table("mirrors", MirrorState[SiteLedger]),
+            ModelLogCopy: create_table("model_mirrors", MirrorState[ModelLogCopy]),
+        }
         self._segment_table: Table[Segment] = create_table("segments", Segment)  # By log ID and end.
         self._plan_table: Table[bytes] = create_table("plans", bytes)  # By digest.
         self._totals_table: Table[_Totals] = create_table("totals", _Totals)
-        self._mirrors, self._sites = {}, {}
+        self._mirrors, self._logs = {}, {}
         self.totals = self._totals_table.find_value(0, 0) or _Totals()
-        for mirror in self._mirror_table.list_values_after(0, -1, self.totals.log_count + 1):
-            self._set_mirror(mirror)
+        for table in self._mirror_tables.values():
+            for mirror in table.list_values_after(0, -1, self.totals.log_count + 1):
+                self._set_mirror(mirror)
         self._changed_mirrors.clear()
         stored_counts = (len(self._mirrors), sum(mirror.ledger.size for mirror in self._mirrors.values()))
         if stored_counts != (self.totals.log_count, self.totals.leaf_count):
@@ -102,7 +110,9 @@ class ShardStore:
 
     def save_state(self) -> None:
         self._segment_table.flush_values()
-        self._mirror_table.write_values(0, list(self._changed_mirrors.items()))
+        for ledger_type, table in self._mirror_tables.items():
+            changes = self._changed_mirrors.items()
+            table.write_values(0, [(key, each) for key, each in changes if type(each.ledger) is ledger_type])
         self._totals_table.write_values(0, [(0, self.totals)])
         self._changed_mirrors.clear()
 
@@ -117,7 +127,7 @@ class ShardStore:
 
     def _append_leaves(self, record: AppendLeaves, record_index: int, record_size_bytes: int) -> None:
         previous = self._mirrors.get(record.origin)
-        ledger = previous.ledger if previous else SiteLedger()
+        ledger = previous.ledger if previous else record.ledger_type()
         replay = self._replays.get((record.start, record.checkpoint))
         if replay is None or ledger.size != record.start:
             # The leader verified the signatures. Each replica checks the checkpoint against its own tree.
@@ -142,21 +152,22 @@ class ShardStore:
             self._set_mirror(replace(mirror, conflicts=(*mirror.conflicts, record.checkpoint)))
             self.totals.conflict_count += 1
 
-    def _set_mirror(self, mirror: MirrorState) -> None:
+    def _set_mirror(self, mirror: MirrorState[LogState]) -> None:
         chain = mirror.ledger.chain
         self._mirrors[chain.roster.origin] = self._changed_mirrors[mirror.log_id] = mirror
-        self._sites.setdefault(chain.enrolment.origin, {})[chain.roster.generation] = mirror
+        self._logs.setdefault(chain.enrolment.origin, {})[chain.roster.generation] = mirror
 
-    def find_mirror(self, origin: str) -> MirrorState | None:
+    def find_mirror(self, origin: str) -> MirrorState[MirroredLedger] | None:
         return self._mirrors.get(origin)
 
-    def list_mirrors(self, site_origin: str) -> dict[int, MirrorState]:
-        """Return a site's mirrors, by increasing generation."""
-        return dict(sorted(self._sites.get(site_origin, {}).items()))
+    def list_mirrors(self, site_origin: str) -> dict[int, MirrorState[SiteLedger]]:
+        """Return a site's mirrors, by increasing generation. The model log's origin has none."""
+        mirrors = sorted(self._logs.get(site_origin, {}).items())
+        return {generation: mirror for generation, mirror in mirrors if type(mirror.ledger) is SiteLedger}
 
     def find_chain(self, site_origin: str) -> RosterChain | None:
-        """Return the site's longest chain that a witnessed checkpoint covers."""
-        mirrors = self._sites.get(site_origin)
+        """Return the longest chain among the log's stored leaves."""
+        mirrors = self._logs.get(site_origin)
         return mirrors[max(mirrors)].ledger.chain if mirrors else None
 
     def find_plan(self, plan_sha256: str) -> bytes | None:
@@ -165,7 +176,7 @@ class ShardStore:
             raise self._report_damage(f"the derived state lacks plan {plan_sha256}")
         return plan
 
-    def iterate_segments(self, mirror: MirrorState, start: int) -> Iterator[Segment]:
+    def iterate_segments(self, mirror: MirrorState[LogState], start: int) -> Iterator[Segment]:
         """Yield the segment that holds leaf `start`, and all later ones."""
         while start < mirror.ledger.size:
             segments = self._segment_table.list_values_after(mirror.log_id, start, _SEGMENT_PAGE_COUNT)
@@ -184,7 +195,7 @@ class ShardStore:
         return record
 
     def read_leaves(
-        self, mirror: MirrorState, start: int, end: int, max_size_bytes: int
+        self, mirror: MirrorState[LogState], start: int, end: int, max_size_bytes: int
     ) -> tuple[list[Leaf], int]:
         """Return leaves from `start`, up to `end` or about `max_size_bytes`, and the bytes that were read."""
         leaves: list[Leaf] = []
@@ -197,7 +208,7 @@ class ShardStore:
                 break
         return leaves, size_bytes
 
-    def compute_root(self, mirror: MirrorState, size: int) -> bytes:
+    def compute_root(self, mirror: MirrorState[LogState], size: int) -> bytes:
         """Return the root of the mirror's first `size` leaves."""
         if size == mirror.ledger.size:
             return mirror.ledger.frontier.compute_root()
@@ -208,7 +219,7 @@ class ShardStore:
         return frontier.compute_root()
 
 
-def is_new_conflict(mirror: MirrorState, checkpoint: bytes) -> bool:
+def is_new_conflict(mirror: MirrorState[LogState], checkpoint: bytes) -> bool:
     """Return whether the mirror has room for `checkpoint` as evidence, and holds none for the same tree."""
     known_texts = [parse_note(note).text for note in mirror.conflicts]
     return len(known_texts) < MAX_CONFLICT_COUNT and parse_note(checkpoint).text not in known_texts

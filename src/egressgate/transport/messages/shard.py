@@ -1,4 +1,4 @@
-"""The endpoints that an aggregator shard offers to its sites.
+"""The endpoints that an aggregator shard offers to its sites, and to the model log, which it mirrors too.
 
 All are signed: the audience is `Mirror.shard` and the reply key is `Mirror.key`. The shard verifies
 `roster_notes`, checks that its own vendor enrolled the site on this shard, selects the longer of that chain

@@ -1,6 +1,7 @@
 """The endpoints inside the vendor. They need a client certificate with the role operator.
 
-Except for `READ_VERSION`, only the leader answers, and its reply reflects every earlier acknowledgement.
+Except for `READ_VERSION` and `READ_FEATURES`, only the leader answers, and its reply reflects every earlier
+acknowledgement.
 """
 
 import datetime
@@ -19,6 +20,7 @@ from egressgate.transport.rpc import Endpoint
 
 OPERATOR_ROLES = ("operator",)
 MAX_BATCH_SITE_COUNT = 32
+MODEL_MIRROR_FEATURE = "model-mirror"
 
 Origins = Annotated[list[str], msgspec.Meta(max_length=MAX_BATCH_SITE_COUNT)]  # Each is `Enrolment.origin`.
 SiteState = Literal["delivered", "partial", "missing", "paused", "out-of-budget", "closed", "not-joined"]
@@ -94,6 +96,10 @@ class ProposalRequest(Message, frozen=True, kw_only=True):
     plan: bytes
 
 
+class Features(Message, frozen=True, kw_only=True):
+    names: tuple[str, ...]  # What this member's program can store.
+
+
 class VersionList(Message, frozen=True, kw_only=True):
     checkpoint: bytes
     items: list[LineageItem]  # Every entry up to `checkpoint`, without usage records.
@@ -113,6 +119,7 @@ READ_MIRRORED_LOGS = Endpoint("/v1/mirrored-logs", SitesRequest, MirroredLogs)
 READ_RANGES = Endpoint("/v1/ranges", RangesRequest, RangesPage, 2**20)
 READ_PLAN = Endpoint("/v1/stored-plan", PlanRequest, StoredPlan)
 READ_STATUS = Endpoint("/v1/site-status", StatusRequest, StatusReply)
+READ_FEATURES = Endpoint("/v1/features", Empty, Features)
 # Idempotent. ConflictError if the shard holds a proposal with a later time.
 PUBLISH_PROPOSAL = Endpoint("/v1/publish-proposal", ProposalRequest, Empty, 2 * MAX_PLAN_SIZE_BYTES)
 
