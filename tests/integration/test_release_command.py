@@ -69,13 +69,13 @@ def test_totals_are_recomputed_if_the_plan_is_replaced_while_files_are_read(
 ) -> None:
     plan_file, compute_file_totals = tmp_path / "plan.toml", totals.compute_file_totals
 
-    def replace_plan_once(*arguments: object) -> object:
+    def replace_plan_once(*arguments: object, **options: object) -> object:
         if not plan_file.exists():
             plan_file.write_text(
                 'privacy_unit = "contract_id"\n[[query]]\nname = "new"\nkind = "count"\nclip_norm = 1'
             )
             cluster.run_as("owner", "policy", "approve-plan", plan_file)
-        return compute_file_totals(*arguments)
+        return compute_file_totals(*arguments, **options)
 
     monkeypatch.setattr(totals, "compute_file_totals", replace_plan_once)
     report = client.release_outcomes(

@@ -6,6 +6,7 @@ from egressgate.errors import InputError, VerificationError
 from egressgate.ledger.roster import Enrolment
 from egressgate.ledger.statement import parse_statement
 from egressgate.lineage.model_ledger import MAX_SLOT_COUNT
+from egressgate.transport.files import read_bounded_text
 
 ENROLMENT_SUFFIX = ".enrolment"
 
@@ -22,8 +23,10 @@ def load_enrolments(registry_directory: Path, vendor_key: str) -> dict[int, Enro
     enrolments: dict[int, Enrolment] = {}
     for path in sorted(registry_directory.glob(f"*{ENROLMENT_SUFFIX}")):
         try:
-            enrolment = parse_statement(path.read_text("utf-8-sig"), Enrolment).verify_signer(vendor_key)
-        except (OSError, UnicodeDecodeError, VerificationError) as error:
+            enrolment = parse_statement(read_bounded_text(path, "enrolment"), Enrolment).verify_signer(
+                vendor_key
+            )
+        except (UnicodeDecodeError, VerificationError) as error:
             raise InputError(f"invalid enrolment {path}: {error}") from error
         if enrolment.slot is None or enrolment.slot >= MAX_SLOT_COUNT or enrolment.mirror is None:
             raise InputError(f"enrolment {path} needs a mirror and a slot below {MAX_SLOT_COUNT}")

@@ -13,6 +13,7 @@ from egressgate.cli.common import (
     JsonOption,
     TimeoutOption,
     create_app,
+    escape_text,
     format_example,
     format_table,
     print_json,
@@ -82,7 +83,7 @@ def release_outcomes(
     text = _format_dry_run(report) if isinstance(report, DryRunReport) else _format_releases(report)
     print_result(report, text, is_json)
     for warning in report.warnings:
-        print_progress(f"WARNING: {warning}")
+        print_progress(f"WARNING: {escape_text(warning)}")
     if report.exit_code == UnavailableError.exit_code:
         print_progress("error: not finished before the timeout; running the command again is safe")
     raise typer.Exit(report.exit_code)
@@ -167,10 +168,11 @@ def _format_dry_run(report: DryRunReport) -> str:
 
 
 def _format_row_counts(diagnostics: Diagnostics) -> str:
-    return (
+    counts = (
         f"Files read: {diagnostics.file_count:,}. Rows: {diagnostics.row_count:,}. "
         f"Rows skipped for a null unit: {diagnostics.null_unit_row_count:,}."
     )
+    return "\n".join([counts, *(f"Ignored: {escape_text(path)}" for path in diagnostics.ignored_files)])
 
 
 def _format_causes(row_counts: dict[str, int]) -> str:

@@ -4,13 +4,12 @@ from pathlib import Path
 
 from egressgate.errors import InputError
 from egressgate.privacy.plan import DEFAULT_MAX_QUERY_COUNT, MAX_PLAN_SIZE_BYTES, Plan, parse_plan_toml
+from egressgate.transport.files import read_bounded_file
 
 
 def read_plan_file(path: Path, max_query_count: int = DEFAULT_MAX_QUERY_COUNT) -> Plan:
+    data = read_bounded_file(path, "plan", MAX_PLAN_SIZE_BYTES)
     try:
-        with path.open("rb") as file:
-            return parse_plan_toml(file.read(MAX_PLAN_SIZE_BYTES + 1), max_query_count)
-    except OSError as error:
-        raise InputError(f"cannot read the plan {path}: {error.strerror}") from error
+        return parse_plan_toml(data, max_query_count)
     except InputError as error:
         raise InputError(f"{path}: {error}") from error

@@ -3,7 +3,6 @@
 import hashlib
 import json
 import re
-import tomllib
 import unicodedata
 from functools import cached_property, lru_cache
 from typing import Literal
@@ -11,6 +10,7 @@ from typing import Literal
 import msgspec
 
 from egressgate.errors import FormatError, InputError, NotFoundError, UpgradeNeededError
+from egressgate.privacy.bounded_toml import parse_toml
 
 PLAN_FORMAT_VERSION = 1
 DEFAULT_MAX_QUERY_COUNT = 40
@@ -148,7 +148,7 @@ def parse_plan_toml(data: bytes, max_query_count: int = DEFAULT_MAX_QUERY_COUNT)
     """Parse a plan file. Raises InputError, naming the cause, if it is invalid."""
     _validate_plan_size(data)
     try:
-        plan_file = msgspec.convert(_normalize_keywords(tomllib.loads(data.decode("utf-8-sig"))), _PlanFile)
+        plan_file = msgspec.convert(_normalize_keywords(parse_toml(data.decode("utf-8-sig"))), _PlanFile)
     except UnicodeDecodeError as error:
         raise InputError(f"the plan is not UTF-8 text (byte {error.start}); save it as UTF-8") from None
     except (ValueError, RecursionError) as error:

@@ -6,6 +6,7 @@ from typing import Annotated
 
 from msgspec import Meta
 
+from egressgate.releaser.options import UnitMatching
 from egressgate.transport.config import Config, parse_address
 from egressgate.transport.site_config import SiteClientConfig
 
@@ -24,6 +25,9 @@ class ScheduleConfig(Config, frozen=True, kw_only=True):
     def __post_init__(self) -> None:
         if (self.directory is None) == (self.uri is None):
             raise ValueError("schedule needs exactly one of directory and uri")
+        # Messages quote `directory`, and a URL that was mistaken for a relative path may hold a password.
+        if self.directory is not None and any(part.endswith(":") for part in self.directory.parts):
+            raise ValueError("directory must be a local path; set uri for an object store")
         if self.metrics_listen is not None:
             parse_address(self.metrics_listen)
         if 86_400 % self.retry_interval_seconds:
@@ -33,4 +37,5 @@ class ScheduleConfig(Config, frozen=True, kw_only=True):
 
 
 class ReleaserConfig(SiteClientConfig, frozen=True, kw_only=True):
+    unit_matching: UnitMatching | None = None
     schedule: ScheduleConfig | None = None

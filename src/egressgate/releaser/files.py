@@ -1,130 +1,143 @@
-"""Finds outcome files, on a local disk or in an object store, and determines their formats."""
+"""Finds outcome files, on a local disk or in an object store, and determines their formats.
+
+Every file in a directory is read exactly once, listed as ignored, or refused.
+"""
 
 import os
 import posixpath
-from collections.abc import Iterable
-from dataclasses import dataclass
+from collections.abc import Hashable, Iterable, Iterator
+from contextlib import contextmanager
 from os import PathLike
-from pathlib import PurePosixPath
-from typing import Literal
 
 import pyarrow as pa
-from pyarrow.fs import FileInfo, FileSelector, FileSystem, FileType, LocalFileSystem
+from pyarrow.fs import FileSystem, FileType
 
 from egressgate.errors import InputError, NotFoundError
+from egressgate.releaser import file_names, table_formats
+from egressgate.releaser.copies import check_copies
+from egressgate.releaser.directories import DirectoryEntry, describe_entry, list_entries
+from egressgate.releaser.file_names import FileFormat
+from egressgate.releaser.locations import Location, is_url, redact_location, resolve_location
+from egressgate.releaser.outcome_file import OutcomeFile
 
-MAX_FILE_COUNT = 1_000_000
+__all__ = ["FileFormat", "FileListing", "Location", "OutcomeFile", "find_outcome_files", "list_outcome_files"]
 
-Location = str | PathLike[str]
-FileFormat = Literal["parquet", "arrow", "jsonl", "csv"]
-
-_FORMATS_BY_SUFFIX: dict[str, FileFormat] = {
-    **dict.fromkeys((".parquet", ".parq", ".pq"), "parquet"),
-    **dict.fromkeys((".arrow", ".arrows", ".feather", ".ipc"), "arrow"),
-    **dict.fromkeys((".jsonl", ".ndjson", ".json"), "jsonl"),
-    **dict.fromkeys((".csv", ".tsv", ".txt"), "csv"),
-}
-_CODECS_BY_SUFFIX = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd"}
-
-# A directory may hold these beside its outcomes. Any other unknown file is an error, because a release that
-# omitted it could not be repeated.
-_IGNORED_PREFIXES = (".", "_")
-_IGNORED_SUFFIXES = (".tmp", ".part", ".partial", ".crc", ".sha256", ".md", ".txt", ".log", ".toml")
-
-_LOCAL_FILESYSTEM = LocalFileSystem()
+_FORMATS_BY_MAGIC: dict[bytes, FileFormat] = {b"PAR1": "parquet", b"ARRO": "arrow"}
 
 
-@dataclass(frozen=True)
-class OutcomeFile:
-    filesystem: FileSystem
-    path: str
-    size_bytes: int
-    format: FileFormat
-    codec: str | None
+class FileListing(list[OutcomeFile]):
+    """The files to read, in order, with the paths that were left out and the files that may be copies."""
 
-    @property
-    def is_local(self) -> bool:
-        return isinstance(self.filesystem, LocalFileSystem)
-
-    def open_stream(self) -> pa.NativeFile:
-        """Open the decompressed content for sequential reading."""
-        return self.filesystem.open_input_stream(self.path, compression=self.codec)
-
-    def open_random_access(self) -> pa.NativeFile:
-        if self.codec is not None:
-            raise InputError(f"{self.format} files compress their own columns; remove the {self.codec} layer")
-        return self.filesystem.open_input_file(self.path)
+    def __init__(self) -> None:
+        self.ignored_paths: list[str] = []
+        self.warnings: list[str] = []
 
 
-def resolve_location(location: Location) -> tuple[FileSystem, str]:
-    """Split a local path, or a URI such as s3://bucket/prefix, into a file system and a path inside it."""
-    text = os.fspath(location)
-    try:
-        if "://" not in text:
-            return _LOCAL_FILESYSTEM, os.path.realpath(text)
-        filesystem, path = FileSystem.from_uri(text)
-    except (OSError, ValueError, RuntimeError) as error:
-        raise InputError(f"invalid outcome location: {error}") from None
-    return filesystem, path
-
-
-def find_outcome_files(locations: Location | Iterable[Location]) -> list[OutcomeFile]:
+def find_outcome_files(locations: Location | Iterable[Location]) -> FileListing:
     """List the named files and the files under the named directories. A file named twice is listed once."""
-    files = []
+    builder = _ListingBuilder()
     for location in [locations] if isinstance(locations, str | PathLike) else locations:
-        filesystem, path = resolve_location(location)
-        try:
+        name = redact_location(location)
+        with convert_file_errors(name):
+            filesystem, path = resolve_location(location)
             info = filesystem.get_file_info(path)
-            if info.type == FileType.Directory:
-                found = list_outcome_files(filesystem, path)
-            elif info.type == FileType.File:
-                found = [_describe_file(filesystem, info, PurePosixPath(location).name)]
-            else:
-                raise NotFoundError(f"{location}: no such file or directory")
-        except OSError as error:
-            raise InputError(f"{location}: {error}") from None
-        if not found:
-            raise InputError(f"{location}: the directory holds no outcome files")
-        files += found
-    if not files:
+            if info.type == FileType.NotFound:
+                raise NotFoundError(f"{name}: no such file or directory")
+            if info.type != FileType.Directory:
+                # The name of a symbolic link gives the format and the partitions, not that of its target.
+                named_path = path if is_url(location) else os.path.abspath(location)  # noqa: PTH100
+                builder.add_file(filesystem, describe_entry(filesystem, path, info.size), named_path)
+            elif builder.add_directory(filesystem, path) == 0:
+                raise InputError(f"{name}: the directory holds no outcome files")
+    if not builder.listing:
         raise InputError("no outcome files were named")
-    return _remove_duplicates(files) if len(files) > 1 else files
+    return builder.finish_listing()
 
 
-def list_outcome_files(filesystem: FileSystem, directory: str) -> list[OutcomeFile]:
-    """List the outcome files under `directory`, recursively and sorted by path."""
-    infos = filesystem.get_file_info(FileSelector(directory, recursive=True))
-    if len(infos) > MAX_FILE_COUNT:
-        raise InputError(
-            f"{directory}: the directory has {len(infos)} entries; the limit is {MAX_FILE_COUNT}"
+def list_outcome_files(filesystem: FileSystem, directory: str) -> FileListing:
+    """List the outcome files under `directory`, recursively and sorted by path. There may be none."""
+    builder = _ListingBuilder()
+    with convert_file_errors(directory):
+        builder.add_directory(filesystem, directory)
+    return builder.finish_listing()
+
+
+@contextmanager
+def convert_file_errors(name: str) -> Iterator[None]:
+    """Turn an error of a file system into an InputError that starts with `name`."""
+    try:
+        yield
+    except (OSError, ValueError, pa.ArrowException) as error:
+        raise InputError(f"{name}: {error}") from None
+
+
+class _ListingBuilder:
+    def __init__(self) -> None:
+        self.listing = FileListing()
+        self._files_by_identity: dict[Hashable, OutcomeFile] = {}
+        self._checked_directories: set[str] = set()
+
+    def add_file(self, filesystem: FileSystem, entry: DirectoryEntry, named_path: str) -> None:
+        directory = posixpath.dirname(entry.path)
+        table_formats.check_enclosing_directories(filesystem, directory, self._checked_directories)
+        with _name_file(entry):
+            self._add_entry(filesystem, entry, named_path)
+
+    def add_directory(self, filesystem: FileSystem, directory: str) -> int:
+        """Return the number of outcome files under `directory`, including those that were added before."""
+        table_formats.check_enclosing_directories(filesystem, directory, self._checked_directories)
+        entries = {entry.path: entry for entry in list_entries(filesystem, directory)}
+        table_formats.check_table_paths(entries)
+        ignored_paths = [path for path in entries if file_names.is_ignored_name(posixpath.basename(path))]
+        for path in ignored_paths:
+            del entries[path]
+        table_formats.check_commit_markers(filesystem, entries, ignored_paths)
+        self.listing.ignored_paths += ignored_paths
+        for path, entry in entries.items():
+            with _name_file(entry):
+                file_names.check_published_path(path.removeprefix(directory).strip("/"))
+                self._add_entry(filesystem, entry, path)
+        return len(entries)
+
+    def finish_listing(self) -> FileListing:
+        read_paths = {file.path for file in self.listing}
+        self.listing.ignored_paths = sorted(set(self.listing.ignored_paths) - read_paths)
+        with convert_file_errors("cannot compare the outcome files"):
+            self.listing.warnings = check_copies(self.listing)
+        return self.listing
+
+    def _add_entry(self, filesystem: FileSystem, entry: DirectoryEntry, named_path: str) -> None:
+        directory, name = posixpath.split(named_path)
+        _, suffix, codec = file_names.split_file_name(name)
+        file_format = None if suffix or codec else _read_magic_format(filesystem, entry)
+        file = OutcomeFile(
+            filesystem,
+            entry.path,
+            entry.size_bytes,
+            file_format or file_names.get_suffix_format(suffix),
+            codec,
+            file_names.parse_partition_values(directory),
         )
-    return _remove_duplicates(
-        _describe_file(filesystem, info, info.base_name)
-        for info in sorted(infos, key=lambda info: info.path)
-        if info.type != FileType.Directory and not _is_ignored(posixpath.relpath(info.path, directory))
-    )
+        if codec is not None and file.size_bytes == 0 and file.format in ("csv", "jsonl"):
+            raise InputError(f"the file has 0 bytes, which is not a {codec} stream; it is truncated")
+        original = self._files_by_identity.setdefault(entry.identity, file)
+        if original is file:
+            self.listing.append(file)
+        elif original.partition_values == file.partition_values:
+            self.listing.ignored_paths.append(file.path)
+        else:
+            raise InputError(f"it is the same file as {original.path}, but in another Hive partition")
 
 
-def _remove_duplicates(files: Iterable[OutcomeFile]) -> list[OutcomeFile]:
-    return list(
-        {os.path.realpath(file.path) if file.is_local else file.path: file for file in files}.values()
-    )
+@contextmanager
+def _name_file(entry: DirectoryEntry) -> Iterator[None]:
+    try:
+        yield
+    except InputError as error:
+        raise InputError(f"{entry.path}: {error}") from None
 
 
-def _is_ignored(relative_path: str) -> bool:
-    return relative_path.lower().endswith(_IGNORED_SUFFIXES) or any(
-        part.startswith(_IGNORED_PREFIXES) for part in relative_path.split("/")
-    )
-
-
-def _describe_file(filesystem: FileSystem, info: FileInfo, name: str) -> OutcomeFile:
-    stem, suffix = posixpath.splitext(name.lower())
-    codec = _CODECS_BY_SUFFIX.get(suffix)
-    if codec is not None:
-        suffix = posixpath.splitext(stem)[1]
-    if suffix not in _FORMATS_BY_SUFFIX:
-        raise InputError(
-            f"{info.path}: unknown format; name the file .parquet, .arrow, .jsonl or .csv, "
-            "or start its name with _ to exclude it from a directory"
-        )
-    return OutcomeFile(filesystem, info.path, info.size or 0, _FORMATS_BY_SUFFIX[suffix], codec)
+def _read_magic_format(filesystem: FileSystem, entry: DirectoryEntry) -> FileFormat | None:
+    """Athena, Trino and Hive write Parquet files without a suffix."""
+    with filesystem.open_input_file(entry.path) as source:
+        return _FORMATS_BY_MAGIC.get(source.read(4))

@@ -19,7 +19,8 @@ from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.releaser.client import ReleaseClient
 from egressgate.releaser.config import ScheduleConfig
 from egressgate.releaser.estimates import advance_ledger, estimate_charges
-from egressgate.releaser.files import OutcomeFile, list_outcome_files, resolve_location
+from egressgate.releaser.files import FileListing, list_outcome_files
+from egressgate.releaser.locations import resolve_location
 from egressgate.releaser.marker import MARKER_FILE_NAME, MAX_MARKER_SIZE_BYTES, Marker, parse_marker
 from egressgate.releaser.results import Totals
 from egressgate.releaser.totals import compute_totals_in_thread
@@ -117,7 +118,7 @@ class Scheduler:
         totals = await compute_totals_in_thread(ledger.plan, files)
         return _PreparedDay(window, ledger.plan, marker.base_version, totals)
 
-    def _list_completed_day(self, window: datetime.date) -> tuple[Marker, list[OutcomeFile]] | None:
+    def _list_completed_day(self, window: datetime.date) -> tuple[Marker, FileListing] | None:
         directory = f"{self._root.rstrip('/')}/{window}"
         try:
             if self._filesystem.get_file_info(self._root).type != FileType.Directory:

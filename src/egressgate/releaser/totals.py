@@ -15,7 +15,7 @@ from egressgate.privacy.plan import Plan, encode_plan
 from egressgate.releaser.accumulator import Accumulator
 from egressgate.releaser.batches import EncodedBatch
 from egressgate.releaser.causes import Cause, CauseCounter, Finding
-from egressgate.releaser.files import FileFormat, Location, OutcomeFile, find_outcome_files
+from egressgate.releaser.files import FileFormat, FileListing, Location, OutcomeFile, find_outcome_files
 from egressgate.releaser.layout import Layout, compile_layout
 from egressgate.releaser.options import DEFAULT_READ_OPTIONS, ReadOptions, UnitMatching
 from egressgate.releaser.read_ahead import read_ahead
@@ -58,7 +58,7 @@ def compute_totals(
 
 async def compute_totals_in_thread(
     encoded_plan: bytes,
-    files: Sequence[OutcomeFile],
+    files: FileListing,
     query_names: Iterable[str] = (),
     *,
     options: ReadOptions = DEFAULT_READ_OPTIONS,
@@ -75,7 +75,7 @@ async def compute_totals_in_thread(
 
 def compute_file_totals(
     encoded_plan: bytes,
-    files: Sequence[OutcomeFile],
+    files: FileListing,
     query_names: Iterable[str] = (),
     thread_count: int | None = None,
     cancellation: threading.Event | None = None,
@@ -113,7 +113,13 @@ def compute_file_totals(
     return Totals(
         payloads={query.name: results[query.name][0] for query in layout.queries},
         diagnostics=Diagnostics(
-            len(files), row_count, null_unit_row_count, query_diagnostics, causes.get_counts()
+            len(files),
+            row_count,
+            null_unit_row_count,
+            query_diagnostics,
+            causes.get_counts(),
+            files.ignored_paths,
+            files.warnings,
         ),
     )
 

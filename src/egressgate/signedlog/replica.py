@@ -21,6 +21,7 @@ from egressgate.signedlog.waiting import ChangeSignal
 from egressgate.tlog.keys import SigningKey
 from egressgate.transport.config import load_signing_keys
 from egressgate.transport.environment import Environment, PeerNetwork
+from egressgate.transport.files import MAX_SETTINGS_FILE_SIZE_BYTES, read_bounded_file
 from egressgate.transport.messages.log import Bootstrap
 
 _MIN_BACKOFF_SECONDS = 0.02
@@ -42,9 +43,10 @@ class ReplicaSettings:
 
 
 def load_settings(config: SignedLogConfig) -> ReplicaSettings:
+    data = read_bounded_file(config.bootstrap_file, "bootstrap_file", 16 * MAX_SETTINGS_FILE_SIZE_BYTES)
     try:
-        bootstrap = msgspec.json.decode(config.bootstrap_file.read_bytes(), type=Bootstrap)
-    except (OSError, msgspec.DecodeError) as error:
+        bootstrap = msgspec.json.decode(data, type=Bootstrap)
+    except (ValueError, RecursionError) as error:
         raise InputError(f"cannot read bootstrap_file {config.bootstrap_file}: {error}") from error
     return ReplicaSettings(
         config.member_id,

@@ -18,7 +18,7 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 from egressgate.errors import AuthorizationError, InputError
 from egressgate.transport.config import TlsConfig
 from egressgate.transport.environment import PeerIdentity
-from egressgate.transport.files import write_file
+from egressgate.transport.files import read_bounded_file, write_file
 from egressgate.transport.tls import parse_identity
 
 AUTHORITY_VALIDITY_DAYS = 3650
@@ -64,8 +64,10 @@ def load_authority(directory: Path) -> Authority:
     certificate = load_certificates(directory / AUTHORITY_CERTIFICATE_FILE_NAME)[0]
     key_file = directory / AUTHORITY_KEY_FILE_NAME
     try:
-        key = serialization.load_pem_private_key(key_file.read_bytes(), password=None)
-    except (OSError, TypeError, ValueError) as error:
+        key = serialization.load_pem_private_key(
+            read_bounded_file(key_file, "authority's key"), password=None
+        )
+    except (TypeError, ValueError) as error:
         raise InputError(f"cannot load the authority's key {key_file}: {error}") from error
     if not isinstance(key, ec.EllipticCurvePrivateKey) or key.public_key() != certificate.public_key():
         raise InputError(f"{key_file} is not the key of {AUTHORITY_CERTIFICATE_FILE_NAME}")
@@ -114,9 +116,7 @@ def renew_certificate(authority: Authority, certificate_file: Path) -> None:
 
 def load_certificates(path: Path) -> list[x509.Certificate]:
     try:
-        return x509.load_pem_x509_certificates(path.read_bytes())
-    except OSError as error:
-        raise InputError(f"cannot read the certificate {path}: {error.strerror}") from error
+        return x509.load_pem_x509_certificates(read_bounded_file(path, "certificate"))
     except ValueError as error:
         raise InputError(f"{path} does not contain a PEM certificate") from error
 

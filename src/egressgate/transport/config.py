@@ -1,7 +1,9 @@
 """TOML configuration files, and the settings that all servers share."""
 
+import datetime
 import os
 import re
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, Literal, TypeVar
 from urllib.parse import urlsplit
@@ -10,12 +12,15 @@ import msgspec
 import tomli_w
 
 from egressgate.errors import FormatError, InputError
+from egressgate.privacy.bounded_toml import parse_toml
 from egressgate.tlog.keys import SigningKey, parse_signing_key
-from egressgate.transport.files import write_file
+from egressgate.transport.files import read_bounded_text, write_file
 
 ConfigType = TypeVar("ConfigType", bound=msgspec.Struct)
 
 GROUP_SIZES = (3, 5)
+
+_TOML_TIME_TYPES = (datetime.datetime, datetime.date, datetime.time)
 
 # The group that a client offers; servers accept any group that the host permits. Every TLS 1.3 implementation
 # supports P-256. "system" selects OpenSSL's configured list, which is post-quantum from OpenSSL 3.5, but a
@@ -46,9 +51,14 @@ class OutboundConfig(Config, frozen=True, kw_only=True):
 
     def __post_init__(self) -> None:
         if self.proxy_url is not None:
-            url = urlsplit(self.proxy_url)
-            if url.scheme not in ("http", "https") or not url.hostname or url.port == 0:
-                raise ValueError("proxy_url must have the form http://HOST:PORT or https://HOST:PORT")
+            with suppress(ValueError):  # Its text can quote the password.
+                url = urlsplit(self.proxy_url)
+                if url.scheme in ("http", "https") and url.hostname and url.port != 0:
+                    return
+            raise ValueError(
+                "proxy_url must have the form http://HOST:PORT or https://HOST:PORT, "
+                "with any password percent-encoded"
+            )
 
 
 class NodeConfig(Config, frozen=True, kw_only=True):
@@ -109,10 +119,11 @@ def load_config(path: Path, struct_type: type[ConfigType]) -> ConfigType:
         return Path(os.path.normpath(directory / value))
 
     try:
-        return msgspec.toml.decode(path.read_text("utf-8-sig"), type=struct_type, dec_hook=decode_path)
-    except OSError as error:
-        raise InputError(f"cannot read the configuration file {path}: {error.strerror}") from error
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        table = parse_toml(read_bounded_text(path, "configuration file"))
+        return msgspec.convert(
+            table, struct_type, builtin_types=_TOML_TIME_TYPES, str_keys=True, dec_hook=decode_path
+        )
+    except ValueError as error:
         # The type's name says which file is expected: ModelLogConfig becomes "model log".
         kind = " ".join(re.findall("[A-Z][a-z]*", struct_type.__name__.removesuffix("Config"))).lower()
         raise InputError(f"invalid configuration file {path} (expected {kind} settings): {error}") from error
@@ -127,7 +138,7 @@ def write_config(path: Path, config: msgspec.Struct) -> None:
         return os.path.relpath(target, directory) if target.parts[:2] == directory.parts[:2] else str(target)
 
     table = _remove_null_values(msgspec.to_builtins(config, enc_hook=encode_path, str_keys=True))
-    write_file(path, tomli_w.dumps(table).encode())
+    write_file(path, tomli_w.dumps(table).encode(), is_secret=True)  # A proxy URL can hold a password.
 
 
 def _remove_null_values(value: Any) -> Any:
@@ -141,9 +152,7 @@ def _remove_null_values(value: Any) -> Any:
 
 def load_signing_key(path: Path) -> SigningKey:
     try:
-        return parse_signing_key(path.read_text("utf-8-sig"))
-    except OSError as error:
-        raise InputError(f"cannot read the signing key {path}: {error.strerror}") from error
+        return parse_signing_key(read_bounded_text(path, "signing key"))
     except (FormatError, UnicodeDecodeError):
         raise InputError(f"{path} does not contain a signing key") from None
 

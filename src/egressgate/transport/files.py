@@ -1,5 +1,6 @@
-"""Atomic, durable file writes: after a crash, a file has all of its old contents or all of its new ones."""
+"""Bounded file reads, and atomic, durable writes: after a crash, a file is wholly old or wholly new."""
 
+import io
 import os
 import secrets
 from collections.abc import Iterator
@@ -8,6 +9,25 @@ from pathlib import Path
 from typing import BinaryIO
 
 from egressgate.errors import InputError
+
+MAX_SETTINGS_FILE_SIZE_BYTES = 2**20
+
+
+def read_bounded_file(path: Path, kind: str, max_size_bytes: int = MAX_SETTINGS_FILE_SIZE_BYTES) -> bytes:
+    """Read a configuration, key or certificate file. `kind` names it in the InputError of a failure."""
+    try:
+        with path.open("rb") as file:
+            data = file.read(max_size_bytes + 1)
+    except OSError as error:
+        raise InputError(f"cannot read the {kind} {path}: {error.strerror}") from error
+    if len(data) > max_size_bytes:
+        raise InputError(f"the {kind} {path} is larger than the limit of {max_size_bytes} bytes")
+    return data
+
+
+def read_bounded_text(path: Path, kind: str) -> str:
+    """Like `read_bounded_file`, without a byte-order mark or CRLF. Raises UnicodeDecodeError."""
+    return io.TextIOWrapper(io.BytesIO(read_bounded_file(path, kind)), "utf-8-sig").read()
 
 
 @contextmanager

@@ -10,6 +10,7 @@ from typing import Any, Self
 from egressgate.errors import InputError
 from egressgate.transport.config import KeyExchangeGroup, OutboundConfig, TlsConfig
 from egressgate.transport.environment import PeerIdentity
+from egressgate.transport.files import MAX_SETTINGS_FILE_SIZE_BYTES
 
 HANDSHAKE_TIMEOUT_SECONDS = 10.0
 
@@ -55,7 +56,7 @@ def create_outbound_context(config: OutboundConfig) -> ssl.SSLContext:
     context = _create_context(ssl.PROTOCOL_TLS_CLIENT)
     _set_key_exchange_group(context, config.key_exchange_group)
     if config.ca_file is not None:
-        with _report_load_error(f"ca_file {config.ca_file}"):
+        with _report_load_error(ca_file=config.ca_file):
             context.load_verify_locations(config.ca_file)
     else:
         # load_default_certs would let SSL_CERT_FILE and SSL_CERT_DIR replace the roots.
@@ -94,9 +95,9 @@ def _create_context(protocol: int) -> ssl.SSLContext:
 
 def _create_mutual_context(protocol: int, config: TlsConfig) -> ssl.SSLContext:
     context = _create_context(protocol)
-    with _report_load_error(f"ca_file {config.ca_file}"):
+    with _report_load_error(ca_file=config.ca_file):
         context.load_verify_locations(config.ca_file)
-    with _report_load_error(f"certificate_file {config.certificate_file} with key_file {config.key_file}"):
+    with _report_load_error(certificate_file=config.certificate_file, key_file=config.key_file):
         # An empty password makes an encrypted key an error instead of a terminal prompt.
         context.load_cert_chain(config.certificate_file, config.key_file, password="")
     return context
@@ -108,8 +109,15 @@ def _set_key_exchange_group(context: ssl.SSLContext, group: KeyExchangeGroup) ->
 
 
 @contextmanager
-def _report_load_error(description: str) -> Iterator[None]:
+def _report_load_error(**paths: Path) -> Iterator[None]:
+    """`paths` are the files that the block loads, by configuration key. OpenSSL would read any size."""
+    description = " with ".join(f"{key} {path}" for key, path in paths.items())
     try:
+        for key, path in paths.items():
+            if path.stat().st_size > MAX_SETTINGS_FILE_SIZE_BYTES:
+                raise InputError(
+                    f"{key} {path} is larger than the limit of {MAX_SETTINGS_FILE_SIZE_BYTES} bytes"
+                )
         yield
     except OSError as error:
         raise InputError(f"cannot load {description}: {error.strerror}") from error

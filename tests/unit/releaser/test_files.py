@@ -364,14 +364,6 @@ def test_csv_with_only_a_header_is_an_empty_table(tmp_path: Path, text: str) -> 
     assert compute_totals(PLAN, tmp_path).diagnostics.row_count == 0
 
 
-def test_directory_is_read_recursively_once_without_hidden_or_temporary_files(tmp_path: Path) -> None:
-    for name in ("day/a.csv", "_SUCCESS", ".a.csv", "_temporary/b.csv", "b.csv.tmp", "README.md"):
-        (tmp_path / name).parent.mkdir(exist_ok=True)
-        (tmp_path / name).write_text(CSV)
-    (tmp_path / "link.csv").symlink_to("day/a.csv")
-    assert compute_values(PLAN, tmp_path, tmp_path / "day/../day/a.csv") == EXPECTED
-
-
 def test_uri_is_read_through_its_file_system(tmp_path: Path) -> None:
     (tmp_path / "a.csv").write_text(CSV)
     assert compute_totals(PLAN, tmp_path.as_uri()).payloads == compute_totals(PLAN, tmp_path).payloads

@@ -59,8 +59,8 @@ async def list_released_ages(site: ClientSite, interval_count: int) -> list[int]
 def test_send_time_does_not_follow_the_time_spent_reading(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, read_seconds: float, delay_seconds: float
 ) -> None:
-    async def run_slowly(function: Callable[..., Any], *arguments: object) -> Any:
-        result = function(*arguments)
+    async def run_slowly(function: Callable[..., Any], *arguments: object, **options: object) -> Any:
+        result = function(*arguments, **options)
         await asyncio.sleep(read_seconds if isinstance(result, Totals) else 0)
         return result
 

@@ -1,0 +1,92 @@
+"""What the name of a file or directory says about the rows in it. No I/O."""
+
+import posixpath
+import re
+from functools import lru_cache
+from typing import Literal
+from urllib.parse import unquote
+
+import pyarrow as pa
+
+from egressgate.errors import InputError
+from egressgate.releaser.marker import MARKER_FILE_NAME
+
+FileFormat = Literal["parquet", "arrow", "jsonl", "csv"]
+
+_FORMATS_BY_SUFFIX: dict[str, FileFormat] = {
+    **dict.fromkeys((".parquet", ".parq", ".pq"), "parquet"),
+    **dict.fromkeys((".arrow", ".arrows", ".feather", ".ipc"), "arrow"),
+    **dict.fromkeys((".jsonl", ".ndjson", ".json"), "jsonl"),
+    **dict.fromkeys((".csv", ".tsv", ".txt"), "csv"),
+}
+_CODECS_BY_SUFFIX = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd"}
+_TEMPORARY_SUFFIXES = (".tmp", ".temp", ".part", ".partial", ".inprogress", ".crdownload", "._copying_", "~")
+
+# The only files that a directory may hold beside its outcomes: a release cannot be repeated with more rows.
+_IGNORED_NAME = re.compile(
+    rf"""{MARKER_FILE_NAME} | _(started|committed)_(vacuum)?\d+    # Commit markers of Hadoop and Databricks.
+    | _metadata | _common_metadata                                 # Copies of Parquet footers.
+    | .*_\$folder\$ | \.keep | \.gitkeep | readme(\.md|\.txt)?     # Directory markers and descriptions.
+    | \.ds_store | \._.+ | thumbs\.db | desktop\.ini               # Metadata of macOS and Windows.
+    | .+\.(crc|md5|sha1|sha256|sha512) | (md5|sha1|sha256|sha512)sums(\.txt)?
+    | \.[0-9a-f]{{32}}\.tmp                                        # What OutcomeWriter has not published.
+    """,
+    re.VERBOSE | re.IGNORECASE,
+)
+# What file managers and browsers add to the name of a second copy.
+_COPY_AFFIX = re.compile(r"^copy of |( ?\(\d+\)|( -)? copy( \d+| \(\d+\))?| \(copy\))$", re.IGNORECASE)
+
+
+def is_ignored_name(name: str) -> bool:
+    return _IGNORED_NAME.fullmatch(name) is not None
+
+
+def check_published_path(relative_path: str) -> None:
+    """Refuse a path that marks its file as hidden or unfinished: its rows may or may not be outcomes."""
+    *directory_names, _ = names = relative_path.split("/")
+    for index, name in enumerate(names):
+        is_partition = index < len(directory_names) and "=" in name
+        if (
+            name.lower().endswith(_TEMPORARY_SUFFIXES)
+            or name[0] == "."
+            or (name[0] == "_" and not is_partition)
+        ):
+            raise InputError(
+                f"{name!r} is a hidden or temporary name, but the file may hold rows; "
+                "rename it to include it, or move it out of the directory"
+            )
+
+
+def split_file_name(name: str) -> tuple[str, str, str | None]:
+    """Return the stem, the lower-case format suffix and the compression codec."""
+    stem, suffix = posixpath.splitext(name)
+    if (codec := _CODECS_BY_SUFFIX.get(suffix.lower())) is not None:
+        stem, suffix = posixpath.splitext(stem)
+    return stem, suffix.lower(), codec
+
+
+def get_suffix_format(suffix: str) -> FileFormat:
+    if suffix not in _FORMATS_BY_SUFFIX:
+        raise InputError(
+            "unknown format; name the file .parquet, .arrow, .jsonl or .csv, or move it out of the directory"
+        )
+    return _FORMATS_BY_SUFFIX[suffix]
+
+
+def remove_copy_affix(stem: str) -> str:
+    return _COPY_AFFIX.sub("", stem)
+
+
+@lru_cache(maxsize=1024)
+def parse_partition_values(directory: str) -> dict[str, str | None]:
+    """Return the Hive partition columns, such as verdict=accepted, in the path `directory`."""
+    segments = {name.partition("=")[0]: name for name in directory.split("/") if "=" in name}
+    if not segments:
+        return {}
+    import pyarrow.dataset as ds  # The import takes 25 ms, which only a partitioned directory pays.
+
+    try:
+        partitioning = ds.HivePartitioning(pa.schema((unquote(key), pa.string()) for key in segments))
+        return dict(ds.get_partition_keys(partitioning.parse("/".join(segments.values()) + "/")))
+    except (pa.ArrowException, UnicodeError):
+        raise InputError("a Hive partition directory has a name that is not percent-encoded UTF-8") from None

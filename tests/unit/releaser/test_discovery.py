@@ -1,0 +1,180 @@
+"""Every file in a directory is read exactly once, listed as ignored, or refused."""
+
+import gzip
+import json
+import os
+import random
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from egressgate.errors import InputError
+from egressgate.privacy.plan import Query
+from egressgate.releaser.files import find_outcome_files
+from tests.unit.releaser.outcomes import build_plan, compute_values, write_table
+
+PLAN = build_plan(Query(name="rows", kind="count", clip_norm=100))
+CSV = "unit\na\nb\n"
+IGNORED_NAMES = [
+    "_SUCCESS",
+    "._SUCCESS.crc",
+    ".a.csv.crc",
+    "a.csv.sha256",
+    "SHA256SUMS",
+    "_common_metadata",
+    "README.md",
+    ".DS_Store",
+    "day_$folder$",
+    f".{'0' * 32}.tmp",
+]
+READ_NAMES = ["a.csv", "b.txt", "day/c.TSV", "_batch=1/d.csv"]
+REFUSED_NAMES = [
+    "0.part",
+    "b.csv.tmp",
+    "a.csv~",
+    "a.csv.bak",
+    "_old.csv",
+    ".e.csv",
+    "_temporary/0/b.csv",
+    "upload.tmp/b.csv",
+    "outcomes.log",
+    "outcomes.zip",
+    "outcomes",
+]
+
+
+def write_files(directory: Path, *names: str, text: str = CSV) -> None:
+    for name in names:
+        (directory / name).parent.mkdir(parents=True, exist_ok=True)
+        (directory / name).write_text(text)
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_each_file_is_read_once_or_listed_or_refused(tmp_path: Path, seed: int) -> None:
+    random_source = random.Random(seed)
+    read_names = random_source.sample(READ_NAMES, random_source.randint(1, len(READ_NAMES)))
+    ignored_names = random_source.sample(IGNORED_NAMES, 5)
+    write_files(tmp_path, *read_names, *ignored_names)
+    locations = [tmp_path, tmp_path.as_uri(), tmp_path / read_names[0]][: 1 + seed % 3]
+    assert find_outcome_files(locations).ignored_paths == sorted(
+        f"{tmp_path}/{name}" for name in ignored_names
+    )
+    assert compute_values(PLAN, *locations) == {"rows": [2 * len(read_names)]}
+
+    refused_name = REFUSED_NAMES[seed % len(REFUSED_NAMES)]
+    write_files(tmp_path, refused_name)
+    with pytest.raises(InputError, match=f"^{tmp_path}/{refused_name}: "):
+        find_outcome_files(locations)
+
+
+def test_hidden_file_is_read_if_it_is_named(tmp_path: Path) -> None:
+    write_files(tmp_path, ".cache/_a.csv")
+    assert compute_values(PLAN, tmp_path / ".cache/_a.csv") == {"rows": [2]}
+
+
+def test_links_to_one_file_are_read_once_and_listed(tmp_path: Path) -> None:
+    write_files(tmp_path, "a/a.csv")
+    (tmp_path / "b.csv").symlink_to("a/a.csv")
+    (tmp_path / "c.csv").hardlink_to(tmp_path / "a/a.csv")
+    (tmp_path / "d").symlink_to("a")
+    (tmp_path / "a/cycle").symlink_to("..")
+    assert compute_values(PLAN, tmp_path, tmp_path / "a/../a/a.csv") == {"rows": [2]}
+    ignored_paths = find_outcome_files(tmp_path).ignored_paths
+    assert ignored_paths == [f"{tmp_path}/{name}" for name in ("b.csv", "c.csv", "d/a.csv")]
+
+
+def test_link_to_a_file_of_another_partition_is_refused(tmp_path: Path) -> None:
+    write_files(tmp_path, "verdict=accepted/a.csv")
+    (tmp_path / "latest").symlink_to("verdict=accepted")
+    with pytest.raises(InputError, match="another Hive partition"):
+        find_outcome_files(tmp_path)
+
+
+def test_part_that_cannot_be_read_is_refused(tmp_path: Path) -> None:
+    write_files(tmp_path, "link/a.csv", "pipe/a.csv", "empty/a.csv")
+    (tmp_path / "link/b.csv").symlink_to("absent.csv")
+    os.mkfifo(tmp_path / "pipe/b.csv")
+    (tmp_path / "empty/b.jsonl.gz").touch()
+    for name, message in (("link", "target"), ("pipe", "not a regular file"), ("empty", "0 bytes")):
+        with pytest.raises(InputError, match=rf"{name}/b\..*{message}"):
+            find_outcome_files(tmp_path / name)
+
+
+def test_file_name_that_is_not_utf8_is_an_input_error(tmp_path: Path) -> None:
+    write_files(tmp_path, os.fsdecode(b"r\xe9sultat.csv"))
+    with pytest.raises(InputError, match="rename"):
+        find_outcome_files(tmp_path)
+
+
+@pytest.mark.parametrize("name", ["a.csv.gz", "a (1).csv", "a copy.csv", "a - Copy.csv", "Copy of a.csv"])
+def test_file_that_is_named_as_a_copy_is_refused(tmp_path: Path, name: str) -> None:
+    write_files(tmp_path, "a.csv")
+    (tmp_path / name).write_bytes(gzip.compress(CSV.encode()) if name.endswith(".gz") else CSV.encode())
+    with pytest.raises(InputError, match=r"cop(y|ies)"):
+        find_outcome_files(tmp_path)
+
+
+def test_equal_content_and_converted_files_give_warnings(tmp_path: Path) -> None:
+    write_files(tmp_path, "part (1).csv", "part (2).csv")
+    write_files(tmp_path, "a.csv", text=CSV + "a\n" * 9999)
+    write_files(tmp_path, "b.csv", text=CSV + "b\n" * 9999)
+    assert find_outcome_files(tmp_path).warnings == []
+    write_files(tmp_path, "backup/c.csv", text=CSV + "a\n" * 9999)
+    write_table(tmp_path / "b.parquet", {"unit": ["b"]})
+    converted, equal = find_outcome_files(tmp_path).warnings
+    assert f"b.csv and {tmp_path}/b.parquet differ in format" in converted
+    assert f"a.csv and {tmp_path}/backup/c.csv appear to have the same content" in equal
+
+
+@pytest.mark.parametrize("suffix", [".parquet", ".arrow"])
+def test_binary_file_needs_no_suffix(tmp_path: Path, suffix: str) -> None:
+    path = write_table(tmp_path / f"a{suffix}", {"unit": range(3)}).rename(
+        tmp_path / "20270210_00001_abcde_0"
+    )
+    assert compute_values(PLAN, tmp_path) == compute_values(PLAN, path) == {"rows": [3]}
+
+
+def test_partition_values_are_those_that_pyarrow_wrote(tmp_path: Path) -> None:
+    labels = ["a/b=c", "é 100%", "007", None]
+    pq.write_to_dataset(pa.table({"unit": range(4), "a label": labels}), tmp_path, partition_cols=["a label"])
+    for locations in (tmp_path, list(tmp_path.iterdir()), list(tmp_path.glob("*/*"))):
+        assert {file.partition_values["a label"] for file in find_outcome_files(locations)} == set(labels)
+
+
+@pytest.mark.parametrize(
+    ("metadata_name", "message"),
+    [
+        ("_delta_log/00000000000000000000.json", "Delta Lake"),
+        (".hoodie/hoodie.properties", "Hudi"),
+        ("metadata/00001-1a2b.metadata.json", "Iceberg"),
+        ("_spark_metadata/0", "Spark streaming"),
+    ],
+)
+@pytest.mark.parametrize(
+    "location", ["", "table", "table/data", "table/data/day=1", "table/data/day=1/a.csv"]
+)
+def test_table_format_is_refused_by_name_from_any_level(
+    tmp_path: Path, metadata_name: str, message: str, location: str
+) -> None:
+    write_files(tmp_path / "table", metadata_name, "data/day=1/a.csv")
+    with pytest.raises(InputError, match=f"table is .*{message}"):
+        find_outcome_files(tmp_path / location)
+
+
+def test_databricks_files_must_be_those_that_were_committed(tmp_path: Path) -> None:
+    old_name, new_name = "part-0-tid-1-x.csv", "part-0-tid-2-x.csv"
+    write_files(tmp_path, old_name, "_started_1")
+    with pytest.raises(InputError, match=f"{old_name} is uncommitted"):
+        find_outcome_files(tmp_path)
+    write_files(tmp_path, "_committed_1", text=json.dumps({"added": [old_name], "removed": []}))
+    assert compute_values(PLAN, tmp_path) == {"rows": [2]}
+    write_files(tmp_path, "_committed_2", text=json.dumps({"added": [new_name], "removed": [old_name]}))
+    with pytest.raises(InputError, match=f"{old_name} is uncommitted or superseded"):
+        find_outcome_files(tmp_path)
+    (tmp_path / old_name).unlink()
+    with pytest.raises(InputError, match=f"{new_name} is missing"):
+        find_outcome_files(tmp_path)
+    write_files(tmp_path, new_name)
+    assert compute_values(PLAN, tmp_path) == {"rows": [2]}
