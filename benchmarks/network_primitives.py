@@ -19,6 +19,7 @@ from egressgate.transport.certificates import create_authority, issue_tls_files
 from egressgate.transport.config import OutboundConfig, ReplicaConfig, TlsConfig
 from egressgate.transport.environment import PeerIdentity
 from egressgate.transport.frames import TlsPeerNetwork
+from egressgate.transport.group_identity import GroupIdentity
 from egressgate.transport.http_client import create_internal_client, create_outbound_client
 from egressgate.transport.http_server import serve_http
 from egressgate.transport.rpc import Endpoint, GroupClient, Router, call_endpoint
@@ -28,6 +29,7 @@ from egressgate.transport.tls import create_client_context, create_outbound_cont
 MESSAGE_BYTES = 300
 TIMEOUT_SECONDS = 60
 FORK = multiprocessing.get_context("fork")
+GROUP = GroupIdentity("gate", "benchmark")
 KEY = generate_signing_key("benchmark", KeyType.ED25519)
 
 
@@ -112,7 +114,7 @@ async def serve_echo(
     router = Router()
     router.add_endpoint(ECHO, echo_blob, None)
     router.add_signed(SIGNED_ECHO, echo_blob, "benchmark", KEY)
-    network = TlsPeerNetwork(config)
+    network = TlsPeerNetwork(config, GROUP)
     network.set_receiver(FrameEcho(network))
     async with serve_http(config.listen, router, context), network.serve_links():
         report_ready()
@@ -196,7 +198,7 @@ class FrameClient:
 
 
 async def measure_frames(config: ReplicaConfig, server_id: int, count: int) -> dict[str, dict[str, float]]:
-    network = TlsPeerNetwork(config)
+    network = TlsPeerNetwork(config, GROUP)
     client = FrameClient(network)
     network.set_receiver(client)
     small, large = bytes(MESSAGE_BYTES), bytes(1 << 20)

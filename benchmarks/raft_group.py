@@ -26,9 +26,10 @@ import msgspec
 
 from benchmarks.alternatives.raft_variants import delay_proposals, skip_grace_period
 from benchmarks.fleet_measurements import compute_percentile, read_cpu_seconds, read_memory_bytes
-from benchmarks.network_primitives import create_group
+from benchmarks.network_primitives import GROUP, create_group
 from egressgate.raft.node import RaftNode, RaftTiming
 from egressgate.transport.config import ReplicaConfig
+from egressgate.transport.group_identity import GroupBinding
 from egressgate.transport.runner import run_node
 
 DETECTORS = {
@@ -153,7 +154,7 @@ class Member:
                 self.config, control, lambda machine: RaftNode(*arguments, machine, self.timing)
             )
 
-        run_node(self.config, create_service, require_client_certificate=True)
+        run_node(self.config, create_service, binding=GroupBinding(GROUP), require_client_certificate=True)
 
 
 def wait_until(condition: Callable[[], object]) -> float:

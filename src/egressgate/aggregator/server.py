@@ -7,9 +7,11 @@ from pathlib import Path
 
 from egressgate.aggregator.config import ModelLogConfig, ShardConfig, load_server_config
 from egressgate.aggregator.model_log_service import ModelLogService
+from egressgate.aggregator.shard_identity import create_shard_binding
 from egressgate.aggregator.shard_replica import ShardSettings
 from egressgate.aggregator.shard_service import ShardService
 from egressgate.errors import InputError
+from egressgate.signedlog.identity import create_log_binding
 from egressgate.signedlog.replica import load_settings
 from egressgate.transport.config import load_signing_key
 from egressgate.transport.environment import Environment, PeerNetwork, Service
@@ -19,8 +21,17 @@ from egressgate.transport.runner import run_node
 def serve_aggregator(config_path: Path, get_time_seconds: Callable[[], float] = time.time) -> None:
     """Serve until SIGTERM or SIGINT. Sites sign their requests; only the operator presents a certificate."""
     config = load_server_config(config_path)
-    create_service = functools.partial(_create_service, config)
-    run_node(config, create_service, require_client_certificate=False, get_time_seconds=get_time_seconds)
+    if isinstance(config, ModelLogConfig):
+        binding = create_log_binding("model-log", config)
+    else:
+        binding = create_shard_binding(config.shard, config.vendor_key)
+    run_node(
+        config,
+        functools.partial(_create_service, config),
+        binding=binding,
+        require_client_certificate=False,
+        get_time_seconds=get_time_seconds,
+    )
 
 
 def _create_service(

@@ -20,6 +20,7 @@ from egressgate.cli.common import (
 )
 from egressgate.errors import EgressGateError, InputError, VerificationError
 from egressgate.transport.imports import import_frozen_module
+from egressgate.transport.redaction import redact_credentials
 
 INTERNAL_ERROR_EXIT_CODE = 70  # EX_SOFTWARE. Python's default, 1, would read as a failed verification.
 
@@ -66,7 +67,7 @@ def run_command(arguments: Sequence[str]) -> int:
     except OSError as cause:
         error = InputError(str(cause))
     except Exception as cause:
-        print_progress(traceback.format_exc())
+        print_progress(redact_credentials(traceback.format_exc()))
         _print_error(arguments, "internal", f"internal error: {type(cause).__name__}")
         return INTERNAL_ERROR_EXIT_CODE
     _print_error(
@@ -125,6 +126,7 @@ def _report_signal(arguments: Sequence[str], exit_code: int) -> int:
 
 
 def _print_error(arguments: Sequence[str], code: str, message: str, check: str | None = None) -> None:
+    message = redact_credentials(message)
     print_progress(f"error: {escape_text(message)}")
     if "--json" in arguments and not output_state.has_json_result:
         # Undecodable bytes in an argument become lone surrogates, which JSON cannot hold.

@@ -7,6 +7,7 @@ from pathlib import Path
 
 from egressgate.gate.config import GateConfig
 from egressgate.gate.service import create_service
+from egressgate.signedlog.identity import create_log_binding
 from egressgate.transport.config import load_config
 from egressgate.transport.runner import run_node
 
@@ -16,6 +17,7 @@ def serve_gate(config_path: Path, get_time_seconds: Callable[[], float] = time.t
     run_node(
         config,
         functools.partial(create_service, config),
+        binding=create_log_binding("gate", config),
         require_client_certificate=True,
         get_time_seconds=get_time_seconds,
     )

@@ -25,7 +25,8 @@ class _FileHeader(msgspec.Struct):
 
 
 def write_json_file(path: Path, value: msgspec.Struct) -> None:
-    write_file(path, msgspec.json.format(msgspec.json.encode(value)) + b"\n")
+    """Only the file's owner can read it, because a layout can hold a proxy's password."""
+    write_file(path, msgspec.json.format(msgspec.json.encode(value)) + b"\n", is_secret=True)
 
 
 def read_json_file(path: Path, value_type: type[Value]) -> Value:

@@ -3,12 +3,16 @@
 A member dials every peer to which it has no link, so a restarted member reconnects at once, whatever its
 peers' backoff. When both ends dial together the pair has two links; each end sends on its newest. The kernel
 detects dead links, so an idle link costs the process nothing.
+
+Both ends offer two ALPN protocols: one derived from their group identity, then `OTHER_GROUP_PROTOCOL`.
+The handshake selects the second only if the identities differ. With release 0.1.0 it selects none.
 """
 
 import asyncio
 import logging
 import random
 import socket
+import ssl
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 from dataclasses import dataclass, field
@@ -20,6 +24,7 @@ from egressgate.transport.certificates import read_identity
 from egressgate.transport.config import ReplicaConfig, parse_address
 from egressgate.transport.environment import PeerIdentity, PeerReceiver
 from egressgate.transport.frame_parser import FrameParser, encode_frame
+from egressgate.transport.group_identity import GroupIdentity
 from egressgate.transport.sockets import create_listener, enable_keepalive
 from egressgate.transport.tls import (
     HANDSHAKE_TIMEOUT_SECONDS,
@@ -31,6 +36,7 @@ from egressgate.transport.tls import (
 
 # Each end's first frame. It tells the dialler that its certificate was accepted, which TLS 1.3 does not.
 HELLO_FRAME = b"egressgate-peer/v1"
+OTHER_GROUP_PROTOCOL = "egressgate-other-group"
 MAX_WRITE_BUFFER_BYTES = 32 << 20  # A frame of any valid size is accepted while less than this is queued.
 CONNECT_TIMEOUT_SECONDS = 1.0
 MIN_RECONNECT_DELAY_SECONDS = 0.05
@@ -47,6 +53,7 @@ class _Peer:
     links: list["_Link"] = field(default_factory=list)  # Oldest first; at most one in each direction.
     is_disconnected: asyncio.Event = field(default_factory=asyncio.Event)
     minimum_serial: int = 0
+    is_in_other_group: bool = False  # As of its last handshake.
 
 
 class _Link(asyncio.Protocol):
@@ -74,6 +81,10 @@ class _Link(asyncio.Protocol):
             )
         except (AuthorizationError, OSError) as error:
             self._reject_link(error)
+            return
+        protocol = transport.get_extra_info("ssl_object").selected_alpn_protocol()
+        if not self._network.admit_group(self.member_id, protocol):
+            self.close()
             return
         self.transport.write(encode_frame(HELLO_FRAME))
         asyncio.get_running_loop().call_later(HANDSHAKE_TIMEOUT_SECONDS, self._close_unless_established)
@@ -124,10 +135,15 @@ class _Link(asyncio.Protocol):
             self.close()
 
 
+def _offer_group(context: ssl.SSLContext, group: GroupIdentity) -> ssl.SSLContext:
+    context.set_alpn_protocols([f"egressgate-group/{group.compute_digest()}", OTHER_GROUP_PROTOCOL])
+    return context
+
+
 class TlsPeerNetwork:
     """The links of one member. Its peers must have the role of its own certificate."""
 
-    def __init__(self, config: ReplicaConfig) -> None:
+    def __init__(self, config: ReplicaConfig, group: GroupIdentity) -> None:
         identity = read_identity(config.tls.certificate_file)
         expected_name = config.peer_names[config.member_id]
         if identity is None or identity.name != expected_name:
@@ -136,11 +152,12 @@ class TlsPeerNetwork:
                 f"but peer_names[{config.member_id}] is {expected_name!r}"
             )
         self.server_context = ReloadableContext(
-            partial(create_server_context, config.tls, require_client_certificate=True)
+            lambda: _offer_group(create_server_context(config.tls, require_client_certificate=True), group)
         )
         self.client_context = ReloadableContext(
-            partial(create_client_context, config.tls, check_hostname=False)
+            lambda: _offer_group(create_client_context(config.tls, check_hostname=False), group)
         )
+        self._group = group
         self._config = config
         self._role = identity.role
         self._peers = {index: _Peer() for index in range(len(config.peer_names)) if index != config.member_id}
@@ -176,6 +193,7 @@ class TlsPeerNetwork:
         return {
             "peers_connected": sum(bool(peer.links) for peer in self._peers.values()),
             "peers_configured": len(self._peers),
+            "peers_in_other_group": sum(peer.is_in_other_group for peer in self._peers.values()),
             "peer_frames_dropped_total": self._dropped_frame_count,
         }
 
@@ -213,6 +231,19 @@ class TlsPeerNetwork:
                 self._check_serial(member_id, identity.serial)
                 return member_id, identity.serial
         raise AuthorizationError(f"the certificate identity {identity} is not the expected member")
+
+    def admit_group(self, member_id: int, protocol: str | None) -> bool:
+        """Return whether the ALPN `protocol` admits a link. A refusal is logged once, not at each attempt."""
+        peer, is_in_other_group = self._peers[member_id], protocol == OTHER_GROUP_PROTOCOL
+        if is_in_other_group and not peer.is_in_other_group:
+            logger.error(
+                "refusing links with member %d, which is not configured as %s. Correct the configuration of "
+                "the member whose peers_in_other_group metric counts all its peers; change no other member",
+                member_id,
+                self._group,
+            )
+        peer.is_in_other_group = is_in_other_group
+        return not is_in_other_group
 
     def add_link(self, link: _Link) -> None:
         self._check_serial(link.member_id, link.serial)

@@ -7,6 +7,7 @@ import traceback
 from datetime import UTC, datetime
 
 from egressgate.errors import EgressGateError
+from egressgate.transport.redaction import redact_credentials
 
 MAX_EXCEPTION_DEPTH = 8
 
@@ -28,7 +29,7 @@ class JsonFormatter(logging.Formatter):
             "level": record.levelname.lower(),
             "node": self._node_name,
             "logger": record.name,
-            "message": record.getMessage(),
+            "message": redact_credentials(record.getMessage()),
             **{name: value for name, value in vars(record).items() if name not in _STANDARD_ATTRIBUTES},
         }
         if record.exc_info and record.exc_info[1] is not None:
@@ -50,7 +51,7 @@ def _describe_exception(error: BaseException, max_depth: int) -> dict[str, objec
         "stack": [f"{frame.filename}:{frame.lineno} in {frame.name}" for frame in frames],
     }
     if isinstance(error, _TYPES_WITH_SAFE_TEXT):
-        description["message"] = str(error)
+        description["message"] = redact_credentials(str(error))
     causes = error.exceptions if isinstance(error, BaseExceptionGroup) else (error.__cause__,)
     if max_depth > 0 and causes[0] is not None:
         description["causes"] = [_describe_exception(cause, max_depth - 1) for cause in causes if cause]

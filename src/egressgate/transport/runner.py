@@ -24,6 +24,7 @@ from egressgate.transport.core_dumps import disable_core_dumps
 from egressgate.transport.disk import open_disk
 from egressgate.transport.environment import Environment, PeerNetwork, Service
 from egressgate.transport.frames import TlsPeerNetwork
+from egressgate.transport.group_identity import GroupBinding, bind_data_directory
 from egressgate.transport.http_client import create_outbound_client
 from egressgate.transport.http_server import serve_http
 from egressgate.transport.logs import configure_logging
@@ -44,6 +45,7 @@ def run_node(
     config: NodeConfig,
     create_service: CreateService,
     *,
+    binding: GroupBinding,
     require_client_certificate: bool,
     get_time_seconds: Callable[[], float] = time.time,
 ) -> None:
@@ -55,7 +57,9 @@ def run_node(
     disable_core_dumps()
     _, max_open_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_open_files, max_open_files))
-    exit_code = uvloop.run(_serve_node(config, create_service, require_client_certificate, get_time_seconds))
+    exit_code = uvloop.run(
+        _serve_node(config, create_service, binding, require_client_certificate, get_time_seconds)
+    )
     if exit_code != 0:
         raise SystemExit(exit_code)
 
@@ -109,6 +113,7 @@ class _NodeState:
 async def _serve_node(
     config: NodeConfig,
     create_service: CreateService,
+    binding: GroupBinding,
     require_client_certificate: bool,
     get_time_seconds: Callable[[], float],
 ) -> int:
@@ -127,8 +132,9 @@ async def _serve_node(
         workers = ThreadPool("worker", MAX_WORKER_COUNT)
         stack.callback(workers.close_pool)
         disk = stack.enter_context(open_disk(config.data_directory, config.runtime_directory))
+        bind_data_directory(config.data_directory, binding)
         http = await stack.enter_async_context(create_outbound_client(config.outbound))
-        network = TlsPeerNetwork(config) if isinstance(config, ReplicaConfig) else None
+        network = TlsPeerNetwork(config, binding.identity) if isinstance(config, ReplicaConfig) else None
         verifiers = VerifierPool()
         stack.push_async_callback(verifiers.close_processes)
         state.metric_sources.append(verifiers.collect_metrics)

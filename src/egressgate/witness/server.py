@@ -7,6 +7,7 @@ from pathlib import Path
 from egressgate.transport.config import load_config, load_signing_key
 from egressgate.transport.runner import run_node
 from egressgate.witness.config import WitnessConfig
+from egressgate.witness.identity import create_witness_binding
 from egressgate.witness.service import WitnessService
 
 
@@ -17,6 +18,7 @@ def serve_witness(config_path: Path, get_time_seconds: Callable[[], float] = tim
     run_node(
         config,
         lambda environment, _peers: WitnessService(config, key, environment),
+        binding=create_witness_binding(key.verifier),
         require_client_certificate=False,
         get_time_seconds=get_time_seconds,
     )

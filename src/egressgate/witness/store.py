@@ -12,6 +12,7 @@ import asyncio
 import logging
 from collections.abc import Iterable
 from hashlib import sha256
+from pathlib import Path
 from typing import Literal
 
 import msgspec
@@ -194,6 +195,13 @@ class WitnessStore:
             return msgspec.json.decode(self._disk.read_marker() or b"", type=_Marker)
         except (msgspec.DecodeError, UnicodeDecodeError):
             return None
+
+
+def read_stored_records(directory: Path) -> list[Record]:
+    """Return the current intact records in a data directory, without changing it."""
+    path = directory / STATE_FILE_NAME
+    lines = path.read_bytes().splitlines(keepends=True) if path.exists() else []
+    return list({_get_key(record): record for record in filter(None, map(_decode_line, lines))}.values())
 
 
 def _get_key(record: Record) -> tuple[bool, str]:

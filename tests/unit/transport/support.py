@@ -11,9 +11,11 @@ import msgspec
 from egressgate.transport.certificates import create_authority, issue_tls_files
 from egressgate.transport.config import ReplicaConfig, TlsConfig
 from egressgate.transport.environment import PeerIdentity, Request
+from egressgate.transport.group_identity import GroupIdentity
 from egressgate.transport.rpc import Endpoint
 
 WAIT_TIMEOUT_SECONDS = 60
+GROUP = GroupIdentity("gate", "vendor/site/0123")
 
 
 class Text(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

@@ -12,11 +12,11 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from egressgate.errors import FormatError, InputError
-from egressgate.transport.config import parse_address
+from egressgate.transport.config import ReplicaConfig, parse_address
 from egressgate.transport.frame_parser import MAX_FRAME_BYTES, FrameParser, encode_frame
 from egressgate.transport.frames import HELLO_FRAME, MAX_WRITE_BUFFER_BYTES, TlsPeerNetwork
-from egressgate.transport.tls import create_client_context
-from tests.unit.transport.support import Organisation, wait_until
+from egressgate.transport.tls import create_client_context, create_server_context
+from tests.unit.transport.support import GROUP, Organisation, wait_until
 
 
 def parse_in_chunks(stream, offsets):
@@ -53,8 +53,8 @@ def test_oversized_frame_is_refused_on_its_header():
 class Member:
     """A peer network that records what it receives."""
 
-    def __init__(self, config):
-        self.network = TlsPeerNetwork(config)
+    def __init__(self, config, group=GROUP):
+        self.network = TlsPeerNetwork(config, group)
         self.network.set_receiver(self)
         self.frames = []
         self.disconnected_ids = []
@@ -106,6 +106,47 @@ def test_members_exchange_frames_from_empty_to_the_maximum_size(configs):
             await wait_until(lambda: first.frames and second.frames and third.frames)
             assert (first.frames, second.frames) == ([(2, b"vote")], [(0, b"")])
             assert third.frames == [(1, largest)]
+
+    uvloop.run(run())
+
+
+def test_member_of_another_group_gets_no_link(configs: list[ReplicaConfig]) -> None:
+    async def run() -> None:
+        foreign = Member(configs[2], replace(GROUP, name="vendor/site/4567"))
+        async with Member(configs[0]) as first, Member(configs[1]) as second, foreign:
+
+            def list_counts(metric: str) -> list[float]:
+                return [member.network.collect_metrics()[metric] for member in (first, second, foreign)]
+
+            await wait_until(lambda: list_counts("peers_in_other_group") == [1, 1, 2])
+            await wait_until(lambda: list_counts("peers_connected") == [1, 1, 0])
+
+    uvloop.run(run())
+
+
+@pytest.mark.parametrize("is_released_dialling", [False, True])
+def test_member_links_with_a_peer_that_states_no_group(
+    configs: list[ReplicaConfig], is_released_dialling: bool
+) -> None:
+    """Release 0.1.0 offers no ALPN protocol, and requires exactly this first frame."""
+    hello = encode_frame(b"egressgate-peer/v1")
+
+    async def run() -> None:
+        links: asyncio.Queue[tuple[asyncio.StreamReader, asyncio.StreamWriter]] = asyncio.Queue()
+        async with Member(configs[0]) as member, AsyncExitStack() as stack:
+            if is_released_dialling:
+                links.put_nowait(await open_link(configs[0], configs[1].tls, b""))
+            else:
+                context = create_server_context(configs[1].tls, require_client_certificate=True)
+                server = await asyncio.start_server(
+                    lambda *link: links.put_nowait(link), *parse_address(configs[1].peer_listen), ssl=context
+                )
+                stack.callback(server.close)
+            reader, writer = await links.get()
+            stack.callback(writer.transport.abort)
+            writer.write(hello + encode_frame(b"vote"))
+            assert await reader.readexactly(len(hello)) == hello
+            await wait_until(lambda: member.frames == [(1, b"vote")])
 
     uvloop.run(run())
 
@@ -212,4 +253,4 @@ def test_receiver_exception_is_raised_by_wait_for_failure(configs):
 
 def test_certificate_of_another_member_is_refused_at_start(configs):
     with pytest.raises(InputError, match=r"peer_names\[0\]"):
-        TlsPeerNetwork(replace(configs[0], tls=configs[1].tls))
+        TlsPeerNetwork(replace(configs[0], tls=configs[1].tls), GROUP)

@@ -15,11 +15,12 @@ from egressgate.errors import UnavailableError
 from egressgate.transport.certificates import issue_tls_files
 from egressgate.transport.config import OutboundConfig, parse_address
 from egressgate.transport.environment import PeerIdentity, Request
+from egressgate.transport.group_identity import GroupBinding
 from egressgate.transport.http_client import create_internal_client, create_outbound_client
 from egressgate.transport.rpc import GroupClient, Router, call_endpoint
 from egressgate.transport.runner import run_node
 from egressgate.transport.tls import create_client_context, get_peer_identity
-from tests.unit.transport.support import ECHO, WAIT_TIMEOUT_SECONDS, Organisation, Text, wait_until
+from tests.unit.transport.support import ECHO, GROUP, WAIT_TIMEOUT_SECONDS, Organisation, Text, wait_until
 
 
 class EchoService:
@@ -54,7 +55,7 @@ class EchoService:
 
 def run_echo_node(config, log_file):
     sys.stderr = log_file.open("w", buffering=1)
-    run_node(config, EchoService, require_client_certificate=True)
+    run_node(config, EchoService, binding=GroupBinding(GROUP), require_client_certificate=True)
 
 
 @contextmanager

@@ -1,0 +1,44 @@
+"""Reads the log in a data directory before its node starts, to establish which group wrote it."""
+
+from collections.abc import Iterator
+from pathlib import Path
+
+from egressgate.errors import FormatError
+from egressgate.raft.entries import HEADER_SIZE_BYTES, EntryKind, decode_entry, parse_encoded_size_bytes
+from egressgate.raft.storage import ENTRY_FILE_NAME, INDEX_FILE_NAME
+from egressgate.transport.group_identity import IDENTITY_FILE_NAME
+
+
+def iterate_stored_records(directory: Path) -> Iterator[bytes]:
+    """Yield each intact application record, committed or not, up to the first unreadable entry header."""
+    return filter(None, _scan_log(directory))
+
+
+def discard_anonymous_log(directory: Path) -> None:
+    """Empty a log that has neither an identity file nor an application record.
+
+    It holds no data, and nothing shows whose it is. If it is another group's, its term could win an election.
+    """
+    if not (directory / IDENTITY_FILE_NAME).exists() and not any(True for _ in _scan_log(directory)):
+        for name in (INDEX_FILE_NAME, ENTRY_FILE_NAME):
+            (directory / name).unlink(missing_ok=True)
+
+
+def _scan_log(directory: Path) -> Iterator[bytes | None]:
+    """Yield each application record, and None for each damaged entry."""
+    if not (directory / ENTRY_FILE_NAME).exists():
+        return
+    with (directory / ENTRY_FILE_NAME).open("rb") as file:
+        while header := file.read(HEADER_SIZE_BYTES):
+            try:
+                encoded = header + file.read(parse_encoded_size_bytes(header) - HEADER_SIZE_BYTES)
+            except FormatError:
+                yield None
+                return
+            try:
+                entry = decode_entry(encoded)
+            except FormatError:
+                yield None
+            else:
+                if entry.kind == EntryKind.APPLICATION:
+                    yield entry.get_data()
