@@ -1,5 +1,7 @@
 # How a merge weighs sites
 
+This is algorithm 1. [merge-pooling.md](merge-pooling.md) has its fault and its successor.
+
 ## Problem
 
 Sites differ a hundredfold in size and in sigma, and one may be broken. A merge sees only noised sums and noised

@@ -3,13 +3,14 @@
 import csv
 import hashlib
 import json
+from pathlib import Path
 
 import numpy as np
 import pytest
 import safetensors.numpy
 
 from egressgate.privacy.plan import parse_plan_toml
-from tests.support.cluster import TODAY, run_cli, wait_until
+from tests.support.cluster import TODAY, RunningCluster, run_cli, wait_until
 
 PLAN_TOML = """
 privacy_unit = "contract_id"
@@ -138,3 +139,14 @@ def test_proposal_waits_for_the_owner_and_fleet_status_shows_the_result(cluster,
     cluster.kill_nodes(*cluster.list_members("shard-1"))
     status = cluster.run_as("operator", "fleet", "status", "--timeout", 3, expected_exit_code=75)
     assert status["sites"][1]["state"] == "unknown"
+
+
+def test_explained_sigma_is_that_of_the_next_release(cluster: RunningCluster, tmp_path: Path) -> None:
+    for window in ("2030-04-02", "2031-01-02"):  # Quarters of 91 and 90 days, which no release has opened.
+        run_cli("cluster", "clock", f"{window}T12:00:00Z", "--dir", cluster.directory)
+        explained = cluster.run_as("owner", "plan", "explain")["queries"]
+        cluster.run_as("releaser", "release", tmp_path / f"{SITES[0]}.jsonl", "--window", window)
+        index = cluster.run_as("auditor", "audit")["releases"][-1]["index"]
+        assert explained[-1]["sigma"] == pytest.approx(
+            cluster.run_as("auditor", "audit", "show", index)["sigma"]
+        )

@@ -5,8 +5,11 @@ from collections.abc import Sequence
 from typing import Annotated
 
 import msgspec
+import numpy as np
 
 from egressgate.ledger.schedule import compute_schedule
+from egressgate.lineage.estimator import Floats
+from egressgate.lineage.pooling import compute_pooling_weights
 from egressgate.privacy.accounting import compute_rho_cap, get_grid_step
 from egressgate.privacy.plan import Plan, Query, encode_plan
 from egressgate.transport.config import Config
@@ -31,9 +34,12 @@ class QueryForecast(msgspec.Struct, frozen=True, kw_only=True):
     site_count: int = 0
     lowest_sigma: float | None = None  # Of one release.
     highest_sigma: float | None = None
-    total_standard_error: float | None = None  # Of each value of the fleet's total.
-    mean_standard_error: float | None = None  # Of each value of the variance-weighted mean for one unit.
+    total_standard_error: float | None = None  # Of each value of `Statistic.totals`.
+    weighted_mean_standard_error: float | None = None  # Of each value of `Statistic.weighted_means`.
+    # Of each value for one unit: the better of those two estimates, divided by the units that it covers.
+    mean_standard_error: float | None = None
     relative_noise: float | None = None  # The norm of the noise in that mean, as a fraction of `clip_norm`.
+    step_noise: float | None = None  # The same for the mean by which a merge moves a vector sum's tensor.
 
 
 def forecast_noise(
@@ -61,13 +67,31 @@ def forecast_noise(
 def _forecast_query(query: Query, sigmas: Sequence[tuple[SiteGroup, float]], run_count: int) -> QueryForecast:
     if not sigmas:
         return QueryForecast(name=query.name)
-    precision = run_count * sum(group.sites * (group.units / sigma) ** 2 for group, sigma in sigmas)
+    release_counts = run_count * np.array([group.sites for group, _ in sigmas], np.float64)
+    unit_counts = np.array([group.units for group, _ in sigmas], np.float64)
+    variances = np.array([sigma**2 for _, sigma in sigmas])
+
+    def compute_mean_error(weights: Floats) -> float:
+        total_error = math.sqrt(np.sum(release_counts * weights**2 * variances))
+        return total_error / float(np.sum(release_counts * weights * unit_counts))
+
+    mean_error = min(compute_mean_error(np.ones_like(variances)), compute_mean_error(1 / variances))
+    norm_factor = math.sqrt(query.size) / query.clip_norm
+    step_noise = None
+    if query.kind == "vector_sum":
+        # Without a denominator, a merge counts each release as 1.
+        sizes = run_count * (unit_counts if query.denominator else np.ones_like(unit_counts))
+        noise_energies = run_count * variances * norm_factor**2
+        weights = compute_pooling_weights(sizes, noise_energies, site_counts=release_counts / run_count)
+        step_noise = compute_mean_error(weights) * norm_factor
     return QueryForecast(
         name=query.name,
         site_count=sum(group.sites for group, _ in sigmas),
         lowest_sigma=min(sigma for _, sigma in sigmas),
         highest_sigma=max(sigma for _, sigma in sigmas),
-        total_standard_error=math.sqrt(run_count * sum(group.sites * sigma**2 for group, sigma in sigmas)),
-        mean_standard_error=1 / math.sqrt(precision),
-        relative_noise=math.sqrt(query.size / precision) / query.clip_norm,
+        total_standard_error=math.sqrt(np.sum(release_counts * variances)),
+        weighted_mean_standard_error=1 / math.sqrt(np.sum(release_counts / variances)),
+        mean_standard_error=mean_error,
+        relative_noise=mean_error * norm_factor,
+        step_noise=step_noise,
     )

@@ -26,8 +26,9 @@ from egressgate.ledger.commands import SetBudget
 from egressgate.owner import plan_text
 from egressgate.owner.client import Owner
 from egressgate.owner.plan_file import read_plan_file
-from egressgate.owner.policy import DEFAULT_BUDGET, Policy, build_budget
+from egressgate.owner.policy import DEFAULT_BUDGET, Policy, build_budget, count_period_days
 from egressgate.privacy.plan import DEFAULT_MAX_QUERY_COUNT, Plan
+from egressgate.transport.site_config import read_time_seconds
 
 app = create_app("Explain, compare, simulate and propose plans.")
 
@@ -60,10 +61,10 @@ def explain_plan(
     is_json: JsonOption = False,
 ) -> None:
     """Say which columns a plan reads, what it sends, how much noise it gets and what a year adds up to."""
-    policy = Owner(config, timeout_seconds).get_policy() if config else None
+    policy, time_seconds = _fetch_policy(config, timeout_seconds)
     plan = read_plan_file(plan_file, max_query_count) if plan_file else _get_approved_plan(policy)
-    budget = _select_budget(policy, epsilon, delta, period_length, runs_per_period)
-    explanation = plan_text.explain_plan(plan, budget, policy.count_period_days(budget) if policy else None)
+    budget = _select_budget(policy, time_seconds, epsilon, delta, period_length, runs_per_period)
+    explanation = plan_text.explain_plan(plan, budget, count_period_days(budget, time_seconds, policy))
     print_result(explanation, plan_text.format_explanation(explanation), is_json)
 
 
@@ -88,10 +89,10 @@ def compare_plans(
     if len(plan_files) > 2:
         raise InputError(f"expected 1 or 2 plan files, not {len(plan_files)}")
     plans = [read_plan_file(plan_file, max_query_count) for plan_file in plan_files]
-    policy = Owner(config, timeout_seconds).get_policy() if config else None
+    policy, time_seconds = _fetch_policy(config, timeout_seconds)
     old_plan = plans[0] if len(plans) == 2 else _get_approved_plan(policy)
-    budget = _select_budget(policy, epsilon, delta, period_length, runs_per_period)
-    day_count = policy.count_period_days(budget) if policy else None
+    budget = _select_budget(policy, time_seconds, epsilon, delta, period_length, runs_per_period)
+    day_count = count_period_days(budget, time_seconds, policy)
     changes = plan_text.list_plan_changes(old_plan, plans[-1], budget, day_count)
     print_result({"changes": changes}, "\n".join(changes) or "The plans are the same.", is_json)
 
@@ -104,6 +105,14 @@ app.command("propose", epilog=format_example("egressgate plan propose plan.toml 
 )
 
 
+def _fetch_policy(config: Path | None, timeout_seconds: float) -> tuple[Policy | None, float]:
+    """Return the policy of the site that `config` names, if any, and the current time."""
+    if config is None:
+        return None, read_time_seconds(None)
+    owner = Owner(config, timeout_seconds)
+    return owner.get_policy(), read_time_seconds(owner.config.clock_file)
+
+
 def _get_approved_plan(policy: Policy | None) -> Plan:
     if policy is None or policy.plan is None:
         raise InputError("name a plan file, or with --config a site that has an approved plan")
@@ -112,13 +121,14 @@ def _get_approved_plan(policy: Policy | None) -> Plan:
 
 def _select_budget(
     policy: Policy | None,
+    time_seconds: float,
     epsilon: str | None,
     delta: str | None,
     period_length: str | None,
     runs_per_period: int | None,
 ) -> SetBudget:
     return build_budget(
-        policy.budget if policy and policy.budget else DEFAULT_BUDGET,
+        policy.get_budget(time_seconds) if policy else DEFAULT_BUDGET,
         epsilon=epsilon,
         delta=delta,
         period_length=period_length,

@@ -1,13 +1,12 @@
 """The vendor's subcommands of `egressgate plan`."""
 
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 from egressgate.aggregator.config import OperatorConfig
 from egressgate.aggregator.fleet import propose_plan
-from egressgate.aggregator.forecast import Fleet, QueryForecast, SiteGroup, forecast_noise
 from egressgate.aggregator.session import run_operation
 from egressgate.cli.budget_options import (
     DeltaOption,
@@ -26,11 +25,13 @@ from egressgate.cli.common import (
 )
 from egressgate.errors import InputError
 from egressgate.owner.plan_file import read_plan_file
-from egressgate.owner.plan_text import explain_plan
-from egressgate.owner.policy import build_budget
+from egressgate.owner.policy import build_budget, count_period_days
 from egressgate.privacy.plan import DEFAULT_MAX_QUERY_COUNT
 from egressgate.transport.config import load_config, load_signing_key
 from egressgate.transport.site_config import read_time_seconds
+
+if TYPE_CHECKING:
+    from egressgate.aggregator.forecast import QueryForecast
 
 DEFAULT_SITE_COUNT = 340
 DEFAULT_UNIT_COUNT = 1000
@@ -64,6 +65,8 @@ def simulate_plan(
     is_json: JsonOption = False,
 ) -> None:
     """Predict each query's noise in one merged version. It reads no data and spends no budget."""
+    from egressgate.aggregator.forecast import Fleet, SiteGroup, forecast_noise  # It needs NumPy.
+
     plan = read_plan_file(plan_file, max_query_count)
     budget = build_budget(
         epsilon=epsilon, delta=delta, period_length=period_length, runs_per_period=runs_per_period
@@ -75,7 +78,7 @@ def simulate_plan(
         fleet = load_config(fleet_file, Fleet)
     else:
         raise InputError("--fleet replaces --sites, --units and --epsilon")
-    run_count = explain_plan(plan, budget).runs_per_period
+    run_count = budget.runs_per_period or count_period_days(budget, read_time_seconds(None))
     version_run_count = min(runs_per_version, run_count)
     forecasts = forecast_noise(plan, fleet.group, budget.delta, run_count, version_run_count)
     header = (
@@ -85,18 +88,20 @@ def simulate_plan(
         "SE OF THE TOTAL",
         "SE OF A UNIT'S MEAN",
         "NOISE / CLIP NORM",
+        "IN A MERGE",
     )
     text = f"One version merges {version_run_count} of each site's {run_count} runs in a period.\n\n"
     result = {"runs_per_period": run_count, "runs_per_version": version_run_count, "queries": forecasts}
     print_result(result, text + format_table(header, map(_format_forecast, forecasts)), is_json)
 
 
-def _format_forecast(item: QueryForecast) -> tuple[object, ...]:
+def _format_forecast(item: "QueryForecast") -> tuple[object, ...]:
     if item.site_count == 0:
-        return item.name, 0, None, None, None, None
+        return item.name, 0, None, None, None, None, None
     sigmas = " to ".join(dict.fromkeys(f"{sigma:.4g}" for sigma in (item.lowest_sigma, item.highest_sigma)))
     errors = (f"{item.total_standard_error:.4g}", f"{item.mean_standard_error:.4g}")
-    return item.name, item.site_count, sigmas, *errors, f"{item.relative_noise:.3%}"
+    step_noise = None if item.step_noise is None else f"{item.step_noise:.3%}"
+    return item.name, item.site_count, sigmas, *errors, f"{item.relative_noise:.3%}", step_noise
 
 
 def publish_proposal(

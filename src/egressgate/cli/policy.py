@@ -31,12 +31,13 @@ from egressgate.ledger.commands import SetBudget, Withdraw
 from egressgate.owner import plan_text, signer
 from egressgate.owner.client import Owner
 from egressgate.owner.plan_file import read_plan_file
-from egressgate.owner.policy import DEFAULT_BUDGET, Policy, build_approval
+from egressgate.owner.policy import Policy, build_approval, count_period_days
 from egressgate.privacy.accounting import compute_epsilon
 from egressgate.privacy.plan import DEFAULT_MAX_QUERY_COUNT
 from egressgate.provision.withdrawal import WithdrawalEffect, audit_withdrawal
 from egressgate.transport.config import load_signing_key
 from egressgate.transport.messages.log import Acknowledgement
+from egressgate.transport.site_config import read_time_seconds
 
 app = create_app("Show and change a site's policy. Each change is signed by the owner, logged and witnessed.")
 
@@ -96,8 +97,9 @@ def review_proposal(
     """Explain the plan that the vendor proposes, and how it differs from the approved one."""
     owner = Owner(config, timeout_seconds).share_timeout()
     plan, policy = owner.get_proposal(), owner.get_policy()
-    budget = policy.budget or DEFAULT_BUDGET
-    day_count = policy.count_period_days(budget)
+    time_seconds = read_time_seconds(owner.config.clock_file)
+    budget = policy.get_budget(time_seconds)
+    day_count = count_period_days(budget, time_seconds, policy)
     explanation = plan_text.explain_plan(plan, budget, day_count)
     changes = plan_text.list_plan_changes(policy.plan, plan, budget, day_count) if policy.plan else []
     lines = [plan_text.format_explanation(explanation), ""]

@@ -1,4 +1,4 @@
-"""The arithmetic of merge algorithm 1: one robust, variance-weighted mean of noised vectors.
+"""The arithmetic that the merge algorithms share, and algorithm 1's variance-weighted mean.
 
 Every result is the same on every machine. Only elementwise IEEE 754 operations are used, and sums run in
 index order: `np.sum`, `np.dot` and `np.linalg.norm` choose their order by CPU and library version.
@@ -93,23 +93,30 @@ def find_absurd_rows(
     return [int(row) for row in np.flatnonzero(compute_norms(releases.vectors) > limits)]
 
 
-def compute_plain_mean(sites: Updates) -> Floats:
-    return _divide_weighted(sites, sites.vectors, np.ones_like(sites.counts))[0]
+@dataclass(frozen=True, slots=True)
+class Estimate:
+    """A fleet's mean, before shrinkage. Variances are those of the noise."""
+
+    mean: Floats
+    variance: float  # Of each value of `mean`.
+    count: float  # The weighted sum of the counts.
+    count_variance: float
+
+    def shrink_mean(self, prior_norm: float) -> Floats:
+        """Return `mean`, shrunk toward zero as the norm of its noise approaches `prior_norm`."""
+        return self.mean / (1 + len(self.mean) * self.variance / (prior_norm * prior_norm))
 
 
-def compute_weighted_mean(sites: Updates, prior_norm: float) -> Floats:
-    """Return the fleet's mean, shrunk toward zero as its noise approaches `prior_norm`."""
-    dimension = sites.vectors.shape[1]
+def compute_variance_weights(sites: Updates) -> Floats:
+    """Return algorithm 1's weights, which assume that every site has the same true mean."""
     # A site's mean has the variance (noise + count / dimension) / count^2 in each coordinate, where the
     # second term bounds the sampling variance. Without noise the weights are equal: the pooled mean.
     counts = np.maximum(sites.counts, np.sqrt(sites.count_variances) * COUNT_FLOOR_SIGMAS)
-    weights = counts / (sites.vector_variances + counts / dimension)
-    mean, variance = _divide_weighted(sites, _clip_toward_median(sites), weights)
-    shrinkage: float = 1 + dimension * variance / (prior_norm * prior_norm)
-    return mean / shrinkage
+    weights: Floats = counts / (sites.vector_variances + counts / sites.vectors.shape[1])
+    return weights
 
 
-def _clip_toward_median(sites: Updates) -> Floats:
+def clip_toward_median(sites: Updates) -> Floats:
     """Return the vectors, each moved to within a radius of the median, whatever count its site claims."""
     if (means := sites.compute_reliable_means()) is None:
         return sites.vectors
@@ -125,12 +132,11 @@ def _clip_toward_median(sites: Updates) -> Floats:
     return np.where((norms > limits)[:, None], clipped, sites.vectors)
 
 
-def _divide_weighted(sites: Updates, vectors: Floats, weights: Floats) -> tuple[Floats, float]:
-    """Return the ratio of the weighted sums of `vectors` and of the counts, and its noise variance."""
+def divide_weighted(sites: Updates, vectors: Floats, weights: Floats) -> Estimate:
+    """Return the ratio of the weighted sums of `vectors` and of the counts."""
     squared_weights = weights * weights
-    denominator = max(
-        float(sum_rows(weights * sites.counts)),
-        DENOMINATOR_FLOOR_SIGMAS * math.sqrt(sum_rows(squared_weights * sites.count_variances)),
-    )
+    count = float(sum_rows(weights * sites.counts))
+    count_variance = float(sum_rows(squared_weights * sites.count_variances))
+    denominator = max(count, DENOMINATOR_FLOOR_SIGMAS * math.sqrt(count_variance))
     variance = float(sum_rows(squared_weights * sites.vector_variances)) / (denominator * denominator)
-    return sum_rows(vectors * weights[:, None]) / denominator, variance
+    return Estimate(sum_rows(vectors * weights[:, None]) / denominator, variance, count, count_variance)

@@ -9,7 +9,7 @@ from egressgate.errors import FormatError, UpgradeNeededError, VerificationError
 from egressgate.ledger.canonical import Count, Digest, compute_digest, decode_canonical
 from egressgate.ledger.entries import ModelVersion
 from egressgate.ledger.log_state import Entry
-from egressgate.lineage.recipe import Recipe
+from egressgate.lineage.recipe import PUBLISH_ALGORITHM, Recipe
 
 Value = TypeVar("Value")
 
@@ -49,6 +49,11 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     statistics_sha256: Digest
     usage_size: Count  # A power of two; slots that no site holds have a vacant record.
     usage_root: Digest
+
+    @property
+    def is_published(self) -> bool:
+        """Whether `model publish` supplied the weights. Such a merge uses no release."""
+        return self.recipe is not None and self.recipe.algorithm == PUBLISH_ALGORITHM
 
 
 class FormatHeader(msgspec.Struct):

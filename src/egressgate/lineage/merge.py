@@ -1,4 +1,4 @@
-"""Merge algorithm 1: which releases a version excludes, and the model that the others produce.
+"""A merge: which releases a version excludes, and the model that the others produce.
 
 `compute_model` sees only the releases that were not excluded, so an excluded release has no effect on it.
 """
@@ -9,10 +9,9 @@ from collections.abc import Mapping, Sequence
 
 import numpy as np
 
-from egressgate.errors import InputError
-from egressgate.lineage import estimator
-from egressgate.lineage.estimator import Updates
-from egressgate.lineage.model_file import decode_model, encode_model
+from egressgate.lineage import estimator, pooling
+from egressgate.lineage.estimator import Floats, Updates
+from egressgate.lineage.model_file import convert_weights, decode_model, encode_model
 from egressgate.lineage.model_ledger import MAX_MODEL_BYTES
 from egressgate.lineage.recipe import Recipe
 from egressgate.lineage.releases import Definition, Release
@@ -69,18 +68,30 @@ def compute_model(definitions: Definitions, parent_model: bytes, recipe: Recipe)
         query, denominator = definition.query, definition.denominator
         updates = _stack_updates(definition.releases, _index_counts(definition, definitions))
         sites = _sum_by_site(updates, definition.releases)
-        if recipe.weighting == "plain":
-            mean = estimator.compute_plain_mean(sites)
-        else:
-            mean = estimator.compute_weighted_mean(
-                sites, _get_mean_norm(denominator) if denominator else math.inf
-            )
+        mean = _compute_mean(sites, recipe, _get_mean_norm(denominator) if denominator else math.inf)
         scale = recipe.learning_rate * query.clip_norm / (denominator.clip_norm if denominator else 1.0)
         tensor = tensors.get(definition.digest, np.zeros(query.size))
-        if tensor.size != query.size:
-            raise InputError(f"tensor {definition.digest} has {tensor.size} values, not {query.size}")
-        tensors[definition.digest] = tensor.astype(np.float64) + (mean * scale).reshape(tensor.shape)
+        weights = convert_weights(f"definition {definition.digest}", tensor, query.size)
+        tensors[definition.digest] = weights + (mean * scale).reshape(tensor.shape)
     return encode_model(tensors)
+
+
+def _compute_weights(sites: Updates, recipe: Recipe) -> Floats:
+    if recipe.weighting == "plain":
+        return np.ones_like(sites.counts)
+    if recipe.algorithm == 1:
+        return estimator.compute_variance_weights(sites)
+    return pooling.compute_site_weights(sites)
+
+
+def _compute_mean(sites: Updates, recipe: Recipe, prior_norm: float) -> Floats:
+    weights = _compute_weights(sites, recipe)
+    if recipe.weighting == "plain":
+        return estimator.divide_weighted(sites, sites.vectors, weights).mean
+    if recipe.algorithm == 1:
+        estimate = estimator.divide_weighted(sites, estimator.clip_toward_median(sites), weights)
+        return estimate.shrink_mean(prior_norm)
+    return pooling.compute_pooled_mean(sites, weights, prior_norm)
 
 
 def _select_updates(definitions: Definitions) -> list[Definition]:

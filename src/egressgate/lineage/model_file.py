@@ -4,27 +4,81 @@ from collections.abc import Mapping
 from typing import Any
 
 import numpy as np
-import safetensors.numpy
 from numpy.typing import NDArray
-from safetensors import SafetensorError
+from safetensors import SafetensorError, TensorSpec, deserialize, serialize
 
 from egressgate.errors import InputError
+from egressgate.lineage.estimator import Floats
 from egressgate.lineage.model_ledger import MAX_MODEL_BYTES
 from egressgate.privacy.plan import Plan
 
 Tensors = dict[str, NDArray[Any]]
 
+# A data type that NumPy lacks is a record of its raw bits, whose field has the type's name in `TensorSpec`.
+_BFLOAT16 = np.dtype([("bfloat16", "<u2")])
+_DATA_TYPES: dict[str, np.dtype[Any]] = {
+    "BOOL": np.dtype("?"),
+    "C64": np.dtype("<c8"),
+    **{f"F{8 * size}": np.dtype(f"<f{size}") for size in (2, 4, 8)},
+    **{f"{kind}{8 * size}": np.dtype(f"<{kind.lower()}{size}") for kind in "IU" for size in (1, 2, 4, 8)},
+    "BF16": _BFLOAT16,
+    "F8_E4M3": np.dtype([("float8_e4m3fn", "u1")]),
+    "F8_E4M3FNUZ": np.dtype([("float8_e4m3fnuz", "u1")]),
+    "F8_E5M2": np.dtype([("float8_e5m2", "u1")]),
+    "F8_E5M2FNUZ": np.dtype([("float8_e5m2fnuz", "u1")]),
+    "F8_E8M0": np.dtype([("float8_e8m0fnu", "u1")]),
+    "F4": np.dtype([("float4_e2m1fn_x2", "u1")]),  # Two values of the last axis in each byte.
+}
+
 
 def encode_model(tensors: Mapping[str, NDArray[Any]]) -> bytes:
+    # `arrays` keeps each buffer alive while `serialize` reads it.
+    arrays = {
+        name: np.asarray(tensor, tensor.dtype.newbyteorder("<"), order="C")
+        for name, tensor in tensors.items()
+    }
+    specifications = {
+        name: TensorSpec(
+            dtype=_get_type_name(array), shape=array.shape, data_ptr=array.ctypes.data, data_len=array.nbytes
+        )
+        for name, array in arrays.items()
+    }
     # There is no metadata: the library keeps it in a hash map, whose order is unspecified.
-    return bytes(safetensors.numpy.save(dict(tensors)))
+    return bytes(serialize(specifications))
 
 
 def decode_model(model: bytes) -> Tensors:
     try:
-        return safetensors.numpy.load(model)
-    except (SafetensorError, KeyError, TypeError) as error:
-        raise InputError(f"the model is not a safetensors file of NumPy data types: {error}") from error
+        views = deserialize(model)  # type: ignore[no-untyped-call]
+    except SafetensorError as error:
+        raise InputError(f"the model is not a safetensors file: {error}") from error
+    tensors = {}
+    for name, view in views:
+        try:
+            shape = [*view["shape"][:-1], view["shape"][-1] // 2] if view["dtype"] == "F4" else view["shape"]
+            tensors[name] = np.frombuffer(view["data"], _DATA_TYPES[view["dtype"]]).reshape(shape)
+        except (KeyError, ValueError):
+            raise InputError(
+                f"tensor {name!r} has the unsupported data type {view['dtype']} or shape {view['shape']}"
+            ) from None
+    return tensors
+
+
+def convert_weights(name: str, tensor: NDArray[Any], value_count: int) -> Floats:
+    """Return the tensor that the vector sum `name` updates, exactly, as float64."""
+    if tensor.dtype == _BFLOAT16:  # The upper half of a float32.
+        tensor = (tensor["bfloat16"].astype(np.uint32) << 16).view(np.float32)
+    if tensor.dtype.kind not in "biuf":
+        raise InputError(
+            f"the tensor of {name} has the data type {_get_type_name(tensor)}; save it as float32"
+        )
+    if tensor.size != value_count or not np.isfinite(tensor).all():
+        raise InputError(f"the tensor of {name} must have {value_count} finite values")
+    return tensor.astype(np.float64)
+
+
+def _get_type_name(tensor: NDArray[Any]) -> str:
+    return tensor.dtype.names[0] if tensor.dtype.names else tensor.dtype.name
 
 
 def build_initial_model(plan: Plan, model: bytes | None) -> bytes:
@@ -38,10 +92,8 @@ def build_initial_model(plan: Plan, model: bytes | None) -> bytes:
     queries = [query for query in plan.queries if query.kind == "vector_sum"]
     for query in queries:
         digest = plan.definition_digests[query.name]
-        tensor = tensors.pop(query.name, tensors.get(digest, np.zeros(query.size))).astype(np.float64)
-        if tensor.size != query.size or not np.isfinite(tensor).all():
-            raise InputError(f"the tensor of query {query.name} must have {query.size} finite values")
-        tensors[digest] = tensor
+        tensor = tensors.pop(query.name, tensors.get(digest, np.zeros(query.size)))
+        tensors[digest] = convert_weights(f"query {query.name}", tensor, query.size)
     names = {name for query in queries for name in (query.name, plan.definition_digests[query.name])}
     if given_names and not given_names & names:
         raise InputError("no tensor of the model has the name of a vector_sum query of the plan")

@@ -4,7 +4,9 @@ from typing import Annotated, Literal
 
 import msgspec
 
-MERGE_ALGORITHM = 1
+MERGE_ALGORITHM = 2  # The newest, and the default. Every earlier one still recomputes its versions.
+# Reserved for a version whose weights the vendor supplied. In format 1 it is a merge with empty ranges.
+PUBLISH_ALGORITHM = 2**31
 
 
 class Recipe(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

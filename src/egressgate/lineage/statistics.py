@@ -24,7 +24,7 @@ class Statistic:
     release_count: int
     first_window: datetime.date
     last_window: datetime.date
-    totals: list[float]  # Unbiased, but as noisy as the smallest budget.
+    totals: list[float]  # Of the clipped contributions, and as noisy as the smallest budget.
     total_standard_error: float
     weighted_means: list[float]  # Per release, weighted by inverse noise variance.
     weighted_mean_standard_error: float

@@ -47,7 +47,7 @@ def build_merge(
     header: VersionHeader, source: MergeInput, parent_model: bytes, staleness: Mapping[int, int]
 ) -> MergeOutput:
     recipe = header.recipe or Recipe()
-    if recipe.algorithm != MERGE_ALGORITHM:
+    if recipe.algorithm > MERGE_ALGORITHM:
         raise UpgradeNeededError(f"upgrade needed: the recipe names merge algorithm {recipe.algorithm}")
 
     # 1. The owner's withdrawals and the operator's exclusions.

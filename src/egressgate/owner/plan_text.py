@@ -10,8 +10,7 @@ from egressgate.ledger.schedule import compute_schedule
 from egressgate.privacy.accounting import compute_epsilon, compute_rho_cap, get_grid_step
 from egressgate.privacy.plan import Plan, Query, encode_plan
 
-# The most days in a period, and the most periods that overlap a calendar year.
-_DAY_COUNTS: dict[PeriodLength, int] = {"week": 7, "month": 31, "quarter": 92, "year": 366}
+# The most periods that overlap a calendar year.
 _YEARLY_PERIOD_COUNTS: dict[PeriodLength, int] = {"week": 54, "month": 12, "quarter": 4, "year": 1}
 
 
@@ -38,9 +37,9 @@ class PlanExplanation(msgspec.Struct, frozen=True, kw_only=True):
     yearly_epsilon: float  # At the budget's delta, if every period's cap is spent.
 
 
-def explain_plan(plan: Plan, budget: SetBudget, period_day_count: int | None = None) -> PlanExplanation:
-    """Return what `plan` reads, sends and costs. The default period is the longest of its kind."""
-    run_count = budget.runs_per_period or period_day_count or _DAY_COUNTS[budget.period_length]
+def explain_plan(plan: Plan, budget: SetBudget, period_day_count: int) -> PlanExplanation:
+    """Return what `plan` reads, sends and costs in a period of `period_day_count` days."""
+    run_count = budget.runs_per_period or period_day_count
     rho_cap = compute_rho_cap(budget.epsilon, budget.delta)
     schedule = compute_schedule(encode_plan(plan), rho_cap, run_count, budget.payload_cap_bytes)
     queries = [
@@ -92,8 +91,9 @@ def format_explanation(explanation: PlanExplanation) -> str:
         [
             *lines,
             "",
-            f"One run sends {explanation.run_size_bytes:,} payload bytes. A {budget.period_length} allows "
+            f"One run sends {explanation.run_size_bytes:,} payload bytes. This {budget.period_length} allows "
             f"{explanation.runs_per_period} runs and at most {explanation.payload_cap_bytes:,} bytes.",
+            "The noise is that of these runs: it grows with the square root of a period's number of runs.",
             f"Each {budget.period_length} is limited to epsilon {budget.epsilon} at delta {budget.delta}.",
             f"For a {unit} that is present all year, the {explanation.yearly_period_count} periods add up to "
             f"epsilon {explanation.yearly_epsilon:.3g}.",
@@ -101,9 +101,7 @@ def format_explanation(explanation: PlanExplanation) -> str:
     )
 
 
-def list_plan_changes(
-    old: Plan, new: Plan, budget: SetBudget, period_day_count: int | None = None
-) -> list[str]:
+def list_plan_changes(old: Plan, new: Plan, budget: SetBudget, period_day_count: int) -> list[str]:
     """Return one sentence for each difference; none exactly when the plans are equal."""
     changes = []
     if old.privacy_unit != new.privacy_unit:

@@ -9,6 +9,7 @@ import msgspec
 from egressgate.errors import InputError
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.commands import ApprovePlan, SetBudget
+from egressgate.ledger.period import SECONDS_PER_DAY, compute_period_bounds
 from egressgate.privacy.accounting import compute_rho_cap
 from egressgate.privacy.plan import Plan, decode_plan, encode_plan
 from egressgate.transport.messages.gate import PolicyReply
@@ -43,11 +44,22 @@ class Policy(msgspec.Struct, frozen=True, kw_only=True):
     next_budget: SetBudget | None
     next_plan_sha256: str | None
 
-    def count_period_days(self, budget: SetBudget) -> int | None:
-        """Return the length of the open period, if `budget` has periods of the same kind."""
-        if self.period is None or self.budget is None or self.budget.period_length != budget.period_length:
-            return None
-        return (self.period.end - self.period.start).days
+    def get_budget(self, time_seconds: float) -> SetBudget:
+        """Return the budget that a release at `time_seconds` gets, or the default if there is none."""
+        is_open = self.period is not None and time_seconds < self.period.end.timestamp()
+        return (None if is_open else self.next_budget) or self.budget or DEFAULT_BUDGET
+
+
+def count_period_days(budget: SetBudget, time_seconds: float, policy: Policy | None = None) -> int:
+    """Return the length of the period that the ledger charges a release at `time_seconds` to."""
+    start, end = compute_period_bounds(int(time_seconds), budget.period_length)
+    if policy is not None and policy.period is not None and policy.budget is not None:
+        previous_end = int(policy.period.end.timestamp())
+        if time_seconds >= previous_end:
+            start = max(start, previous_end)
+        elif policy.budget.period_length == budget.period_length:
+            return (policy.period.end - policy.period.start).days
+    return (end - start) // SECONDS_PER_DAY
 
 
 def build_budget(base: SetBudget = DEFAULT_BUDGET, **changes: Any) -> SetBudget:

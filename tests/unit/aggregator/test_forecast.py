@@ -2,11 +2,18 @@
 
 import math
 
+import numpy as np
 import pytest
 
 from egressgate.aggregator.forecast import SiteGroup, forecast_noise
+from egressgate.lineage.estimator import Updates, divide_weighted
+from egressgate.lineage.pooling import compute_site_weights
+from egressgate.lineage.releases import Release, group_by_definition
+from egressgate.lineage.statistics import compute_statistic
+from egressgate.privacy.accounting import GRID_BOUND
+from egressgate.privacy.payload import encode_grid_values
 from egressgate.privacy.plan import parse_plan_toml
-from tests.support.site_log import PLAN_TOML
+from tests.support.site_log import PLAN_TOML, START_DATE
 
 PLAN = parse_plan_toml(PLAN_TOML)
 GROUP = SiteGroup(sites=4, units=100, epsilon=8.0)
@@ -30,3 +37,31 @@ def test_small_budget_raises_the_error_of_the_total_but_not_of_the_mean():
 def test_query_whose_share_rounds_to_zero_has_no_forecast():
     count = forecast_noise(PLAN, [SiteGroup(sites=1, units=1, epsilon=1e-4)], "1e-6", 10**9, 7)[0]
     assert (count.site_count, count.relative_noise) == (0, None)
+
+
+def test_predicted_errors_are_those_of_the_estimators_that_exist() -> None:
+    groups = [SiteGroup(sites=2, units=20_000, epsilon=8), SiteGroup(sites=30, units=500, epsilon=2)]
+    forecast = forecast_noise(PLAN, groups, "1e-6", 90, 1)[1]
+    unit_counts = np.repeat([20_000.0, 500.0], [2, 30])
+    variances = np.repeat([forecast.lowest_sigma, forecast.highest_sigma], [2, 30]) ** 2
+    releases = [
+        Release(
+            window=START_DATE,
+            query="update",
+            plan_sha256="plan",
+            grid_sigma=round(math.sqrt(variance) * GRID_BOUND),
+            payload=encode_grid_values([int(unit_count) * GRID_BOUND, 0, 0, 0]),
+        )
+        for unit_count, variance in zip(unit_counts, variances, strict=True)
+    ]
+    (statistic,) = map(compute_statistic, group_by_definition(releases, {"plan": PLAN}).values())
+    assert forecast.weighted_mean_standard_error == pytest.approx(statistic.weighted_mean_standard_error)
+    assert forecast.mean_standard_error == pytest.approx(
+        min(
+            statistic.total_standard_error / statistic.totals[0],
+            statistic.weighted_mean_standard_error / statistic.weighted_means[0],
+        )
+    )
+    sites = Updates(np.zeros((32, 4)), variances, unit_counts, variances)
+    estimate = divide_weighted(sites, sites.vectors, compute_site_weights(sites))
+    assert forecast.step_noise == pytest.approx(math.sqrt(4 * estimate.variance), rel=0.05)

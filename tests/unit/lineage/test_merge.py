@@ -10,10 +10,9 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from egressgate.errors import InputError
 from egressgate.ledger.canonical import compute_digest
 from egressgate.lineage import estimator, merge
-from egressgate.lineage.model_file import build_initial_model, decode_model, encode_model
+from egressgate.lineage.model_file import decode_model, encode_model
 from egressgate.lineage.recipe import Recipe
 from egressgate.lineage.releases import Release, group_by_definition
 from egressgate.lineage.statistics import compute_statistic, compute_statistics_digest
@@ -87,10 +86,12 @@ def test_releases_combine_by_definition_and_not_by_name():
     assert tensors[PLANS["other-clip"].definition_digests["update"]] == pytest.approx([0, 0, 1])
 
 
-def test_one_tiny_budget_ruins_only_the_plain_merge():
+@pytest.mark.parametrize(("algorithm", "unit_count"), [(1, 1), (2, 2)])
+def test_one_tiny_budget_ruins_only_the_plain_merge(algorithm: int, unit_count: int) -> None:
     pairs = [*build_honest_pairs(), build_pair(9, 9000, [3e5, -2e5, 1e5], multiplier=3000)]
-    # Its noise moves the mean no further than one unit among the 4,000 could.
-    assert run_merge(pairs)[0][DIGEST] == pytest.approx(MEAN, abs=UPDATE.clip_norm / 4000)
+    # Its noise moves the mean no further than `unit_count` units among the 4,000 could.
+    step = run_merge(pairs, Recipe(algorithm=algorithm))[0][DIGEST]
+    assert step == pytest.approx(MEAN, abs=unit_count * UPDATE.clip_norm / 4000)
     assert run_merge(pairs, Recipe(weighting="plain"))[0][DIGEST] != pytest.approx(MEAN, abs=1)
 
 
@@ -165,7 +166,8 @@ def test_sums_equal_a_sequential_loop_bit_for_bit(row_count, width, seed):
     )
 
 
-def test_algorithm_1_has_not_changed():
+@pytest.mark.parametrize(("algorithm", "model_digest"), [(1, "630e1025dede41a2"), (2, "b9b8afec0269c361")])
+def test_algorithm_has_not_changed(algorithm: int, model_digest: str) -> None:
     """Stored versions must stay recomputable, so a change of these digests needs a new algorithm number."""
     generator = random.Random(1)
     pairs = [
@@ -180,7 +182,7 @@ def test_algorithm_1_has_not_changed():
         for day in range(1, 8)
     ]
     definitions = group_by_definition([release for pair in pairs for release in pair], PLANS)
-    assert compute_digest(encode_model(run_merge(pairs)[0]))[:16] == "630e1025dede41a2"
+    assert compute_digest(encode_model(run_merge(pairs, Recipe(algorithm=algorithm))[0]))[:16] == model_digest
     assert compute_statistics_digest(map(compute_statistic, definitions.values()))[:16] == "8abe52bc7cb62fb2"
 
 
@@ -191,20 +193,3 @@ def test_statistics_have_standard_errors_and_coverage():
     assert statistic.weighted_means == pytest.approx([19])
     assert statistic.weighted_mean_standard_error == pytest.approx(2.4)
     assert (statistic.site_count, statistic.first_window.day, statistic.last_window.day) == (2, 1, 3)
-
-
-def test_initial_model_renames_query_tensors_and_keeps_the_others():
-    given_model = encode_model({"update": np.ones(3, np.float32), "encoder": np.arange(2)})
-    tensors = decode_model(build_initial_model(PLANS["standard"], given_model))
-    assert {name: tensor.tolist() for name, tensor in tensors.items()} == {
-        DIGEST: [1, 1, 1],
-        "encoder": [0, 1],
-    }
-
-
-@pytest.mark.parametrize(
-    "tensors", [{"update": np.ones(4)}, {"update": np.full(3, np.nan)}, {"misspelt": np.ones(3)}]
-)
-def test_initial_model_that_does_not_fit_the_plan_is_refused(tensors):
-    with pytest.raises(InputError):
-        build_initial_model(PLANS["standard"], encode_model(tensors))

@@ -1,0 +1,84 @@
+"""Model files as training frameworks save them."""
+
+import json
+import struct
+
+import numpy as np
+import pytest
+import safetensors
+import safetensors.numpy
+
+from egressgate.errors import InputError
+from egressgate.lineage.merge import compute_model
+from egressgate.lineage.model_file import build_initial_model, decode_model, encode_model
+from egressgate.lineage.recipe import Recipe
+from egressgate.lineage.releases import group_by_definition
+from tests.unit.lineage.test_merge import DIGEST, MEAN, PLANS, build_honest_pairs
+
+PLAN = PLANS["standard"]
+BFLOAT16_WEIGHTS = ("BF16", [3], bytes.fromhex("803f 00c0 003f"))  # 1, -2 and 0.5.
+
+
+def build_file(**tensors: tuple[str, list[int], bytes]) -> bytes:
+    """Return a safetensors file of tensors that are given as data type, shape and data."""
+    header, body = {}, b""
+    for name, (data_type, shape, data) in tensors.items():
+        header[name] = {"dtype": data_type, "shape": shape, "data_offsets": [len(body), len(body + data)]}
+        body += data
+    text = json.dumps(header).encode()
+    return struct.pack("<Q", len(text)) + text + body
+
+
+def test_initial_model_renames_query_tensors_and_keeps_the_others() -> None:
+    given_model = encode_model({"update": np.ones(3, np.float32), "encoder": np.arange(2)})
+    tensors = decode_model(build_initial_model(PLAN, given_model))
+    assert {name: tensor.tolist() for name, tensor in tensors.items()} == {
+        DIGEST: [1, 1, 1],
+        "encoder": [0, 1],
+    }
+
+
+@pytest.mark.parametrize(
+    ("data_type", "size_bytes"),
+    [
+        ("BF16", 8),
+        ("F4", 2),
+        *((f"F8_{name}", 4) for name in ("E4M3", "E4M3FNUZ", "E5M2", "E5M2FNUZ", "E8M0")),
+    ],
+)
+def test_unrelated_tensor_of_a_type_that_numpy_lacks_survives_a_merge(
+    data_type: str, size_bytes: int
+) -> None:
+    data = bytes(range(200, 200 + size_bytes))
+    parent = build_initial_model(PLAN, build_file(encoder=(data_type, [2, 2], data), update=BFLOAT16_WEIGHTS))
+    releases = [release for pair in build_honest_pairs() for release in pair]
+    model = compute_model(group_by_definition(releases, PLANS), parent, Recipe())
+    assert dict(safetensors.deserialize(model))["encoder"] == {
+        "dtype": data_type,
+        "shape": [2, 2],
+        "data": data,
+    }
+    assert decode_model(model)[DIGEST] == pytest.approx(np.add(MEAN, [1, -2, 0.5]), abs=1e-3)
+
+
+def test_numpy_types_are_encoded_as_stored_versions_have_them() -> None:
+    tensors = {name: np.arange(6).reshape(2, 3).astype(name) for name in "?bBhHiIqQefdF"}
+    tensors |= {"scalar": np.array(1.5), "empty": np.zeros((0, 2))}
+    model = safetensors.numpy.save(tensors)
+    assert encode_model(tensors) == encode_model(decode_model(model)) == model
+
+
+@pytest.mark.parametrize(
+    ("model", "cause"),
+    [
+        (encode_model({"update": np.ones(4)}), "3 finite values"),
+        (encode_model({"update": np.full(3, np.nan)}), "3 finite values"),
+        (encode_model({"update": np.ones(3, np.complex64)}), "complex64"),
+        (encode_model({"misspelt": np.ones(3)}), "no tensor"),
+        (build_file(update=("F8_E5M2", [3], bytes(3))), "float8_e5m2"),
+        (build_file(update=BFLOAT16_WEIGHTS, encoder=("F6_E2M3", [4], bytes(3))), "'encoder'.*F6_E2M3"),
+    ],
+)
+def test_initial_model_that_does_not_fit_the_plan_is_refused(model: bytes, cause: str) -> None:
+    with pytest.raises(InputError, match=cause):
+        build_initial_model(PLAN, model)
