@@ -6,11 +6,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The auditor found a violation. Keep its state directory and run `egressgate audit --export`."
-      - alert: EgressgateEntriesWithheld
-        expr: egressgate_audit_state_withheld == 1
+      - alert: EgressgateEntriesUnreadable
+        expr: egressgate_audit_unread_entries + egressgate_audit_stale_views > 0
+        for: 10m
         labels: {severity: critical}
         annotations:
-          summary: "Witnesses or the aggregator hold entries that the gate does not show."
+          summary: "Entries exist that their log has not served for 10 minutes. `egressgate audit` names the log."
       - alert: EgressgateWitnessConflict
         expr: egressgate_witness_conflicts > 0
         labels: {severity: critical}

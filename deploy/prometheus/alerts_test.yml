@@ -33,3 +33,18 @@ tests:
       - expr: count by (alertname, instance) (ALERTS)
         eval_time: 9d
         exp_samples: [{labels: '{alertname="EgressgateMergeOverdue",instance="old"}', value: 1}]
+  - name: entries that stay unreadable alert, even if the mirror supplies them, and a short gap does not
+    interval: 1m
+    input_series:
+      - {series: 'egressgate_audit_unread_entries{instance="unread"}', values: "40x15"}
+      - {series: 'egressgate_audit_stale_views{instance="unread"}', values: "0x15"}
+      - {series: 'egressgate_audit_unread_entries{instance="mirrored"}', values: "0x15"}
+      - {series: 'egressgate_audit_stale_views{instance="mirrored"}', values: "1x15"}
+      - {series: 'egressgate_audit_unread_entries{instance="brief"}', values: "40x6 0 40x7"}
+      - {series: 'egressgate_audit_stale_views{instance="brief"}', values: "1x6 0 1x7"}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 12m
+        exp_samples:
+          - {labels: '{alertname="EgressgateEntriesUnreadable",instance="unread"}', value: 1}
+          - {labels: '{alertname="EgressgateEntriesUnreadable",instance="mirrored"}', value: 1}

@@ -135,6 +135,12 @@ class Scenario:
         assert report is not None, "the audit did not finish"
         return report
 
+    def require_incomplete_audit(self, check: str, covered_index: int = 0) -> None:
+        """The audit accuses no one, warns of `check`, and still lists the entry at `covered_index`."""
+        report = self.audit()
+        assert (report.exit_code, report.violations) == (75, [])
+        assert check in {finding.check for finding in report.warnings} and report.tree_size > covered_index
+
     def require_progress(self) -> None:
         """Every site delivers a new release, and a merge succeeds."""
         for site in self.sites:

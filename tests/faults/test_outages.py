@@ -9,7 +9,7 @@ import pytest
 from tests.faults.scenario import GATE, GROUPS, OTHER_SITE, SHARD, WITNESSES, Scenario
 from tests.history.proxy import ProxiedRequest
 from tests.load.clients import Batch
-from tests.support.cluster import START_TIME, TODAY, wait_until
+from tests.support.cluster import SITE, START_TIME, TODAY, wait_until
 
 CreateScenario = Callable[..., Scenario]
 
@@ -119,8 +119,7 @@ def test_quorum_loss_sends_nothing_audits_still_read_and_one_restart_resumes(
     with scenario.record_quorum_loss():
         batch = scenario.take_batch()
         scenario.release(batch, status="pending")
-        report = scenario.audit()
-        assert report.ok and report.tree_size > index
+        scenario.require_incomplete_audit("no-quorum", covered_index=index)
         scenario.release(site=OTHER_SITE)
     scenario.cluster.start_nodes(killed[:1])
     scenario.release(batch, input_index=1)
@@ -133,7 +132,7 @@ def test_one_witness_down_changes_nothing_and_two_delay_releases(scenario: Scena
     scenario.cluster.kill_nodes(WITNESSES[1])
     batch = scenario.take_batch()
     scenario.release(batch, status="pending")
-    assert scenario.audit().ok
+    scenario.require_incomplete_audit("witness-quorum-unavailable")
     # The first witness is now behind the size that the gates assume.
     scenario.cluster.start_nodes(WITNESSES[:1])
     scenario.release(batch, input_index=1)
@@ -150,11 +149,13 @@ def test_several_nights_are_delivered_unprompted_when_the_aggregator_returns(
     for night in range(1, 5):
         offset = datetime.timedelta(days=night)
         scenario.cluster.set_clock(START_TIME + offset)
+        last_indexes = {}
         for site in scenario.sites:
             report = scenario.release(Batch(TODAY + offset, [f"q{i}" for i in range(2, 40)]), "logged", site)
+            last_indexes[site] = report.releases[-1].index
         scenario.cluster.kill_nodes(scenario.cluster.get_leader(GATE))
         scenario.cluster.start_nodes(scenario.cluster.list_members(GATE))
-        assert scenario.audit().ok
+        scenario.require_incomplete_audit("unavailable", covered_index=last_indexes[SITE])
     scenario.cluster.start_nodes(shard_replicas)
     scenario.wait_for_delivery(report.releases[-1].index + 1)
     for clients in scenario.clients.values():

@@ -58,8 +58,8 @@ def test_restored_site_whose_mirror_lacks_entries_starts_a_successor_with_no_bud
     scenario.release()
     cluster.kill_nodes(*cluster.list_members(SHARD))
     batch = scenario.take_batch(10)
-    scenario.release(batch, status="logged")
-    assert scenario.audit().ok
+    index = scenario.release(batch, status="logged").releases[-1].index
+    scenario.require_incomplete_audit("unavailable", covered_index=index)
     restore_site(scenario, "old", batch)
     cluster.start_nodes(cluster.list_members(SHARD))
     assert cluster.run_as("owner", "gate", "recover")["successor"]["lost_entry_count"] == 10

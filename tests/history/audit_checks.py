@@ -2,21 +2,25 @@
 
 import bisect
 import itertools
+import math
 from collections.abc import Mapping
 
-from tests.history.events import AuditCall
+from tests.history.events import AuditCall, MergeCall, QuorumLoss
 from tests.history.site_history import Key, SiteHistory
 from tests.history.violations import Kind
 
+INCOMPLETE_EXIT_CODE = 75
 
-def check_audit_calls(history: SiteHistory, versions: Mapping[Key, int] | None) -> None:
+
+def check_audit_calls(
+    history: SiteHistory, versions: Mapping[Key, int] | None, merges: list[MergeCall]
+) -> None:
     """`versions` has the model version that used each release, or is None if the lineage was not read."""
     calls = sorted(history.list_events(AuditCall), key=lambda call: call.completed_at)
     # The largest (generation, size) that the first N calls reported.
     high_water_marks = [(0, 0)]
     for call in calls:
-        if not call.ok or call.violations:
-            history.violations.add(Kind.WRONG_REPORT, f"an audit failed: {call.violations}")
+        _check_verdict(history, call)
         generation = _find_generation(history, call)
         view = generation, call.tree_size
         earlier_count = bisect.bisect_left(
@@ -26,18 +30,57 @@ def check_audit_calls(history: SiteHistory, versions: Mapping[Key, int] | None) 
             detail = f"an audit saw (generation, size) {view} after {high_water_marks[earlier_count]}"
             history.violations.add(Kind.ROLLBACK, detail)
         high_water_marks.append(max(view, high_water_marks[-1]))
-        if call.is_quorum_up and (key := history.find_missed_delivery(call.invoked_at, *view)):
-            history.violations.add(Kind.ROLLBACK, f"an audit of size {call.tree_size} missed {key}")
+        if call.ok:
+            _check_coverage(history, call, generation, merges)
+        if call.root_hash is None:
+            continue
         origin = history.logs[generation].origin
         if history.check_tree_head(origin, call.tree_size, bytes.fromhex(call.root_hash), "an audit"):
             _check_rows(history, call, versions)
             _check_totals(history, call, generation)
 
 
+def _check_verdict(history: SiteHistory, call: AuditCall) -> None:
+    """Every party is honest, so the verdict is proven or, while a quorum may be down, incomplete."""
+    if call.violations or call.exit_code != (0 if call.ok else INCOMPLETE_EXIT_CODE):
+        detail = f"an audit failed with exit code {call.exit_code}: {call.violations}"
+        history.violations.add(Kind.WRONG_REPORT, detail)
+    elif call.is_quorum_up and not call.ok:
+        history.violations.add(Kind.WRONG_REPORT, "an audit was incomplete while every quorum was up")
+    if call.ok and any(
+        history.is_before(loss.started_at, call.invoked_at)
+        and history.is_before(call.completed_at, loss.ended_at)
+        for loss in history.list_events(QuorumLoss)
+    ):
+        history.violations.add(Kind.WRONG_REPORT, "an audit was proven without a gate quorum")
+
+
+def _check_coverage(history: SiteHistory, call: AuditCall, generation: int, merges: list[MergeCall]) -> None:
+    """A proven verdict covers every release and version that was acknowledged before the audit began."""
+    missed_keys = (
+        release.entry.key
+        for log_generation, log in enumerate(history.logs[generation:], generation)
+        for release in log.select_releases(
+            call.tree_size if log_generation == generation else 0, log.tree.size
+        )
+        if history.is_before(
+            history.acknowledged_at.get((release.entry.key, release.entry.payload_sha256), math.inf),
+            call.invoked_at,
+        )
+    )
+    if key := next(missed_keys, None):
+        history.violations.add(Kind.ROLLBACK, f"a proven audit of size {call.tree_size} missed {key}")
+    earlier_versions = (
+        merge.version for merge in merges if history.is_before(merge.completed_at, call.invoked_at)
+    )
+    if call.version_count is not None and call.version_count < (version := max(earlier_versions, default=0)):
+        history.violations.add(Kind.ROLLBACK, f"a proven audit missed version {version}")
+
+
 def _find_generation(history: SiteHistory, call: AuditCall) -> int:
     """Return the generation that has the reported head, or else the oldest that could have had it."""
     for generation, log in enumerate(history.logs):
-        if log.tree.has_prefix(call.tree_size, bytes.fromhex(call.root_hash)):
+        if call.root_hash is None or log.tree.has_prefix(call.tree_size, bytes.fromhex(call.root_hash)):
             return generation
     lost = (g for g in range(len(history.logs)) if history.is_declared_lost(g, call.tree_size - 1))
     return next(lost, 0)
@@ -54,6 +97,10 @@ def _check_rows(history: SiteHistory, call: AuditCall, versions: Mapping[Key, in
             history.violations.add(Kind.WRONG_REPORT, f"an audit lists {row}; the log has {expected}")
         if versions is not None and row.model_version not in (None, versions.get(key)):
             detail = f"an audit puts {key} in version {row.model_version}, not {versions.get(key)}"
+            history.violations.add(Kind.WRONG_LINEAGE, detail)
+        is_called_unmerged = row.usage in ("not-merged", "withdrawn")
+        if is_called_unmerged and versions and versions.get(key, math.inf) <= (call.version_count or 0):
+            detail = f"an audit calls {key} {row.usage}, but lists version {versions[key]}, which merged it"
             history.violations.add(Kind.WRONG_LINEAGE, detail)
 
 

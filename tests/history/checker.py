@@ -121,7 +121,7 @@ def _check_site(
     check_exchanges(history)
     check_secrets(history)
     lineage = check_site_lineage(history, merges)
-    check_audit_calls(history, lineage.versions_by_key if lineage else None)
+    check_audit_calls(history, lineage.versions_by_key if lineage else None, merges)
     report.counts["releases"] = len(history.releases)
     report.counts["successor logs"] = len(history.logs) - 1
     report.skipped_checks.update(

@@ -101,6 +101,7 @@ class AuditRow(msgspec.Struct):
     rho: int
     delivered_at: Any
     model_version: int | None
+    usage: str | None = None
 
 
 class AuditPeriod(msgspec.Struct):
@@ -112,13 +113,15 @@ class AuditCall(Call):
     """One `egressgate audit`. `changed_releases` omits rows equal to those of the previous report."""
 
     is_quorum_up: bool
-    ok: bool
+    ok: bool  # The verdict is "proven".
     violations: list[Any]
     tree_size: int
-    root_hash: str
+    root_hash: str | None  # None if the audit verified no entry.
     periods: list[AuditPeriod]
     release_count: int
     changed_releases: list[AuditRow]
+    exit_code: int = 0
+    version_count: int | None = None  # None in a history that did not record it.
 
 
 class MergeCall(Call):

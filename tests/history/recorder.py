@@ -67,12 +67,13 @@ class Recorder:
     def record_audit(
         self, site: str, invoked_at: float, report: JsonObject, is_quorum_up: bool = False
     ) -> None:
-        """With `is_quorum_up`, the report must cover every release delivered before `invoked_at`."""
+        """With `is_quorum_up`, the verdict must be proven."""
         rows = msgspec.convert(report["releases"], list[AuditRow])
         previous_rows, self._audit_rows[site] = self._audit_rows.get(site, []), rows
         changed_rows = [row for index, row in enumerate(rows) if previous_rows[index : index + 1] != [row]]
         fields = {"site": site, "is_quorum_up": is_quorum_up, "release_count": len(rows)}
         fields |= _get_interval(invoked_at) | {"changed_releases": changed_rows}
+        fields["version_count"] = len(report["versions"])
         self.write_event(msgspec.convert({**report, **fields}, AuditCall))
 
     def record_merge(self, invoked_at: float, result: JsonObject, is_quorum_up: bool = False) -> None:

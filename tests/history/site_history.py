@@ -11,6 +11,7 @@ from tests.history.site_log import LoggedRelease, SiteLog
 from tests.history.violations import Kind, ViolationList
 
 E = TypeVar("E", bound=Event)
+K = TypeVar("K")
 
 # A release's window and query name.
 Key = tuple[str, str]
@@ -46,12 +47,19 @@ class SiteHistory:
             if first is not release:
                 detail = f"release {release.entry.key} is logged at {first.index} and {release.index}"
                 violations.add(Kind.DOUBLE_CHARGED, detail)
-        # When each key was first requested, and first reported to a releaser as delivered.
+        # When each key was first requested, and first reported to a releaser as logged and as delivered.
         self.requested_at: dict[Key, float] = {}
+        self.acknowledged_at: dict[tuple[Key, str | None], float] = {}  # Also by payload digest.
         self.delivered_at: dict[Key, float] = {}
         for call in self.list_events(ReleaseCall):
             for row in call.releases:
                 store_minimum(self.requested_at, (call.window, row.query), call.invoked_at)
+                if row.is_acknowledged:
+                    store_minimum(
+                        self.acknowledged_at,
+                        ((call.window, row.query), row.payload_sha256),
+                        call.completed_at,
+                    )
                 if row.status == "delivered":
                     store_minimum(self.delivered_at, (call.window, row.query), call.completed_at)
 
@@ -106,5 +114,5 @@ class SiteHistory:
         return None
 
 
-def store_minimum(times: dict[Key, float], key: Key, time: float) -> None:
+def store_minimum(times: dict[K, float], key: K, time: float) -> None:
     times[key] = min(time, times.get(key, time))

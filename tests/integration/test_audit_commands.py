@@ -151,15 +151,31 @@ def test_concurrent_audits_during_releases_and_merges_all_pass_and_never_roll_ba
         assert [row["model_version"] for row in reports[-1]["releases"]] == [1, 1, 2, 2, 3, 3, 4, 4, 5, 5]
 
 
-def test_audit_reads_as_lag_without_a_quorum_and_is_unfinished_without_a_replica(cluster):
+def test_audit_is_incomplete_without_a_quorum_and_keeps_its_copy_without_a_replica(cluster):
     cluster.run_release()
     leader = cluster.wait_for_leader("site-0000-gate").name
     cluster.kill_nodes(*(name for name in cluster.list_members("site-0000-gate") if name != leader))
-    report = cluster.run_as("auditor", "audit", "--timeout", 10)
-    assert (report["ok"], report["state"], len(report["releases"])) == (True, "lagging", 2)
+    report = cluster.run_as("auditor", "audit", "--timeout", 10, expected_exit_code=75)
+    assert (report["ok"], report["state"], len(report["releases"])) == (False, "lagging", 2)
     cluster.kill_nodes(leader)
     later = cluster.run_as("auditor", "audit", "--timeout", 10, expected_exit_code=75)
     assert (later["violations"], later["releases"]) == ([], report["releases"])
+
+
+def test_audit_and_its_bundle_are_incomplete_while_the_model_log_is_down(cluster, tmp_path):
+    cluster.run_release()
+    cluster.run_as("operator", "model", "merge", "--label", "first")
+    cluster.kill_nodes(*cluster.list_members("model-log"))
+    bundle = tmp_path / "bundle"
+    report = cluster.run_as("auditor", "audit", "--timeout", 10, "--export", bundle, expected_exit_code=75)
+    verified = run_cli(
+        "verify", bundle, "--trust", cluster.get_config("trust"), "--json", expected_exit_code=75
+    )
+    for result in (report, verified.json):
+        assert (result["verdict"], [row["usage"] for row in result["releases"]]) == (
+            "incomplete",
+            ["unknown"] * 2,
+        )
 
 
 def test_timeout_interrupts_an_audit_whose_requests_each_finish_in_time(audited, monkeypatch, capsys):
@@ -195,7 +211,7 @@ def test_release_has_no_receipt_until_the_shard_returns(cluster):
             == "logged"
         )
     )
-    report = cluster.run_as("auditor", "audit", "--timeout", 10)
+    report = cluster.run_as("auditor", "audit", "--timeout", 10, expected_exit_code=75)
     assert report["state"] == "lagging"
     assert {row["delivery"] for row in report["releases"]} <= {"not-sent", "sent"}
     cluster.start_nodes(shard_nodes)
@@ -203,7 +219,7 @@ def test_release_has_no_receipt_until_the_shard_returns(cluster):
     assert {row["delivery"] for row in cluster.run_as("auditor", "audit")["releases"]} == {"delivered"}
 
 
-def test_watch_serves_metrics_and_prints_one_report_when_stopped(cluster):
+def test_watch_serves_metrics_reloads_on_sighup_and_prints_one_report_when_stopped(cluster):
     command = [sys.executable, "-m", "egressgate", "audit", "--watch", "--json", "--interval", "0.1"]
     command += ["--metrics-listen", "127.0.0.1:0", "--config", cluster.get_config("auditor")]
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
@@ -217,6 +233,8 @@ def test_watch_serves_metrics_and_prints_one_report_when_stopped(cluster):
                 return all(f"egressgate_audit_{sample}" in lines for sample in samples)
 
             wait_until(lambda: has_metrics("state_ok 1.0", "releases_total 0.0"))
+            process.send_signal(signal.SIGHUP)
+            assert "reloaded certificates\n" in process.stderr
             cluster.run_release()
             wait_until(lambda: has_metrics("state_ok 1.0", "releases_total 2.0", "undelivered_releases 0.0"))
         finally:

@@ -160,11 +160,11 @@ def test_withholding_gate_is_exposed_and_the_hidden_releases_are_listed(cluster,
     impostor.gate[0] = LogView(log.leaves, checkpoint["note"].encode(), log.ledger.roster_notes)
     hidden = cluster.run_release(0)["releases"]
 
-    report = run_against_impostor(cluster, GATE, impostor.routers[GATE_URLS[0]], "audit")
-    assert (report["state"], [finding["check"] for finding in report["violations"]]) == (
-        "withheld",
-        ["withheld-entries"],
+    report = run_against_impostor(
+        cluster, GATE, impostor.routers[GATE_URLS[0]], "audit", expected_exit_code=75
     )
+    assert (report["verdict"], report["is_site_log_current"]) == ("incomplete", False)
+    assert "stale-view" in [finding["check"] for finding in report["warnings"]]
     assert [row["payload_sha256"] for row in report["releases"][2:]] == [
         row["payload_sha256"] for row in hidden
     ]

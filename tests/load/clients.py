@@ -104,12 +104,11 @@ class SiteClients:
         return report
 
     async def run_audit(self, timeout_seconds: float, is_quorum_up: bool = False) -> AuditReport | None:
-        """Return None if the audit raised an error. A report without a reachable gate is not recorded."""
+        """Return None if the audit raised an error."""
         invoked_at = time.time()
         with record_failure(self._recorder, self.site):
             report = await self._auditor.run_audit(timeout_seconds)
-            if report.exit_code != UnavailableError.exit_code:
-                self._recorder.record_audit(self.site, invoked_at, msgspec.to_builtins(report), is_quorum_up)
+            self._recorder.record_audit(self.site, invoked_at, msgspec.to_builtins(report), is_quorum_up)
             return report
         return None
 

@@ -204,6 +204,14 @@ class FakeSite:
         self.model.append_version(self.origin, [msgspec.structs.replace(span, **changes)], label)
         self.model_checkpoint = self.witnessed_model_checkpoint = self.model.signer.sign_checkpoint()
 
+    def supply_weights(self) -> None:
+        """Log an init, which reads nothing from the site's log."""
+        cursor = self._cursors.get(0, 0)
+        span = UsageRange(start=cursor, end=cursor, root=self.log.tree.compute_root(cursor).hex())
+        self.model.signer.time_seconds = self.log.time_seconds
+        self.model.append_version(self.origin, [span], "supplied", kind="init", parent_version=0, recipe=None)
+        self.model_checkpoint = self.witnessed_model_checkpoint = self.model.signer.sign_checkpoint()
+
     def start_successor(self, last_witnessed: TreeHead | None = None) -> None:
         head = last_witnessed or TreeHead(self.log.tree.size, self.log.tree.compute_root().hex())
         generation = self.generation + 1

@@ -15,9 +15,11 @@ from pathlib import Path
 
 import msgspec
 
+from egressgate.audit.bundle_format import VerdictRecord
 from egressgate.audit.bundle_writer import write_bundle
+from egressgate.audit.conditions import assess_conditions
 from egressgate.audit.config import AuditorConfig
-from egressgate.audit.findings import Assessment, AuditState, Finding
+from egressgate.audit.findings import Assessment, AuditState, Coverage, Finding
 from egressgate.audit.history import create_site_history
 from egressgate.audit.journal_reader import JournalReader
 from egressgate.audit.model_reader import ModelReader
@@ -25,7 +27,7 @@ from egressgate.audit.peers import Peers
 from egressgate.audit.periods import assess_recoveries
 from egressgate.audit.release_detail import ReleaseDetail, describe_release
 from egressgate.audit.report import AuditReport
-from egressgate.audit.report_builder import VerifiedRecords, build_report, summarize_findings
+from egressgate.audit.report_builder import VerifiedRecords, build_report
 from egressgate.audit.site_reader import SiteReader
 from egressgate.audit.store import AuditStore
 from egressgate.audit.usage import assess_usage, find_merged_position, list_versions
@@ -37,6 +39,7 @@ from egressgate.transport.config import load_config, load_signing_key
 from egressgate.transport.environment import HttpClient
 from egressgate.transport.files import open_output_file
 from egressgate.transport.http_client import create_internal_client, create_outbound_client
+from egressgate.transport.tls import ReloadableContext
 
 QUORUM_TIMEOUT_SECONDS = 10.0
 
@@ -51,6 +54,7 @@ class AuditStatus(msgspec.Struct, frozen=True, kw_only=True):
     tree_size: int
     delivered_size: int
     model_version: int
+    unread_entry_count: int
 
 
 class Auditor:
@@ -77,7 +81,8 @@ class Auditor:
         self._journals = JournalReader(self._site, self._store, self._peers, config.gate_urls)
         self._records = VerifiedRecords(site, self._site.receipts, self._model.history)
         self._lock = asyncio.Lock()
-        self._cross_check_findings = Assessment()
+        detail = "the audit has not finished comparing the gate, the witnesses, the shard and the model log"
+        self._cross_check_findings = Assessment(lags=[Finding("unfinished", detail)])
         self._cross_check_time: float | None = None  # The loop time at which the next one is due.
         self._status: AuditStatus | None = None
         try:
@@ -90,7 +95,7 @@ class Auditor:
         self._store.close()
 
     async def run_audit(self, timeout_seconds: float = QUORUM_TIMEOUT_SECONDS) -> AuditReport:
-        """Read and compare every view. With quorums up, the report covers all that preceded the call."""
+        """Read and compare every view. A proven report covers all that preceded the call."""
         async with self._lock:
             await self._cross_check(timeout_seconds)
             return self.build_report()
@@ -98,7 +103,8 @@ class Auditor:
     async def poll(self, timeout_seconds: float = QUORUM_TIMEOUT_SECONDS) -> AuditStatus:
         """Verify what is new at the gate. If nothing is, this is one small request and no disk access.
 
-        About once in `cross_check_interval_seconds`, a poll compares all the other views too.
+        About once in `cross_check_interval_seconds`, a poll compares all the other views too. The state is
+        `lagging` until that, or `run_audit`, has finished once.
         """
         async with self._lock:
             now = asyncio.get_running_loop().time()
@@ -114,7 +120,9 @@ class Auditor:
 
     def build_report(self) -> AuditReport:
         """Return what has been verified so far, without any request."""
-        return build_report(self._records, self._summarize_findings(), self._journals.traffic)
+        return build_report(
+            self._records, self._collect_findings(), self._get_coverage(), self._journals.traffic
+        )
 
     def describe_release(self, index: int, generation: int | None = None) -> ReleaseDetail:
         """Return one verified release. `generation` defaults to the newest."""
@@ -123,17 +131,15 @@ class Auditor:
         return describe_release(self._records, self._store, report, index, generation)
 
     def export_bundle(self, path: Path) -> None:
-        """Write everything that has been verified so far as an evidence bundle."""
-        site, model = self._records.site, self._records.model
-        if not site.copies:
+        """Write everything that has been verified so far as an evidence bundle, with its verdict."""
+        if not self._records.site.copies:
             raise UnavailableError("no part of the site log has been verified, so there is nothing to export")
-        if self._cross_check_findings.state != "violation" and (
-            lags := assess_usage(site, model, False).lags
-        ):
-            raise UnavailableError(f"a bundle would be incomplete: {lags[0].detail}")
+        verdict = VerdictRecord.from_assessment(self._collect_findings(), self._get_coverage())
         with open_output_file(path) as file:
             forks = list(self._store.read_evidence().values())
-            write_bundle(file, self._records, self._store.read_leaves, forks, self._peers.signing_key)
+            write_bundle(
+                file, self._records, self._store.read_leaves, forks, verdict, self._peers.signing_key
+            )
 
     async def pull_model(
         self, version: int | None = None, timeout_seconds: float = QUORUM_TIMEOUT_SECONDS
@@ -181,7 +187,7 @@ class Auditor:
             # 3. The gate must now serve everything that they showed.
             await self._site.reconcile_witnesses(reports, timeout_seconds)
             await self._site.wait_for_position(find_merged_position(model), timeout_seconds)
-            findings.merge(assess_usage(site, model, self._site.is_current))
+            findings.merge(assess_usage(site, model, self._site.is_confirmed))
             # 4. The journals come last, so that they cover every receipt.
             findings.merge(await self._journals.reconcile_journals(timeout_seconds))
             findings.merge(self._model.assess_view())
@@ -200,45 +206,59 @@ class Auditor:
             model_check.cancel()
         return reports, findings
 
-    def _summarize_findings(self) -> AuditReport:
+    def _collect_findings(self) -> Assessment:
         assessment = Assessment(violations=self._store.list_forks())
         assessment.merge(self._site.assess_view())
         assessment.merge(self._cross_check_findings)
         assessment.merge(assess_recoveries(self._records.site))
         assessment.merge(assess_recoveries(self._records.model))
-        has_view = self._site.is_reachable and bool(self._records.site.copies)
-        # A gate that loses its quorum in mid-release cannot serve what the witnesses just cosigned. That is
-        # reported as lag only if the shard answers, and holds none of those entries.
-        may_omit_deliveries = self._site.has_unread_entries and not self._site.is_mirror_read
-        return summarize_findings(assessment, is_finished=has_view and not may_omit_deliveries)
+        assessment.merge(assess_conditions(self._records))
+        if assessment.state == "ok" and not self._records.site.copies:
+            assessment.lags.append(Finding("unavailable", "gate: the site log has no witnessed entry yet"))
+        return assessment
+
+    def _get_coverage(self) -> Coverage:
+        return Coverage(
+            is_site_log_current=self._site.is_confirmed,
+            is_model_log_current=self._model.is_confirmed,
+            unread_entry_count=self._site.unread_entry_count + self._model.unread_entry_count,
+        )
 
     def _build_status(self) -> AuditStatus:
-        verdict = self._summarize_findings()
+        assessment = self._collect_findings()
         generation, size = self._records.site.position
         return AuditStatus(
-            state=verdict.state,
-            violations=verdict.violations,
-            warnings=verdict.warnings,
+            state=assessment.state,
+            violations=assessment.violations,
+            warnings=assessment.list_warnings(),
             generation=generation,
             tree_size=size,
             delivered_size=self._records.receipts.get_delivered_size(generation),
             model_version=len(list_versions(self._records.model)),
+            unread_entry_count=self._get_coverage().unread_entry_count,
         )
 
 
 @asynccontextmanager
-async def open_auditor(config: AuditorConfig) -> AsyncIterator[Auditor]:
-    """Yield an auditor with its own HTTPS connections, which stay open between polls."""
+async def open_auditor(
+    config: AuditorConfig, tls_contexts: list[ReloadableContext] | None = None
+) -> AsyncIterator[Auditor]:
+    """Yield an auditor with its own HTTPS connections, which stay open between polls.
+
+    Their contexts are appended to `tls_contexts`, so that the caller can reload the certificates.
+    """
     async with (
         create_internal_client(config.tls, ["gate"]) as gate_http,
         create_outbound_client(config.outbound) as outbound_http,
     ):
+        if tls_contexts is not None:
+            tls_contexts += [gate_http.context, outbound_http.context]
         with closing(Auditor(config, gate_http, outbound_http)) as auditor:
             yield auditor
 
 
 def _raise_first_finding(assessment: Assessment, is_lag_fatal: bool) -> None:
-    for finding in assessment.violations + assessment.withheld:
+    for finding in assessment.violations:
         raise VerificationError(finding.check, finding.detail)
     for finding in assessment.upgrades:
         raise UpgradeNeededError(finding.detail)

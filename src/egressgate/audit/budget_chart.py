@@ -65,7 +65,7 @@ def build_budget_chart(report: AuditReport) -> BudgetChart | None:
         # A cap is labelled where it changes, if the label fits. The table below the chart has all of them.
         labelled = next((shape for shape in reversed(shapes) if shape.has_label), None)
         has_label = labelled is None or (
-            labelled.period.epsilon != period.epsilon
+            labelled.period.cap_epsilon != period.cap_epsilon
             and labelled.left + LABEL_WIDTH <= left <= RIGHT - LABEL_WIDTH
         )
         shapes.append(

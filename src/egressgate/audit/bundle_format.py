@@ -1,15 +1,16 @@
 """The evidence bundle: one JSON record on each line. `docs/auditing.md` specifies it."""
 
-from typing import Literal
+from typing import Self
 
 import msgspec
 
 from egressgate.audit.evidence import ForkEvidence
+from egressgate.audit.findings import Assessment, Coverage, Finding
 from egressgate.ledger.canonical import Count, Digest
 from egressgate.ledger.statement import Statement
 
 BUNDLE_TYPE = "egressgate/bundle"
-BUNDLE_FORMAT = 1
+BUNDLE_FORMAT = 2  # Format 1 has no `VerdictRecord`.
 MAX_LINE_BYTES = 16 * 2**20
 
 
@@ -18,7 +19,7 @@ class _Record(msgspec.Struct, frozen=True, forbid_unknown_fields=True, tag_field
 
 
 class HeaderRecord(_Record, frozen=True, tag=BUNDLE_TYPE):
-    format: Literal[1] = 1
+    format: int = BUNDLE_FORMAT
 
 
 class LeafRecord(_Record, frozen=True, tag="leaf"):
@@ -52,6 +53,27 @@ class ModelCheckpointRecord(_Record, frozen=True, tag="model-checkpoint"):
     note: str
 
 
+class VerdictRecord(_Record, frozen=True, tag="verdict"):
+    """What the exporting audit found. A verifier adds these findings to its own, so they cannot hide one."""
+
+    violations: list[Finding]
+    upgrades: list[Finding]
+    lags: list[Finding]
+    warnings: list[Finding]
+    coverage: Coverage
+
+    @classmethod
+    def from_assessment(cls, assessment: Assessment, coverage: Coverage) -> Self:
+        # A finding with a file of evidence is exported as that evidence, which verifies by itself.
+        violations = [finding for finding in assessment.violations if finding.evidence_file is None]
+        return cls(violations, assessment.upgrades, assessment.lags, assessment.warnings, coverage)
+
+    def convert_to_assessment(self) -> Assessment:
+        return Assessment(
+            violations=self.violations, upgrades=self.upgrades, lags=self.lags, warnings=self.warnings
+        )
+
+
 class SealRecord(_Record, frozen=True, tag="seal"):
     """The last line."""
 
@@ -59,7 +81,13 @@ class SealRecord(_Record, frozen=True, tag="seal"):
 
 
 Record = (
-    LeafRecord | CheckpointRecord | ReceiptRecord | ModelEntryRecord | ModelCheckpointRecord | ForkEvidence
+    LeafRecord
+    | CheckpointRecord
+    | ReceiptRecord
+    | ModelEntryRecord
+    | ModelCheckpointRecord
+    | ForkEvidence
+    | VerdictRecord
 )
 
 

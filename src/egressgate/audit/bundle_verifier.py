@@ -10,8 +10,9 @@ import msgspec
 
 from egressgate.audit import bundle_format as records
 from egressgate.audit.bundle_writer import build_seal
-from egressgate.audit.evidence import EVIDENCE_TYPE, ForkEvidence, verify_evidence
-from egressgate.audit.findings import Assessment, Finding
+from egressgate.audit.conditions import assess_conditions
+from egressgate.audit.evidence import EVIDENCE_FORMAT, EVIDENCE_TYPE, ForkEvidence, verify_evidence
+from egressgate.audit.findings import Assessment, Coverage, Finding
 from egressgate.audit.history import create_site_history
 from egressgate.audit.periods import assess_recoveries
 from egressgate.audit.receipts import ReceiptIndex
@@ -54,14 +55,21 @@ def _verify_stream(file: BinaryIO, trust: Trust) -> AuditReport:
         header = msgspec.json.decode(first_line, type=_FirstLine)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise FormatError("the file is neither an evidence bundle nor fork evidence") from error
-    if header.format > records.BUNDLE_FORMAT:
+    if header.format > (EVIDENCE_FORMAT if header.type == EVIDENCE_TYPE else records.BUNDLE_FORMAT):
         raise UpgradeNeededError(f"upgrade needed: the file has format {header.format}")
     if header.type == EVIDENCE_TYPE and not file.read(1):
         evidence = decode_canonical(first_line.rstrip(), ForkEvidence)
         return summarize_findings(Assessment(violations=[verify_evidence(evidence, trust)]))
-    if first_line != records.encode_record(records.HeaderRecord()):
+    if header.format < 1 or first_line != records.encode_record(records.HeaderRecord(header.format)):
         raise FormatError("the first line is not the header of an evidence bundle")
-    return _BundleVerifier(file, first_line, trust).verify_bundle()
+    return _BundleVerifier(file, first_line, trust).verify_bundle(header.format)
+
+
+def _create_unknown_verdict() -> records.VerdictRecord:
+    detail = (
+        "a bundle of format 1 does not state whether its audit was complete, so either log may have had more"
+    )
+    return records.VerdictRecord([], [], [], [Finding("no-verdict", detail)], Coverage())
 
 
 class _BundleVerifier:
@@ -77,7 +85,7 @@ class _BundleVerifier:
         self._group = next(self._groups, None)
         self._is_group_taken = False
 
-    def verify_bundle(self) -> AuditReport:
+    def verify_bundle(self, bundle_format: int) -> AuditReport:
         site, model = self._records.site, self._records.model
         # 1. Each generation replays under the ledger's rules, up to a witnessed checkpoint.
         receipt_notes = {}
@@ -91,16 +99,26 @@ class _BundleVerifier:
         if self._is_next(records.ModelEntryRecord):
             self._verify_model_log()
         forks = [verify_evidence(evidence, self._trust) for evidence in self._take_group(ForkEvidence)]
+        verdicts = list(itertools.islice(self._take_group(records.VerdictRecord), 2))
         if not self._is_next(None):
             raise VerificationError("bundle-order", "a record is outside its section")
-        # 4. The usage records match the site log, and each recovery names the right checkpoint.
-        assessment = assess_usage(site, model, is_site_current=True)
+        # 4. The site's auditor sealed exactly these records, with one verdict.
+        self._verify_seal(len(forks))
+        if len(verdicts) != (bundle_format > 1):
+            detail = f"a bundle of format {bundle_format} cannot have {len(verdicts)} verdict records"
+            raise VerificationError("bundle-verdict", detail)
+        verdict = verdicts[0] if verdicts else _create_unknown_verdict()
+        assessment = verdict.convert_to_assessment()
+        if not model.copies:
+            detail = "the bundle has no model log, so it is unknown which versions used the releases"
+            assessment.lags.append(Finding("model-log-missing", detail))
+        # 5. The usage records match the site log, and each recovery names the right checkpoint.
+        assessment.merge(assess_usage(site, model, verdict.coverage.is_site_log_current))
         assessment.merge(assess_recoveries(site))
         assessment.merge(assess_recoveries(model))
+        assessment.merge(assess_conditions(self._records))
         assessment.violations += forks
-        # 5. The site's auditor sealed exactly these records.
-        self._verify_seal(len(forks))
-        return build_report(self._records, summarize_findings(assessment), traffic=None)
+        return build_report(self._records, assessment, verdict.coverage, traffic=None)
 
     def _verify_generation(self) -> int:
         site = self._records.site

@@ -1,6 +1,7 @@
 """Exports the auditor's verified records as an evidence bundle."""
 
 import hashlib
+import itertools
 from collections.abc import Callable, Iterator
 from typing import BinaryIO
 
@@ -25,13 +26,14 @@ def write_bundle(
     source: VerifiedRecords,
     read_leaves: LeafReader,
     forks: list[ForkEvidence],
+    verdict: records.VerdictRecord,
     key: SigningKey,
 ) -> None:
     log = source.site.newest_copy
     if log is None or key.verifier.encode() not in log.state.chain.roster.auditor_keys:
         raise InputError(f"the verified roster does not list {key.verifier.name}, so it cannot seal a bundle")
     digest = hashlib.sha256()
-    for record in _list_records(source, read_leaves, forks):
+    for record in itertools.chain(_list_records(source, read_leaves), forks, [verdict]):
         line = records.encode_record(record)
         digest.update(line)
         file.write(line)
@@ -51,9 +53,7 @@ def build_seal(source: VerifiedRecords, newest: SiteCopy, fork_count: int, sha25
     )
 
 
-def _list_records(
-    source: VerifiedRecords, read_leaves: LeafReader, forks: list[ForkEvidence]
-) -> Iterator[msgspec.Struct]:
+def _list_records(source: VerifiedRecords, read_leaves: LeafReader) -> Iterator[msgspec.Struct]:
     yield records.HeaderRecord()
     for generation, log in source.site.copies.items():
         for leaf in read_leaves("site", generation, 0, log.size):
@@ -70,4 +70,3 @@ def _list_records(
                 tuple(node_hash.hex() for node_hash in item.proof),
             )
         yield records.ModelCheckpointRecord(model_log.checkpoint.decode())
-    yield from forks

@@ -8,16 +8,18 @@ import msgspec
 from egressgate.audit.report import AuditReport, ReleaseRow
 
 _FORMULA_PREFIXES = ("=", "+", "-", "@")
+# Scripts may read columns by position, so a new column goes last.
+_COLUMNS = (*(name for name in ReleaseRow.__struct_fields__ if name != "usage"), "model_label", "usage")
 
 
 def render_csv(report: AuditReport) -> str:
     labels = {row.version: row.label for row in report.versions}
     output = io.StringIO()
     writer = csv.writer(output)
-    writer.writerow([*ReleaseRow.__struct_fields__, "model_label"])
+    writer.writerow(_COLUMNS)
     for row in report.releases:
-        cells = [*msgspec.to_builtins(row).values(), labels.get(row.model_version or 0)]
-        writer.writerow(map(escape_cell, cells))
+        cells = msgspec.to_builtins(row) | {"model_label": labels.get(row.model_version or 0)}
+        writer.writerow(escape_cell(cells[column]) for column in _COLUMNS)
     return output.getvalue()
 
 

@@ -12,6 +12,7 @@ from egressgate.tlog.checkpoint import Checkpoint, parse_checkpoint
 from egressgate.tlog.merkle import SubtreeReader, build_consistency_proof, compute_root, verify_consistency
 from egressgate.tlog.note import parse_note
 
+EVIDENCE_FORMAT = 1
 EVIDENCE_TYPE = "egressgate/fork-evidence"
 
 

@@ -7,7 +7,8 @@ import msgspec
 from egressgate.errors import VerificationError
 
 # In increasing order of severity.
-AuditState = Literal["ok", "lagging", "upgrade-needed", "withheld", "violation"]
+AuditState = Literal["ok", "lagging", "upgrade-needed", "violation"]
+Verdict = Literal["proven", "incomplete", "violated"]
 LogName = Literal["site", "model"]
 
 
@@ -31,11 +32,18 @@ class View(msgspec.Struct, frozen=True, kw_only=True):
     detail: str | None = None  # Why the view is missing or incomplete.
 
 
+class Coverage(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """Whether the verified copies are complete. What a copy that is not current lacks is unknown."""
+
+    is_site_log_current: bool = False
+    is_model_log_current: bool = False
+    unread_entry_count: int = 0  # Entries of both logs that provably exist, and that the copies lack.
+
+
 class Assessment(msgspec.Struct, kw_only=True):
     """Findings by consequence. Only `warnings` leave the state unchanged."""
 
     violations: list[Finding] = []
-    withheld: list[Finding] = []  # A log's own servers do not show entries that provably exist.
     upgrades: list[Finding] = []
     lags: list[Finding] = []  # A view is old or missing, and nothing contradicts the verified copy.
     warnings: list[Finding] = []
@@ -45,11 +53,13 @@ class Assessment(msgspec.Struct, kw_only=True):
     def state(self) -> AuditState:
         if self.violations:
             return "violation"
-        if self.withheld:
-            return "withheld"
         if self.upgrades:
             return "upgrade-needed"
         return "lagging" if self.lags else "ok"
+
+    def list_warnings(self) -> list[Finding]:
+        """Return every finding that is not a violation, the most severe first."""
+        return self.upgrades + self.lags + self.warnings
 
     def merge(self, other: "Assessment") -> None:
         for field in self.__struct_fields__:

@@ -1,12 +1,16 @@
 """Extends the auditor's durable copy of one log to the checkpoints that other parties show."""
 
 from collections.abc import AsyncIterator, Awaitable, Callable
-from typing import Generic
+from contextlib import suppress
+from typing import Generic, Literal
+
+import msgspec
 
 from egressgate.audit.evidence import ForkError, build_evidence, read_checkpoint, verify_log_signatures
-from egressgate.audit.history import Copy, LogHistory
-from egressgate.audit.store import AuditStore, StoreUnavailableError
+from egressgate.audit.history import Copy, LogHistory, Position
+from egressgate.audit.store import AuditStore, RecordKind, StoreUnavailableError
 from egressgate.errors import UnavailableError, VerificationError
+from egressgate.ledger.chain import RosterNotes, verify_chain
 from egressgate.ledger.log_state import Leaf
 from egressgate.tlog.checkpoint import Checkpoint
 from egressgate.tlog.keys import VerifierKey
@@ -22,12 +26,21 @@ PageReader = Callable[[int, int], Awaitable[list[Leaf]]]
 """Return a prefix of the leaves from `start` up to `end`."""
 
 
+class UnreadCheckpoint(msgspec.Struct, frozen=True, kw_only=True):
+    """Stored proof that entries exist beyond the copy. It outlasts the party that showed it."""
+
+    format: Literal[1] = 1
+    note: bytes
+    roster_notes: RosterNotes  # The keys that signed `note` may be newer than those of the copy.
+
+
 class LogFollower(Generic[Copy]):
     """An entry reaches `history` only after it is verified and durable, so no report shows less later."""
 
     def __init__(self, history: LogHistory[Copy], store: AuditStore) -> None:
         self.history = history
         self._store = store
+        self._unread_kind: RecordKind = "site-checkpoint" if history.name == "site" else "model-checkpoint"
 
     def load_stored(self) -> None:
         """Verify and adopt whatever the state directory holds beyond `history`."""
@@ -44,7 +57,10 @@ class LogFollower(Generic[Copy]):
                 self.history.adopt_candidate(generation, candidate)
 
     def compare_checkpoint(self, generation: int, note: bytes) -> Checkpoint:
-        """Return the checkpoint if it is a prefix of the copy, or is beyond it and signed by the log."""
+        """Return the checkpoint if it is a prefix of the copy, or is beyond it and signed by the log.
+
+        One beyond the copy is stored for `find_known_position`.
+        """
         checkpoint = read_checkpoint(note)
         if self.history.has_checkpoint(generation, checkpoint):
             return checkpoint
@@ -53,9 +69,38 @@ class LogFollower(Generic[Copy]):
             raise VerificationError("checkpoint-origin", f"the checkpoint is not of generation {generation}")
         if log is None or checkpoint.size > log.size:
             # Keys that the copy has revoked cannot speak for later entries.
-            return verify_log_signatures(chain, note, log.state.chain.roster.epoch if log else 0)
+            verify_log_signatures(chain, note, log.state.chain.roster.epoch if log else 0)
+            data = msgspec.msgpack.encode(UnreadCheckpoint(note=note, roster_notes=chain.notes))
+            self._store.add_records(self._unread_kind, [(generation, checkpoint.size, data)])
+            return checkpoint
         verify_log_signatures(chain, note)
         raise ForkError(build_evidence(self.history.name, chain, note, log.checkpoint, log.read_subtree))
+
+    def find_known_position(self) -> Position:
+        """Return the largest position that any audit with this state directory has proven to exist.
+
+        A stored checkpoint is deleted once the copy covers it, refutes it or revokes its keys. A refuted one
+        becomes fork evidence.
+        """
+        known = self.history.position
+        for generation, size, data in reversed(self._store.list_records(self._unread_kind)):
+            try:
+                unread = msgspec.msgpack.decode(data, type=UnreadCheckpoint)
+                chain = verify_chain(unread.roster_notes)
+                verify_log_signatures(chain, unread.note)
+            except (msgspec.DecodeError, VerificationError) as error:
+                raise self._store.create_corruption_error(error) from error
+            self.history.add_chain(chain)
+            try:
+                if (position := (generation, self.compare_checkpoint(generation, unread.note).size)) > known:
+                    known = position
+                    continue
+            except ForkError as error:
+                self._store.save_evidence(error.evidence)
+            except VerificationError:
+                pass  # The copy has revoked the keys that signed it.
+            self._store.delete_record(self._unread_kind, generation, size)
+        return known
 
     async def follow_checkpoint(self, generation: int, note: bytes, read_page: PageReader) -> int:
         """Make the copy cover the checkpoint `note`, and return its size."""
@@ -71,6 +116,10 @@ class LogFollower(Generic[Copy]):
                     return size
             except VerificationError:
                 await self._find_fork(generation, note, read_page)
+                raise
+            except UnavailableError:
+                with suppress(VerificationError):
+                    self.compare_checkpoint(generation, note)
                 raise
         raise StoreUnavailableError(f"other audits kept extending the state in {self._store.directory}")
 

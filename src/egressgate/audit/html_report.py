@@ -27,6 +27,7 @@ def render_html(report: AuditReport, selection: ReleaseFilter) -> str:
         "epsilon": wording.format_epsilon,
         "versions": wording.format_versions,
         "counted": wording.format_count,
+        "cap": wording.describe_cap,
     }
     rows = [
         (
@@ -44,13 +45,21 @@ def render_html(report: AuditReport, selection: ReleaseFilter) -> str:
         )
         for row in reversed(selection.filter_report(report).releases)
     ]
+    delivered = [row for row in report.releases if row.delivery == "delivered"]
     return environment.from_string(template).render(
         report=report,
         verdict=wording.describe_verdict(report),
         chart=build_budget_chart(report),
         selection=selection.describe_selection(),
         rows=rows,
-        delivered_count=sum(row.delivery == "delivered" for row in report.releases),
+        delivered=delivered,
+        undelivered_counts=wording.list_undelivered_counts(report.releases),
+        unmerged_counts=wording.list_unmerged_counts(report.releases),
+        origins={
+            row.version: wording.describe_supplied_weights(report, row.version)
+            for row in report.versions
+            if row.supplied_in_version == row.version
+        },
         merged_count=sum(row.release_count for row in report.versions),
         view_sizes={(view.log, view.name): view.size for view in report.views},
         style=style,

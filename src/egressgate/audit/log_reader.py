@@ -1,4 +1,4 @@
-"""Follows a log's own replicas, and tells a lagging view from a frozen or withholding log."""
+"""Follows a log's own replicas, and compares what they serve with what provably exists."""
 
 import asyncio
 from abc import ABC, abstractmethod
@@ -9,17 +9,12 @@ from egressgate.audit.follower import LogFollower
 from egressgate.audit.history import Copy, LogHistory, Position
 from egressgate.audit.peers import NODE_TIMEOUT_SECONDS, Peers, record_failure
 from egressgate.audit.store import AuditStore
-from egressgate.audit.witnesses import WitnessReports, compare_witnesses, read_witnesses
+from egressgate.audit.witnesses import WitnessReports, compare_witnesses
 from egressgate.errors import UnavailableError
 
 Head = TypeVar("Head")
 
 RETRY_INTERVAL_SECONDS = 0.1
-# Witnesses cosign a checkpoint before the replicas store it, so they are briefly ahead in normal operation.
-# A log with a quorum gets this long to close the gap, even across an election.
-CATCH_UP_TIMEOUT_SECONDS = 10.0
-# A log without a quorum cannot close it. It is lagging at first, and frozen after this long.
-FROZEN_TIMEOUT_SECONDS = 300.0
 
 
 class LogReader(ABC, Generic[Copy, Head]):
@@ -34,20 +29,18 @@ class LogReader(ABC, Generic[Copy, Head]):
         self._peers = peers
         self._read_findings = Assessment()
         self._witness_findings = Assessment()
+        self._has_witness_quorum = False  # It reported at the last `reconcile_witnesses`.
         self._quorum_finding: Finding | None = None
         self._last_head: Head | None = None
-        self._claimed: Position = (0, 0)  # The last head, whether or not its entries were served.
         self._served: Position = (0, 0)
         self._target: Position = (0, 0)  # What provably exists, so the replicas must serve it.
-        self._unserved: tuple[Position, float] | None = None  # The oldest missed target, and its loop time.
-        self._is_withholding = False
 
     @abstractmethod
     async def _read_head(self, is_linearizable: bool, timeout_seconds: float) -> Head: ...
 
     @abstractmethod
     async def _follow_head(self, head: Head, findings: Assessment, timeout_seconds: float) -> None:
-        """Verify and store what `head` announces. Set `_claimed` before, and `_served` after."""
+        """Verify and store what `head` announces. Then set `_served`."""
 
     @property
     def is_current(self) -> bool:
@@ -55,9 +48,15 @@ class LogReader(ABC, Generic[Copy, Head]):
         return self.has_quorum and self._read_findings.state == "ok" and self._served >= self._target
 
     @property
-    def has_unread_entries(self) -> bool:
-        """Whether entries are known to exist that no party has served, so that a report omits them."""
-        return self.history.position < self._target
+    def is_confirmed(self) -> bool:
+        """Whether the copy is current by the word of both the log's quorum and its witnesses."""
+        return self.is_current and self._has_witness_quorum
+
+    @property
+    def unread_entry_count(self) -> int:
+        """How many entries provably exist that no party has served, so that a report omits them."""
+        generation, size = self._target
+        return size - self.history.get_size(generation) if self.history.position < self._target else 0
 
     async def poll_head(self, timeout_seconds: float) -> bool:
         """Ask one replica for its head, and follow it if it changed. Return whether anything did."""
@@ -87,39 +86,30 @@ class LogReader(ABC, Generic[Copy, Head]):
                 return
         await self._apply_head(head, timeout_seconds)
 
-    async def wait_for_position(self, position: Position, timeout_seconds: float) -> bool:
-        """Refresh until the replicas serve `position`. Return False if they had a quorum and did not."""
+    async def wait_for_position(self, position: Position, timeout_seconds: float) -> None:
+        """Refresh until the replicas serve `position` or lose their quorum, for up to `timeout_seconds`."""
         loop = asyncio.get_running_loop()
-        deadline = loop.time() + CATCH_UP_TIMEOUT_SECONDS
+        deadline = loop.time() + timeout_seconds
         delay_seconds = 0.0
         while self._served < position and self.has_quorum and not self._is_unreadable():
-            if loop.time() >= deadline:
-                return False
             await asyncio.sleep(delay_seconds)
+            is_last_attempt = loop.time() >= deadline
             await self.refresh_view(timeout_seconds)
-            delay_seconds = min(2 * delay_seconds + RETRY_INTERVAL_SECONDS, 1.0)
-        return True
+            if is_last_attempt:
+                return
+            delay_seconds = min(2 * delay_seconds + RETRY_INTERVAL_SECONDS, 1.0, deadline - loop.time())
 
     async def reconcile_witnesses(self, reports: WitnessReports | None, timeout_seconds: float) -> None:
-        """Require the replicas to serve everything that `reports` and the copy prove to exist."""
-        proven = max(self.history.position, self._claimed)
-        target = max(proven, compare_witnesses(reports, self.follower, self._store).position)
-        is_overdue = not await self.wait_for_position(target, timeout_seconds)
-        if is_overdue:
-            # An honest log cannot finish a checkpoint if the witnesses went down in the meantime.
-            reports = await read_witnesses(self._peers, self.follower, timeout_seconds)
-        # The copy has grown since the first comparison, so more of the reports can now be checked.
-        comparison = compare_witnesses(reports, self.follower, self._store)
-        self._witness_findings = comparison.assessment
-        self._target = min(target, max(proven, comparison.position))
+        """Wait for the replicas to serve everything that `reports` and the state directory prove to exist.
 
-        now = asyncio.get_running_loop().time()
-        if self._served >= self._target or self._is_unreadable():
-            self._unserved, self._is_withholding = None, False
-            return
-        if self._unserved is None or self._served >= self._unserved[0]:
-            self._unserved, self._is_withholding = (self._target, now), False
-        self._is_withholding |= is_overdue or now - self._unserved[1] >= FROZEN_TIMEOUT_SECONDS
+        A gap that remains is lag, however long it lasts. Witnesses cosign a checkpoint before the replicas
+        store it, so a log that cannot receive their replies looks the same as one that hides entries.
+        """
+        self._target = self._compare_witnesses(reports)
+        if self._has_witness_quorum:  # Without one, a log cannot finish a checkpoint.
+            await self.wait_for_position(self._target, timeout_seconds)
+        # The copy has grown since the first comparison, so more of the checkpoints can now be checked.
+        self._target = min(self._target, self._compare_witnesses(reports))
 
     def assess_view(self) -> Assessment:
         assessment = Assessment()
@@ -132,16 +122,27 @@ class LogReader(ABC, Generic[Copy, Head]):
         assessment.merge(self._witness_findings)
         if self._quorum_finding is not None and self.is_reachable:
             assessment.lags.append(self._quorum_finding)
-        if self._served < self._target and not self._is_unreadable():
+        known = _describe_position(self._target)
+        if self.is_reachable and self._served < self._target and not self._is_unreadable():
             detail = (
-                f"the {self.role} serves {_describe_position(self._served)}, but "
-                f"{_describe_position(self._target)} are known to exist"
+                f"the {self.role} serves {_describe_position(self._served)}, but {known} are known to exist"
             )
-            if self._is_withholding and self._unserved is not None and self._served < self._unserved[0]:
-                assessment.withheld.append(Finding("withheld-entries", detail))
-            else:
-                assessment.lags.append(Finding("stale-view", detail))
+            assessment.lags.append(Finding("stale-view", detail))
+        if self.unread_entry_count:
+            detail = (
+                f"the {self.history.name} log has {known}, and the last {self.unread_entry_count} could not "
+                "be read"
+            )
+            assessment.lags.append(Finding("unread-entries", detail))
         return assessment
+
+    def _compare_witnesses(self, reports: WitnessReports | None) -> Position:
+        """Return the largest position that is proven to exist."""
+        self._witness_findings = compare_witnesses(reports, self.follower, self._store)
+        self._has_witness_quorum = reports is not None and not self._witness_findings.lags
+        with record_failure(self._witness_findings, "a stored checkpoint", self._store):
+            return self.follower.find_known_position()
+        return self.history.position
 
     async def _apply_head(self, head: Head, timeout_seconds: float) -> None:
         findings = Assessment()

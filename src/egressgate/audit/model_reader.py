@@ -2,7 +2,6 @@
 
 from collections.abc import Sequence
 
-from egressgate.audit.evidence import read_checkpoint
 from egressgate.audit.findings import Assessment
 from egressgate.audit.history import SiteHistory
 from egressgate.audit.log_reader import LogReader
@@ -59,15 +58,9 @@ class ModelReader(LogReader[ModelCopy, model_log.ModelHead]):
             page = await await_reply(client.call(model_log.READ_LINEAGE, request, timeout_seconds))
             return [convert_to_leaf(item) for item in page.items]
 
-        self._claimed = (0, read_checkpoint(head.checkpoint).size)
         if head.roster_notes:
             self.history.add_chain(verify_chain(head.roster_notes))
-        await self.follower.follow_checkpoint(0, head.checkpoint, read_page)
-        self._served = self._claimed
-
-    def _is_unreadable(self) -> bool:
-        # An honest model log refuses a reader whose roster chain or key is outdated, so that is only lag.
-        return super()._is_unreadable() or self._claimed > self._served
+        self._served = (0, await self.follower.follow_checkpoint(0, head.checkpoint, read_page))
 
     def _get_signed_client(self) -> tuple[GroupClient, RosterNotes]:
         """Return the client for signed requests, and the site's chain, which authorizes them."""

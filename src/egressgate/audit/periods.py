@@ -23,6 +23,7 @@ class PeriodRow(msgspec.Struct, kw_only=True):
     rho_cap: int
     highest_rho_cap: int
     rho_spent: int
+    cap_epsilon: float  # Of `rho_cap`. It is below `epsilon` if the owner lowered the cap.
     epsilon_spent: float = 0.0
     release_count: int = 0
     payload_size_bytes: int = 0
@@ -42,7 +43,7 @@ class PeriodRow(msgspec.Struct, kw_only=True):
         if other.highest_rho_cap > self.highest_rho_cap:
             self.epsilon, self.delta, self.highest_rho_cap = other.epsilon, other.delta, other.highest_rho_cap
         self.rho_cap = self.rho_spent = self.highest_rho_cap
-        self.is_forfeited = True
+        self.cap_epsilon, self.is_forfeited = self.epsilon, True
 
 
 def list_periods(history: SiteHistory) -> list[PeriodRow]:
@@ -66,6 +67,8 @@ def _list_logged_periods(log: SiteCopy) -> list[PeriodRow]:
         # A snapshot has the totals up to its own entry; all entries before the next one are releases.
         releases = log.entries[index + 1 : end]
         row = _convert_period(period)
+        if period.rho_cap < period.highest_rho_cap and (budget := log.snapshots[index].budget) is not None:
+            row.cap_epsilon = float(budget.epsilon)
         row.rho_spent += sum(map(operator.attrgetter("rho"), releases))
         row.payload_size_bytes += sum(log.payload_sizes[index + 1 : end])
         row.release_count = len(releases) + (rows[period.start].release_count if period.start in rows else 0)
@@ -123,6 +126,7 @@ def _convert_period(period: Period) -> PeriodRow:
         rho_cap=period.rho_cap,
         highest_rho_cap=period.highest_rho_cap,
         rho_spent=period.rho_spent,
+        cap_epsilon=float(period.epsilon),
         payload_size_bytes=period.payload_size_bytes,
         is_forfeited=period.is_forfeited,
     )

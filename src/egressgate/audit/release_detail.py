@@ -30,6 +30,7 @@ class ReleaseDetail(msgspec.Struct, frozen=True, kw_only=True):
     policy: str  # The C2SP tlog-policy under which `proof` verifies.
     receipt: str | None
     inherited_by: list[int]
+    possibly_inherited_by: list[int]  # These start from weights that the vendor supplied after it left.
     exclusion_description: str | None
 
 
@@ -71,5 +72,10 @@ def describe_release(
         policy=log.state.chain.roster.format_policy(),
         receipt=next((receipt.note for receipt in receipts if receipt.size > index), None),
         inherited_by=report.versions[row.model_version - 1].inherited_by if row.model_version else [],
+        possibly_inherited_by=[
+            version.version
+            for version in report.versions
+            if (supplied := report.find_supplied_version(version.version)) and supplied.may_derive_from(row)
+        ],
         exclusion_description=EXCLUSION_DESCRIPTIONS[row.exclusion_reason] if row.exclusion_reason else None,
     )

@@ -6,7 +6,7 @@ from typing import Literal
 
 import msgspec
 
-from egressgate.audit.findings import AuditState, Finding, View
+from egressgate.audit.findings import AuditState, Finding, Verdict, View
 from egressgate.audit.history import Position
 from egressgate.audit.periods import PeriodRow
 from egressgate.lineage.usage import ExclusionReason
@@ -16,6 +16,9 @@ _MAX_TIME_SECONDS = 253_402_300_799  # The end of the year 9999.
 # "sent" has a journal record and no receipt yet. "not-sent" has neither, in journals that are complete.
 # "no-receipt" is one of those two: some journal was not available, as in any offline verification.
 Delivery = Literal["delivered", "sent", "not-sent", "no-receipt"]
+# "not-merged" and "withdrawn" hold as of `AuditReport.model_witnessed_at`. The next version may merge the
+# first, and must exclude the second. "unknown" means that a version which was not verified may have used it.
+Usage = Literal["merged", "excluded", "not-merged", "withdrawn", "unknown"]
 
 
 class ReleaseRow(msgspec.Struct, gc=False):
@@ -32,6 +35,7 @@ class ReleaseRow(msgspec.Struct, gc=False):
     model_version: int | None = None  # The version that merged it.
     excluded_from_version: int | None = None
     exclusion_reason: ExclusionReason | None = None
+    usage: Usage = "unknown"
 
 
 class VersionRow(msgspec.Struct, frozen=True, kw_only=True):
@@ -44,6 +48,16 @@ class VersionRow(msgspec.Struct, frozen=True, kw_only=True):
     release_count: int  # Of this site's releases.
     excluded_count: int
     inherited_by: list[int]  # The later versions that derive from this one, and so from its releases.
+    # The init that this version is or descends from. The vendor supplied its weights, of unknown origin.
+    supplied_in_version: int | None
+
+    def may_derive_from(self, release: ReleaseRow) -> bool:
+        """Return whether `release` may have reached the vendor before this version was logged."""
+        if (read_by := release.model_version or release.excluded_from_version) and read_by < self.version:
+            return True
+        # The gate's clock may be ahead of the vendor's, so the earlier of their two times counts.
+        earliest_time = min(release.logged_at, release.delivered_at or release.logged_at)
+        return release.delivery != "not-sent" and earliest_time <= self.logged_at
 
 
 class PolicyChange(msgspec.Struct, frozen=True, kw_only=True):
@@ -86,6 +100,7 @@ class Lifetime(msgspec.Struct, frozen=True, kw_only=True):
 
 class AuditReport(msgspec.Struct, frozen=True, kw_only=True):
     ok: bool  # True exactly when `exit_code` is 0.
+    verdict: Verdict
     state: AuditState
     exit_code: int
     violations: list[Finding]
@@ -95,7 +110,11 @@ class AuditReport(msgspec.Struct, frozen=True, kw_only=True):
     generation: int = 0
     tree_size: int = 0
     root_hash: str | None = None  # Hexadecimal.
-    witnessed_at: datetime.datetime | None = None  # The report is complete up to this time.
+    witnessed_at: datetime.datetime | None = None  # The site log is complete up to this time,
+    model_witnessed_at: datetime.datetime | None = None  # and the model log up to this one.
+    is_site_log_current: bool = False
+    is_model_log_current: bool = False
+    unread_entry_count: int = 0
     periods: list[PeriodRow] = []
     budget: Budget | None = None
     lifetime: Lifetime | None = None
@@ -108,6 +127,14 @@ class AuditReport(msgspec.Struct, frozen=True, kw_only=True):
     witness_threshold: int = 0
     witnesses: list[WitnessRow] = []
     views: list[View] = []
+
+    def get_version(self, version: int | None) -> VersionRow | None:
+        return self.versions[version - 1] if version and version <= len(self.versions) else None
+
+    def find_supplied_version(self, version: int | None) -> VersionRow | None:
+        """Return the init whose weights `version` starts from, if any."""
+        row = self.get_version(version)
+        return row and self.get_version(row.supplied_in_version)
 
 
 @dataclass(slots=True)
@@ -135,24 +162,29 @@ class ReleaseFilter:
     last_window: datetime.date = datetime.date.max
     queries: frozenset[str] = frozenset()  # Empty means every query.
     model_version: int | None = None
-    includes_inherited: bool = False  # Also select what `model_version` inherits from earlier versions.
+    includes_inherited: bool = False  # Also select what `model_version` inherits, or may inherit.
 
     def filter_report(self, report: AuditReport) -> AuditReport:
         versions = {self.model_version}
         if self.includes_inherited:
             versions.update(row.version for row in report.versions if self.model_version in row.inherited_by)
+        supplied = report.find_supplied_version(self.model_version) if self.includes_inherited else None
         releases = [
             row
             for row in report.releases
             if self.first_window <= row.window <= self.last_window
             and (not self.queries or row.query in self.queries)
-            and (self.model_version is None or row.model_version in versions)
+            and (
+                self.model_version is None
+                or row.model_version in versions
+                or (supplied is not None and supplied.may_derive_from(row))
+            )
         ]
         return msgspec.structs.replace(report, releases=releases)
 
     def describe_selection(self) -> str | None:
         """Return the conditions in words, or None if there is none."""
-        relation = "merged or inherited by" if self.includes_inherited else "merged by"
+        relation = "merged, inherited or possibly inherited by" if self.includes_inherited else "merged by"
         conditions = [
             self.first_window != datetime.date.min and f"windows from {self.first_window}",
             self.last_window != datetime.date.max and f"windows up to {self.last_window}",

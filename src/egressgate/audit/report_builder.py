@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 import msgspec
 
-from egressgate.audit.findings import Assessment
+from egressgate.audit.findings import Assessment, AuditState, Coverage, Verdict
 from egressgate.audit.history import SiteCopy, SiteHistory
 from egressgate.audit.periods import PeriodRow, find_final_heads, list_periods
 from egressgate.audit.policy_changes import list_policy_changes
@@ -20,13 +20,20 @@ from egressgate.audit.report import (
     WitnessRow,
     convert_to_datetime,
 )
-from egressgate.audit.usage import ModelHistory, is_range_verified, list_versions
+from egressgate.audit.usage import ModelHistory, find_pending_releases, is_range_verified, list_versions
 from egressgate.errors import UnavailableError, UpgradeNeededError, VerificationError
 from egressgate.ledger.entries import ReleaseEntry
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.lineage.manifest import list_inheriting_versions
 from egressgate.privacy.accounting import compute_epsilon
 from egressgate.tlog.keys import parse_verifier_key
+
+_OUTCOMES: dict[AuditState, tuple[Verdict, int]] = {
+    "ok": ("proven", 0),
+    "lagging": ("incomplete", UnavailableError.exit_code),
+    "upgrade-needed": ("incomplete", UpgradeNeededError.exit_code),
+    "violation": ("violated", VerificationError.exit_code),
+}
 
 
 @dataclass(frozen=True, slots=True)
@@ -36,26 +43,25 @@ class VerifiedRecords:
     model: ModelHistory
 
 
-def summarize_findings(assessment: Assessment, *, is_finished: bool = True) -> AuditReport:
+def summarize_findings(assessment: Assessment) -> AuditReport:
     """Return a report with a verdict and no records."""
-    if assessment.violations or assessment.withheld:
-        exit_code = VerificationError.exit_code
-    elif assessment.upgrades:
-        exit_code = UpgradeNeededError.exit_code
-    else:
-        exit_code = 0 if is_finished else UnavailableError.exit_code
+    verdict, exit_code = _OUTCOMES[assessment.state]
     return AuditReport(
         ok=exit_code == 0,
+        verdict=verdict,
         state=assessment.state,
         exit_code=exit_code,
-        violations=assessment.violations + assessment.withheld,
-        warnings=assessment.upgrades + assessment.lags + assessment.warnings,
+        violations=assessment.violations,
+        warnings=assessment.list_warnings(),
         views=assessment.views,
     )
 
 
-def build_report(records: VerifiedRecords, verdict: AuditReport, traffic: Traffic | None) -> AuditReport:
-    """Return `verdict` with everything that `records` show."""
+def build_report(
+    records: VerifiedRecords, assessment: Assessment, coverage: Coverage, traffic: Traffic | None
+) -> AuditReport:
+    """Return the verdict of `assessment`, with everything that `records` show."""
+    verdict = msgspec.structs.replace(summarize_findings(assessment), **msgspec.structs.asdict(coverage))
     site, log = records.site, records.site.newest_copy
     if log is None:
         return verdict
@@ -66,6 +72,12 @@ def build_report(records: VerifiedRecords, verdict: AuditReport, traffic: Traffi
         for generation in site.copies
         for row in _list_releases(records, generation, traffic, merged_counts)
     ]
+    if coverage.is_model_log_current:
+        pending = find_pending_releases(site, records.model)
+        for row in releases:
+            if row.usage == "unknown" and (position := (row.generation, row.index)) in pending:
+                row.usage = "withdrawn" if pending[position] else "not-merged"
+    model_log = records.model.newest_copy
     return msgspec.structs.replace(
         verdict,
         site=log.state.chain.enrolment.site,
@@ -74,8 +86,9 @@ def build_report(records: VerifiedRecords, verdict: AuditReport, traffic: Traffi
         tree_size=log.size,
         root_hash=log.compute_root(log.size).hex(),
         witnessed_at=convert_to_datetime(log.read_witness_time()),
+        model_witnessed_at=convert_to_datetime(model_log.read_witness_time()) if model_log else None,
         periods=periods,
-        budget=_describe_budget(log.state),
+        budget=describe_budget(log.state),
         lifetime=_compute_lifetime(site, periods),
         payload_size_bytes=sum(period.payload_size_bytes for period in periods),
         journalled_request_count=traffic.request_count if traffic else None,
@@ -125,8 +138,9 @@ def _list_releases(
         for row in filter(None, rows[span.start : span.end]):
             if row.index in reasons:
                 row.excluded_from_version, row.exclusion_reason = version, reasons[row.index]
+                row.usage = "excluded"
             else:
-                row.model_version = version
+                row.model_version, row.usage = version, "merged"
                 merged_count += 1
         merged_counts[version] += merged_count
     return list(filter(None, rows))
@@ -153,6 +167,10 @@ def _create_rows(log: SiteCopy, generation: int) -> list[ReleaseRow | None]:
 
 def _list_version_rows(model: ModelHistory, merged_counts: collections.Counter[int]) -> list[VersionRow]:
     manifests = {usage.manifest.version: usage.manifest for usage in list_versions(model)}
+    supplied_versions: dict[int, int | None] = {0: None}
+    for version, manifest in manifests.items():
+        is_supplied = manifest.kind == "init"
+        supplied_versions[version] = version if is_supplied else supplied_versions[manifest.parent_version]
     return [
         VersionRow(
             version=usage.manifest.version,
@@ -164,12 +182,13 @@ def _list_version_rows(model: ModelHistory, merged_counts: collections.Counter[i
             release_count=merged_counts[usage.manifest.version],
             excluded_count=sum(len(span.exclusions) for span in usage.ranges),
             inherited_by=list_inheriting_versions(manifests, usage.manifest.version),
+            supplied_in_version=supplied_versions[usage.manifest.version],
         )
         for usage in list_versions(model)
     ]
 
 
-def _describe_budget(ledger: SiteLedger) -> Budget | None:
+def describe_budget(ledger: SiteLedger) -> Budget | None:
     if (schedule := ledger.get_schedule()) is None or ledger.period is None:
         return None
     rho_remaining = ledger.period.rho_cap - ledger.period.rho_spent

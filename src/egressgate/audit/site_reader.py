@@ -24,7 +24,6 @@ class SiteReader(LogReader[SiteCopy, gate.HeadReply]):
     def __init__(self, history: SiteHistory, store: AuditStore, peers: Peers, urls: Sequence[str]) -> None:
         super().__init__(history, store, peers)
         self.receipts = ReceiptIndex(history)
-        self.is_mirror_read = False  # The copy holds all that the shard had at the last `read_mirror`.
         self._client = GroupClient(peers.gate_http, urls)
         self._receipt_cursors: dict[int, int] = {}  # By generation: the last size read from the gate.
 
@@ -60,8 +59,7 @@ class SiteReader(LogReader[SiteCopy, gate.HeadReply]):
                 if size < receipted_size and generation == chain.roster.generation:
                     detail = f"{mirror.shard} holds {size} entries, after a receipt for {receipted_size}"
                     assessment.warnings.append(Finding("mirror-behind", detail))
-        self.is_mirror_read = assessment.state == "ok"
-        detail_text = None if self.is_mirror_read else "see the findings"
+        detail_text = None if assessment.state == "ok" else "see the findings"
         assessment.views.append(
             View(log="site", role="shard", name=mirror.shard, size=size, detail=detail_text)
         )
@@ -103,11 +101,10 @@ class SiteReader(LogReader[SiteCopy, gate.HeadReply]):
         if head.halt_reason is not None:
             findings.lags.append(Finding("gate-halted", f"the gate has halted: {head.halt_reason[:500]}"))
         positions = [(log.generation, read_checkpoint(log.checkpoint).size) for log in head.heads]
-        self._claimed = max(positions, default=(0, 0))
         for log in head.heads:
             read_page = functools.partial(self._read_leaves, log.generation, timeout_seconds)
             await self.follower.follow_checkpoint(log.generation, log.checkpoint, read_page)
-        self._served = self._claimed
+        self._served = max(positions, default=(0, 0))
         for log in head.heads:
             await self._read_receipts(log, timeout_seconds)
 

@@ -25,7 +25,7 @@ from egressgate.transport.files import create_directory, write_file
 STORE_VERSION = 1
 BUSY_TIMEOUT_SECONDS = 60.0
 
-RecordKind = Literal["receipt", "journal"]
+RecordKind = Literal["receipt", "journal", "site-checkpoint", "model-checkpoint"]
 
 _SCHEMA = f"""
 BEGIN;
@@ -120,6 +120,11 @@ class AuditStore:
             with self._open_transaction("IMMEDIATE"):
                 rows = ((kind, *record) for record in records)
                 self._connection.executemany("INSERT OR IGNORE INTO records VALUES (?, ?, ?, ?)", rows)
+
+    def delete_record(self, kind: RecordKind, generation: int, number: int) -> None:
+        with self._open_transaction("IMMEDIATE"):
+            statement = "DELETE FROM records WHERE kind = ? AND generation = ? AND number = ?"
+            self._connection.execute(statement, (kind, generation, number))
 
     def swap_journal_state(self, member_id: int, expected: bytes | None, data: bytes) -> bool:
         """Durably replace a journal's state, unless another process has changed it from `expected`."""

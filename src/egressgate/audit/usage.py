@@ -65,6 +65,19 @@ def find_merged_position(model: ModelHistory) -> Position:
     return max(((generation, span.end) for generation, span in enumerate(ranges) if span.end), default=(0, 0))
 
 
+def find_pending_releases(site: SiteHistory, model: ModelHistory) -> dict[Position, bool]:
+    """Map each release that no verified version has read to whether the owner has withdrawn it."""
+    ranges = versions[-1].ranges if (versions := list_versions(model)) else ()
+    cursors = {generation: span.end for generation, span in enumerate(ranges)}
+    entries = [
+        ((generation, index), log.entries[index])
+        for generation, log in site.copies.items()
+        for index in range(cursors.get(generation, 0), log.size)
+    ]
+    withdrawn = select_withdrawn(entries)
+    return {position: position in withdrawn for position, entry in entries if isinstance(entry, ReleaseEntry)}
+
+
 def is_range_verified(site: SiteHistory, generation: int, span: UsageRange) -> bool:
     log = site.copies.get(generation)
     return log is not None and log.has_prefix(span.end, bytes.fromhex(span.root))

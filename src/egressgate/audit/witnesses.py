@@ -1,4 +1,4 @@
-"""Asks a log's witnesses what they have cosigned, which exposes forks and withheld entries."""
+"""Asks a log's witnesses what they have cosigned, which exposes forks and entries that the copy lacks."""
 
 import asyncio
 from dataclasses import dataclass
@@ -7,7 +7,6 @@ from typing import Any
 from egressgate.audit.evidence import ForkError
 from egressgate.audit.findings import Assessment, Finding, View
 from egressgate.audit.follower import LogFollower
-from egressgate.audit.history import Position
 from egressgate.audit.peers import NODE_TIMEOUT_SECONDS, Peers, await_reply, record_failure
 from egressgate.audit.store import AuditStore
 from egressgate.errors import UnavailableError, UpgradeNeededError, VerificationError
@@ -24,13 +23,6 @@ class WitnessReports:
 
     roster: Roster
     replies: list[LogReport | str]
-
-
-@dataclass(frozen=True, slots=True)
-class WitnessComparison:
-    assessment: Assessment
-    # A quorum may have cosigned this much, and a quorum is up, so the log's own servers must soon show it.
-    position: Position
 
 
 async def read_witnesses(
@@ -72,10 +64,11 @@ async def _read_witness(
 
 def compare_witnesses(
     reports: WitnessReports | None, follower: LogFollower[Any], store: AuditStore
-) -> WitnessComparison:
+) -> Assessment:
+    """Compare each report with the copy. `follower` keeps any signed checkpoint that is beyond it."""
     assessment = Assessment()
     if reports is None:
-        return WitnessComparison(assessment, (0, 0))
+        return assessment
     roster, log_name = reports.roster, follower.history.name
     sizes: dict[VerifierKey, int] = {}
     for witness, reply in zip(roster.witnesses, reports.replies, strict=True):
@@ -101,16 +94,6 @@ def compare_witnesses(
 
     standard_keys = [parse_verifier_key(witness.key) for witness in roster.witnesses if witness.is_standard]
     if not roster.has_witness_quorum([*sizes, *standard_keys]):
-        detail = f"no witness quorum reported on the {log_name} log, so withheld entries cannot be excluded"
+        detail = f"no witness quorum reported on the {log_name} log, so it may have more entries"
         assessment.lags.append(Finding("witness-quorum-unavailable", detail))
-        return WitnessComparison(assessment, (0, 0))
-    keys = roster.list_witness_keys()
-    largest_size = max(
-        (
-            size
-            for size in sizes.values()
-            if roster.has_witness_quorum([key for key in keys if sizes.get(key, size) >= size])
-        ),
-        default=0,
-    )
-    return WitnessComparison(assessment, (roster.generation, largest_size) if largest_size else (0, 0))
+    return assessment

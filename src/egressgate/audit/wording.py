@@ -1,21 +1,16 @@
 """The phrases and number formats that the terminal and the HTML report share."""
 
+import collections
 import datetime
 
 from egressgate.audit.findings import AuditState
-from egressgate.audit.report import AuditReport, Delivery, ReleaseRow
+from egressgate.audit.periods import PeriodRow
+from egressgate.audit.report import AuditReport, Delivery, ReleaseRow, Usage
 
 _VERDICTS: dict[AuditState, tuple[str, str]] = {
     "ok": ("Verified", "Every release is logged, witnessed and within the approved budget."),
-    "lagging": (
-        "Verified, but lagging",
-        "Everything shown is proven. Some view is old or missing, so there may be more.",
-    ),
+    "lagging": ("Incomplete", "Everything shown is proven, but there may be more."),
     "upgrade-needed": ("Upgrade needed", "Newer records use a format that this auditor cannot verify."),
-    "withheld": (
-        "Entries withheld",
-        "A log is frozen or withholding: entries exist that its own servers do not show.",
-    ),
     "violation": ("Violation", "A check failed. Only records that passed verification are shown."),
 }
 
@@ -26,15 +21,26 @@ DELIVERY_DESCRIPTIONS: dict[Delivery, str] = {
     "no-receipt": "no receipt",
 }
 
+USAGE_DESCRIPTIONS: dict[Usage, str] = {
+    "excluded": "excluded",
+    "withdrawn": "withdrawn, not merged yet",
+    "not-merged": "not merged yet",
+    "unknown": "use unknown",
+}
+
 
 def describe_verdict(report: AuditReport) -> tuple[str, str]:
-    """Return a headline and one sentence."""
-    if report.state in ("ok", "lagging") and not report.ok:
-        return (
-            "Not finished",
-            "The gate did not answer, or did not serve its newest entries, so releases may be missing.",
-        )
-    return _VERDICTS[report.state]
+    """Return a headline, and what it means."""
+    headline, sentence = _VERDICTS[report.state]
+    if report.ok and report.warnings:
+        return f"{headline}, with {format_count(len(report.warnings), 'warning')}", sentence
+    if report.state == "lagging":
+        unknowns = [
+            *(["whether more releases left"] if not report.is_site_log_current else []),
+            *(["whether more model versions used them"] if not report.is_model_log_current else []),
+        ]
+        sentence += f" Unknown: {', and '.join(unknowns)}." if unknowns else ""
+    return headline, sentence
 
 
 def describe_usage(row: ReleaseRow) -> str:
@@ -42,7 +48,47 @@ def describe_usage(row: ReleaseRow) -> str:
         return f"version {row.model_version}"
     if row.exclusion_reason is not None:
         return f"excluded from {row.excluded_from_version}: {row.exclusion_reason}"
-    return "not merged"
+    return USAGE_DESCRIPTIONS[row.usage]
+
+
+def list_unmerged_counts(releases: list[ReleaseRow]) -> list[str]:
+    counts = collections.Counter(row.usage for row in releases)
+    return [
+        f"{counts[usage]:,} {'with ' * (usage == 'unknown')}{description}"
+        for usage, description in USAGE_DESCRIPTIONS.items()
+        if counts[usage]
+    ]
+
+
+def list_undelivered_counts(releases: list[ReleaseRow]) -> list[str]:
+    counts = collections.Counter(row.delivery for row in releases)
+    descriptions: dict[Delivery, str] = {
+        "sent": "sent with no receipt yet",
+        "no-receipt": "logged with no receipt, and possibly sent",
+        "not-sent": "logged but never sent",
+    }
+    return [f"{counts[name]:,} more {text}" for name, text in descriptions.items() if counts[name]]
+
+
+def describe_supplied_weights(report: AuditReport, version: int | None) -> str | None:
+    """Return what is known of the weights that `version` starts from, if the vendor supplied them."""
+    if (supplied := report.find_supplied_version(version)) is None:
+        return None
+    text = f"the vendor supplied the weights of version {supplied.version}, and their origin is unknown"
+    earlier_count = sum(map(supplied.may_derive_from, report.releases))
+    if earlier_count == 0 and report.is_site_log_current:
+        return f"{text}; no release had left by then"
+    return (
+        f"{text}; they may derive from anything delivered by {format_time(supplied.logged_at)} UTC "
+        f"({format_count(earlier_count, 'release')})"
+    )
+
+
+def describe_cap(period: PeriodRow) -> str:
+    """Return the epsilon of which `period.used_ratio` is a share."""
+    text = format_epsilon(period.cap_epsilon)
+    is_lowered = period.rho_cap < period.highest_rho_cap
+    return f"{text} (lowered from {format_epsilon(period.epsilon)})" if is_lowered else text
 
 
 def format_time(time: datetime.datetime | None) -> str:

@@ -28,8 +28,9 @@ from egressgate.cli.common import (
     print_progress,
     print_result,
 )
-from egressgate.errors import InputError, NotFoundError, UnavailableError
+from egressgate.errors import InputError, NotFoundError
 from egressgate.transport.config import load_config, parse_address
+from egressgate.transport.tls import ReloadableContext
 
 app = create_app()
 
@@ -87,7 +88,10 @@ def audit_site(
     output = options.ReportOutput(selection, html_file, csv_file, has_all_rows, is_json)
 
     async def run_audit() -> AuditReport:
-        async with open_auditor(load_config(config, AuditorConfig)) as auditor:
+        tls_contexts: list[ReloadableContext] = []
+        if is_watching:
+            asyncio.get_running_loop().add_signal_handler(signal.SIGHUP, _reload_certificates, tls_contexts)
+        async with open_auditor(load_config(config, AuditorConfig), tls_contexts) as auditor:
             if is_watching:
                 await _watch_site(auditor, output, interval_seconds, metrics_address, timeout_seconds)
                 report = auditor.build_report()
@@ -96,7 +100,7 @@ def audit_site(
             output.write_files(report)
             # A failed audit with no records has nothing to export, and its verdict is the result.
             if bundle_file is not None and report.tree_size:
-                _export_bundle(auditor, report, bundle_file)
+                auditor.export_bundle(bundle_file)
             return report
 
     report = asyncio.run(run_audit())
@@ -104,13 +108,14 @@ def audit_site(
     raise typer.Exit(report.exit_code)
 
 
-def _export_bundle(auditor: Auditor, report: AuditReport, bundle_file: Path) -> None:
+def _reload_certificates(tls_contexts: list[ReloadableContext]) -> None:
     try:
-        auditor.export_bundle(bundle_file)
-    except UnavailableError as error:
-        if report.ok:
-            raise
-        print_progress(f"warning: no bundle was written: {error}")  # The failed verdict is the result.
+        for tls_context in tls_contexts:
+            tls_context.reload_files()
+    except InputError as error:
+        print_progress(f"certificate reload failed: {error}")
+    else:
+        print_progress("reloaded certificates")
 
 
 async def _watch_site(
@@ -181,7 +186,7 @@ def show_release(
                 return report, None  # The verdict explains why the release may be missing.
 
     report, detail = asyncio.run(find_release())
-    result = {name: getattr(report, name) for name in ("ok", "state", "violations", "warnings")}
+    result = {name: getattr(report, name) for name in ("ok", "verdict", "state", "violations", "warnings")}
     text = format_verdict(report)
     if detail is not None:
         contents = (detail.proof.encode(), detail.policy.encode(), detail.payload)

@@ -31,7 +31,7 @@ VersionOption = Annotated[
     int | None, typer.Option("--model-version", metavar="N", min=1, help="List what this version merged.")
 ]
 InheritedOption = Annotated[
-    bool, typer.Option("--inherited", help="Also list what --model-version inherits.")
+    bool, typer.Option("--inherited", help="Also list what --model-version inherits, or may.")
 ]
 AllOption = Annotated[bool, typer.Option("--all", help="Print everything, not one screen.")]
 HtmlOption = Annotated[
@@ -78,11 +78,10 @@ class ReportOutput:
             write_output_file(self.csv_file, render_csv(self.selection.filter_report(report)).encode())
 
     def print_report(self, report: AuditReport) -> None:
-        selected = self.selection.filter_report(report)
         if self.is_json:
-            print_json(selected)
+            print_json(self.selection.filter_report(report))
         else:
-            print_text(format_report(selected, self.selection.describe_selection(), self.has_all_rows))
+            print_text(format_report(report, self.selection, self.has_all_rows))
 
 
 def write_output_file(path: Path, data: bytes) -> None:

@@ -1,10 +1,9 @@
 """Audit reports as terminal text."""
 
-import collections
-
 from egressgate.audit import wording
+from egressgate.audit.periods import PeriodRow
 from egressgate.audit.release_detail import ReleaseDetail
-from egressgate.audit.report import AuditReport, ReleaseRow
+from egressgate.audit.report import AuditReport, ReleaseFilter, ReleaseRow
 from egressgate.audit.wording import format_count, format_epsilon, format_size, format_time
 from egressgate.cli.common import escape_text, format_table
 
@@ -17,7 +16,10 @@ def format_verdict(report: AuditReport) -> str:
     lines = [f"{headline.upper()}. {sentence}"]
     if report.site is not None:
         size = format_count(report.tree_size, "log entry", "log entries")
-        lines.append(f"{report.site}: {size}, witnessed up to {format_time(report.witnessed_at)} UTC")
+        model_time = report.model_witnessed_at
+        model_log = f"up to {format_time(model_time)} UTC" if model_time else "not read"
+        witnessed = f"witnessed up to {format_time(report.witnessed_at)} UTC; model log {model_log}"
+        lines.append(f"{report.site}: {size}, {witnessed}")
     for kind, findings in (("violation", report.violations), ("warning", report.warnings)):
         for finding in findings:
             evidence = f" (evidence: {finding.evidence_file})" if finding.evidence_file else ""
@@ -25,17 +27,23 @@ def format_verdict(report: AuditReport) -> str:
     return "\n".join(lines)
 
 
-def format_report(report: AuditReport, selection: str | None, has_all_rows: bool) -> str:
-    """Answer the four questions for `report.releases`, which `selection` describes."""
+def format_report(report: AuditReport, selection: ReleaseFilter, has_all_rows: bool) -> str:
+    """Answer the four questions for the releases of `report` that `selection` selects."""
     if report.site is None:
         return format_verdict(report)
-    releases = report.releases
+    releases, conditions = selection.filter_report(report).releases, selection.describe_selection()
+    version = selection.model_version
+    is_complete = report.is_site_log_current and (version is None or report.get_version(version) is not None)
+    origin = wording.describe_supplied_weights(report, version)
+    if version is not None and report.get_version(version) is None:
+        origin = f"version {version} is not in the verified model log"
     answers = [
-        *([("Selection", selection)] if selection else []),
-        ("What left", _describe_releases(releases)),
-        ("When", _describe_times(releases)),
+        *([("Selection", conditions)] if conditions else []),
+        *([("Origin", origin)] if origin else []),
+        ("What left", _describe_releases(releases, is_complete, is_selection=conditions is not None)),
+        ("When", _describe_times(releases, is_complete)),
         *_list_budget_answers(report),
-        ("Models", _describe_models(report)),
+        ("Models", _describe_models(report, releases, is_complete)),
     ]
     sections = [format_verdict(report), _format_fields(answers)]
     if releases:
@@ -70,7 +78,7 @@ def format_budget(report: AuditReport) -> str:
                 f"{period.start} to {period.last_date}",
                 format_epsilon(period.epsilon),
                 f"{period.delta:g}",
-                "forfeited" if period.is_forfeited else f"{period.used_ratio:.1%}",
+                _describe_cap_use(period),
                 format_epsilon(period.epsilon_spent),
                 period.release_count,
                 format_size(period.payload_size_bytes),
@@ -91,6 +99,11 @@ def format_release(detail: ReleaseDetail, has_all_values: bool) -> str:
     usage = wording.describe_usage(row)
     if row.model_version is not None:
         usage = f"merged by {usage}; inherited by {wording.format_versions(detail.inherited_by)}"
+    if detail.exclusion_description is not None:
+        usage += f" ({detail.exclusion_description})"
+    if detail.possibly_inherited_by:
+        heirs = wording.format_versions(detail.possibly_inherited_by)
+        usage += f"; possibly inherited by {heirs}, through supplied weights of unknown origin"
     delivery = wording.DELIVERY_DESCRIPTIONS[row.delivery]
     source = f" of column {query.column}" if query.column else ""
     condition = "".join(f", {column} in {list(accepted)}" for column, accepted in query.where.items())
@@ -113,7 +126,7 @@ def format_release(detail: ReleaseDetail, has_all_values: bool) -> str:
         ("Bytes", payload),
         ("Logged", f"{format_time(row.logged_at)} UTC"),
         ("Delivery", delivery + (f" at {format_time(row.delivered_at)} UTC" if row.delivered_at else "")),
-        ("Model", usage + (f" ({detail.exclusion_description})" if detail.exclusion_description else "")),
+        ("Model", usage),
         ("Entry", detail.entry),
     ]
     receipt = f"\nReceipt:\n{detail.receipt}" if detail.receipt else ""
@@ -124,29 +137,35 @@ def _format_fields(fields: list[tuple[str, str]]) -> str:
     return "\n".join(f"{name:<11}{escape_text(text)}" for name, text in fields)
 
 
-def _describe_releases(releases: list[ReleaseRow]) -> str:
+def _describe_releases(releases: list[ReleaseRow], is_complete: bool, is_selection: bool) -> str:
     if not releases:
-        return "nothing"
-    counts = collections.Counter(row.delivery for row in releases)
-    deliveries = "; ".join(
-        f"{count:,} {wording.DELIVERY_DESCRIPTIONS[name]}" for name, count in counts.items()
-    )
-    queries = format_count(len({row.query for row in releases}), "query", "queries")
-    size = format_size(sum(row.size_bytes for row in releases))
-    return f"{format_count(len(releases), 'release')} of {queries}, {size} of noised values ({deliveries})"
+        return "unknown" if not is_complete else "no release in this selection" if is_selection else "nothing"
+    delivered = [row for row in releases if row.delivery == "delivered"]
+    queries = format_count(len({row.query for row in delivered}), "query", "queries")
+    size = format_size(sum(row.size_bytes for row in delivered))
+    text = f"{'' if is_complete else 'at least '}{format_count(len(delivered), 'release')} delivered"
+    text += f", of {queries}, {size} of noised values" if delivered else ""
+    return "; ".join([text, *wording.list_undelivered_counts(releases)])
 
 
-def _describe_times(releases: list[ReleaseRow]) -> str:
-    if not releases:
-        return "never"
-    return f"logged from {format_time(releases[0].logged_at)} to {format_time(releases[-1].logged_at)} UTC"
+def _describe_times(releases: list[ReleaseRow], is_complete: bool) -> str:
+    if times := [row.delivered_at for row in releases if row.delivered_at is not None]:
+        return f"delivered from {format_time(min(times))} to {format_time(max(times))} UTC"
+    return "never" if is_complete and all(row.delivery == "not-sent" for row in releases) else "unknown"
+
+
+def _describe_cap_use(period: PeriodRow) -> str:
+    lowered = f" of {format_epsilon(period.cap_epsilon)}" if period.rho_cap < period.highest_rho_cap else ""
+    return "forfeited" if period.is_forfeited else f"{period.used_ratio:.1%}{lowered}"
 
 
 def _list_budget_answers(report: AuditReport) -> list[tuple[str, str]]:
     if not report.periods or report.lifetime is None:
-        return [("Budget", "no period is open, so nothing can be released")]
+        is_known = report.is_site_log_current
+        return [("Budget", "no period is open, so nothing can be released" if is_known else "unknown")]
     period, budget, lifetime = report.periods[-1], report.budget, report.lifetime
-    text = f"{period.used_ratio:.1%} used of epsilon {format_epsilon(period.epsilon)}"
+    at_least, at_most = ("", "") if report.is_site_log_current else ("at least ", "at most ")
+    text = f"{at_least}{period.used_ratio:.1%} used of epsilon {wording.describe_cap(period)}"
     text += f", {period.start} to {period.last_date}"
     if budget is not None:
         state = "; the site is closed" if budget.is_closed else "; releases are paused" * budget.is_paused
@@ -154,23 +173,21 @@ def _list_budget_answers(report: AuditReport) -> list[tuple[str, str]]:
         if report.witnessed_at is not None and report.witnessed_at.date() >= period.end:
             text += f"; that period has ended, and the next release opens a new one{state}"
         else:
-            text += f"; enough for {format_count(budget.remaining_run_count, 'more run')}{state}"
-    bound = "at least " if lifetime.is_lower_bound else ""
+            text += f"; enough for {at_most}{format_count(budget.remaining_run_count, 'more run')}{state}"
+    bound = "at least " if lifetime.is_lower_bound else at_least
     loss = f"{bound}epsilon {format_epsilon(lifetime.epsilon)} at delta {lifetime.delta:g}"
     return [("Budget", text), ("Lifetime", f"{loss}, over {format_count(len(report.periods), 'period')}")]
 
 
-def _describe_models(report: AuditReport) -> str:
-    merged = [row.model_version for row in report.releases if row.model_version is not None]
-    excluded_count = sum(row.exclusion_reason is not None for row in report.releases)
+def _describe_models(report: AuditReport, releases: list[ReleaseRow], is_complete: bool) -> str:
+    merged = [row.model_version for row in releases if row.model_version is not None]
     parts = []
     if versions := set(merged):
         heirs = {heir for row in report.versions if row.version in versions for heir in row.inherited_by}
         parts.append(f"{len(merged):,} merged by version {wording.format_versions(sorted(versions))}")
         if heirs - versions:
             parts.append(f"also inherited by {wording.format_versions(sorted(heirs - versions))}")
-    if excluded_count:
-        parts.append(f"{excluded_count:,} excluded")
-    if unmerged_count := len(report.releases) - len(merged) - excluded_count:
-        parts.append(f"{unmerged_count:,} not merged")
-    return "; ".join(parts) or "none"
+    parts += wording.list_unmerged_counts(releases)
+    if any(row.usage == "not-merged" for row in releases):
+        parts.append(f"as of {format_time(report.model_witnessed_at)} UTC")
+    return "; ".join(parts) or ("none" if is_complete else "unknown")

@@ -15,7 +15,17 @@ from egressgate.transport.config import load_config
 
 app = create_app()
 
-_REPORT_FIELDS = ("ok", "state", "violations", "warnings", "site", "tree_size", "periods", "lifetime")
+_REPORT_FIELDS = (
+    "ok",
+    "verdict",
+    "state",
+    "violations",
+    "warnings",
+    "site",
+    "tree_size",
+    "periods",
+    "lifetime",
+)
 
 
 @app.command("budget", epilog=format_example("egressgate budget --config DIR/sites/site-0000/auditor.toml"))

@@ -12,6 +12,7 @@ from typing import Annotated
 
 import typer
 
+from egressgate.audit.report import ReleaseFilter
 from egressgate.cli.audit_text import format_report
 from egressgate.cli.common import (
     SIGNAL_EXIT_CODE_BASE,
@@ -60,7 +61,7 @@ def run_demo(
     rows = zip(result.accuracy, result.accuracy_without_noise, strict=True)
     sections = [
         f"\nThe audit of {result.audit.site}, from public keys alone:",
-        format_report(result.audit, None, has_all_rows=False),
+        format_report(result.audit, ReleaseFilter(), has_all_rows=False),
         "Held-out accuracy:",
         format_table(
             ("VERSION", f"EPSILON {tour.EPSILON}", "WITHOUT NOISE"),

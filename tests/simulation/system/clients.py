@@ -15,6 +15,7 @@ from egressgate.aggregator.session import Session
 from egressgate.aggregator.versions import merge_releases
 from egressgate.audit.auditor import Auditor
 from egressgate.audit.config import AuditorConfig
+from egressgate.audit.report import AuditReport
 from egressgate.errors import ConflictError, InputError, RefusedError, UnavailableError
 from egressgate.ledger.commands import Action, Command, Pause, Resume, Withdraw
 from egressgate.ledger.period import convert_to_date
@@ -83,6 +84,7 @@ class SiteClients:
             random_source=world.create_generator(),
         )
 
+        self._deployment = deployment
         self._auditor = create_auditor(deployment, site, cleanup)
 
     def get_today(self) -> datetime.date:
@@ -145,6 +147,28 @@ class SiteClients:
             status = await self._auditor.poll(timeout_seconds=1.0)
             if status.state not in ("ok", "lagging"):
                 raise ViolationError("P3-false-alarm", f"{status}")
+
+    async def run_audit(self, timeout_seconds: float | None = None) -> AuditReport:
+        """No verdict is "violated", and "proven" covers everything that was acknowledged before the call."""
+        history = self._history
+        indexes = [
+            index for index, _ in (*history.releases[self.site.name], *history.entries[self.site.name])
+        ]
+        expected_size = max(indexes, default=-1) + 1
+        expected_version = max((result.version for result, _ in history.merges), default=0)
+        with contextlib.ExitStack() as cleanup:
+            is_first_audit = self._random.random() < 0.5  # No stored copy then makes up for a stale source.
+            auditor = (
+                create_auditor(self._deployment, self.site, cleanup) if is_first_audit else self._auditor
+            )
+            report = await auditor.run_audit(timeout_seconds or self._random.choice(TIMEOUTS_SECONDS[:3]))
+        history.counts[f"{report.verdict} audits"] += 1
+        if report.exit_code not in (0, UnavailableError.exit_code):
+            raise ViolationError("P3-false-alarm", f"{report.violations}")
+        if report.ok and (report.tree_size < expected_size or len(report.versions) < expected_version):
+            detail = f"size {report.tree_size} and {len(report.versions)} versions"
+            raise ViolationError("P3-false-proof", f"{detail}, after {expected_size} and {expected_version}")
+        return report
 
     async def require_clean_audit(self, tree_size: int, model_version: int) -> None:
         await self._auditor.run_audit(HEALED_TIMEOUT_SECONDS)

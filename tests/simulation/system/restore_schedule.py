@@ -27,6 +27,8 @@ from tests.simulation.system.deployment import BUDGET
 from tests.simulation.system.recorder import parse_claim
 from tests.simulation.system.schedule import SystemSchedule, run_system_seed
 
+WITNESS_CONFLICT_TEXT = "submitted a checkpoint that conflicts with the cosigned one"
+
 
 class RestoreSchedule(SystemSchedule):
     def __init__(self, seed: int, cleanup: contextlib.ExitStack) -> None:
@@ -44,6 +46,15 @@ class RestoreSchedule(SystemSchedule):
         self._recorder.is_rollback_allowed = True
         for host in site.hosts:
             host.expected_exit_texts.append("conflicts with committed entry")
+
+    def is_expected_error(self, message: str) -> bool:
+        """A restored site may sign again a size that fewer than a quorum had cosigned, and they must say so.
+
+        `_check_sent_leaves` requires that only one of the two trees was witnessed.
+        """
+        is_conflict = message == f"site {self._site.name} {WITNESS_CONFLICT_TEXT}"
+        self._history.counts["witness conflicts"] += is_conflict
+        return is_conflict and self._history.counts["restores"] > 0
 
     def _weigh_operations(self, site):
         return {
@@ -109,7 +120,9 @@ class RestoreSchedule(SystemSchedule):
         require(
             max(spend.values()) <= compute_rho_cap(BUDGET.epsilon, BUDGET.delta), "P2-over-cap", f"{spend}"
         )
+        roots: dict[tuple[str, int], bytes] = {}
         for origin, size, root in map(parse_claim, self._recorder.acknowledged_notes):
+            require(roots.setdefault((origin, size), root) == root, "P3-fork", f"two trees of size {size}")
             # An ended generation may have witnessed entries that were lost before they were delivered.
             prefix = [entries.get((origin, index)) for index in range(size)]
             require(None in prefix or compute_root(prefix) == root, "P3-fork", f"{origin} at size {size}")

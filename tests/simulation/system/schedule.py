@@ -31,20 +31,25 @@ SECONDS_PER_DAY = 86_400
 class ErrorCollector(logging.Handler):
     """A server reports an unexpected exception by logging it, so such a record fails the run."""
 
-    def __init__(self) -> None:
+    def __init__(self, is_expected: Callable[[str], bool]) -> None:
         super().__init__(logging.ERROR)
+        self._is_expected = is_expected
         self.messages: list[str] = []
 
     def emit(self, record: logging.LogRecord) -> None:
         process = CURRENT_PROCESS.get()
         is_injected = "simulation/runtime/disk.py" in record.getMessage()
-        if (process is None or process.is_alive) and not is_injected:
+        if (
+            (process is None or process.is_alive)
+            and not is_injected
+            and not self._is_expected(record.getMessage())
+        ):
             self.messages.append(self.format(record))
 
 
 @contextlib.contextmanager
-def forbid_error_logs() -> Iterator[None]:
-    logger, collector = logging.getLogger("egressgate"), ErrorCollector()
+def forbid_error_logs(is_expected: Callable[[str], bool] = lambda _: False) -> Iterator[None]:
+    logger, collector = logging.getLogger("egressgate"), ErrorCollector(is_expected)
     logger.addHandler(collector)
     try:
         yield
@@ -86,6 +91,9 @@ class SystemSchedule:
         await wait_until(lambda: self.world.network.pending_request_count == 0, HEALED_TIMEOUT_SECONDS)
         return await self._run_healed_phase()
 
+    def is_expected_error(self, message: str) -> bool:
+        return False
+
     async def _run_healed_phase(self) -> RunSummary:
         for site in self._sites:
             await self._wait_for_delivery(site)
@@ -98,6 +106,7 @@ class SystemSchedule:
             site.release_random_window: 10,
             site.read_head: 6,
             site.poll_auditor: 2,
+            site.run_audit: 2,
             site.change_policy: 1,
             site.change_roster: 0.5,
             self._operator.merge_random_version: 1.5,
@@ -197,7 +206,9 @@ class SystemSchedule:
 
 def run_system_seed(seed: int, schedule_type: type[SystemSchedule] = SystemSchedule) -> RunSummary:
     async def run_schedule() -> RunSummary:
-        with forbid_error_logs(), contextlib.ExitStack() as cleanup:
-            return await schedule_type(seed, cleanup).run_schedule()
+        with contextlib.ExitStack() as cleanup:
+            schedule = schedule_type(seed, cleanup)
+            with forbid_error_logs(schedule.is_expected_error):
+                return await schedule.run_schedule()
 
     return run_simulation(run_schedule())

@@ -117,7 +117,8 @@ def test_release_detail_has_a_proof_that_verifies_under_its_policy(site):
 def test_unchanged_poll_is_one_request_and_no_write(site):
     async def poll_site():
         with site.open_auditor() as auditor:
-            await auditor.poll()
+            assert (await auditor.poll()).state == "lagging"  # No quorum or witness has been asked yet.
+            await auditor.run_audit()
             files = {path: path.read_bytes() for path in site.config.state_directory.glob("*.sqlite3*")}
             site.requests.clear()
             await auditor.poll()
@@ -162,7 +163,7 @@ def test_stale_replica_without_a_quorum_is_lag_and_never_a_rollback(site):
     assert site.run_audit().tree_size == 10
     site.gate[0], site.has_quorum = stale_view, False
     report = site.run_audit()
-    assert (report.ok, report.state, report.tree_size) == (True, "lagging", 10)
+    assert (report.ok, report.state, report.tree_size) == (False, "lagging", 10)
     assert list_checks(report.warnings) == ["no-quorum", "stale-view"]
 
 
@@ -185,14 +186,8 @@ def test_audit_without_any_replica_is_unfinished_and_keeps_its_copy(site):
 def test_unreachable_outside_party_is_reported_and_is_no_violation(site, urls, state):
     site.stopped_urls = set(urls)
     report = site.run_audit()
-    assert (report.ok, report.state, len(report.releases)) == (True, state, 4)
+    assert (report.ok, report.state, len(report.releases)) == (state == "ok", state, 4)
     assert report.warnings
-
-
-def test_checkpoint_that_only_two_witnesses_hold_is_not_withheld(site):
-    site.log.append_night()
-    site.witnesses = [LogView.capture(site.log)] * 2 + site.witnesses[2:]
-    assert site.run_audit().state == "ok"
 
 
 @settings(max_examples=40, deadline=None, derandomize=True)
@@ -222,7 +217,8 @@ def test_releases_and_merges_during_an_audit_cause_no_false_violation(tmp_path_f
             next(steps)
 
     site.before_request = advance_protocol
-    report = site.run_audit()
+    with site.open_auditor() as auditor:
+        report = asyncio.run(auditor.run_audit())
     assert (report.violations, report.state) == ([], "ok")
     assert report.releases[0].model_version == 1
 

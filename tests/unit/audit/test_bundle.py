@@ -9,17 +9,17 @@ import random
 import msgspec
 import pytest
 
-from egressgate.audit.bundle_format import Seal, SealRecord, encode_record
+from egressgate.audit.bundle_format import HeaderRecord, Seal, SealRecord, encode_record
 from egressgate.audit.bundle_verifier import verify_file
-from egressgate.errors import InputError, UnavailableError, UpgradeNeededError
+from egressgate.errors import InputError, UpgradeNeededError
 from egressgate.ledger.statement import parse_statement
 from egressgate.lineage.usage import Exclusion
-from tests.support.audit_site import OTHER_ORIGIN, SHARD_URL, TIMEOUT_SECONDS, LogView, list_checks
+from tests.support.audit_site import MODEL_URL, OTHER_ORIGIN, SHARD_URL, TIMEOUT_SECONDS, LogView, list_checks
 from tests.support.site_log import SiteLogBuilder, derive_key
 
 # The line numbers in the `lines` fixture.
 FIRST_RELEASE, LAST_LEAF, CHECKPOINT, FIRST_RECEIPT, LAST_RECEIPT = 5, 12, 13, 14, 17
-FIRST_VERSION, LAST_VERSION, MODEL_CHECKPOINT = 19, 20, 21
+FIRST_VERSION, LAST_VERSION, MODEL_CHECKPOINT, VERDICT = 19, 20, 21, 22
 
 
 def export_lines(site):
@@ -73,7 +73,7 @@ def test_bundle_carries_fork_evidence(site):
     site.witnesses[0] = LogView.capture(branch)
     lines = export_lines(site)
     assert list_checks(verify_lines(site, lines).violations) == ["fork"]
-    assert list_checks(verify_lines(site, [*lines[:-2], lines[-1]]).violations) == ["fork-count"]
+    assert list_checks(verify_lines(site, [*lines[:-3], *lines[-2:]]).violations) == ["fork-count"]
 
 
 def drop(start, end=None):
@@ -122,7 +122,10 @@ TAMPERING = {
     "reorder usage records": (swap(FIRST_VERSION), "version-order"),
     "drop the model log": (drop(LAST_RECEIPT + 1, MODEL_CHECKPOINT), "model-entry-count"),
     "drop the site log": (drop(1, MODEL_CHECKPOINT), "entry-count"),
-    "drop the seal": (lambda lines: lines[:-1], "checkpoint-missing"),
+    "drop the seal": (lambda lines: lines[:-1], "bundle-seal"),
+    "drop the verdict": (drop(VERDICT), "bundle-sha256"),
+    "alter the verdict": (alter(VERDICT, b"true", b"false"), "bundle-sha256"),
+    "claim format 1": (alter(0, b"2", b"1"), "bundle-sha256"),
     "truncate after the receipts": (lambda lines: lines[: LAST_RECEIPT + 1], "bundle-seal"),
     "add a line after the seal": (lambda lines: [*lines, b"\n"], "format"),
     "add a receipt before the seal": (
@@ -167,7 +170,7 @@ def test_exporter_cannot_hide_merged_entries_even_with_its_key(site):
     earlier_lines = export_lines(site)
     site.run_nights().merge_version()
     forged = seal_again(
-        earlier_lines[:-3] + export_lines(site)[-4:], site.log.auditor_key, entry_count=8, receipt_count=2
+        earlier_lines[:-4] + export_lines(site)[-5:], site.log.auditor_key, entry_count=8, receipt_count=2
     )
     assert list_checks(verify_lines(site, forged).violations) == ["usage-range"]
 
@@ -179,7 +182,7 @@ def test_any_flipped_bit_fails(site, lines):
         try:
             assert not verify_lines(site, [damaged]).ok, offset
         except UpgradeNeededError:
-            assert data[offset : offset + 1] == b"1"
+            assert data[offset : offset + 1] == b"2"
 
 
 def test_bundle_of_another_site_fails(site, lines):
@@ -189,7 +192,7 @@ def test_bundle_of_another_site_fails(site, lines):
 
 def test_newer_bundle_needs_an_upgrade(site, lines):
     with pytest.raises(UpgradeNeededError):
-        verify_lines(site, alter(0, b"1", b"2")(lines))
+        verify_lines(site, alter(0, b"2", b"3")(lines))
 
 
 def test_missing_file_is_bad_input(site, tmp_path):
@@ -197,9 +200,44 @@ def test_missing_file_is_bad_input(site, tmp_path):
         verify_file(tmp_path / "absent", site.trust)
 
 
-def test_export_refuses_a_bundle_whose_usage_records_outrun_the_copy(site):
+def test_bundle_whose_usage_records_outrun_a_stale_copy_is_incomplete(site):
     stale_view = LogView.capture(site.log)
     site.run_nights().merge_version()
     site.gate[0], site.has_quorum, site.stopped_urls = stale_view, False, {SHARD_URL}
-    with pytest.raises(UnavailableError, match="incomplete"):
-        export_lines(site)
+    report = verify_lines(site, export_lines(site))
+    assert (report.exit_code, report.violations, report.unread_entry_count) == (75, [], 2)
+    assert {row.usage for row in report.releases} == {"unknown"}
+
+
+@pytest.mark.parametrize("has_earlier_audit", [False, True])
+def test_bundle_of_an_audit_without_the_model_log_is_incomplete(site, has_earlier_audit):
+    if has_earlier_audit:
+        site.run_audit()
+    site.merge_version()
+    site.stopped_urls = {MODEL_URL}
+    online, offline = site.run_audit(), verify_lines(site, export_lines(site))
+    for report in (online, offline):
+        assert (report.ok, report.verdict, report.exit_code) == (False, "incomplete", 75)
+        assert {row.usage for row in report.releases} == {"unknown"}
+    assert set(list_checks(online.warnings)) <= set(list_checks(offline.warnings))
+
+
+def test_bundle_carries_a_violation_that_only_the_audit_can_see(site):
+    site.journal_request("https://unapproved.example/upload", b"rows")
+    report = verify_lines(site, export_lines(site))
+    assert (report.exit_code, list_checks(report.violations)) == (1, ["unjustified-send"])
+
+
+def test_sealed_bundle_needs_exactly_one_verdict(site, lines):
+    for tamper in (drop(VERDICT), repeat(VERDICT)):
+        report = verify_lines(site, seal_again(tamper(lines), site.log.auditor_key))
+        assert list_checks(report.violations) == ["bundle-verdict"]
+
+
+def test_bundle_of_format_1_verifies_and_claims_no_completeness(site, lines):
+    lines = [encode_record(HeaderRecord(1)), *drop(VERDICT)(lines)[1:]]
+    report = verify_lines(site, seal_again(lines, site.log.auditor_key))
+    assert (report.ok, list_checks(report.warnings)) == (True, ["no-verdict"])
+    assert [row.usage for row in report.releases[-3:]] == ["merged", "unknown", "unknown"]
+    lines = drop(LAST_RECEIPT + 1, MODEL_CHECKPOINT)(lines)
+    assert verify_lines(site, seal_again(lines, site.log.auditor_key, model_entry_count=0)).exit_code == 75

@@ -6,7 +6,6 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from egressgate.audit import log_reader
 from egressgate.audit.bundle_verifier import verify_file
 from egressgate.audit.evidence import ForkEvidence, verify_evidence
 from egressgate.errors import UnavailableError, VerificationError
@@ -114,7 +113,7 @@ def test_altered_payload_or_entry_is_never_stored(site):
     leaves[4] = site.log.ledger.decode_entry(original.entry).build_leaf(bytes(8))
     report = site.run_audit()
     assert (list_checks(report.violations), report.releases) == (["checkpoint-root"], [])
-    leaves[4] = original
+    leaves[4], site.stopped_urls = original, set()
     assert site.run_audit().ok
 
 
@@ -162,59 +161,29 @@ def test_withholding_gate_is_exposed_and_the_mirror_supplies_the_entries(site, i
     complete, site.gate[0] = site.gate[0], shown
     report = site.run_audit()
 
-    assert (report.state, report.exit_code, list_checks(report.violations)) == (
-        "withheld",
-        1,
-        ["withheld-entries"],
-    )
+    assert (report.verdict, report.exit_code, report.is_site_log_current) == ("incomplete", 75, False)
+    assert list_checks(report.warnings) == ["stale-view"] + ["unread-entries"] * (not is_delivered)
     assert report.tree_size == (10 if is_delivered else 8)
     site.gate[0] = complete
     assert site.run_audit().state == "ok"
 
 
-def test_gate_that_announces_entries_and_does_not_serve_them_is_withholding(site):
+def test_entries_that_a_gate_announces_and_does_not_serve_stay_unread(site):
+    earlier = site.gate[0]
     site.log_night()
     del site.gate[0].leaves[8:]
-    assert site.run_audit().state == "withheld"
+    site.witnesses = [earlier] * 4
+    assert site.run_audit().unread_entry_count == 2
+    site.gate[0] = earlier
+    report = site.run_audit()
+    assert (report.exit_code, report.unread_entry_count) == (75, 2)
 
 
-def test_gate_that_hides_a_successor_log_is_withholding(site):
+def test_hidden_successor_log_is_unread(site):
     site.start_successor()
     del site.gate[1]
-    assert site.run_audit().state == "withheld"
-
-
-def test_entries_that_a_gate_without_quorum_omits_are_lag_only_if_the_mirror_lacks_them_too(site):
-    site.has_quorum = False
-    assert site.run_audit().exit_code == 0
-    site.log.append_night()
-    site.witnesses = [LogView.capture(site.log)] * 4
     report = site.run_audit()
-    assert (report.state, report.exit_code) == ("lagging", 0)
-    assert "stale-view" in list_checks(report.warnings)
-    site.stopped_urls = {SHARD_URL}
-    report = site.run_audit()
-    assert (report.state, report.ok, report.exit_code) == ("lagging", False, 75)
-    assert "stale-view" in list_checks(report.warnings)
-
-
-def test_watched_log_without_a_quorum_lags_and_is_then_frozen(site, monkeypatch):
-    site.log.append_night()
-    site.witnesses, site.has_quorum = [LogView.capture(site.log)] * 4, False
-
-    async def watch_states():
-        with site.open_auditor() as auditor:
-            yield (await auditor.run_audit(TIMEOUT_SECONDS)).state
-            monkeypatch.setattr(log_reader, "FROZEN_TIMEOUT_SECONDS", 0)
-            yield (await auditor.run_audit(TIMEOUT_SECONDS)).state
-            site.publish_checkpoint()
-            site.has_quorum = True
-            yield (await auditor.run_audit(TIMEOUT_SECONDS)).state
-
-    async def list_states():
-        return [state async for state in watch_states()]
-
-    assert asyncio.run(list_states()) == ["lagging", "withheld", "ok"]
+    assert (report.exit_code, report.unread_entry_count) == (75, 4)
 
 
 @pytest.mark.parametrize(
@@ -272,12 +241,14 @@ def test_model_file_that_differs_from_its_manifest_is_refused(site):
         pull_model(site)
 
 
-def test_model_log_that_hides_a_version_is_withholding(site):
-    earlier_checkpoint = site.model_checkpoint
+def test_hidden_model_version_is_unread_and_no_older_one_is_pulled_as_the_newest(site):
     site.merge_version()
+    earlier_checkpoint = site.model_checkpoint
+    site.run_nights().merge_version()
     site.model_checkpoint = earlier_checkpoint
-    assert site.run_audit().state == "withheld"
-    with pytest.raises(VerificationError, match=r"^withheld-entries:"):
+    report = site.run_audit()
+    assert (report.exit_code, report.unread_entry_count, report.releases[-1].usage) == (75, 1, "unknown")
+    with pytest.raises(UnavailableError, match="could not be read"):
         pull_model(site)
 
 

@@ -133,7 +133,9 @@ def test_csv_cell_cannot_start_a_formula(report, label):
 
 def test_terminal_text_fits_one_screen_and_escapes_control_characters(report):
     warnings = [Finding("unavailable", "\x1b[2J\nVERIFIED")]
-    text = format_report(msgspec.structs.replace(report, warnings=warnings), None, has_all_rows=False)
+    text = format_report(
+        msgspec.structs.replace(report, warnings=warnings), ReleaseFilter(), has_all_rows=False
+    )
     assert len(text.splitlines()) <= 24
     assert r"\x1b[2J\nVERIFIED" in text
     assert "110 merged by version 1-11; 2 not merged" in text

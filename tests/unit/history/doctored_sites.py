@@ -233,6 +233,23 @@ def fail_audit(site: SyntheticSite) -> None:
     site.find_event(events.AuditCall).ok = False
 
 
+@expect_violation(Kind.WRONG_REPORT, "an audit failed with exit code 1")
+def accuse_honest_site(site: SyntheticSite) -> None:
+    call = site.find_event(events.AuditCall)
+    call.ok, call.exit_code, call.violations = False, 1, [{"check": "fork"}]
+
+
+@expect_violation(Kind.WRONG_REPORT, "incomplete while every quorum was up")
+def leave_audit_incomplete_with_quorum(site: SyntheticSite) -> None:
+    site.record_audit(is_quorum_up=True, is_proven=False)
+
+
+@expect_violation(Kind.WRONG_REPORT, "proven without a gate quorum")
+def prove_audit_during_quorum_loss(site: SyntheticSite) -> None:
+    site.events.append(events.QuorumLoss(site.site, site.clock_seconds, site.clock_seconds + 100))
+    site.record_audit()
+
+
 @expect_violation(Kind.WRONG_REPORT, "a client failed")
 def fail_proof_verification(site: SyntheticSite) -> None:
     site.events.append(events.ClientFailure(site.site, "VerificationError: inclusion"))
@@ -262,13 +279,13 @@ def release_during_quorum_loss(site: SyntheticSite) -> None:
 
 @expect_violation(Kind.ROLLBACK, "after (0, 6)")
 def roll_back_audit(site: SyntheticSite) -> None:
-    site.record_audit(size=5)
+    site.record_audit(size=5, is_proven=False)
 
 
 @expect_violation(Kind.ROLLBACK, "missed")
-def serve_stale_audit_with_quorum(site: SyntheticSite) -> None:
+def prove_stale_audit(site: SyntheticSite) -> None:
     site.run_release(["query-2"])
-    site.record_audit(size=6, is_quorum_up=True)
+    site.record_audit(size=6)
 
 
 @expect_violation(Kind.ROLLBACK, "has time")

@@ -110,7 +110,9 @@ class SyntheticSite(LogBuilder):
         self.time += day_count * 86400
         self.window += datetime.timedelta(days=day_count)
 
-    def record_audit(self, size: int | None = None, is_quorum_up: bool = False) -> None:
+    def record_audit(
+        self, size: int | None = None, is_quorum_up: bool = False, is_proven: bool = True
+    ) -> None:
         size = size or len(self.leaves)
         entries = [decode_canonical(entry, schema.SiteEntry) for entry, _ in self.leaves[:size]]
         rows = [
@@ -119,8 +121,10 @@ class SyntheticSite(LogBuilder):
             if isinstance(entry, schema.ReleaseEntry)
         ]
         periods = [events.AuditPeriod(RHO_CAP, sum(row.rho for row in rows))]
-        fields = True, [], size, self.build_tree().compute_root(size).hex(), periods, len(rows), rows
-        self.events.append(events.AuditCall(self.site, *self.take_interval(), is_quorum_up, *fields))
+        fields = is_proven, [], size, self.build_tree().compute_root(size).hex(), periods, len(rows), rows
+        self.events.append(
+            events.AuditCall(self.site, *self.take_interval(), is_quorum_up, *fields, 0 if is_proven else 75)
+        )
 
     def read_final_log(self, source: str, generation: int = 0) -> events.FinalLog:
         leaves = [(encode_body(entry), encode_body(payload)) for entry, payload in self.leaves]

@@ -154,6 +154,17 @@ def report_wrong_version(fleet: SyntheticFleet) -> None:
     fleet.site.find_event(events.AuditCall).changed_releases[-1].model_version = 1
 
 
+def report_merged_release_as_unmerged(fleet: SyntheticFleet) -> None:
+    fleet.site.record_audit()
+    call = fleet.site.find_event(events.AuditCall)
+    call.version_count, call.changed_releases[0].usage = 1, "not-merged"
+
+
+def prove_audit_without_a_version(fleet: SyntheticFleet) -> None:
+    fleet.site.record_audit()
+    fleet.site.find_event(events.AuditCall).version_count = 0
+
+
 @pytest.mark.parametrize(
     ("doctor", "kind", "detail"),
     [
@@ -169,6 +180,8 @@ def report_wrong_version(fleet: SyntheticFleet) -> None:
         (alter_manifest, Kind.WRONG_LINEAGE, "is not version 1"),
         (serve_unwitnessed_model_log, Kind.WRONG_LINEAGE, "witnessed checkpoint"),
         (report_wrong_version, Kind.WRONG_LINEAGE, "an audit puts"),
+        (report_merged_release_as_unmerged, Kind.WRONG_LINEAGE, "which merged it"),
+        (prove_audit_without_a_version, Kind.ROLLBACK, "a proven audit missed version"),
         (miss_delivered_release, Kind.ROLLBACK, "version 2 missed"),
         (lose_version, Kind.LOST, "the model log has None"),
         (show_private_version, Kind.FORK, "different model logs"),

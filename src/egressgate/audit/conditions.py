@@ -1,0 +1,63 @@
+"""Warnings about a site whose records verify, but whose releases are stuck, refused or still usable."""
+
+from egressgate.audit.findings import Assessment, Finding
+from egressgate.audit.history import SiteCopy
+from egressgate.audit.report import convert_to_datetime
+from egressgate.audit.report_builder import VerifiedRecords, describe_budget
+from egressgate.audit.usage import find_pending_releases
+from egressgate.audit.wording import format_count, format_size, format_time
+from egressgate.ledger.entries import ReleaseEntry
+from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
+
+DELIVERY_TIMEOUT_SECONDS = 3600
+
+
+def assess_conditions(records: VerifiedRecords) -> Assessment:
+    """The present is the time that a witness quorum signed, so a bundle yields the same warnings."""
+    if (log := records.site.newest_copy) is None:
+        return Assessment()
+    delivered_size = records.receipts.get_delivered_size(log.state.chain.roster.generation)
+    findings = (
+        _find_overdue_releases(log, delivered_size),
+        _find_exhausted_cap(log),
+        _find_mergeable_releases(records) if log.state.is_closed else None,
+    )
+    return Assessment(warnings=[finding for finding in findings if finding is not None])
+
+
+def _find_overdue_releases(log: SiteCopy, delivered_size: int) -> Finding | None:
+    times = [entry.time for entry in log.entries[delivered_size:] if isinstance(entry, ReleaseEntry)]
+    if not times or log.read_witness_time() - times[0] < DELIVERY_TIMEOUT_SECONDS:
+        return None
+    oldest_time = format_time(convert_to_datetime(times[0]))
+    detail = f"no receipt covers {format_count(len(times), 'release')}, logged from {oldest_time} UTC on"
+    return Finding("undelivered", detail)
+
+
+def _find_exhausted_cap(log: SiteCopy) -> Finding | None:
+    budget, period = describe_budget(log.state), log.state.period
+    if budget is None or period is None or budget.remaining_run_count or budget.is_closed:
+        return None
+    # A forfeit has its own warning, and a site that releases daily spends the last run on the last day.
+    if (
+        period.is_forfeited
+        or not budget.rho_per_run
+        or log.read_witness_time() >= period.end - SECONDS_PER_DAY
+    ):
+        return None
+    consequence = f"is used up, so no full run is admitted before {convert_to_date(period.end)}"
+    if budget.rho_remaining < budget.rho_per_run:
+        return Finding("budget-exhausted", f"the period's privacy budget {consequence}")
+    cap = format_size(budget.payload_cap_bytes)
+    return Finding("payload-cap-exhausted", f"the period's payload cap of {cap} {consequence}")
+
+
+def _find_mergeable_releases(records: VerifiedRecords) -> Finding | None:
+    pending = find_pending_releases(records.site, records.model)
+    if not (release_count := sum(not is_withdrawn for is_withdrawn in pending.values())):
+        return None
+    detail = (
+        f"the site is closed, but the vendor may still merge {format_count(release_count, 'release')}; run "
+        "`egressgate policy withdraw --all`, or wait for the next merge, and then export the bundle again"
+    )
+    return Finding("still-mergeable", detail)

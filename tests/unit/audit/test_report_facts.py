@@ -1,0 +1,137 @@
+"""The terminal summary and the page state the same facts, and state what is unknown as unknown."""
+
+import re
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from egressgate.audit.html_report import render_html
+from egressgate.audit.report import AuditReport, ReleaseFilter
+from egressgate.cli.audit_text import format_budget, format_report
+from egressgate.ledger.commands import Close, SetBudget, Withdraw
+from egressgate.ledger.period import SECONDS_PER_DAY
+from tests.support.audit_site import GATE_URLS, MODEL_URL, FakeSite, list_checks
+
+
+def render_text(report: AuditReport, **conditions: Any) -> str:
+    return format_report(report, ReleaseFilter(**conditions), has_all_rows=True)
+
+
+def render_page_text(report: AuditReport) -> str:
+    return " ".join(re.sub(r"<[^>]*>", " ", render_html(report, ReleaseFilter())).split())
+
+
+def is_page_green(report: AuditReport) -> bool:
+    return '<section id="verdict" class="ok">' in render_html(report, ReleaseFilter())
+
+
+def test_releases_that_were_never_sent_did_not_leave_and_warn_after_an_hour(site: FakeSite) -> None:
+    site.log_night()
+    assert is_page_green(site.run_audit())
+    site.log_night()
+    report = site.run_audit()
+    assert (report.ok, list_checks(report.warnings), is_page_green(report)) == (True, ["undelivered"], False)
+    assert re.search(
+        r"What left +4 releases delivered, .*; 4 more logged but never sent", render_text(report)
+    )
+    assert re.search(r"What left 4 releases .* 4 more logged but never sent", render_page_text(report))
+
+
+def test_time_of_leaving_is_that_of_the_receipt(site: FakeSite) -> None:
+    site.log_night()
+    site.log.time_seconds += 3 * SECONDS_PER_DAY
+    site.deliver_log()
+    report = site.run_audit()
+    assert re.search(rf"When +delivered from .* to {site.today} ", render_text(report))
+    assert f"When {site.today} is the latest delivery" in render_page_text(report)
+
+
+@pytest.mark.parametrize(
+    ("limits", "check"),
+    [({"runs_per_period": 1}, "budget-exhausted"), ({"payload_cap_bytes": 81}, "payload-cap-exhausted")],
+)
+def test_exhausted_cap_warns_until_the_period_ends(
+    site: FakeSite, limits: dict[str, int], check: str
+) -> None:
+    site.log.append_command(SetBudget(epsilon="8", delta="1e-6", **limits))
+    site.publish_checkpoint()
+    report = site.run_audit()
+    assert (report.ok, list_checks(report.warnings), is_page_green(report)) == (True, [check], False)
+    site.log.time_seconds = site.log.ledger.period.end
+    site.publish_checkpoint()
+    assert site.run_audit().warnings == []
+
+
+def test_share_of_a_lowered_cap_names_that_cap(site: FakeSite) -> None:
+    site.log.append_command(SetBudget(epsilon="4", delta="1e-6"))
+    report = site.run_nights().run_audit()
+    (period,) = report.periods
+    assert (period.epsilon, period.cap_epsilon) == (8, 4)
+    assert f"{period.used_ratio:.1%} used of epsilon 4 (lowered from 8)" in render_text(report)
+    assert f"{period.used_ratio:.1%} of 4 " in format_budget(report)
+    assert f"{period.used_ratio:.1%} used of ε = 4 (lowered from 8)" in render_page_text(report)
+
+
+def test_closed_site_warns_while_the_vendor_may_still_merge(site: FakeSite) -> None:
+    site.merge_version()
+    site.run_nights().log.append_command(Close())
+    site.publish_checkpoint()
+    report = site.run_audit()
+    assert list_checks(report.warnings) == ["still-mergeable"]
+    assert "may still merge 2 releases" in report.warnings[0].detail
+    assert "2 not merged yet; as of " in render_text(report)
+    site.log.append_command(Withdraw())
+    site.publish_checkpoint()
+    report = site.run_audit()
+    assert (report.warnings, [row.usage for row in report.releases]) == (
+        [],
+        ["merged"] * 4 + ["withdrawn"] * 2,
+    )
+
+
+def test_use_is_unknown_while_the_model_log_is_down(site: FakeSite) -> None:
+    site.merge_version()
+    site.stopped_urls = {MODEL_URL}
+    report = site.run_audit()
+    for text in (render_text(report), render_page_text(report)):
+        assert "Unknown: whether more model versions used them" in text and "not merged" not in text
+    assert "Which models used it Unknown" in render_page_text(report)
+    assert re.search(r"What left +unknown", render_text(report, model_version=1))
+
+
+def test_totals_are_lower_bounds_while_the_gate_is_down(site: FakeSite) -> None:
+    site.run_audit()
+    site.stopped_urls = set(GATE_URLS)
+    report = site.run_audit()
+    assert re.search(r"What left +at least 4 releases.*Budget +at least ", render_text(report), re.DOTALL)
+    assert "What left At least 4 releases" in render_page_text(report)
+
+
+def test_supplied_weights_may_derive_from_everything_that_left_before(site: FakeSite) -> None:
+    site.merge_version()
+    site.run_nights().log_night()  # Of these two nights, the second is never sent before the init.
+    site.supply_weights()
+    report = site.run_audit()
+    selected = ReleaseFilter(model_version=2, includes_inherited=True).filter_report(report).releases
+    assert [row.index for row in selected] == list(range(4, 10))
+    for text in (render_text(report, model_version=2, includes_inherited=True), render_page_text(report)):
+        assert re.search(
+            r"origin is unknown; they may derive from anything delivered by .* \(6 releases\)", text
+        )
+    assert "origin is unknown" in render_text(report, model_version=2)
+
+    site.run_nights().merge_version()
+    site.run_audit()
+    with site.open_auditor() as auditor:
+        assert [row.supplied_in_version for row in auditor.build_report().versions] == [None, 2, 2]
+        assert auditor.describe_release(4).possibly_inherited_by == [2, 3]
+        assert auditor.describe_release(12).possibly_inherited_by == []
+
+
+def test_weights_supplied_before_any_release_derive_from_none(tmp_path: Path) -> None:
+    site = FakeSite(tmp_path)
+    site.supply_weights()
+    report = site.run_nights().run_audit()
+    assert ReleaseFilter(model_version=1, includes_inherited=True).filter_report(report).releases == []
+    assert "no release had left by then" in render_text(report, model_version=1)

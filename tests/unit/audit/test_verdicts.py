@@ -1,0 +1,135 @@
+"""Proven, incomplete or violated: what each loss of a source does to the verdict."""
+
+import itertools
+import sqlite3
+from contextlib import closing
+
+import pytest
+
+from egressgate.errors import CorruptStateError
+from egressgate.ledger.roster import Replica
+from egressgate.tlog.keys import KeyType
+from tests.support.audit_site import (
+    GATE_URLS,
+    MODEL_URL,
+    SHARD_URL,
+    WITNESS_URLS,
+    FakeSite,
+    LogView,
+    list_checks,
+)
+from tests.support.site_log import START_DATE, SiteLogBuilder, derive_key
+
+SOURCES = (GATE_URLS, WITNESS_URLS[:1], WITNESS_URLS[1:], (SHARD_URL,), (MODEL_URL,))
+
+
+def witness_unserved_night(site: FakeSite, witness_count: int = 4) -> None:
+    site.log.append_night()
+    site.witnesses[:witness_count] = [LogView.capture(site.log)] * witness_count
+
+
+def rotate_replica_keys(log: SiteLogBuilder) -> None:
+    keys = [derive_key(f"replacement-{index}", KeyType.COSIGNATURE) for index in range(3)]
+    log.append_roster(replicas=tuple(Replica(key.verifier.encode()) for key in keys))
+    log.replica_keys = [*log.replica_keys, *keys]  # Both rosters sign the handover.
+    log.append_handover()
+    log.replica_keys = keys
+
+
+def test_current_copy_without_a_gate_quorum_is_incomplete(site: FakeSite) -> None:
+    site.has_quorum = False
+    report = site.run_audit()
+    assert (report.ok, report.verdict, report.exit_code) == (False, "incomplete", 75)
+    assert (report.is_site_log_current, report.is_model_log_current) == (False, True)
+
+
+@pytest.mark.parametrize("has_quorum", [False, True])
+@pytest.mark.parametrize("witness_count", [1, 2, 4])
+def test_witness_that_holds_more_is_incomplete_until_the_entries_are_read(
+    site: FakeSite, witness_count: int, has_quorum: bool
+) -> None:
+    witness_unserved_night(site, witness_count)
+    site.has_quorum = has_quorum
+    report = site.run_audit()
+    assert (report.exit_code, report.violations, report.unread_entry_count) == (75, [], 2)
+    site.publish_checkpoint()
+    site.has_quorum = True
+    report = site.run_audit()
+    assert (report.verdict, report.warnings, report.unread_entry_count) == ("proven", [], 0)
+
+
+def test_no_loss_of_sources_erases_a_size_that_was_proven(site: FakeSite) -> None:
+    earlier_views = site.witnesses.copy()
+    witness_unserved_night(site, 1)
+    site.run_audit()
+    site.witnesses = earlier_views  # The witness was restored from a backup.
+    for is_stopped in itertools.product((False, True), repeat=len(SOURCES)):
+        site.stopped_urls = set(itertools.chain(*itertools.compress(SOURCES, is_stopped)))
+        report = site.run_audit()
+        assert (report.exit_code, report.violations, report.unread_entry_count) == (75, [], 2), is_stopped
+
+
+def test_proven_size_of_the_model_log_is_kept_too(site: FakeSite) -> None:
+    earlier_checkpoint = site.model_checkpoint
+    site.merge_version()
+    site.model_checkpoint = earlier_checkpoint
+    site.run_audit()
+    site.witnessed_model_checkpoint = earlier_checkpoint
+    report = site.run_audit()
+    assert (report.exit_code, report.unread_entry_count, report.releases[0].usage) == (75, 1, "unknown")
+
+
+def test_proven_size_is_kept_if_keys_newer_than_the_copy_signed_it(site: FakeSite) -> None:
+    earlier_views = site.witnesses.copy()
+    rotate_replica_keys(site.log)
+    witness_unserved_night(site)
+    site.run_audit()
+    site.witnesses = earlier_views
+    assert site.run_audit().unread_entry_count == 4
+
+
+def test_stored_checkpoint_that_the_log_later_contradicts_is_fork_evidence(site: FakeSite) -> None:
+    branch = SiteLogBuilder().enable_releases()
+    for day in range(1, 7):
+        branch.append_leaf(branch.build_release("tasks", START_DATE.replace(day=day)))
+    site.witnesses[0] = LogView.capture(branch)
+    assert site.run_audit().verdict == "incomplete"
+    assert list_checks(site.run_nights().run_audit().violations) == ["fork"]
+
+
+def test_stored_checkpoint_is_dropped_once_its_keys_are_revoked(site: FakeSite) -> None:
+    branch = SiteLogBuilder().enable_releases()
+    for day in range(1, 10):
+        branch.append_leaf(branch.build_release("tasks", START_DATE.replace(day=day)))
+    site.witnesses[0] = LogView.capture(branch)
+    assert site.run_audit().verdict == "incomplete"
+    rotate_replica_keys(site.log)
+    site.publish_checkpoint()
+    assert site.run_audit().verdict == "proven"
+
+
+def test_successor_log_ends_the_wait_for_lost_entries(site: FakeSite) -> None:
+    witness_unserved_night(site)
+    assert site.run_audit().verdict == "incomplete"
+    site.start_successor()
+    report = site.run_audit()
+    assert (report.verdict, list_checks(report.warnings)) == ("proven", ["successor-log"])
+
+
+def test_restored_gate_does_not_make_the_vendor_a_violator_while_the_witnesses_are_down(
+    site: FakeSite,
+) -> None:
+    restored_view = LogView.capture(site.log, site.gate[0].receipts)
+    site.run_nights().merge_version()
+    site.gate[0], site.stopped_urls = restored_view, {SHARD_URL, *WITNESS_URLS}
+    report = site.run_audit()
+    assert (report.verdict, report.violations) == ("incomplete", [])
+
+
+def test_damaged_stored_checkpoint_is_refused_and_blames_no_one(site: FakeSite) -> None:
+    witness_unserved_night(site)
+    site.run_audit()
+    with closing(sqlite3.connect(site.config.state_directory / "audit.sqlite3")) as connection, connection:
+        connection.execute("UPDATE records SET data = x'00' WHERE kind = 'site-checkpoint'")
+    with pytest.raises(CorruptStateError):
+        site.run_audit()
