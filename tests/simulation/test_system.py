@@ -31,7 +31,6 @@ CHECK_BY_MUTATION = {
     "signing-before-commit": "P1-signed-before-commit",
     "sending-before-quorum": "P1-unwitnessed-send",
     "cursor-moves-back": "P4-used-twice",
-    "lag-is-proven": "P3-false-proof",
     "two-witnesses-suffice": "P1-unwitnessed-acknowledgement",
 }
 

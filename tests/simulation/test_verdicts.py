@@ -1,8 +1,11 @@
-"""Scripted schedules in which witnesses hold a checkpoint that an honest gate has not stored."""
+"""Scripted schedules in which witnesses hold a checkpoint that no reachable gate replica has stored."""
 
 import asyncio
 
-from tests.simulation.outcome import RunSummary
+import pytest
+
+from egressgate.audit.findings import Assessment
+from tests.simulation.outcome import RunSummary, ViolationError
 from tests.simulation.runtime.loop import wait_until
 from tests.simulation.system.restore_schedule import RestoreSchedule
 from tests.simulation.system.schedule import SystemSchedule, run_system_seed
@@ -28,6 +31,29 @@ class LostRepliesSchedule(SystemSchedule):
             assert (report.verdict, report.violations, report.unread_entry_count) == ("incomplete", [], 1)
             await asyncio.sleep(200)
         self.world.network.heal_links()
+        return await self._run_healed_phase()
+
+
+class StaleReplicaSchedule(SystemSchedule):
+    """Only a replica that missed a release is up. The shard is down, and then the witnesses too."""
+
+    async def run_schedule(self) -> RunSummary:
+        deployment, (clients,) = self.deployment, self._sites
+        for host in deployment.hosts:
+            host.start_process()
+        await wait_until(lambda: all(host.program.is_ready() for host in deployment.hosts))
+        await clients.release_window(clients.get_today(), ["tasks"], 30)
+        await asyncio.sleep(5)
+        stale_replica, *other_replicas = clients.site.hosts
+        self.world.network.block_links([stale_replica.name], [host.name for host in other_replicas])
+        await clients.release_window(clients.get_today(), ["update"], 30)
+        for hosts in ([*other_replicas, *deployment.shard_hosts], deployment.witness_hosts):
+            for host in hosts:
+                host.kill_process()
+            await clients.run_audit(10)
+        self.world.network.heal_links()
+        for host in deployment.hosts:
+            host.start_process()
         return await self._run_healed_phase()
 
 
@@ -62,6 +88,15 @@ class SecondTreeSchedule(RestoreSchedule):
 
 def test_honest_gate_that_loses_the_witnesses_replies_is_incomplete_and_then_proven() -> None:
     assert run_system_seed(0, LostRepliesSchedule).counts["incomplete audits"] == 3
+
+
+def test_stale_replica_alone_proves_nothing_and_the_simulator_detects_if_it_does(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    assert run_system_seed(0, StaleReplicaSchedule).counts["incomplete audits"] == 2
+    monkeypatch.setattr(Assessment, "state", "ok")
+    with pytest.raises(ViolationError, match="P3-false-proof"):
+        run_system_seed(0, StaleReplicaSchedule)
 
 
 def test_second_tree_after_a_restore_is_logged_by_the_witness_and_ends_in_a_successor() -> None:

@@ -6,7 +6,6 @@ import dataclasses
 from msgspec.structs import replace
 
 from egressgate.aggregator import versions
-from egressgate.audit.findings import Assessment
 from egressgate.errors import EgressGateError
 from egressgate.gate import release
 from egressgate.ledger.roster import Roster
@@ -80,7 +79,6 @@ MUTATIONS.add_mutation(
     (versions, "_start_attempt", start_attempt_from_zero),
     (model_ledger, "verify_ranges", lambda *_: None),
 )
-MUTATIONS.add_mutation("lag-is-proven", (Assessment, "state", property(lambda _: "ok")))
 MUTATIONS.add_mutation(
     "two-witnesses-suffice",
     (
