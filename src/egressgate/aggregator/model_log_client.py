@@ -17,9 +17,11 @@ from egressgate.lineage.model_ledger import (
 )
 from egressgate.lineage.site_lineage import SiteLineage
 from egressgate.transport.environment import HttpClient
-from egressgate.transport.messages import vendor
-from egressgate.transport.messages.log import Empty
-from egressgate.transport.rpc import GroupClient
+from egressgate.transport.messages import model_log, vendor
+from egressgate.transport.messages.log import Empty, RosterView
+from egressgate.transport.replica_serials import ReplicaSerials
+from egressgate.transport.rpc import call_endpoint
+from egressgate.transport.vouching import VouchedGroupClient
 
 
 @dataclass(frozen=True, slots=True)
@@ -44,11 +46,25 @@ class History:
 
 class ModelLogClient:
     def __init__(
-        self, http: HttpClient, anchor: TrustAnchor, urls: Sequence[str], timeout_seconds: float
+        self,
+        http: HttpClient,
+        anchor: TrustAnchor,
+        urls: Sequence[str],
+        timeout_seconds: float,
+        serials: ReplicaSerials,
     ) -> None:
-        self._group = GroupClient(http, urls)
+        # A version holds the weights and every site's usage record, which a replaced replica must not get.
+        self._group = VouchedGroupClient(http, urls, anchor, serials, self._fetch_roster_view)
         self._anchor = anchor
         self._timeout_seconds = timeout_seconds
+
+    async def cancel_polls(self) -> None:
+        await self._group.cancel_polls()
+
+    async def _fetch_roster_view(self, http: HttpClient, url: str, timeout_seconds: float) -> RosterView:
+        request = model_log.ModelHeadRequest(origin=self._anchor.origin)
+        head = await call_endpoint(http, url, model_log.READ_MODEL_HEAD, request, timeout_seconds)
+        return RosterView(roster_notes=head.roster_notes, leader_id=None)
 
     async def fetch_history(self) -> History:
         """Return every version that was committed before the call."""

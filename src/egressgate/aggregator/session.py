@@ -18,6 +18,7 @@ from egressgate.ledger.roster import Enrolment
 from egressgate.transport.config import load_config
 from egressgate.transport.environment import HttpClient
 from egressgate.transport.http_client import create_internal_client
+from egressgate.transport.replica_serials import ReplicaSerials, get_serials_file
 
 Result = TypeVar("Result")
 
@@ -34,10 +35,13 @@ class Session:
     load_enrolments: Callable[[], Mapping[int, Enrolment]]  # By slot.
     timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS  # For each operation.
     salt_source: random.Random = field(default_factory=random.SystemRandom)
+    model_log_serials: ReplicaSerials = field(default_factory=ReplicaSerials)
 
     @functools.cached_property
     def model_log_client(self) -> ModelLogClient:
-        return ModelLogClient(self.http, self.model_log, self.model_log_urls, self.timeout_seconds)
+        return ModelLogClient(
+            self.http, self.model_log, self.model_log_urls, self.timeout_seconds, self.model_log_serials
+        )
 
     @property
     def shard_timeout_seconds(self) -> float:
@@ -62,7 +66,19 @@ async def open_session(
 ) -> AsyncIterator[Session]:
     async with create_internal_client(config.tls, ["shard", "model-log"]) as http:
         load_registry = functools.partial(load_enrolments, config.registry_directory, config.vendor_key)
-        yield Session(http, config.model_log, config.model_log_urls, load_registry, timeout_seconds)
+        serials = ReplicaSerials(get_serials_file(config.tls))
+        session = Session(
+            http,
+            config.model_log,
+            config.model_log_urls,
+            load_registry,
+            timeout_seconds,
+            model_log_serials=serials,
+        )
+        try:
+            yield session
+        finally:
+            await session.model_log_client.cancel_polls()
 
 
 def run_operation(

@@ -39,6 +39,7 @@ from egressgate.transport.config import load_config, load_signing_key
 from egressgate.transport.environment import HttpClient
 from egressgate.transport.files import open_output_file
 from egressgate.transport.http_client import create_internal_client, create_outbound_client
+from egressgate.transport.replica_serials import refuse_replaced_replicas
 from egressgate.transport.tls import ReloadableContext
 
 QUORUM_TIMEOUT_SECONDS = 10.0
@@ -73,9 +74,10 @@ class Auditor:
         trust = load_config(config.trust_file, Trust)
         key = load_signing_key(config.key_file)
         self._interval_seconds = config.cross_check_interval_seconds
+        site = create_site_history(trust.site)
+        gate_http = refuse_replaced_replicas(gate_http, lambda: site.chain)
         self._peers = Peers(gate_http, outbound_http, key, random_source or random.SystemRandom())
         self._store = AuditStore(config.state_directory, trust)
-        site = create_site_history(trust.site)
         self._site = SiteReader(site, self._store, self._peers, config.gate_urls)
         self._model = ModelReader(trust.model_log, site, self._store, self._peers, config.model_log_urls)
         self._journals = JournalReader(self._site, self._store, self._peers, config.gate_urls)

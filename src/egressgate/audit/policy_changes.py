@@ -1,11 +1,14 @@
 """The owner's signed changes, in plain words."""
 
+from msgspec.structs import replace
+
 from egressgate.audit.history import SiteHistory
 from egressgate.audit.report import PolicyChange, convert_to_datetime
 from egressgate.ledger import commands
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.entries import CommandEntry
 from egressgate.ledger.log_state import GenesisEntry, RosterEntry
+from egressgate.ledger.revocation import compute_minimum_serials, list_auditor_keys
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.privacy.plan import decode_plan
 
@@ -85,12 +88,18 @@ def _describe_roster(chain: RosterChain) -> tuple[str, str]:
     previous = chain.rosters[-2]
     if roster.generation > previous.generation:
         return "successor", f"Started successor log {roster.generation} after a loss of data"
+    old, new = (replace(link, auditor_keys=list_auditor_keys(link)) for link in (previous, roster))
     names = [
-        name
-        for field, name in _ROSTER_FIELD_NAMES.items()
-        if getattr(roster, field) != getattr(previous, field)
+        name for field, name in _ROSTER_FIELD_NAMES.items() if getattr(new, field) != getattr(old, field)
     ]
-    description = f"Changed {', '.join(names) or 'no key'}"
+    changes = [f"Changed {', '.join(names)}"] if names else []
+    earlier_serials = compute_minimum_serials(chain.notes[:-1])
+    changes += [
+        f"Revoked the {role} certificates below serial {serial}"
+        for role, serial in compute_minimum_serials(chain.notes).items()
+        if serial != earlier_serials.get(role)
+    ]
+    description = "; ".join(changes) or "Changed no key"
     if roster.last_witnessed is not None:
         return "override", f"{description}, without the previous quorums"
     return "roster", description

@@ -18,6 +18,8 @@ from egressgate.cli.common import (
     print_result,
 )
 from egressgate.errors import NotFoundError
+from egressgate.ledger.chain import RosterNotes
+from egressgate.ledger.revocation import ClientRole, compute_minimum_serials, list_auditor_keys
 from egressgate.ledger.roster import Roster, Witness
 from egressgate.provision.roster_changes import KeyKind, RosterEditor, RosterResult
 from egressgate.transport.config import Config, load_config
@@ -50,7 +52,8 @@ def show_roster(
     is_json: JsonOption = False,
 ) -> None:
     """Show the keys that sign the log."""
-    rosters = RosterEditor(config).get_chain().rosters
+    chain = RosterEditor(config).get_chain()
+    rosters = chain.rosters
     if epoch is not None and epoch >= len(rosters):
         raise NotFoundError(f"the newest roster has epoch {len(rosters) - 1}")
     roster = rosters[-1 if epoch is None else epoch]
@@ -58,7 +61,9 @@ def show_roster(
         witness_file = _WitnessList(threshold=roster.witness_threshold, witness=roster.witnesses)
         text = tomli_w.dumps(msgspec.to_builtins(witness_file))
     else:
-        text = roster.format_policy() if is_policy else _format_roster(roster)
+        text = (
+            roster.format_policy() if is_policy else _format_roster(roster, chain.notes[: roster.epoch + 1])
+        )
     print_result(roster, text.rstrip("\n"), is_json)
 
 
@@ -77,7 +82,11 @@ def replace_replica(
     editor = RosterEditor(config, timeout_seconds)
     result = editor.replace_replica(member_id, is_prepare_only=is_prepare_only)
     directory = config.parent / editor.get_member(member_id).directory_name
-    _print_change(result, f" Start the new replica from {directory}.", is_json)
+    serials_file = editor.organisation.serials_file
+    instruction = (
+        f" Start the new replica from {directory}, and copy {serials_file} to that client's machine."
+    )
+    _print_change(result, instruction, is_json)
 
 
 @app.command(
@@ -99,6 +108,31 @@ def rotate_key(
     _print_change(
         editor.rotate_key(kind, member_id, new_owner_key, is_prepare_only=is_prepare_only), "", is_json
     )
+
+
+@app.command(
+    "revoke-certificate", epilog=format_example(f"egressgate roster revoke-certificate releaser {_CONFIG}")
+)
+def revoke_certificate(
+    role: Annotated[ClientRole, typer.Argument()],
+    config: ConfigOption,
+    is_prepare_only: Annotated[
+        bool,
+        typer.Option("--prepare", help="Only write the new certificate, to copy it to its machine first."),
+    ] = False,
+    timeout_seconds: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
+    is_json: JsonOption = False,
+) -> None:
+    """Issue a new TLS key and certificate for a client of the gate, and revoke its earlier ones.
+
+    Every replica then refuses them, on open connections too. No node needs a restart.
+    """
+    result = RosterEditor(config, timeout_seconds).revoke_certificate(role, is_prepare_only=is_prepare_only)
+    directory = config.parent / role / "tls"
+    instruction = f" Copy {directory} to each machine that runs the {role}."
+    if role == "auditor":
+        instruction += " If its directory leaked, also run `roster rotate-key auditor`."
+    _print_change(result, instruction, is_json, prepared_files=f"{directory} to the {role}'s machine")
 
 
 @app.command(
@@ -133,9 +167,11 @@ def cancel_change(config: ConfigOption, is_json: JsonOption = False) -> None:
     print_result({"cancelled": description}, text, is_json)
 
 
-def _print_change(result: RosterResult, instruction: str, is_json: bool) -> None:
+def _print_change(
+    result: RosterResult, instruction: str, is_json: bool, prepared_files: str = "them to the replicas"
+) -> None:
     if result.index is None:
-        text = "The key files are written. Copy them to the replicas, then run this again without --prepare."
+        text = f"The key files are written. Copy {prepared_files}, then run this again without --prepare."
     else:
         text = (
             f"Roster {result.roster.epoch} is entry {result.index} of the log, and is in force.{instruction}"
@@ -143,13 +179,17 @@ def _print_change(result: RosterResult, instruction: str, is_json: bool) -> None
     print_result(result, "Resumed the change that was prepared earlier. " * result.is_resumed + text, is_json)
 
 
-def _format_roster(roster: Roster) -> str:
+def _format_roster(roster: Roster, roster_notes: RosterNotes) -> str:
     rows = [("owner", roster.owner_key), ("log", roster.log_key)]
     rows += [(f"replica {member_id}", replica.key) for member_id, replica in enumerate(roster.replicas)]
-    rows += [("auditor", key) for key in roster.auditor_keys]
+    rows += [("auditor", key) for key in list_auditor_keys(roster)]
     rows += [("witness" + " (mandatory)" * witness.is_mandatory, witness.key) for witness in roster.witnesses]
     summary = (
         f"Roster {roster.epoch} of {roster.origin}: a checkpoint needs {roster.replica_majority} replicas, "
         f"every mandatory witness and {roster.witness_threshold} other witnesses."
     )
-    return f"{summary}\n{format_table(('ROLE', 'KEY'), rows)}"
+    revocations = [
+        f"The {role}'s certificates below serial {serial} are revoked."
+        for role, serial in compute_minimum_serials(roster_notes).items()
+    ]
+    return "\n".join((summary, format_table(("ROLE", "KEY"), rows), *revocations))

@@ -5,6 +5,7 @@ from collections.abc import Mapping
 
 from egressgate.errors import InputError
 from egressgate.gate import recovery
+from egressgate.gate.access import check_client_certificate, get_roster_view
 from egressgate.gate.commands import check_bootstrap, submit_bootstrap, submit_command
 from egressgate.gate.config import GateConfig
 from egressgate.gate.delivery import Deliverer
@@ -37,6 +38,7 @@ class GateService:
         self._router = router = Router()
 
         site_roles, owner = ("releaser", "auditor", "owner"), ("owner",)
+        router.add_endpoint(gate.GET_ROSTER, lambda *_: get_roster_view(log), site_roles)
         router.add_endpoint(gate.GET_PLAN, self._get_plan, site_roles)
         router.add_endpoint(gate.GET_POLICY, self._get_policy, site_roles)
         router.add_endpoint(
@@ -62,11 +64,13 @@ class GateService:
         await self.log.run([log_bootstrap, self._sequencer.sequence_forever, self._deliverer.deliver_forever])
 
     def get_max_request_bytes(self, request: Request) -> int:
+        check_client_certificate(self.log, request)
         return self._router.get_max_request_bytes(request)
 
     async def handle_request(self, request: Request) -> Response:
         if (overdue_id := parse_overdue_member(request)) is not None:
             await self.log.node.wait_for_successor(overdue_id)
+        check_client_certificate(self.log, request)  # Again, because the body may have arrived slowly.
         return await self._router.handle_request(request)
 
     async def prepare_shutdown(self) -> None:

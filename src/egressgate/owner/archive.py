@@ -44,11 +44,15 @@ class Archive:
         copy = read_json_file(self.directory / "rosters.json", _ChainCopy)
         return verify_chain(copy.roster_notes).verify_anchor(self.anchor)
 
+    def find_chain(self) -> RosterChain | None:
+        """Like `read_chain`, but return None if the archive has no chain."""
+        return self.read_chain() if (self.directory / "rosters.json").exists() else None
+
     def extend_chain(self, roster_notes: RosterNotes) -> RosterChain:
         """Store `roster_notes` if it extends the stored chain, and return the longer of the two."""
         path = self.directory / "rosters.json"
         chain = verify_chain(roster_notes).verify_anchor(self.anchor)
-        stored_chain = self.read_chain() if path.exists() else None
+        stored_chain = self.find_chain()
         if stored_chain is not None:
             chain = stored_chain.select_longer(chain)
         if chain != stored_chain:

@@ -29,6 +29,7 @@ from egressgate.privacy.plan import Plan
 from egressgate.transport.config import TlsConfig, load_config
 from egressgate.transport.http_client import create_internal_client
 from egressgate.transport.messages.log import Acknowledgement
+from egressgate.transport.replica_serials import refuse_replaced_replicas
 from egressgate.transport.rpc import GroupClient
 from egressgate.transport.site_config import read_time_seconds
 
@@ -59,7 +60,9 @@ class LogClient:
         end_time = min(self._deadline, time.monotonic() + self._timeout_seconds)  # It covers the lock too.
 
         async def run_session() -> Result:
-            async with create_internal_client(self._tls, ["gate", "model-log"]) as http:
+            async with create_internal_client(self._tls, ["gate", "model-log"]) as connections:
+                # The archive has every replacement, because the owner signed each of them.
+                http = refuse_replaced_replicas(connections, self.archive.find_chain)
                 deadline = asyncio.get_running_loop().time() + end_time - time.monotonic()
                 return await operation(
                     LogSession(GroupClient(http, self._urls), self._signer, self.archive, deadline)

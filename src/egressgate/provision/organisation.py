@@ -30,6 +30,7 @@ from egressgate.transport.config import OutboundConfig, TlsConfig, load_signing_
 from egressgate.transport.environment import PeerIdentity
 from egressgate.transport.files import create_directory, write_file
 from egressgate.transport.messages.log import Bootstrap
+from egressgate.transport.replica_serials import ReplicaSerials, get_serials_file
 from egressgate.witness.config import WitnessConfig
 
 BOOTSTRAP_FILE_NAME = "bootstrap.json"
@@ -57,6 +58,12 @@ class Organisation:
     def client_roles(self) -> tuple[str, ...]:
         """Each has a certificate, in a directory of the same name."""
         return ("owner", "releaser", "auditor") if isinstance(self.layout, SiteLayout) else ("operator",)
+
+    @property
+    def serials_file(self) -> Path:
+        """Lists the replaced replicas, for the client that keeps no roster chain."""
+        role = "releaser" if isinstance(self.layout, SiteLayout) else "operator"
+        return get_serials_file(self.get_tls_config(role))
 
     @functools.cached_property
     def authority(self) -> certificates.Authority:
@@ -88,6 +95,20 @@ class Organisation:
         identity = PeerIdentity(node.role, node.name, serial)
         directory = self.directory / node.directory_name / "tls"
         certificates.issue_tls_files(self.authority, directory, identity, [node.address.host])
+
+    def reissue_client_certificate(self, role: str, minimum_serial: int) -> int:
+        """Replace the key and certificate of `role`. Return the new serial, which is the highest yet."""
+        certificate_file = self.get_tls_config(role).certificate_file
+        # The file is ahead of `minimum_serial` after a cancelled revocation, and absent if it was moved.
+        identity = certificates.read_identity(certificate_file) if certificate_file.exists() else None
+        serial = max(minimum_serial, identity.serial if identity else 0) + 1
+        certificates.issue_tls_files(
+            self.authority, certificate_file.parent, PeerIdentity(role, role, serial)
+        )
+        return serial
+
+    def write_replica_serials(self, chain: RosterChain) -> None:
+        ReplicaSerials(self.serials_file).add_roster(chain.roster)
 
     def store_outbound_authorities(self, *authorities: str) -> None:
         """Set the authorities that outbound connections trust, in addition to the organisation's own."""

@@ -5,7 +5,9 @@ signs the roster and the log commits it; then the replaced keys are deleted. The
 that was interrupted at any step, with the same keys.
 """
 
+import asyncio
 import contextlib
+import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Literal
@@ -14,9 +16,23 @@ import msgspec
 from msgspec.structs import replace
 
 from egressgate.aggregator.config import OperatorConfig
-from egressgate.errors import ConflictError, InputError, RefusedError, UnavailableError, VerificationError
+from egressgate.errors import (
+    ConflictError,
+    InputError,
+    NotFoundError,
+    RefusedError,
+    UnavailableError,
+    UpgradeNeededError,
+    VerificationError,
+)
 from egressgate.ledger.canonical import compute_digest, encode_canonical
 from egressgate.ledger.chain import RosterChain, verify_chain
+from egressgate.ledger.revocation import (
+    ClientRole,
+    compute_minimum_serials,
+    encode_revocation,
+    list_auditor_keys,
+)
 from egressgate.ledger.roster import Roster, TreeHead, Witness
 from egressgate.owner.archive import Archive
 from egressgate.owner.client import DEFAULT_TIMEOUT_SECONDS, LogClient, Owner
@@ -34,7 +50,11 @@ from egressgate.tlog.note import parse_note
 from egressgate.transport.config import load_config, load_signing_key
 from egressgate.transport.disk import lock_directory
 from egressgate.transport.files import write_file
+from egressgate.transport.messages.gate import GET_ROSTER
+from egressgate.transport.messages.log import Empty
 from egressgate.transport.messages.model_log import READ_MODEL_HEAD, ModelHeadRequest
+from egressgate.transport.rpc import call_endpoint
+from egressgate.transport.vouching import VOTE_LIFETIME_SECONDS
 
 # A group that lacks a quorum may need its replacement replica to regain one, so a change does not wait longer
 # than this for the log's chain before it falls back on the owner's copy.
@@ -96,7 +116,31 @@ class RosterEditor:
             self.organisation.write_replica_config(node)
             return build_next_roster(chain, replicas=tuple(replicas))
 
-        return self._change_roster(f"replace-replica {member_id}", prepare_replacement, is_prepare_only)
+        result = self._change_roster(f"replace-replica {member_id}", prepare_replacement, is_prepare_only)
+        if not is_prepare_only:
+            time.sleep(VOTE_LIFETIME_SECONDS)  # A client may still rely on a vote for the old certificate.
+        return result
+
+    def revoke_certificate(self, role: ClientRole, *, is_prepare_only: bool = False) -> RosterResult:
+        """Issue a new TLS key and certificate for `role`, and revoke all its earlier certificates."""
+        if self._is_model_log:
+            raise InputError("only a site's client certificates can be revoked; pass its owner.toml")
+
+        def prepare_revocation(chain: RosterChain, _: TreeHead | None) -> Roster:
+            minimum_serial = compute_minimum_serials(chain.notes).get(role, 0)
+            serial = self.organisation.reissue_client_certificate(role, minimum_serial)
+            # The chain keeps earlier revocations, so this link needs only the new one.
+            keys = (*list_auditor_keys(chain.roster), encode_revocation(role, serial))
+            return build_next_roster(chain, auditor_keys=keys)
+
+        self._client.run_operation(_check_replicas_enforce_revocations)
+        description = f"revoke-certificate {role}"
+        prepared = self._change_roster(description, prepare_revocation, is_prepare_only=True)
+        if is_prepare_only:
+            return prepared
+        # A second session has the owner's new certificate, and so can retry after the old one is revoked.
+        result = self._change_roster(description, prepare_revocation, is_prepare_only=False)
+        return replace(result, is_resumed=prepared.is_resumed)
 
     def rotate_key(
         self,
@@ -234,6 +278,7 @@ class RosterEditor:
                 if load_signing_key(key_file).verifier.public_key in retired_keys:
                     key_file.unlink()
         organisation.write_policy_file(chain)
+        organisation.write_replica_serials(chain)
 
     def _retire_directory(self, node: NodeLayout) -> None:
         """Rename the old replica's directory, if it is here: its send journal is evidence for audits."""
@@ -255,6 +300,24 @@ async def _check_no_command_is_lost(session: LogSession) -> None:
             f"If the mirror lacks them too, move away {', '.join(map(str, files))}, "
             "and issue those commands again after the override"
         )
+
+
+async def _check_replicas_enforce_revocations(session: LogSession) -> None:
+    """A replica of version 0.1.0 would log a revocation and ignore it. One that is down cannot be checked."""
+
+    async def check_replica(url: str) -> None:
+        try:
+            await call_endpoint(session.client.http, url, GET_ROSTER, Empty(), timeout_seconds)
+        except UnavailableError:
+            pass
+        except NotFoundError:
+            raise UpgradeNeededError(
+                f"upgrade needed: the replica at {url} would ignore a revocation; upgrade it, or run "
+                "`egressgate site renew-certificates --new-authority`"
+            ) from None
+
+    timeout_seconds = session.limit_time(CHAIN_TIMEOUT_SECONDS).deadline - asyncio.get_running_loop().time()
+    await asyncio.gather(*map(check_replica, session.client.urls))
 
 
 def _list_public_keys(roster: Roster) -> set[bytes]:

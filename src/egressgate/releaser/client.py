@@ -11,7 +11,14 @@ from typing import Literal, Self
 
 import msgspec
 
-from egressgate.errors import ConflictError, InputError, RefusedError, UnavailableError
+from egressgate.errors import (
+    ConflictError,
+    InputError,
+    NotFoundError,
+    RefusedError,
+    UnavailableError,
+    UpgradeNeededError,
+)
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.chain import Trust
 from egressgate.ledger.entries import ModelVersion
@@ -26,11 +33,13 @@ from egressgate.releaser.verification import verify_reply
 from egressgate.transport.config import load_config
 from egressgate.transport.environment import HttpClient
 from egressgate.transport.http_client import create_internal_client
-from egressgate.transport.messages.gate import GET_PLAN, GET_POLICY, RELEASE, ReleaseRequest
-from egressgate.transport.messages.log import Empty
+from egressgate.transport.messages.gate import GET_PLAN, GET_POLICY, GET_ROSTER, RELEASE, ReleaseRequest
+from egressgate.transport.messages.log import Empty, RosterView
+from egressgate.transport.replica_serials import ReplicaSerials, get_serials_file
 from egressgate.transport.retry_schedule import FIRST_ATTEMPT_TIMEOUT_SECONDS
-from egressgate.transport.rpc import GroupClient
+from egressgate.transport.rpc import call_endpoint
 from egressgate.transport.site_config import read_time_seconds
+from egressgate.transport.vouching import VouchedGroupClient
 
 DEFAULT_TIMEOUT_SECONDS = 60.0
 _MAX_PLAN_ATTEMPT_COUNT = 3
@@ -43,7 +52,8 @@ class ReleaseClient:
     """A site's connection to its gate. Inside `async with`, it stays open between runs.
 
     `timeout_seconds` bounds the time spent waiting for the gate, and excludes the time spent reading files.
-    Every method is safe to repeat: a key that has a release returns the original.
+    Every method is safe to repeat: a key that has a release returns the original. Requests go only to
+    replicas for which a current majority of the gate vouches.
     """
 
     def __init__(
@@ -59,7 +69,7 @@ class ReleaseClient:
         self._anchor = (trust or load_config(config.trust_file, Trust)).site
         self._random = random_source or random.SystemRandom()
         self._resources = AsyncExitStack()
-        self._gate = None if http is None else GroupClient(http, config.gate_urls, use_long_polls=True)
+        self._gate = None if http is None else self._create_gate(http)
 
     @classmethod
     def from_config_file(cls, path: str | PathLike[str]) -> Self:
@@ -70,14 +80,21 @@ class ReleaseClient:
             http = await self._resources.enter_async_context(
                 create_internal_client(self.config.tls, ["gate"])
             )
-            self._gate = GroupClient(http, self.config.gate_urls, use_long_polls=True)
+            self._gate = self._create_gate(http)
+            self._resources.push_async_callback(self._gate.cancel_polls)
             self._resources.callback(setattr, self, "_gate", None)
         return self
 
     async def __aexit__(self, *_: object) -> None:
         await self._resources.aclose()
 
-    def _get_gate(self) -> GroupClient:
+    def _create_gate(self, http: HttpClient) -> VouchedGroupClient:
+        serials = ReplicaSerials(get_serials_file(self.config.tls))
+        return VouchedGroupClient(
+            http, self.config.gate_urls, self._anchor, serials, _fetch_roster_view, use_long_polls=True
+        )
+
+    def _get_gate(self) -> VouchedGroupClient:
         if self._gate is None:
             raise RuntimeError("ReleaseClient must be used inside `async with`")
         return self._gate
@@ -230,6 +247,17 @@ def release_outcomes(
             )
 
     return asyncio.run(run_release())
+
+
+async def _fetch_roster_view(http: HttpClient, url: str, timeout_seconds: float) -> RosterView:
+    try:
+        return await call_endpoint(http, url, GET_ROSTER, Empty(), timeout_seconds)
+    except NotFoundError:
+        # There is no fallback: a replaced replica could select it by claiming to be of version 0.1.0.
+        raise UpgradeNeededError(
+            f"upgrade needed: the gate replica at {url} lacks {GET_ROSTER.path}; upgrade the gate's replicas "
+            "before the releaser. No totals were sent to it"
+        ) from None
 
 
 def _require_plan(encoded_plan: bytes | None) -> bytes:

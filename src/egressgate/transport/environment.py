@@ -87,7 +87,10 @@ class PeerIdentity:
 
     role: str  # gate, releaser, auditor, owner, shard, model-log, witness or operator
     name: str
-    serial: int = 0  # Incremented each time that the named member is replaced.
+    serial: int = 0  # Incremented each time that the named member is replaced, or the client is revoked.
+
+
+CheckServer = Callable[[PeerIdentity | None], None]
 
 
 class Request(msgspec.Struct, frozen=True):
@@ -98,6 +101,9 @@ class Request(msgspec.Struct, frozen=True):
     body: bytes = b""
     headers: Mapping[str, str] = msgspec.field(default_factory=dict)
     peer: PeerIdentity | None = None
+    # Set by a client. It gets the server's identity on the connection that is about to carry the request,
+    # and raises to keep the request from being sent.
+    check_server: CheckServer | None = None
 
 
 class Response(msgspec.Struct, frozen=True):
@@ -113,7 +119,7 @@ class HttpClient(Protocol):
         """Send one request, with no retry or redirect.
 
         Raises `UnavailableError` on a connection failure or timeout, and `AuthorizationError` when either
-        side rejects the other's certificate.
+        side rejects the other's certificate. It must apply `request.check_server`.
         """
 
 

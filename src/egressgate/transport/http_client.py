@@ -18,7 +18,7 @@ from httptools import HttpResponseParser
 
 from egressgate.errors import AuthorizationError, EgressGateError, FormatError, InputError, UnavailableError
 from egressgate.transport.config import OutboundConfig, TlsConfig
-from egressgate.transport.environment import Request, Response
+from egressgate.transport.environment import CheckServer, Request, Response
 from egressgate.transport.http_message import MessageReader, encode_message
 from egressgate.transport.sockets import HTTP_KEEPALIVE_INTERVAL_SECONDS, enable_keepalive
 from egressgate.transport.tls import (
@@ -83,6 +83,14 @@ class _Connection(MessageReader[HttpResponseParser]):
         self._exchange = response, loop.call_at(deadline, self._fail_exchange, TimeoutError())
         self.transport.write(message)
         return response
+
+    def check_server(self, check_identity: CheckServer) -> None:
+        """Close the connection if `check_identity` raises, so that the next request reconnects."""
+        try:
+            check_identity(get_peer_identity(self.transport))
+        except EgressGateError:
+            self.transport.abort()
+            raise
 
     def on_message_begin(self) -> None:
         if self._exchange is None:
@@ -174,6 +182,8 @@ class PooledHttpClient:
         connection = None
         try:
             connection = _take_idle_connection(server) or await self._acquire_connection(server, deadline)
+            if request.check_server is not None:
+                connection.check_server(request.check_server)
             return await connection.send_message(message, deadline)
         except ssl.SSLCertVerificationError as error:
             raise AuthorizationError(

@@ -294,8 +294,8 @@ class GroupClient:
         """
         if not urls:
             raise InputError("a replica group needs at least one URL")
-        self._http = http
-        self._urls = tuple(urls)
+        self.http = http
+        self.urls = tuple(urls)
         self._credentials = credentials
         self._use_long_polls = use_long_polls
         self.leader_id = 0
@@ -310,7 +310,7 @@ class GroupClient:
         loop = asyncio.get_running_loop()
         start_time, first_id = loop.time(), self.leader_id
         deadline = start_time + timeout_seconds
-        attempts = _Attempts(self._http, self._urls, call.request)
+        attempts = _Attempts(self.http, self.urls, call.request)
         schedule = None
         try:
             # Most calls end with their first attempt, and so need no schedule.
@@ -330,7 +330,7 @@ class GroupClient:
                     failures.append((member_id, outcome))
                 now = loop.time()
                 schedule = schedule or RetrySchedule(
-                    self._urls,
+                    self.urls,
                     first_id,
                     len(call.request.body),
                     start_time,

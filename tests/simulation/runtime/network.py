@@ -33,6 +33,8 @@ class Network:
         self.faults = LinkFaults()
         self.blocked_links: set[tuple[str, str]] = set()  # (source, destination)
         self.services: dict[str, tuple[Process, Service]] = {}
+        # By host: the subject of its certificate, if that is not its own name with serial 0.
+        self.server_identities: dict[str, PeerIdentity] = {}
         self.peer_endpoints: dict[str, FakePeerNetwork] = {}
         # Called with (source, destination, request) when a request leaves, whether or not it arrives,
         self.request_observers: list[Callable[[str, str, Request], None]] = []
@@ -141,7 +143,11 @@ class FakeHttpClient:
             raise asyncio.CancelledError
         loop, network = asyncio.get_running_loop(), self._network
         destination = base_url.removeprefix("https://").rstrip("/")
-        request = msgspec.structs.replace(request, peer=self._identity)
+        if request.check_server is not None:
+            request.check_server(
+                network.server_identities.get(destination, PeerIdentity("gate", destination))
+            )
+        request = msgspec.structs.replace(request, peer=self._identity, check_server=None)
         for observe in network.request_observers:
             loop.call_soon(observe, self._process.name, destination, request, context=network.context)
         reply: asyncio.Future[Response | None] = loop.create_future()

@@ -22,6 +22,7 @@ from egressgate.transport.messages.log import (
     Leaves,
     LeavesRequest,
     Message,
+    RosterView,
 )
 from egressgate.transport.messages.shard import Proposal
 from egressgate.transport.rpc import Endpoint
@@ -145,6 +146,8 @@ class RecoveryReply(Message, frozen=True, kw_only=True):
     roster_notes: RosterNotes  # The longest chain that the gate or any witness holds.
 
 
+# Roles releaser, auditor and owner. Any verified replica, for itself.
+GET_ROSTER = Endpoint("/v1/roster", Empty, RosterView)
 # Roles releaser, auditor and owner. Leader only.
 GET_PLAN = Endpoint("/v1/plan", Empty, PlanReply)
 GET_POLICY = Endpoint("/v1/policy", Empty, PolicyReply)

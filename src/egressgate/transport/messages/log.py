@@ -36,6 +36,13 @@ class RosterChange(Message, frozen=True, kw_only=True):
     roster: str  # The next owner-signed link of the chain.
 
 
+class RosterView(Message, frozen=True, kw_only=True):
+    """One replica's own view. A majority of them shows which certificates are current."""
+
+    roster_notes: RosterNotes  # The committed chain, witnessed or not.
+    leader_id: Count | None
+
+
 class Bootstrap(Message, frozen=True, kw_only=True):
     """The owner-signed start of a log. A replica reads it as JSON from its `bootstrap_file`."""
 

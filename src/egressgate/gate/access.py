@@ -1,0 +1,27 @@
+"""What a replica tells clients about the roster, and how it enforces the roster on their certificates."""
+
+from egressgate.errors import AuthorizationError, UnavailableError
+from egressgate.gate.periods import GateLog
+from egressgate.ledger.revocation import compute_minimum_serials
+from egressgate.transport.environment import Request
+from egressgate.transport.messages.log import RosterView
+
+
+async def get_roster_view(log: GateLog) -> RosterView:
+    """Return the committed chain. An unverified replica may have lost a replacement, so it has no vote."""
+    log.check_serving()
+    return RosterView(roster_notes=log.store.state.roster_notes, leader_id=log.node.leader_id)
+
+
+def check_client_certificate(log: GateLog, request: Request) -> None:
+    """Refuse a revoked certificate. Each request is checked, so a revocation covers open connections."""
+    if not log.node.is_loaded:
+        raise UnavailableError("this replica is loading its log and serves nothing yet")
+    if (peer := request.peer) is None:
+        return
+    minimum_serial = compute_minimum_serials(log.store.state.roster_notes).get(peer.role, 0)
+    if peer.serial < minimum_serial:
+        raise AuthorizationError(
+            f"the owner revoked this {peer.role} certificate: its serial is {peer.serial}, and the minimum "
+            f"is {minimum_serial}; copy {peer.role}/tls from the administrator's directory"
+        )

@@ -1,0 +1,133 @@
+"""Revocation of the releaser's, the auditor's and the owner's certificates under the same authority."""
+
+import asyncio
+import shutil
+from pathlib import Path
+
+import pytest
+
+from egressgate.errors import AuthorizationError, UnavailableError
+from egressgate.releaser.config import ReleaserConfig
+from egressgate.transport.config import TlsConfig, load_config
+from egressgate.transport.environment import HttpClient
+from egressgate.transport.http_client import create_internal_client
+from egressgate.transport.messages.gate import GET_ROSTER
+from egressgate.transport.messages.log import Empty
+from egressgate.transport.rpc import call_endpoint
+from tests.support.cluster import RunningCluster, run_cli, wait_until
+
+GATE = "site-0000-gate"
+ROLES = ("releaser", "auditor", "owner")
+
+
+def copy_tls_files(cluster: RunningCluster, role: str, output_directory: Path) -> TlsConfig:
+    directory = shutil.copytree(cluster.get_config(role).parent / role / "tls", output_directory / role)
+    return TlsConfig(
+        ca_file=directory / "ca.pem",
+        certificate_file=directory / "certificate.pem",
+        key_file=directory / "key.pem",
+    )
+
+
+async def list_decisions(cluster: RunningCluster, http: HttpClient) -> list[str]:
+    """Return each replica's decision on the certificate, once it is able to serve."""
+    decisions = []
+    for url in load_config(cluster.get_config("releaser"), ReleaserConfig).gate_urls:
+        async with asyncio.timeout(60):
+            while True:
+                try:
+                    await call_endpoint(http, url, GET_ROSTER, Empty(), 30)
+                    decisions.append("accepted")
+                except AuthorizationError as error:
+                    decisions.append("revoked" if "revoked" in str(error) else str(error))
+                except UnavailableError:
+                    await asyncio.sleep(0.05)
+                    continue
+                break
+    return decisions
+
+
+async def wait_until_revoked(cluster: RunningCluster, http: HttpClient) -> None:
+    """The command needs a majority only, so the last follower may apply the revocation after it returns."""
+    async with asyncio.timeout(60):
+        while await list_decisions(cluster, http) != ["revoked"] * 3:  # noqa: ASYNC110
+            await asyncio.sleep(0.05)
+
+
+def assert_revoked(cluster: RunningCluster, tls: TlsConfig) -> None:
+    async def check_replicas() -> None:
+        async with create_internal_client(tls, ["gate"]) as http:
+            await wait_until_revoked(cluster, http)
+
+    asyncio.run(check_replicas())
+
+
+def test_each_role_is_revoked_on_open_connections_and_after_a_restart(
+    cluster: RunningCluster, tmp_path: Path
+) -> None:
+    old_files = {role: copy_tls_files(cluster, role, tmp_path) for role in ROLES}
+
+    async def revoke_role(role: str) -> None:
+        async with create_internal_client(old_files[role], ["gate"]) as http:
+            assert await list_decisions(cluster, http) == ["accepted"] * 3
+            await asyncio.to_thread(cluster.run_as, "owner", "roster", "revoke-certificate", role)
+            assert (await list_decisions(cluster, http)).count("revoked") >= 2
+            await wait_until_revoked(cluster, http)
+
+    for role in ROLES:
+        asyncio.run(revoke_role(role))
+    cluster.run_as("owner", "roster", "rotate-key", "auditor")
+    cluster.run_as("owner", "site", "renew-certificates")
+    cluster.restart_nodes()
+    for tls in old_files.values():
+        assert_revoked(cluster, tls)
+
+    cluster.run_release()
+    report = cluster.run_as("auditor", "audit", "--export", tmp_path / "bundle")
+    assert [change["description"] for change in report["policy_changes"][-4:]] == [
+        *(f"Revoked the {role} certificates below serial 1" for role in ROLES),
+        "Changed the auditor keys",
+    ]
+    run_cli("verify", tmp_path / "bundle", "--trust", cluster.get_config("trust"))
+    roster_text = run_cli("roster", "show", "--config", cluster.get_config("owner")).stdout
+    assert "The releaser's certificates below serial 1 are revoked." in roster_text
+
+
+@pytest.mark.parametrize("is_mirror_lost", [False, True])
+def test_revocation_survives_a_recovery(
+    cluster: RunningCluster, tmp_path: Path, is_mirror_lost: bool
+) -> None:
+    old_tls = copy_tls_files(cluster, "releaser", tmp_path)
+    cluster.run_as("owner", "roster", "revoke-certificate", "releaser")
+    cluster.run_release()
+    names = cluster.list_members(GATE) + (cluster.list_members("shard-0") if is_mirror_lost else [])
+    cluster.erase_disks(*names)
+    cluster.start_nodes(names)
+    wait_until(lambda: any(cluster.read_metrics(name)["is_halted"] for name in cluster.list_members(GATE)))
+
+    assert (cluster.run_as("owner", "gate", "recover")["successor"] is not None) == is_mirror_lost
+    assert_revoked(cluster, old_tls)
+
+
+def test_prepared_certificate_works_beside_the_old_one_until_the_revocation(
+    cluster: RunningCluster, tmp_path: Path
+) -> None:
+    old_tls = copy_tls_files(cluster, "releaser", tmp_path)
+    assert cluster.run_as("owner", "roster", "revoke-certificate", "releaser", "--prepare")["index"] is None
+    cluster.run_release()
+
+    async def check_old_certificate() -> None:
+        async with create_internal_client(old_tls, ["gate"]) as http:
+            assert await list_decisions(cluster, http) == ["accepted"] * 3
+
+    asyncio.run(check_old_certificate())
+    new_tls = copy_tls_files(cluster, "releaser", tmp_path / "new")
+    assert cluster.run_as("owner", "roster", "revoke-certificate", "releaser")["is_resumed"]
+    tls_directory = cluster.get_config("releaser").parent / "releaser" / "tls"
+    assert (tls_directory / "key.pem").read_bytes() == new_tls.key_file.read_bytes()
+
+    shutil.copytree(old_tls.key_file.parent, tls_directory, dirs_exist_ok=True)
+    assert_revoked(cluster, old_tls)
+    assert "revoked" in cluster.run_release(1, expected_exit_code=2)["error"]["message"]
+    assert cluster.run_as("owner", "roster", "revoke-certificate", "releaser")["roster"]["epoch"] == 2
+    cluster.run_release(1)

@@ -1,0 +1,145 @@
+"""A server on loopback has a replaced replica's certificate and address. Clients must give it nothing."""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncIterator
+from pathlib import Path
+from typing import Any, Literal
+
+import msgspec
+
+from egressgate.errors import NotFoundError, UnavailableError
+from egressgate.ledger.chain import RosterNotes
+from egressgate.owner.files import read_json_file
+from egressgate.privacy.payload import encode_grid_values
+from egressgate.releaser.client import ReleaseClient
+from egressgate.transport.config import TlsConfig, load_config
+from egressgate.transport.environment import Request, Response
+from egressgate.transport.http_server import serve_http
+from egressgate.transport.messages import gate, model_log
+from egressgate.transport.messages.log import Bootstrap, RosterView
+from egressgate.transport.replica_serials import SERIALS_FILE_NAME
+from egressgate.transport.tls import create_server_context
+from tests.support.cluster import TODAY, RunningCluster, wait_until
+
+GATE = "site-0000-gate"
+
+Behaviour = Literal["replays-roster", "claims-version-0.1.0"]
+
+
+class _NodeFile(msgspec.Struct):
+    listen: str
+    member_id: int
+    tls: TlsConfig
+    bootstrap_file: Path
+
+
+class StandIn:
+    """Claims to be the leader under the first roster, and records the path of each request."""
+
+    def __init__(self, roster_notes: RosterNotes, member_id: int, plan: bytes, behaviour: Behaviour) -> None:
+        self.paths: set[str] = set()
+        self._replies: dict[str, msgspec.Struct] = {gate.GET_PLAN.path: gate.PlanReply(plan=plan)}
+        if behaviour == "replays-roster":
+            self._replies["/v1/roster"] = RosterView(roster_notes=roster_notes, leader_id=member_id)
+            head = model_log.ModelHead(checkpoint=b"", roster_notes=roster_notes)
+            self._replies[model_log.READ_MODEL_HEAD.path] = head
+
+    def get_max_request_bytes(self, request: Request) -> int:
+        self.paths.add(request.path)
+        return gate.MAX_RELEASE_REQUEST_BYTES
+
+    async def handle_request(self, request: Request) -> Response:
+        if request.path in self._replies:
+            return Response(200, msgspec.msgpack.encode(self._replies[request.path]))
+        if request.path == "/v1/roster":
+            raise NotFoundError("no endpoint has this method and path")
+        raise UnavailableError("the stand-in only records this request")
+
+
+@contextlib.asynccontextmanager
+async def serve_stand_in(
+    replaced_directory: Path, plan: bytes = b"", behaviour: Behaviour = "replays-roster"
+) -> AsyncIterator[StandIn]:
+    node = load_config(replaced_directory / "node.toml", _NodeFile)
+    roster_notes = read_json_file(node.bootstrap_file, Bootstrap).roster_notes
+    stand_in = StandIn(roster_notes, node.member_id, plan, behaviour)
+    context = create_server_context(node.tls, require_client_certificate=False)
+    async with serve_http(node.listen, stand_in, context):
+        yield stand_in
+
+
+def replace_member(cluster: RunningCluster, group: str, member_id: int, *, is_file_copied: bool) -> Path:
+    """Return the old replica's directory. Without `is_file_copied`, the client has not been told."""
+    role, client = ("owner", "releaser") if group == GATE else ("operator", "operator")
+    directory = cluster.get_node(f"{group}-{member_id}").config_file.parent
+    cluster.kill_nodes(f"{group}-{member_id}")
+    cluster.run_as(role, "roster", "replace-replica", member_id)
+    if not is_file_copied:
+        (directory.parent / client / "tls" / SERIALS_FILE_NAME).unlink()
+    return directory.with_name(f"{directory.name}.replaced-1")
+
+
+def create_releaser(cluster: RunningCluster) -> ReleaseClient:
+    return ReleaseClient.from_config_file(cluster.get_config("releaser"))
+
+
+def list_statuses(report: Any) -> set[str]:
+    return {release["status"] for release in report["releases"]}
+
+
+def test_replaced_gate_replica_gets_no_totals_and_no_owner_request(cluster: RunningCluster) -> None:
+    async def run_clients() -> None:
+        async with create_releaser(cluster) as client:
+            plan = await client.fetch_plan()  # This client's votes and connections precede the replacement.
+            directory = await asyncio.to_thread(replace_member, cluster, GATE, 0, is_file_copied=False)
+            serials_file = directory.parent / "releaser" / "tls" / SERIALS_FILE_NAME
+            behaviours: tuple[Behaviour, ...] = ("replays-roster", "claims-version-0.1.0")
+            for age_days, behaviour in enumerate(behaviours, 1):
+                async with serve_stand_in(directory, plan, behaviour) as stand_in:
+                    report = await asyncio.to_thread(cluster.run_release, age_days)
+                assert list_statuses(report) == {"delivered"}
+                assert stand_in.paths <= {"/v1/roster"}
+                serials_file.unlink()  # The releaser stored it.
+
+            async with serve_stand_in(directory, plan) as stand_in:
+                query = report["releases"][0]
+                totals = {query["query"]: encode_grid_values([0] * len(query["values"]))}
+                assert (await client.submit_totals(plan, totals, TODAY)).exit_code == 0
+            assert stand_in.paths <= {"/v1/roster"}
+
+            await asyncio.to_thread(cluster.run_as, "auditor", "audit")
+            async with serve_stand_in(directory, plan) as stand_in:
+                await asyncio.to_thread(cluster.run_as, "owner", "policy", "pause")
+                await asyncio.to_thread(cluster.run_as, "auditor", "audit")
+            assert stand_in.paths == set()
+
+    asyncio.run(run_clients())
+
+
+def test_two_replaced_replicas_do_not_form_a_majority(cluster: RunningCluster) -> None:
+    first_directory = replace_member(cluster, GATE, 0, is_file_copied=True)
+    cluster.start_nodes([f"{GATE}-0"])
+    wait_until(lambda: cluster.read_metrics(f"{GATE}-0")["ready"])
+    second_directory = replace_member(cluster, GATE, 1, is_file_copied=True)
+    cluster.kill_nodes(f"{GATE}-0", f"{GATE}-2")
+
+    async def run_release() -> None:
+        async with serve_stand_in(first_directory) as first, serve_stand_in(second_directory) as second:
+            result = await asyncio.to_thread(cluster.run_release, 0, "--timeout", 2, expected_exit_code=75)
+        assert "replaced replica" in result["error"]["message"]
+        assert first.paths == second.paths == set()
+
+    asyncio.run(run_release())
+
+
+def test_replaced_model_log_replica_gets_no_version(cluster: RunningCluster) -> None:
+    cluster.run_release()
+    directory = replace_member(cluster, "model-log", 0, is_file_copied=False)
+
+    async def run_merge() -> None:
+        async with serve_stand_in(directory) as stand_in:
+            await asyncio.to_thread(cluster.run_as, "operator", "model", "merge", "--label", "first")
+        assert stand_in.paths <= {model_log.READ_MODEL_HEAD.path}
+
+    asyncio.run(run_merge())
