@@ -23,7 +23,7 @@ from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
 from egressgate.ledger.roster import TreeHead
 from egressgate.ledger.statement import parse_statement
 from egressgate.lineage.manifest import Manifest, VersionEntry
-from egressgate.lineage.recipe import Recipe
+from egressgate.lineage.recipe import PUBLISH_ALGORITHM, Recipe
 from egressgate.lineage.site_lineage import LineageItem
 from egressgate.lineage.usage import Exclusion, UsageRange, UsageRecord
 from egressgate.tlog.merkle import MemoryTree, build_inclusion_proof, hash_leaf
@@ -204,12 +204,14 @@ class FakeSite:
         self.model.append_version(self.origin, [msgspec.structs.replace(span, **changes)], label)
         self.model_checkpoint = self.witnessed_model_checkpoint = self.model.signer.sign_checkpoint()
 
-    def supply_weights(self) -> None:
-        """Log an init, which reads nothing from the site's log."""
+    def supply_weights(self, is_published: bool = False) -> None:
+        """Log an init or a published version, which reads nothing from the site's log."""
         cursor = self._cursors.get(0, 0)
         span = UsageRange(start=cursor, end=cursor, root=self.log.tree.compute_root(cursor).hex())
         self.model.signer.time_seconds = self.log.time_seconds
-        self.model.append_version(self.origin, [span], "supplied", kind="init", parent_version=0, recipe=None)
+        init_fields = {"kind": "init", "parent_version": 0, "recipe": None}
+        fields = {"recipe": Recipe(algorithm=PUBLISH_ALGORITHM)} if is_published else init_fields
+        self.model.append_version(self.origin, [span], "supplied", **fields)
         self.model_checkpoint = self.witnessed_model_checkpoint = self.model.signer.sign_checkpoint()
 
     def start_successor(self, last_witnessed: TreeHead | None = None) -> None:

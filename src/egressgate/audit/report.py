@@ -48,7 +48,7 @@ class VersionRow(msgspec.Struct, frozen=True, kw_only=True):
     release_count: int  # Of this site's releases.
     excluded_count: int
     inherited_by: list[int]  # The later versions that derive from this one, and so from its releases.
-    # The init that this version is or descends from. The vendor supplied its weights, of unknown origin.
+    # The newest version, of this one and its ancestors, whose weights the vendor supplied and did not merge.
     supplied_in_version: int | None
 
     def may_derive_from(self, release: ReleaseRow) -> bool:
@@ -132,7 +132,7 @@ class AuditReport(msgspec.Struct, frozen=True, kw_only=True):
         return self.versions[version - 1] if version and version <= len(self.versions) else None
 
     def find_supplied_version(self, version: int | None) -> VersionRow | None:
-        """Return the init whose weights `version` starts from, if any."""
+        """Return the version whose supplied weights `version` starts from, if any."""
         row = self.get_version(version)
         return row and self.get_version(row.supplied_in_version)
 

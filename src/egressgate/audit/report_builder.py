@@ -169,7 +169,7 @@ def _list_version_rows(model: ModelHistory, merged_counts: collections.Counter[i
     manifests = {usage.manifest.version: usage.manifest for usage in list_versions(model)}
     supplied_versions: dict[int, int | None] = {0: None}
     for version, manifest in manifests.items():
-        is_supplied = manifest.kind == "init"
+        is_supplied = manifest.kind == "init" or manifest.is_published
         supplied_versions[version] = version if is_supplied else supplied_versions[manifest.parent_version]
     return [
         VersionRow(

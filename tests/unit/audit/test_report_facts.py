@@ -108,10 +108,13 @@ def test_totals_are_lower_bounds_while_the_gate_is_down(site: FakeSite) -> None:
     assert "What left At least 4 releases" in render_page_text(report)
 
 
-def test_supplied_weights_may_derive_from_everything_that_left_before(site: FakeSite) -> None:
+@pytest.mark.parametrize("is_published", [False, True])
+def test_supplied_weights_may_derive_from_everything_that_left_before(
+    site: FakeSite, is_published: bool
+) -> None:
     site.merge_version()
-    site.run_nights().log_night()  # Of these two nights, the second is never sent before the init.
-    site.supply_weights()
+    site.run_nights().log_night()  # Of these two nights, the second is never sent before the weights.
+    site.supply_weights(is_published)
     report = site.run_audit()
     selected = ReleaseFilter(model_version=2, includes_inherited=True).filter_report(report).releases
     assert [row.index for row in selected] == list(range(4, 10))
