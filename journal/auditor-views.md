@@ -8,8 +8,8 @@ the gate may expose a withholding gate, or a release in flight. An auditor that 
 - Use cosignature timestamps to age the difference. That makes the verdict depend on the auditor's clock.
 - Read the outside views, then require the gate to reach that fixed position. Progress after the first read cannot move the target.
 
-**Choice.** The last. A gate with a quorum gets 10 s, and the witnesses are asked again before any accusation, because an honest gate
-cannot finish a checkpoint whose witnesses have gone down. Entries that the gate does not show are read from the shard, so the report
+**Choice.** The last. A gate with a quorum gets 10 s. A gap that remained was at first an accusation, and is now an incomplete
+[verdict](verdicts.md). Entries that the gate does not show are read from the shard, so the report
 lists what was hidden and does not just count it. A property test advances releases and merges between any two of the audit's requests.
 
 **Which findings persist.** Forks and unjustified sends do, because their cause can vanish: the second branch is shown once, and the

@@ -139,7 +139,7 @@ index, `WHERE key = ?` returned another key's row. The row's checksum was valid,
 the row's own key, never with the requested one. The gate answered a retry with another release, which the releaser
 rejected. Version 0.1.0 has the same code. A table now makes that comparison, and a test flips every bit of an index page.
 
-**Seed 121400, open.** The witnesses cosigned size 11, and a one-way partition dropped their replies for 6.7 s. A new
+**Seed 121400, since settled ([verdicts](verdicts.md)).** The witnesses cosigned size 11, and a one-way partition dropped their replies for 6.7 s. A new
 leader's requests, sent 0.4 s before it healed, then waited for their 5 s timeout. The auditor saw a gate with a quorum
 that was 10 s behind reachable witnesses, and reported `withheld`. That is the rule in `docs/auditing.md`, whose code has
 not changed since 0.1.0, but it accuses an honest gate. A wrong guess: that the witnesses were down and had come back
@@ -148,7 +148,7 @@ time, and was reverted. Faster retries in the gate would pass this seed, and fai
 a gate that admits to the committed entries count as lagging for 300 s, as one that claims to have no quorum does. That
 relaxes a documented check, so it was not made as part of this check.
 
-**`restore` seed 104013, open, probably too strict a test.** Two witnesses held a checkpoint of size 6 that the site
+**`restore` seed 104013, too strict a test ([verdicts](verdicts.md)).** Two witnesses held a checkpoint of size 6 that the site
 lost in a restore, and one of them was then restored too. The site signed another tree of size 6. The other
 witness logged the conflict, correctly, and any error log fails a seed. With that one message filtered, the gate halts,
 the owner starts a successor, and every other check passes. The test is unchanged.

@@ -13,6 +13,7 @@ from egressgate.cli.common import (
     JsonOption,
     TimeoutOption,
     create_app,
+    escape_text,
     format_example,
     format_table,
     print_result,
@@ -155,9 +156,12 @@ def close_site(
 
     report = closure.close_site(config, site_name, bundle_file, timeout_seconds)
     verdict = "passed" if report.ok else f"did not pass ({report.state}); run `egressgate audit`"
+    warnings = "".join(
+        escape_text(f"warning [{item.check}] {item.detail}") + "\n" for item in report.warnings
+    )
     text = (
         f"{site_name} is closed after {len(report.releases)} releases. The final audit {verdict}.\n"
-        f"Keep {bundle_file} and {config.parent / site.TRUST_FILE_NAME}."
+        f"{warnings}Keep {bundle_file} and {config.parent / site.TRUST_FILE_NAME}."
     )
     print_result(report, text, is_json)
     raise typer.Exit(report.exit_code)
