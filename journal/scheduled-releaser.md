@@ -13,3 +13,19 @@ is. The releaser must also catch up after downtime without repeating work.
 
 The cost of "any": a day that ran out of budget halfway, or that an operator released with `--query`, is not completed
 later.
+
+## No row decides whether a day leaves
+
+One cell such as `5%` made a day unreadable, and the vendor saw `missing` instead of `delivered`. The scheduler now reads
+with `is_unattended`, so such causes are counted, and it had to report them without becoming a second channel.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Where exact counts go | The log; the metrics | The metrics. Logs get attached to support tickets, so they keep names and causes only |
+| When to report | At the send time, as before; right after reading | After reading. Logging just before the request made its time depend on the rows, and an early alert leaves the owner the lead time to pause |
+| A day that is read again | Count it again; remember its diagnostics | Remember them in memory. A gate outage would otherwise multiply the counts |
+| An exception that is not ours | End the process, as before; hold back that day | Hold it back. A restart meets the same oldest day first, so one day would block all the others |
+| Readiness before the first attempt | Ready; not ready for up to an hour; a check of the gate and the directory | The check, which SIGHUP repeats |
+| Alerts for nulls and unlisted categories | Alert; count only | Count only. Clean data has both every day, and a query with nothing else gives a warning |
+
+A withdrawn day is remembered in memory only. After a restart it is read and offered once more, and the gate refuses it again.

@@ -112,6 +112,52 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The newest model version is more than 8 days old."
+  - name: egressgate-releaser
+    rules:
+      - alert: EgressgateReleaserFailing
+        expr: egressgate_releaser_consecutive_failures >= 2
+        labels: {severity: critical}
+        annotations:
+          summary: "The releaser's last two attempts had errors. Its log gives the reason."
+      - alert: EgressgateReleaserSilent
+        expr: egressgate_releaser_attempt_age_seconds > 3 * egressgate_releaser_retry_interval_seconds
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "The releaser has finished no attempt for three retry intervals. Its storage may hang."
+      - alert: EgressgateDayHeldBack
+        expr: egressgate_releaser_days_held_back > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "A completed day cannot be read. The releaser's log names the file and the cause."
+      - alert: EgressgateDayIncomplete
+        expr: egressgate_releaser_days_incomplete > 0
+        for: 3h
+        labels: {severity: warning}
+        annotations:
+          summary: "A due day has no _SUCCESS marker. A day without outcomes needs one too."
+      - alert: EgressgateDayWaiting
+        expr: egressgate_releaser_days_waiting > 0
+        for: 1d
+        labels: {severity: warning}
+        annotations:
+          summary: "The budget or the owner's policy refuses a completed day. It is dropped after catch_up_days."
+      - alert: EgressgateRowsSkipped
+        # Clean data has null values and unlisted categories too. A query with nothing else gives a warning.
+        expr: increase(egressgate_releaser_skipped_total{cause!~"null_value|unlisted_category"}[1d]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The releaser skipped rows or cells ({{ $labels.cause }}), and releases the day without them."
+      - alert: EgressgateOutcomeWarning
+        expr: increase(egressgate_releaser_warnings_total[1d]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A day's outcomes look wrong, such as a query without rows. The releaser's log says why."
+      - alert: EgressgateReadingSlow
+        expr: egressgate_releaser_read_seconds > egressgate_releaser_lead_seconds / 2
+        labels: {severity: warning}
+        annotations:
+          summary: "Reading takes more than half of the lead time. Raise retry_interval_seconds."
   - name: egressgate-upkeep
     rules:
       - alert: EgressgateCertificateExpiring

@@ -48,3 +48,88 @@ tests:
         exp_samples:
           - {labels: '{alertname="EgressgateEntriesUnreadable",instance="unread"}', value: 1}
           - {labels: '{alertname="EgressgateEntriesUnreadable",instance="mirrored"}', value: 1}
+  - name: a releaser whose attempts keep failing alerts, and one that failed once does not
+    interval: 1m
+    input_series:
+      - {series: 'egressgate_releaser_consecutive_failures{instance="once"}', values: "0 1x5 0x5"}
+      - {series: 'egressgate_releaser_consecutive_failures{instance="failing"}', values: "0 1 2x10"}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="EgressgateReleaserFailing",instance="failing"}', value: 1}
+  - name: a releaser that finishes no attempt alerts, and one between attempts does not
+    interval: 1m
+    input_series:
+      - {series: 'egressgate_releaser_attempt_age_seconds{instance="idle"}', values: "0+60x59 0+60x59 0+60x59 0+60x59"}
+      - {series: 'egressgate_releaser_retry_interval_seconds{instance="idle"}', values: "3600x240"}
+      - {series: 'egressgate_releaser_attempt_age_seconds{instance="hung"}', values: "0+60x240"}
+      - {series: 'egressgate_releaser_retry_interval_seconds{instance="hung"}', values: "3600x240"}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 170m
+        exp_samples: []
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 200m
+        exp_samples:
+          - {labels: '{alertname="EgressgateReleaserSilent",instance="hung"}', value: 1}
+  - name: a held-back day alerts at once, until it is repaired
+    interval: 1m
+    input_series:
+      - {series: 'egressgate_releaser_days_held_back{instance="a"}', values: "0 1x5 0x5"}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples:
+          - {labels: '{alertname="EgressgateDayHeldBack",instance="a"}', value: 1}
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: []
+  - name: a day without a marker and a refused day alert only if that lasts
+    interval: 1m
+    input_series:
+      - {series: 'egressgate_releaser_days_incomplete{instance="late"}', values: "1x60 0x1440"}
+      - {series: 'egressgate_releaser_days_incomplete{instance="absent"}', values: "1x1500"}
+      - {series: 'egressgate_releaser_days_waiting{instance="paused"}', values: "1x1500"}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 2h
+        exp_samples: []
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 4h
+        exp_samples:
+          - {labels: '{alertname="EgressgateDayIncomplete",instance="absent"}', value: 1}
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 25h
+        exp_samples:
+          - {labels: '{alertname="EgressgateDayIncomplete",instance="absent"}', value: 1}
+          - {labels: '{alertname="EgressgateDayWaiting",instance="paused"}', value: 1}
+  - name: one skipped row or warning alerts for a day, and a null value does not
+    interval: 1m
+    input_series:
+      - {series: 'egressgate_releaser_skipped_total{instance="skipped",cause="display_format"}', values: "0x5 1x1500"}
+      - {series: 'egressgate_releaser_skipped_total{instance="clean",cause="display_format"}', values: "0x1500"}
+      - {series: 'egressgate_releaser_skipped_total{instance="clean",cause="null_value"}', values: "0x5 9x1500"}
+      - {series: 'egressgate_releaser_warnings_total{instance="warned"}', values: "0x5 1x1500"}
+      - {series: 'egressgate_releaser_warnings_total{instance="clean"}', values: "0x1500"}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 23h
+        exp_samples:
+          - {labels: '{alertname="EgressgateRowsSkipped",instance="skipped"}', value: 1}
+          - {labels: '{alertname="EgressgateOutcomeWarning",instance="warned"}', value: 1}
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 25h
+        exp_samples: []
+  - name: reading alerts above half of the lead time
+    interval: 1m
+    input_series:
+      - {series: 'egressgate_releaser_read_seconds{instance="quick"}', values: "899x5"}
+      - {series: 'egressgate_releaser_lead_seconds{instance="quick"}', values: "1800x5"}
+      - {series: 'egressgate_releaser_read_seconds{instance="slow"}', values: "901x5"}
+      - {series: 'egressgate_releaser_lead_seconds{instance="slow"}', values: "1800x5"}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples:
+          - {labels: '{alertname="EgressgateReadingSlow",instance="slow"}', value: 1}

@@ -9,3 +9,5 @@ scrape_configs:
         labels: {group: acme-gate}
       - targets: ["127.0.0.1:7409"]
         labels: {group: acme-auditor}
+      - targets: ["127.0.0.1:7408"]  # schedule.metrics_listen in releaser.toml
+        labels: {group: acme-releaser}

@@ -22,6 +22,7 @@ from egressgate.transport import messages
 from egressgate.transport.rpc import Endpoint
 from egressgate.witness.config import WitnessConfig
 from tests.support.cluster import run_cli, wait_until
+from tests.support.releaser import run_releaser
 
 REPOSITORY = Path(__file__).parents[2]
 UNIT_FILES = sorted((REPOSITORY / "deploy/systemd").glob("*.service"))
@@ -56,6 +57,8 @@ def test_alert_rules_use_only_metrics_that_are_exported(cluster):
     exported = read_auditor_metrics(cluster).union(
         *(cluster.read_metrics(node.name) for node in cluster.nodes)
     )
+    with run_releaser(cluster, directory=str(cluster.directory)) as releaser:
+        exported.update(name.partition("{")[0] for name in releaser.read_metrics())
     used = set(re.findall(r"\begressgate_(\w+)", (REPOSITORY / "deploy/prometheus/alerts.yml").read_text()))
     assert used and used - exported == set()
 

@@ -1,5 +1,7 @@
 """`egressgate releaser`."""
 
+import signal
+
 from egressgate.cli.common import ConfigOption, create_app, format_example
 from egressgate.releaser.process import prepare_process
 
@@ -10,8 +12,10 @@ app = create_app("Release each completed day on a schedule.")
 def run_server(config: ConfigOption) -> None:
     """Release each day that has a completion marker at the set time, until SIGTERM or SIGINT.
 
-    The configuration file needs a [schedule] table that names the outcome directory or URI.
+    The configuration file needs a [schedule] table that names the outcome directory or URI. SIGHUP loads
+    the certificates again, and tries the gate with them.
     """
+    signal.signal(signal.SIGHUP, signal.SIG_IGN)  # Until the server has its own handler.
     prepare_process()
     from egressgate.releaser.server import serve_releaser
 

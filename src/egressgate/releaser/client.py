@@ -27,6 +27,7 @@ from egressgate.privacy.plan import decode_plan
 from egressgate.releaser.config import ReleaserConfig
 from egressgate.releaser.estimates import advance_ledger, estimate_charges
 from egressgate.releaser.files import Location, find_outcome_files
+from egressgate.releaser.options import ReadOptions
 from egressgate.releaser.reports import DryRunReport, Release, ReleaseReport
 from egressgate.releaser.totals import compute_totals_in_thread
 from egressgate.releaser.verification import verify_reply
@@ -66,6 +67,7 @@ class ReleaseClient:
     ) -> None:
         """The keyword arguments replace the TLS client, the trust file and the source of attempt IDs."""
         self.config = config
+        self._read_options = ReadOptions(unit_matching=config.unit_matching)
         self._anchor = (trust or load_config(config.trust_file, Trust)).site
         self._random = random_source or random.SystemRandom()
         self._resources = AsyncExitStack()
@@ -129,7 +131,9 @@ class ReleaseClient:
         for _ in range(_MAX_PLAN_ATTEMPT_COUNT):
             encoded_plan = await self.fetch_plan(deadline - loop.time())
             remaining_seconds = deadline - loop.time()
-            totals = await compute_totals_in_thread(encoded_plan, files, query_names)
+            totals = await compute_totals_in_thread(
+                encoded_plan, files, query_names, options=self._read_options
+            )
             deadline = loop.time() + remaining_seconds
             request = _build_request(
                 encoded_plan, totals.payloads, window, base_version, wait_for, attempt_id
@@ -178,7 +182,7 @@ class ReleaseClient:
         time_seconds = max(ledger.time, int(read_time_seconds(self.config.clock_file)))
         ledger = advance_ledger(ledger, time_seconds)
         encoded_plan = _require_plan(ledger.plan)
-        totals = await compute_totals_in_thread(encoded_plan, files, query_names)
+        totals = await compute_totals_in_thread(encoded_plan, files, query_names, options=self._read_options)
         queries = map(decode_plan(encoded_plan).get_query, totals.payloads)
         estimates = estimate_charges(ledger, queries, window, time_seconds)
         return DryRunReport(

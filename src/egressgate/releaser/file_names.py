@@ -43,14 +43,10 @@ def is_ignored_name(name: str) -> bool:
 
 def check_published_path(relative_path: str) -> None:
     """Refuse a path that marks its file as hidden or unfinished: its rows may or may not be outcomes."""
-    *directory_names, _ = names = relative_path.split("/")
-    for index, name in enumerate(names):
-        is_partition = index < len(directory_names) and "=" in name
-        if (
-            name.lower().endswith(_TEMPORARY_SUFFIXES)
-            or name[0] == "."
-            or (name[0] == "_" and not is_partition)
-        ):
+    *directory_names, file_name = relative_path.split("/")
+    # The name of a Hive partition ends in a cell, and no cell may hold a day back.
+    for name in (*(name for name in directory_names if "=" not in name or name[0] == "."), file_name):
+        if name.startswith((".", "_")) or name.lower().endswith(_TEMPORARY_SUFFIXES):
             raise InputError(
                 f"{name!r} is a hidden or temporary name, but the file may hold rows; "
                 "rename it to include it, or move it out of the directory"
@@ -79,14 +75,16 @@ def remove_copy_affix(stem: str) -> str:
 
 @lru_cache(maxsize=1024)
 def parse_partition_values(directory: str) -> dict[str, str | None]:
-    """Return the Hive partition columns, such as verdict=accepted, in the path `directory`."""
-    segments = {name.partition("=")[0]: name for name in directory.split("/") if "=" in name}
-    if not segments:
-        return {}
+    """Return the Hive partition columns, such as verdict=accepted, in `directory`. The innermost wins."""
+    return dict(_parse_partition(name) for name in directory.split("/") if "=" in name)
+
+
+def _parse_partition(name: str) -> tuple[str, str | None]:
     import pyarrow.dataset as ds  # The import takes 25 ms, which only a partitioned directory pays.
 
+    key = unquote(name.partition("=")[0])
     try:
-        partitioning = ds.HivePartitioning(pa.schema((unquote(key), pa.string()) for key in segments))
-        return dict(ds.get_partition_keys(partitioning.parse("/".join(segments.values()) + "/")))
-    except (pa.ArrowException, UnicodeError):
-        raise InputError("a Hive partition directory has a name that is not percent-encoded UTF-8") from None
+        expression = ds.HivePartitioning(pa.schema([(key, pa.string())])).parse(f"{name}/")
+    except (pa.ArrowInvalid, UnicodeError):
+        return key, None  # The cell is not UTF-8 text, so it is skipped like a null.
+    return key, ds.get_partition_keys(expression).get(key)

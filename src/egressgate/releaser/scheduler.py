@@ -1,31 +1,33 @@
-"""Releases each completed day at a fixed time, so that the send time does not reveal the table's size.
+"""Releases each completed day at a fixed time, so that no row decides whether or when a release leaves.
 
-Totals are computed half a retry interval before a send time, and held in memory until then. The scheduler
-keeps no state: the gate's ledger says which days are released.
+Reading starts one lead time, half a retry interval, before a send time, and the totals wait in memory. A row
+that cannot be used is skipped and counted. Only names, headers, schemas and damaged containers hold a day
+back. The scheduler stores nothing: the gate's ledger says which days are released.
 """
 
 import asyncio
 import datetime
 import logging
-from collections.abc import Callable
+from collections import Counter
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 
-import pyarrow as pa
-from pyarrow.fs import FileType
-
-from egressgate.errors import EgressGateError, InputError
+from egressgate.errors import EgressGateError
 from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.releaser.client import ReleaseClient
 from egressgate.releaser.config import ScheduleConfig
+from egressgate.releaser.day_directories import DayDirectories
 from egressgate.releaser.estimates import advance_ledger, estimate_charges
-from egressgate.releaser.files import FileListing, list_outcome_files
-from egressgate.releaser.locations import resolve_location
-from egressgate.releaser.marker import MARKER_FILE_NAME, MAX_MARKER_SIZE_BYTES, Marker, parse_marker
-from egressgate.releaser.results import Totals
+from egressgate.releaser.options import ReadOptions, UnitMatching
+from egressgate.releaser.results import Diagnostics, Totals
+from egressgate.releaser.schedule_metrics import DayState, ScheduleMetrics, count_skips
 from egressgate.releaser.totals import compute_totals_in_thread
 
 _CLOCK_POLL_INTERVAL_SECONDS = 1.0
+_CHECK_INTERVAL_SECONDS = 10.0
+_WITHDRAWN_REASON_PREFIX = "withdrawn: "
 
 logger = logging.getLogger(__name__)
 
@@ -44,97 +46,142 @@ class Scheduler:
         config: ScheduleConfig,
         create_client: Callable[[], ReleaseClient],
         get_time_seconds: Callable[[], float],
+        unit_matching: UnitMatching | None = None,
     ) -> None:
         """`create_client` is called for each attempt, which thus uses the newest certificate."""
         self._config = config
         self._create_client = create_client
         self._get_time_seconds = get_time_seconds
-        self._filesystem, self._root = resolve_location(config.directory or config.uri or "")
+        self._read_options = ReadOptions(is_unattended=True, unit_matching=unit_matching)
+        self._directories = DayDirectories(config.directory or config.uri or "")
         time = config.send_time
         self._send_offset_seconds = 3600 * time.hour + 60 * time.minute + time.second
-        self.metrics = dict.fromkeys(
-            (
-                "releaser_attempts_total",
-                "releaser_days_logged_total",
-                "releaser_errors_total",
-                "releaser_warnings_total",
-            ),
-            0,
-        )
+        self._lead_seconds = config.retry_interval_seconds / 2
+        self._is_check_requested = asyncio.Event()
+        # Both hold only windows that are still due.
+        self._withdrawn_windows: set[datetime.date] = set()
+        self._reported_diagnostics: dict[datetime.date, Diagnostics] = {}
+        self.metrics = ScheduleMetrics(config.retry_interval_seconds, self._lead_seconds)
 
     async def run(self) -> None:
         """Run until cancelled. An error costs one attempt."""
-        lead_seconds = self._config.retry_interval_seconds / 2
-        while True:
-            send_time_seconds = self._find_send_time(self._get_time_seconds() + lead_seconds)
-            await self._sleep_until(send_time_seconds - lead_seconds)
-            if abs(send_time_seconds - lead_seconds - self._get_time_seconds()) > lead_seconds:
-                continue  # The clock jumped.
+        self.request_check()
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._run_checks())
+            tasks.create_task(self._run_attempts())
+
+    def request_check(self) -> None:
+        """Load the certificates and try the gate and the outcome directory now, not at the next attempt."""
+        self._is_check_requested.set()
+
+    async def _run_checks(self) -> None:
+        while await self._is_check_requested.wait():
+            self._is_check_requested.clear()
             try:
+                await asyncio.to_thread(self._directories.check_root)
+                async with self._create_client() as client:
+                    await client.fetch_ledger(_CHECK_INTERVAL_SECONDS)
+            except EgressGateError as error:
+                self.metrics.is_check_passed = False
+                logger.error("the releaser is not ready: %s", error)
+                await asyncio.sleep(_CHECK_INTERVAL_SECONDS)
+                self.request_check()
+            else:
+                self.metrics.is_check_passed = True
+                logger.info("the certificates are loaded, and the gate and the outcome directory answer")
+
+    async def _run_attempts(self) -> None:
+        while True:
+            send_time_seconds = self._find_send_time(self._get_time_seconds() + self._lead_seconds)
+            start_time_seconds = send_time_seconds - self._lead_seconds
+            await self._sleep_until(start_time_seconds)
+            if abs(start_time_seconds - self._get_time_seconds()) > self._lead_seconds:
+                continue  # The clock jumped.
+            with self.metrics.record_attempt(), self._report_errors("the attempt failed"):
+                await asyncio.to_thread(self._directories.check_root)
                 async with self._create_client() as client:
                     await self._release_due_days(client, send_time_seconds)
-            except EgressGateError as error:
-                self._report_error("the attempt failed", error)
-            self.metrics["releaser_attempts_total"] += 1
 
     async def _release_due_days(self, client: ReleaseClient, send_time_seconds: int) -> None:
         ledger = await client.fetch_ledger()
-        ledger_time_seconds = max(ledger.time, send_time_seconds)
-        ledger = advance_ledger(ledger, ledger_time_seconds)
-        newest_window = convert_to_date(send_time_seconds - self._send_offset_seconds - SECONDS_PER_DAY)
-        days = []
-        for age_days in reversed(range(self._config.catch_up_days)):
-            window = newest_window - datetime.timedelta(days=age_days)
-            try:
-                if day := await self._prepare_day(ledger, window, ledger_time_seconds):
-                    days.append(day)
-            except EgressGateError as error:
-                self._report_error(f"window {window} cannot be read", error)
-        if days:
-            # If reading took too long, this is a later send time, never the moment at which reading ended.
-            await self._sleep_until(self._find_send_time(self._get_time_seconds()))
+        self.metrics.start_reading()
+        try:
+            days = await self._prepare_days(ledger, send_time_seconds)
+        finally:
+            read_seconds = self.metrics.finish_reading()
+        if not days:
+            return
+        self.metrics.read_seconds = read_seconds
+        if read_seconds > self._lead_seconds / 2:
+            logger.warning(
+                "reading took more than half of the lead time of %g s, after which the send time would move; "
+                "raise retry_interval_seconds",
+                self._lead_seconds,
+            )
+        # If reading took too long, this is a later send time, never the moment at which reading ended.
+        # Whatever depends on the rows, logging included, comes before it.
+        await self._sleep_until(self._find_send_time(self._get_time_seconds()))
         for day in days:
-            try:
+            with self._report_errors(f"window {day.window} was not released"):
                 await self._submit_day(client, day)
-            except EgressGateError as error:
-                self._report_error(f"window {day.window} was not released", error)
+
+    async def _prepare_days(self, ledger: SiteLedger, send_time_seconds: int) -> list[_PreparedDay]:
+        """Read the due days, oldest first, and count those that cannot be sent."""
+        time_seconds = max(ledger.time, send_time_seconds)
+        ledger = advance_ledger(ledger, time_seconds)
+        newest_window = convert_to_date(send_time_seconds - self._send_offset_seconds - SECONDS_PER_DAY)
+        windows = [newest_window - datetime.timedelta(days=age) for age in range(self._config.catch_up_days)]
+        self._withdrawn_windows.intersection_update(windows)
+        for window in self._reported_diagnostics.keys() - windows:
+            del self._reported_diagnostics[window]
+        days = []
+        day_counts: Counter[DayState] = Counter()
+        for window in sorted(set(windows) - self._withdrawn_windows):
+            # One release settles a day. Otherwise a new plan would spend its new queries on earlier days.
+            if any(ledger.is_released(window, query) for query in ledger.query_bits):
+                continue
+            result: _PreparedDay | DayState | None = "held_back"
+            with self._report_errors(f"window {window} is held back"):
+                result = await self._prepare_day(ledger, window, time_seconds, window == newest_window)
+            if isinstance(result, _PreparedDay):
+                days.append(result)
+            elif result is not None:
+                day_counts[result] += 1
+        self.metrics.day_counts = day_counts
+        return days
 
     async def _prepare_day(
-        self, ledger: SiteLedger, window: datetime.date, time_seconds: int
-    ) -> _PreparedDay | None:
-        """Return the day's totals, unless it is released, incomplete or certain to be refused."""
-        # One release settles a day. Otherwise a new plan would spend its new queries on every earlier day.
-        if any(ledger.is_released(window, query) for query in ledger.query_bits):
-            return None
-        if (completed_day := await asyncio.to_thread(self._list_completed_day, window)) is None:
-            return None
+        self, ledger: SiteLedger, window: datetime.date, time_seconds: int, is_newest: bool
+    ) -> _PreparedDay | DayState | None:
+        """Return the day's totals, or why it has none. An earlier day without a directory gives None."""
+        if (marker := await asyncio.to_thread(self._directories.read_marker, window)) is None:
+            is_expected = is_newest or await asyncio.to_thread(self._directories.has_day, window)
+            return "incomplete" if is_expected else None
         schedule = ledger.get_schedule()
         estimates = estimate_charges(ledger, schedule.plan.queries if schedule else (), window, time_seconds)
         if ledger.plan is None or all(estimate.status == "refused" for estimate in estimates):
             reason = estimates[0].reason if estimates else "the owner has not set both a budget and a plan"
             logger.warning("window %s waits: %s", window, reason)
-            return None
-        marker, files = completed_day
-        totals = await compute_totals_in_thread(ledger.plan, files)
+            return "waiting"
+        files = await asyncio.to_thread(self._directories.list_files, window)
+        totals = await compute_totals_in_thread(ledger.plan, files, options=self._read_options)
+        self._report_diagnostics(window, totals.diagnostics)
         return _PreparedDay(window, ledger.plan, marker.base_version, totals)
 
-    def _list_completed_day(self, window: datetime.date) -> tuple[Marker, FileListing] | None:
-        directory = f"{self._root.rstrip('/')}/{window}"
-        try:
-            if self._filesystem.get_file_info(self._root).type != FileType.Directory:
-                raise InputError(f"{self._root} is not a directory")
-            if self._filesystem.get_file_info(f"{directory}/{MARKER_FILE_NAME}").type != FileType.File:
-                return None
-            with self._filesystem.open_input_stream(f"{directory}/{MARKER_FILE_NAME}") as stream:
-                marker = parse_marker(stream.read(MAX_MARKER_SIZE_BYTES))
-            return marker, list_outcome_files(self._filesystem, directory)
-        except (OSError, pa.ArrowException) as error:
-            raise InputError(str(error)) from None
+    def _report_diagnostics(self, window: datetime.date, diagnostics: Diagnostics) -> None:
+        """Log names and causes, and leave the counts to the metrics. A retry does not count a day again."""
+        if self._reported_diagnostics.get(window) == diagnostics:
+            return
+        self._reported_diagnostics[window] = diagnostics
+        logger.info("window %s is read", window, extra={"ignored_files": diagnostics.ignored_files})
+        if skip_counts := count_skips(diagnostics):
+            self.metrics.skip_counts += skip_counts
+            logger.warning("window %s has skipped rows or cells: %s", window, ", ".join(sorted(skip_counts)))
+        for warning in diagnostics.list_warnings():
+            self.metrics.warning_count += 1
+            logger.error("window %s: %s", window, warning)
 
     async def _submit_day(self, client: ReleaseClient, day: _PreparedDay) -> None:
-        for warning in day.totals.diagnostics.list_warnings():
-            self.metrics["releaser_warnings_total"] += 1
-            logger.error("window %s: %s", day.window, warning)
         # The gate delivers whatever it logged, with or without a client.
         report = await client.submit_totals(
             day.encoded_plan,
@@ -144,12 +191,15 @@ class Scheduler:
             wait_for="logged",
         )
         unlogged = {item.query: item.reason or item.status for item in report.releases if item.index is None}
-        if unlogged:
-            self.metrics["releaser_errors_total"] += 1
+        if not all(reason.startswith(_WITHDRAWN_REASON_PREFIX) for reason in unlogged.values()):
+            self.metrics.error_count += 1
             logger.error("window %s is not fully logged", day.window, extra={"queries": unlogged})
+        elif len(unlogged) == len(report.releases):
+            self._withdrawn_windows.add(day.window)
+            logger.info("window %s is withdrawn, and will not be released", day.window)
         else:
-            self.metrics["releaser_days_logged_total"] += 1
-            logger.info("window %s is logged", day.window)
+            self.metrics.logged_day_count += 1
+            logger.info("window %s is logged", day.window, extra={"withdrawn_queries": list(unlogged)})
 
     def _find_send_time(self, earliest_seconds: float) -> int:
         """Return the first send time after `earliest_seconds`."""
@@ -164,6 +214,14 @@ class Scheduler:
                 return
             await asyncio.sleep(min(max(remaining_seconds, 0.001), _CLOCK_POLL_INTERVAL_SECONDS))
 
-    def _report_error(self, context: str, error: EgressGateError) -> None:
-        self.metrics["releaser_errors_total"] += 1
-        logger.error("%s: %s", context, error)
+    @contextmanager
+    def _report_errors(self, context: str) -> Iterator[None]:
+        """Count and log an error of the block, so that it stops neither the other days nor the process."""
+        try:
+            yield
+        except EgressGateError as error:
+            self.metrics.error_count += 1
+            logger.error("%s: %s", context, error)
+        except Exception:
+            self.metrics.error_count += 1
+            logger.exception("%s: internal error", context)  # The formatter omits text that can quote a row.

@@ -11,6 +11,7 @@ from egressgate.errors import InputError
 from egressgate.releaser.client import ReleaseClient
 from egressgate.releaser.config import ReleaserConfig, ScheduleConfig
 from egressgate.releaser.scheduler import Scheduler
+from egressgate.transport.certificates import load_certificates
 from egressgate.transport.config import load_config
 from egressgate.transport.http_server import serve_http
 from egressgate.transport.logs import configure_logging
@@ -21,7 +22,7 @@ logger = logging.getLogger(__name__)
 
 
 def serve_releaser(config_path: Path) -> None:
-    """Run the schedule until SIGTERM or SIGINT. Stopping at any point is safe."""
+    """Run the schedule until SIGTERM or SIGINT. Stopping is always safe. SIGHUP checks the certificates."""
     config = load_config(config_path, ReleaserConfig)
     if config.schedule is None:
         raise InputError(f'{config_path} needs a [schedule] table with directory = "..." or uri = "..."')
@@ -31,17 +32,31 @@ def serve_releaser(config_path: Path) -> None:
 
 async def _run_schedule(config: ReleaserConfig, schedule: ScheduleConfig) -> None:
     scheduler = Scheduler(
-        schedule, partial(ReleaseClient, config), partial(read_time_seconds, config.clock_file)
+        schedule,
+        partial(ReleaseClient, config),
+        partial(read_time_seconds, config.clock_file),
+        config.unit_matching,
     )
     async with AsyncExitStack() as stack:
         async with ReleaseClient(config):
             pass  # An unreadable certificate or trust file stops the start, not the first night.
         if schedule.metrics_listen is not None:
-            router = create_monitoring_router(lambda: True, lambda: scheduler.metrics)
+            metrics = scheduler.metrics
+            router = create_monitoring_router(
+                metrics.is_ready, lambda: metrics.collect_metrics() | _read_expiry_metric(config), metrics
+            )
             await stack.enter_async_context(serve_http(schedule.metrics_listen, router, context=None))
         task = asyncio.create_task(scheduler.run())
         for signal_number in (signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
+        asyncio.get_running_loop().add_signal_handler(signal.SIGHUP, scheduler.request_check)
         logger.info("sending each completed day at %s UTC", schedule.send_time)
         with suppress(asyncio.CancelledError):
             await task
+
+
+def _read_expiry_metric(config: ReleaserConfig) -> dict[str, float]:
+    with suppress(InputError):  # The next attempt reports an unreadable certificate.
+        expiry_time = load_certificates(config.tls.certificate_file)[0].not_valid_after_utc
+        return {"certificate_expiry_timestamp_seconds": expiry_time.timestamp()}
+    return {}

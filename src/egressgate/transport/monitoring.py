@@ -25,11 +25,12 @@ class _NodeCollector(Collector):
 
 
 def create_monitoring_router(
-    is_ready: Callable[[], bool], collect_metrics: Callable[[], Mapping[str, float]]
+    is_ready: Callable[[], bool], collect_metrics: Callable[[], Mapping[str, float]], *collectors: Collector
 ) -> Router:
     """Serve /healthz, /readyz and /metrics. A metric whose name ends in `_total` is a counter."""
     registry = CollectorRegistry()
-    registry.register(_NodeCollector(collect_metrics))
+    for collector in (_NodeCollector(collect_metrics), *collectors):
+        registry.register(collector)
     ProcessCollector(registry=registry)
 
     async def get_liveness(request: Request) -> Response:

@@ -137,10 +137,15 @@ def test_binary_file_needs_no_suffix(tmp_path: Path, suffix: str) -> None:
 
 
 def test_partition_values_are_those_that_pyarrow_wrote(tmp_path: Path) -> None:
-    labels = ["a/b=c", "é 100%", "007", None]
-    pq.write_to_dataset(pa.table({"unit": range(4), "a label": labels}), tmp_path, partition_cols=["a label"])
+    labels = ["a/b=c", "é 100%", "007", "a.tmp", "_delta_log", "", None]
+    pq.write_to_dataset(pa.table({"unit": range(7), "a label": labels}), tmp_path, partition_cols=["a label"])
     for locations in (tmp_path, list(tmp_path.iterdir()), list(tmp_path.glob("*/*"))):
         assert {file.partition_values["a label"] for file in find_outcome_files(locations)} == set(labels)
+
+
+def test_partition_value_that_is_not_text_is_null(tmp_path: Path) -> None:
+    write_files(tmp_path, "label=%FF/a.csv")
+    assert [file.partition_values for file in find_outcome_files(tmp_path)] == [{"label": None}]
 
 
 @pytest.mark.parametrize(

@@ -9,10 +9,14 @@ from typing import Any
 
 import pytest
 
-from egressgate.ledger.commands import Pause, Resume
+from egressgate.errors import UnavailableError
+from egressgate.ledger.commands import Pause, Resume, Withdraw
+from egressgate.releaser.client import ReleaseClient
 from egressgate.releaser.config import ScheduleConfig
+from egressgate.releaser.files import FileListing
 from egressgate.releaser.results import Totals
 from egressgate.releaser.scheduler import Scheduler
+from egressgate.releaser.totals import compute_file_totals
 from egressgate.releaser.writer import OutcomeWriter
 from tests.support.site_log import START_DATE, START_TIME_SECONDS
 from tests.unit.releaser.site import CSV, ClientSite, run_scenario
@@ -35,11 +39,13 @@ def publish_day(
 
 
 @contextlib.asynccontextmanager
-async def run_scheduler(site: ClientSite, directory: Path) -> AsyncIterator[Scheduler]:
+async def run_scheduler(
+    site: ClientSite, directory: Path, interval_seconds: int = INTERVAL_SECONDS
+) -> AsyncIterator[Scheduler]:
     config = ScheduleConfig(
         uri=directory.as_uri(),
         send_time=datetime.time(3, 1),
-        retry_interval_seconds=INTERVAL_SECONDS,
+        retry_interval_seconds=interval_seconds,
         catch_up_days=4,
     )
     scheduler = Scheduler(config, site.create_client, site.get_time_seconds)
@@ -55,9 +61,15 @@ async def list_released_ages(site: ClientSite, interval_count: int) -> list[int]
     return [age for age in range(9) if ledger.is_released(START_DATE - datetime.timedelta(days=age), "tasks")]
 
 
-@pytest.mark.parametrize(("read_seconds", "delay_seconds"), [(0, 0), (9, 0), (13, INTERVAL_SECONDS)])
+@pytest.mark.parametrize(
+    ("read_seconds", "delay_seconds"), [(0, 0), (4, 0), (6, 0), (9, 0), (13, INTERVAL_SECONDS)]
+)
 def test_send_time_does_not_follow_the_time_spent_reading(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, read_seconds: float, delay_seconds: float
+    tmp_path: Path,
+    monkeypatch: pytest.MonkeyPatch,
+    caplog: pytest.LogCaptureFixture,
+    read_seconds: float,
+    delay_seconds: float,
 ) -> None:
     async def run_slowly(function: Callable[..., Any], *arguments: object, **options: object) -> Any:
         result = function(*arguments, **options)
@@ -65,8 +77,10 @@ def test_send_time_does_not_follow_the_time_spent_reading(
         return result
 
     async def scenario(site: ClientSite) -> None:
-        async with run_scheduler(site, tmp_path):
+        async with run_scheduler(site, tmp_path) as scheduler:
             assert await list_released_ages(site, 2) == [1]
+        assert scheduler.metrics.read_seconds == pytest.approx(read_seconds, abs=0.01)
+        assert ("more than half of the lead time" in caplog.text) == (read_seconds > INTERVAL_SECONDS / 4)
         assert site.release_times == [pytest.approx(SEND_TIME_SECONDS + delay_seconds, abs=0.01)]
 
     monkeypatch.setattr("asyncio.to_thread", run_slowly)
@@ -77,14 +91,15 @@ def test_send_time_does_not_follow_the_time_spent_reading(
 
 def test_catches_up_waits_for_markers_and_releases_empty_days(tmp_path: Path) -> None:
     async def scenario(site: ClientSite) -> None:
-        async with run_scheduler(site, tmp_path):
+        async with run_scheduler(site, tmp_path) as scheduler:
             assert await list_released_ages(site, 0) == [3, 4]
+            assert scheduler.metrics.day_counts == {"incomplete": 1}
             incomplete_day.mark_complete(base_version=0)
             assert await list_released_ages(site, 1) == [1, 3, 4]
         request_count = len(site.release_times)
         async with run_scheduler(site, tmp_path) as restarted:
             assert await list_released_ages(site, 3) == [1, 3, 4]
-        assert restarted.metrics["releaser_attempts_total"] == 2
+        assert restarted.metrics.attempt_count == 2
         assert len(site.release_times) == request_count
 
     incomplete_day = publish_day(tmp_path, 1, is_complete=False)
@@ -100,15 +115,16 @@ def test_unreadable_day_delays_only_itself_and_logs_no_data(
     async def scenario(site: ClientSite) -> None:
         async with run_scheduler(site, tmp_path) as scheduler:
             assert await list_released_ages(site, 0) == [1]
-            assert scheduler.metrics["releaser_errors_total"] > 0
+            assert (scheduler.metrics.day_counts, scheduler.metrics.is_ready()) == ({"held_back": 1}, False)
             (broken_day.directory / "a.csv").write_text(CSV.replace(",0]", "]"))
             assert await list_released_ages(site, 1) == [1, 2]
-            assert scheduler.metrics["releaser_warnings_total"] == 1
+            assert scheduler.metrics.warning_count == 1
+            assert (scheduler.metrics.day_counts, scheduler.metrics.is_ready()) == ({}, True)
 
     publish_day(tmp_path, 1)
-    broken_day = publish_day(tmp_path, 2, text=CSV + "SECRET-MARKER")
+    broken_day = publish_day(tmp_path, 2, text=CSV.replace("update", "other") + "SECRET-MARKER,1\n")
     run_scenario(scenario)
-    assert "truncated" in caplog.text
+    assert "is held back" in caplog.text and "missing column 'update'" in caplog.text
     assert "every matching row is unusable (wrong length)" in caplog.text
     assert "SECRET-MARKER" not in caplog.text
 
@@ -116,16 +132,84 @@ def test_unreadable_day_delays_only_itself_and_logs_no_data(
 def test_retries_after_a_pause_and_after_a_gate_outage(tmp_path: Path) -> None:
     async def scenario(site: ClientSite) -> None:
         await site.submit_action(Pause())
-        async with run_scheduler(site, tmp_path):
+        async with run_scheduler(site, tmp_path) as scheduler:
             assert await list_released_ages(site, 0) == []
+            assert (scheduler.metrics.day_counts, scheduler.metrics.is_ready()) == ({"waiting": 1}, True)
             await site.submit_action(Resume())
             for host in site.gates:
                 host.kill_process()
             await asyncio.sleep(90)
+            assert not scheduler.metrics.is_ready()
             for host in site.gates:
                 host.start_process()
             assert await list_released_ages(site, 7) == [1]
+            assert scheduler.metrics.is_ready()
         assert (site.release_times[0] - SEND_TIME_SECONDS + 0.01) % INTERVAL_SECONDS < 0.02
 
     publish_day(tmp_path, 1)
+    run_scenario(scenario)
+
+
+def test_is_not_ready_before_the_gate_and_the_directory_have_answered(tmp_path: Path) -> None:
+    async def scenario(site: ClientSite) -> None:
+        async with run_scheduler(site, tmp_path / "outcomes", interval_seconds=86_400) as scheduler:
+            await asyncio.sleep(30)
+            assert not scheduler.metrics.is_ready()
+            (tmp_path / "outcomes").mkdir()
+            await asyncio.sleep(30)
+            assert scheduler.metrics.is_ready()
+            for host in site.gates:
+                host.kill_process()
+            scheduler.request_check()
+            await asyncio.sleep(30)
+            assert (scheduler.metrics.is_ready(), scheduler.metrics.attempt_count) == (False, 0)
+
+    run_scenario(scenario)
+
+
+def test_internal_error_holds_back_only_its_day(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    def compute_unless_oldest(plan: bytes, files: FileListing, *arguments: Any, **options: Any) -> Totals:
+        if files[0].path.startswith(str(oldest_day.directory)):
+            raise MemoryError
+        return compute_file_totals(plan, files, *arguments, **options)
+
+    async def scenario(site: ClientSite) -> None:
+        async with run_scheduler(site, tmp_path) as scheduler:
+            assert await list_released_ages(site, 0) == [1]
+            assert scheduler.metrics.day_counts == {"held_back": 1}
+
+    monkeypatch.setattr("egressgate.releaser.totals.compute_file_totals", compute_unless_oldest)
+    publish_day(tmp_path, 1)
+    oldest_day = publish_day(tmp_path, 2)
+    run_scenario(scenario)
+
+
+def test_skipped_rows_are_counted_once_although_the_day_is_read_again(tmp_path: Path) -> None:
+    async def scenario(site: ClientSite) -> None:
+        async def refuse_once(*_: object, **__: object) -> None:
+            patch.undo()
+            raise UnavailableError("no reply")
+
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr(ReleaseClient, "submit_totals", refuse_once)
+            async with run_scheduler(site, tmp_path) as scheduler:
+                assert await list_released_ages(site, 1) == [1]
+        assert scheduler.metrics.error_count == 1
+        assert scheduler.metrics.skip_counts == {"null_unit": 1, "wrong_length": 2}
+
+    publish_day(tmp_path, 1, text=CSV + ',"[1,1,1,1]"\nc,[1]\nd,[1]\n')
+    run_scenario(scenario)
+
+
+def test_withdrawn_day_is_offered_once_and_is_no_error(tmp_path: Path) -> None:
+    async def scenario(site: ClientSite) -> None:
+        window = START_DATE - datetime.timedelta(days=2)
+        await site.submit_action(Withdraw(first_window=window, last_window=window))
+        async with run_scheduler(site, tmp_path) as scheduler:
+            assert await list_released_ages(site, 3) == [1]
+        assert len(site.release_times) == 2
+        assert (scheduler.metrics.error_count, scheduler.metrics.logged_day_count) == (0, 1)
+
+    publish_day(tmp_path, 1)
+    publish_day(tmp_path, 2)
     run_scenario(scenario)
