@@ -9,13 +9,14 @@
 The model log is mirrored before it is witnessed, so that no witness holds a version that the mirror lacks.
 """
 
-from egressgate.errors import VerificationError
-from egressgate.ledger.chain import RosterChain
+from egressgate.errors import ConflictError, VerificationError
+from egressgate.ledger.chain import RosterChain, verify_chain
 from egressgate.ledger.log_state import Entry, LogState
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.lineage.manifest import VersionEntry
 from egressgate.tlog.keys import VerifierKey
 from egressgate.tlog.note import Note
+from egressgate.transport.messages.shard import MirrorRequest
 
 
 class ModelLogCopy(LogState, kw_only=True):
@@ -30,16 +31,23 @@ class ModelLogCopy(LogState, kw_only=True):
 MirroredLedger = SiteLedger | ModelLogCopy
 
 
-def is_model_log(chain: RosterChain) -> bool:
-    return chain.enrolment.slot is None
-
-
 def authorize_reader(chain: RosterChain, signer: VerifierKey) -> None:
     """A version describes every site, so no auditor key may read the model log's copy."""
-    if is_model_log(chain):
+    if chain.enrolment.is_model_log:
         chain.authorize_replica(signer)
     else:
         chain.authorize_reader(signer)
+
+
+def refuse_ended_generation(chain: RosterChain, request: MirrorRequest, signer: VerifierKey) -> None:
+    """Tell a replica that asks for a head that it has lost a successor log, which `chain` has.
+
+    Its log may still be a prefix of its own generation's mirror, so no head would show the loss.
+    """
+    known_generation = verify_chain(request.roster_notes).roster.generation
+    is_replica = signer in chain.roster.list_replica_keys()
+    if is_replica and request.generation <= known_generation < chain.roster.generation:
+        raise ConflictError(f"the mirror holds generation {chain.roster.generation}, which the log lacks")
 
 
 def verify_delivered_checkpoint(chain: RosterChain, ledger: MirroredLedger, note: Note) -> None:

@@ -7,7 +7,11 @@ from collections import defaultdict
 
 from msgspec.structs import replace
 
-from egressgate.aggregator.shard_logs import authorize_reader, is_model_log, verify_delivered_checkpoint
+from egressgate.aggregator.shard_logs import (
+    authorize_reader,
+    refuse_ended_generation,
+    verify_delivered_checkpoint,
+)
 from egressgate.aggregator.shard_records import AppendLeaves, AppendModelLeaves, StoreConflict, replay_leaves
 from egressgate.aggregator.shard_replica import ShardReplica
 from egressgate.aggregator.shard_store import MirrorState, is_new_conflict
@@ -57,7 +61,7 @@ class SiteEndpoints:
         await self._replica.preverify_claims(list_claims(note, chain.roster.signer_keys))
         async with self._delivery_locks[chain.enrolment.origin]:
             mirror = self._store.find_mirror(origin)
-            record_type = AppendModelLeaves if is_model_log(chain) else AppendLeaves
+            record_type = AppendModelLeaves if chain.enrolment.is_model_log else AppendLeaves
             ledger = mirror.ledger if mirror else record_type.ledger_type()
             if delivery.start != ledger.size or not delivery.leaves:
                 # An overlap stores nothing either: its sender lacks the head's receipt, which is repeated
@@ -115,7 +119,9 @@ class SiteEndpoints:
         )
 
     async def _read_head(self, request: shard.MirrorRequest, signer: VerifierKey) -> shard.MirrorHead:
-        return self._build_head(await self._authorize_read(request, signer))
+        origin = await self._authorize_read(request, signer)
+        refuse_ended_generation(self._select_chain(request.roster_notes), request, signer)
+        return self._build_head(origin)
 
     async def _read_page(self, request: shard.MirrorReadRequest, signer: VerifierKey) -> shard.MirrorPage:
         origin = await self._authorize_read(request, signer)
@@ -142,7 +148,7 @@ class SiteEndpoints:
     async def _read_known_checkpoints(self, query: LogQuery, _: Request) -> KnownCheckpoints:
         mirror = self._store.find_mirror(query.origin)
         chain = self._store.find_chain(mirror.ledger.chain.enrolment.origin if mirror else query.origin)
-        if chain is not None and is_model_log(chain):
+        if chain is not None and chain.enrolment.is_model_log:
             chain = mirror = None  # Its checkpoints are not witnessed, and any site could ask.
         return KnownCheckpoints(
             roster_notes=chain.notes if chain else (), checkpoints=[mirror.checkpoint] if mirror else []

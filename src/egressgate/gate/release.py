@@ -6,7 +6,7 @@ from dataclasses import dataclass
 
 import msgspec
 
-from egressgate.gate.delivery import Deliverer
+from egressgate.gate.delivery import Deliverer, get_deliverable_size
 from egressgate.gate.periods import GateLog
 from egressgate.gate.sequencer import Sequencer
 from egressgate.ledger.entries import ReleaseEntry, format_plan_key, format_release_key
@@ -68,9 +68,9 @@ def _find_releases(log: GateLog, request: ReleaseRequest, queries: Iterable[str]
         key = format_release_key(request.window, query)
         for generation in reversed(range(len(store.heads))):
             index = store.find_index(generation, key)
-            # A predecessor log's unwitnessed entries never left, and never will.
+            # A predecessor log's undelivered entries never left, and never will.
             if index is not None and (
-                generation == store.generation or index < store.heads[generation].witnessed_size
+                generation == store.generation or index < get_deliverable_size(log, generation)
             ):
                 positions[query] = _Position(generation, index)
                 break

@@ -53,7 +53,7 @@ class GateService:
         )
         router.add_endpoint(CHANGE_ROSTER, lambda message, _: log.change_roster(message.roster), owner)
         router.add_endpoint(gate.GET_PROPOSAL, self._get_proposal, owner)
-        router.add_endpoint(gate.RECOVER, lambda *_: recovery.refill_log(log), owner)
+        router.add_endpoint(gate.RECOVER, lambda *_: recovery.recover_log(log), owner)
         router.add_endpoint(
             gate.START_SUCCESSOR, lambda message, _: recovery.start_successor(log, message), owner
         )

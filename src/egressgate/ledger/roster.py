@@ -185,7 +185,7 @@ def _select_near(cosignatures: Cosignatures, time_seconds: int) -> list[Verifier
 
 
 class Mirror(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """The aggregator shard that mirrors a site's log."""
+    """The aggregator shard that mirrors a log."""
 
     shard: Name
     key: str  # Signs the shard's receipts and replies.
@@ -193,7 +193,7 @@ class Mirror(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class Enrolment(Statement, frozen=True, kw_only=True):
-    """The vendor's statement that a log exists. The model log's own enrolment has no slot and no mirror."""
+    """The vendor's statement that a log exists. The model log's own enrolment has no slot."""
 
     kind = "enrolment"
 
@@ -203,6 +203,10 @@ class Enrolment(Statement, frozen=True, kw_only=True):
     vendor_key: str
     slot: Count | None  # The site's permanent leaf index in each version's usage tree.
     mirror: Mirror | None
+
+    @property
+    def is_model_log(self) -> bool:
+        return self.slot is None
 
     def format_origin(self, generation: int) -> str:
         return self.origin if generation == 0 else f"{self.origin}/{generation}"

@@ -19,10 +19,11 @@ from egressgate.ledger.log_state import RosterEntry, build_genesis_leaf
 from egressgate.ledger.roster import Roster, TreeHead
 from egressgate.ledger.statement import parse_statement
 from egressgate.signedlog.draft import Draft, State
+from egressgate.signedlog.mirror_check import MirrorCheck
 from egressgate.signedlog.publisher import Publisher
 from egressgate.signedlog.replica import Replica, ReplicaSettings
+from egressgate.signedlog.rollback_check import describe_recovery
 from egressgate.tlog.merkle import build_inclusion_proof
-from egressgate.tlog.note import parse_note
 from egressgate.transport.environment import Environment, PeerNetwork
 from egressgate.transport.messages.log import Acknowledgement
 
@@ -67,6 +68,7 @@ class SignedLog(Replica[State], Generic[State]):
                     self.node.add_duty_task(tasks.create_task(coroutine))
 
                 self._publisher = Publisher(self, spawn_task)
+                self._mirror_check = MirrorCheck(self, self._publisher)
                 self.leader_term = self.node.term
                 self.changes.notify_waiters()
                 for duty in (self.isolation.monitor_forever, self._publisher.publish_forever, *duties):
@@ -84,9 +86,18 @@ class SignedLog(Replica[State], Generic[State]):
             raise NotLeaderError(self.node.leader_id)
         return self._publisher
 
+    def get_mirror_check(self) -> MirrorCheck:
+        """Return the current term's check, or raise `NotLeaderError`."""
+        self.get_publisher()
+        return self._mirror_check
+
     @property
     def halt_reason(self) -> str | None:
         return self._publisher.rollback.reason if self._publisher and self._publisher.rollback else None
+
+    @property
+    def may_deliver(self) -> bool:
+        return self._publisher is not None and self._publisher.may_deliver
 
     @property
     def delay_reason(self) -> str | None:
@@ -173,28 +184,23 @@ class SignedLog(Replica[State], Generic[State]):
         """Append an override. It cannot wait for the witnesses, because it replaces a quorum that is lost."""
         if self.halt_reason is not None:
             raise RefusedError(self.halt_reason)
-        if self.store.state.chain.enrolment.mirror is not None:
-            await self._verify_mirror_is_prefix()
+        # New witnesses know nothing, so the mirror, which holds all that left, stands in for them.
+        chain = self.store.state.chain
+        if chain.enrolment.mirror is not None:
+            is_prefix = await self.get_mirror_check().inspect_mirror(chain)
+            # A shard of version 0.1.0 shows a successor only to a log that asks for it.
+            successor = await self.outbound.fetch_mirror_head(chain.roster.generation + 1, chain)
+            if not is_prefix or successor.size > 0:
+                raise RefusedError(
+                    f"the mirror has entries that this log lacks; {describe_recovery(chain)} first"
+                )
+        await self.confirm_leadership()
         if last_witnessed != self.get_last_witnessed():
             raise ConflictError("the override does not name the last witnessed checkpoint")
         draft = Draft(self.store.state)
         with refuse_invalid_entry():
             draft.add_entry(RosterEntry(time=draft.time_seconds, roster=roster_note))
         await self.commit_draft(draft)
-
-    async def _verify_mirror_is_prefix(self) -> None:
-        """Stand in for the rollback check. New witnesses know nothing, but the mirror holds all that left."""
-        generation = self.store.generation
-        mirror, successor = [await self.outbound.fetch_mirror_head(generation + step) for step in (0, 1)]
-        await self.confirm_leadership()
-        is_prefix = mirror.checkpoint is None or (
-            mirror.size <= self.store.state.size
-            and parse_note(mirror.checkpoint).text == self.store.build_checkpoint(mirror.size).encode()
-        )
-        if successor.size > 0 or not is_prefix:
-            raise RefusedError(
-                "the mirror has entries that this log lacks; run `egressgate gate recover` first"
-            )
 
     def get_last_witnessed(self) -> TreeHead:
         size = self.store.head.witnessed_size

@@ -106,9 +106,8 @@ class Outbound:
             self._create_credentials(parse_verifier_key(target.key).name, target.key),
         )
 
-    async def fetch_mirror_head(self, generation: int) -> shard.MirrorHead:
+    async def fetch_mirror_head(self, generation: int, chain: RosterChain) -> shard.MirrorHead:
         """Ask each member only once, so that a long outage adds few records to the journal."""
-        chain = self._get_chain()
         mirror, client = get_mirror(chain), self._create_client(generation)
         message = shard.MirrorRequest(roster_notes=chain.notes, generation=generation)
         errors = []

@@ -12,7 +12,7 @@ from egressgate.signedlog.draft import Draft, State
 from egressgate.signedlog.log_clock import LogClock
 from egressgate.signedlog.records import StoreCheckpoint
 from egressgate.signedlog.replica import Replica
-from egressgate.signedlog.rollback_check import Rollback, find_rollback
+from egressgate.signedlog.rollback_check import Report, Rollback, collect_reports, find_rollback
 from egressgate.signedlog.waiting import Spawn
 from egressgate.signedlog.witness_signing import WitnessClient
 
@@ -36,9 +36,11 @@ class Publisher(Generic[State]):
         self.rollback: Rollback | None = None
         self.delay_reason: str | None = None  # Why the last round failed or gave no time.
         self._replica = replica
-        self._spawn = spawn
+        self.spawn = spawn
         self._witnesses = WitnessClient(replica.store, replica.outbound, spawn, replica.environment.random)
         self._checked_weak_quorum_count: int | None = None
+        self._has_passed_check = False  # In this term, and after the last rollback that was found.
+        self._kept_reports: dict[tuple[str, int], Report] = {}  # By source and generation.
         self._started_count = self._finished_count = self._requested_count = 0
         self._last_round: Round | None = None
 
@@ -46,6 +48,22 @@ class Publisher(Generic[State]):
     def is_checked(self) -> bool:
         """Whether the log passed the rollback check after its last quorum without a verified majority."""
         return self._checked_weak_quorum_count == self._replica.node.weak_quorum_count
+
+    @property
+    def may_deliver(self) -> bool:
+        """Only a term's first delivery waits for the rollback check."""
+        return self._has_passed_check if self.rollback is None else not self.rollback.blocks_delivery
+
+    def keep_report(self, report: Report) -> None:
+        """Halt at once, and until the log has caught up, if `report` proves more than the log holds.
+
+        The caller has confirmed its leadership since it received `report`.
+        """
+        self._kept_reports[report.source, report.generation] = report
+        self._judge_reports(self.rollback.reports if self.rollback else [])
+        if self.rollback is not None:
+            self._set_delay_reason(self.rollback.reason)
+        self._replica.changes.notify_waiters()
 
     def start_round(self) -> int:
         """Ask for a round that starts after this call, and return its number."""
@@ -97,9 +115,10 @@ class Publisher(Generic[State]):
         # `store.state` holds committed leaves only, and nothing is awaited between the check and this read.
         state = replica.store.state
         roster = state.chain.roster
+        await replica.prepare_witnessing(state)
         # New leaves need only a quorum. A recheck or a handover asks everyone, and finds the fastest quorum.
         is_broadcast = replica.store.head.witnessed_size == state.size or state.outgoing_epoch is not None
-        note = await replica.signer.collect_cosignatures(state, self._spawn, is_broadcast=is_broadcast)
+        note = await replica.signer.collect_cosignatures(state, self.spawn, is_broadcast=is_broadcast)
         note = await self._witnesses.collect_cosignatures(state, note, is_broadcast=is_broadcast)
         result = Round(state, note.encode(), roster.find_agreed_time(roster.read_cosignatures(note)))
         self.clock.record_time(result.time_seconds)
@@ -124,19 +143,27 @@ class Publisher(Generic[State]):
         replica = self._replica
         if not self.is_checked or self._witnesses.has_conflict:
             weak_quorum_count = replica.node.weak_quorum_count
-            try:
-                self.rollback = await find_rollback(
-                    replica.node, replica.store, replica.outbound, self._spawn
-                )
-            except UnavailableError:
-                self.rollback = None  # A recovery must not act on a proof that predates its refill.
-                raise
+            reports, failure = await collect_reports(
+                replica.store, replica.outbound, self.spawn, self._witnesses.get_claimed_sizes()
+            )
+            await replica.node.confirm_leadership()
+            self._judge_reports(reports)
+            if self.rollback is None:
+                if failure is not None:
+                    raise UnavailableError(failure)
+                self._checked_weak_quorum_count, self._has_passed_check = weak_quorum_count, True
+                replica.changes.notify_waiters()
             self._witnesses.has_conflict = False
-            self._checked_weak_quorum_count = None if self.rollback else weak_quorum_count
         if not self.is_checked:
             raise UnavailableError(
                 self.rollback.reason if self.rollback else "no majority of replicas is verified"
             )
+
+    def _judge_reports(self, reports: list[Report]) -> None:
+        reports = [each for each in reports if (each.source, each.generation) not in self._kept_reports]
+        self.rollback = find_rollback(self._replica.store, [*self._kept_reports.values(), *reports])
+        if self.rollback is not None:
+            self._checked_weak_quorum_count, self._has_passed_check = None, False
 
     def _set_delay_reason(self, reason: str | None) -> None:
         if reason is not None and reason != self.delay_reason:

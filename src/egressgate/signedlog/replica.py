@@ -96,6 +96,9 @@ class Replica(Generic[State]):
         finally:
             self.store.proposed_draft = None
 
+    async def prepare_witnessing(self, state: State) -> None:
+        """Finish what must precede the witnesses' cosignatures of `state`, or raise `UnavailableError`."""
+
     async def wait_as_leader(
         self, is_satisfied: Callable[[], bool], timeout_seconds: float | None = None
     ) -> bool:

@@ -1,83 +1,124 @@
-"""Detects a log that has lost acknowledged entries, by asking the witnesses what they hold.
+"""Detects a log that has lost acknowledged entries, from what the witnesses and the mirror hold.
 
 Raft cannot detect that most of its disks were restored or emptied. The witnesses can, because every
-acknowledged checkpoint reached a quorum of them. The check signs no checkpoint.
+acknowledged checkpoint reached a quorum of them. So can the mirror (`mirror_check`), even if the witnesses
+were restored too. The check signs no checkpoint.
 """
 
 import contextlib
 import functools
+from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import Any
 
 from egressgate.errors import UnavailableError, VerificationError
 from egressgate.ledger.chain import RosterChain, verify_chain
 from egressgate.ledger.roster import Witness
-from egressgate.raft.node import RaftNode
 from egressgate.signedlog.outbound import Outbound
 from egressgate.signedlog.store import LogStore
 from egressgate.signedlog.waiting import RequestSet, Spawn
 from egressgate.signedlog.witness_signing import list_active_witnesses, read_conflict_size
 from egressgate.tlog.checkpoint import Checkpoint, parse_checkpoint
 from egressgate.tlog.keys import VerifierKey, parse_verifier_key
-from egressgate.tlog.note import parse_note
+from egressgate.tlog.note import Note, parse_note
 
 # After a quorum has reported, how long the others may take to show a checkpoint that only they hold.
 STRAGGLER_TIMEOUT_SECONDS = 0.1
+# One witness may be faulty, so this many must claim a larger tree before a claim without a proof counts.
+MIN_CLAIM_COUNT = 2
+MIRROR_SOURCE = "the mirror"
 
 
 @dataclass(frozen=True, slots=True)
 class Report:
-    """What one witness proved that it holds."""
+    """What one witness, or the mirror, holds."""
 
-    witness: Witness
+    source: str
     chain: RosterChain
     checkpoint: Checkpoint | None
+    claimed_size: int = 0  # From a standard witness, which proves nothing.
+
+    @property
+    def generation(self) -> int:
+        """Of `checkpoint`, or else of the newest roster."""
+        origin = self.checkpoint.origin if self.checkpoint else self.chain.roster.origin
+        return next(roster.generation for roster in self.chain.rosters if roster.origin == origin)
 
 
 @dataclass(frozen=True, slots=True)
 class Rollback:
     reason: str
     reports: list[Report]
+    # If false, nothing contradicts the entries that this log has witnessed, so they may still be delivered.
+    blocks_delivery: bool
 
 
-async def find_rollback(
-    node: RaftNode, store: LogStore[Any], outbound: Outbound, spawn: Spawn
-) -> Rollback | None:
-    """Return None if a witness quorum holds only prefixes of the log, or the proof that one does not."""
+async def collect_reports(
+    store: LogStore[Any], outbound: Outbound, spawn: Spawn, claimed_sizes: Mapping[str, int]
+) -> tuple[list[Report], str | None]:
+    """Return the witnesses' reports, and why they form no quorum, if they do not.
+
+    `claimed_sizes` has, by witness key, the size with which each last refused a checkpoint.
+    """
     state = store.state
     received: dict[VerifierKey, Report] = {}
 
     async def request_report(witness: Witness) -> None:
-        fetch = _probe_standard_witness if witness.is_standard else _fetch_report
-        received[parse_verifier_key(witness.key)] = await fetch(witness, store, outbound)
+        if witness.is_standard:
+            report = await _probe_standard_witness(witness, store, outbound, claimed_sizes)
+        else:
+            report = await _fetch_report(witness, store, outbound)
+        received[parse_verifier_key(witness.key)] = report
+        if report.claimed_size > store.state.size:
+            raise UnavailableError(f"{witness.url} claims size {report.claimed_size}, beyond this log")
 
     def has_quorum() -> bool:
-        return all(roster.has_witness_quorum(received) for roster in state.list_active_rosters())
+        keys = [key for key, report in received.items() if report.claimed_size <= store.state.size]
+        return all(roster.has_witness_quorum(keys) for roster in state.list_active_rosters())
 
     requests = RequestSet(
         spawn, [functools.partial(request_report, each) for each in list_active_witnesses(state)]
     )
     await requests.wait_until(has_quorum)
     await requests.wait_until(lambda: False, STRAGGLER_TIMEOUT_SECONDS)
-    reports, is_quorum = list(received.values()), has_quorum()
-
-    # A deposed leader is behind the witnesses too. Only the current leader's lag is a rollback.
-    await node.confirm_leadership()
-    for report in reports:
-        if (difference := _describe_difference(report, store)) is not None:
-            reason = (
-                f"the log is halted: witness {report.witness.url} holds {difference}, so most replicas have "
-                "lost data or were restored from a backup"
-            )
-            if store.state.chain.enrolment.mirror is not None:
-                reason += "; the owner must run `egressgate gate recover`"
-            return Rollback(reason, reports)
-    if not is_quorum:
-        raise UnavailableError(f"no witness quorum reported its checkpoint: {requests.describe_errors()}")
-    return None
+    failure = f"no witness quorum reported its checkpoint: {requests.describe_errors()}"
+    return list(received.values()), None if has_quorum() else failure
 
 
-def _describe_difference(report: Report, store: LogStore[Any]) -> str | None:
+def find_rollback(store: LogStore[Any], reports: list[Report]) -> Rollback | None:
+    """Return None if `reports` show only prefixes of the log.
+
+    A deposed leader is behind too, so the caller confirms its leadership after the reports have arrived.
+    """
+    state = store.state
+    findings = [
+        f"{report.source} holds {difference}"
+        for report in reports
+        if (difference := describe_difference(report, store)) is not None
+    ]
+    claimed_sizes = [report.claimed_size for report in reports if report.claimed_size > state.size]
+    if len(claimed_sizes) >= MIN_CLAIM_COUNT:
+        findings.append(
+            f"{len(claimed_sizes)} standard witnesses report a size of {min(claimed_sizes)} or more, "
+            f"while this log has {state.size} entries"
+        )
+    if not findings:
+        return None
+    reason = (
+        f"the log is halted: {findings[0]}, so most replicas have lost data or were restored from a backup; "
+        f"{describe_recovery(state.chain)}"
+    )
+    return Rollback(reason, reports, any(_blocks_delivery(report, store) for report in reports))
+
+
+def describe_recovery(chain: RosterChain) -> str:
+    if chain.enrolment.is_model_log:
+        return "the operator must run `egressgate model recover`"
+    return "the owner must run `egressgate gate recover`"
+
+
+def describe_difference(report: Report, store: LogStore[Any]) -> str | None:
+    """Return what `report` proves and the log lacks, or None."""
     state, checkpoint = store.state, report.checkpoint
     if state.roster_notes[: len(report.chain.notes)] != report.chain.notes:
         return f"roster epoch {report.chain.roster.epoch}, which this log lacks"
@@ -90,33 +131,56 @@ def _describe_difference(report: Report, store: LogStore[Any]) -> str | None:
     return None
 
 
-async def _fetch_report(witness: Witness, store: LogStore[Any], outbound: Outbound) -> Report:
-    """Accept only claims that the log's unrevoked keys signed, so that a lying witness cannot halt it."""
-    own_chain = store.state.chain
-    reply = await outbound.fetch_report(witness)
-    chain = (
-        verify_chain(reply.roster_notes).verify_anchor(own_chain.anchor) if reply.roster_notes else own_chain
+def _blocks_delivery(report: Report, store: LogStore[Any]) -> bool:
+    if describe_difference(report, store) is None:
+        return False
+    checkpoint = report.checkpoint
+    return (
+        report.source == MIRROR_SOURCE
+        or report.chain.roster.generation > store.generation
+        or (checkpoint is not None and checkpoint.size <= store.head.witnessed_size)
     )
-    if reply.checkpoint is None:
-        return Report(witness, chain, None)
-    note = parse_note(reply.checkpoint)
+
+
+def find_own_checkpoint(store: LogStore[Any], chain: RosterChain, note: Note) -> Checkpoint | None:
+    """Return the checkpoint if a replica majority signed it under the roster in force at its size, or later.
+
+    Revoked keys therefore cannot halt the log, even with the help of a witness or of the shard.
+    """
     first_epoch = store.find_epoch(parse_checkpoint(note.text).size)
     if store.state.outgoing_epoch is not None:
         first_epoch = min(first_epoch, store.state.outgoing_epoch)
     for roster in chain.rosters[first_epoch:]:
         with contextlib.suppress(VerificationError):
-            return Report(witness, chain, roster.verify_replica_signatures(note))
-    raise UnavailableError(f"{witness.url} reported a checkpoint that no replica majority signed")
+            return roster.verify_replica_signatures(note)
+    return None
 
 
-async def _probe_standard_witness(witness: Witness, store: LogStore[Any], outbound: Outbound) -> Report:
+async def _fetch_report(witness: Witness, store: LogStore[Any], outbound: Outbound) -> Report:
+    own_chain, source = store.state.chain, f"witness {witness.url}"
+    reply = await outbound.fetch_report(witness)
+    chain = (
+        verify_chain(reply.roster_notes).verify_anchor(own_chain.anchor) if reply.roster_notes else own_chain
+    )
+    if reply.checkpoint is None:
+        return Report(source, chain, None)
+    if (checkpoint := find_own_checkpoint(store, chain, parse_note(reply.checkpoint))) is None:
+        raise UnavailableError(f"{witness.url} reported a checkpoint that no replica majority signed")
+    return Report(source, chain, checkpoint)
+
+
+async def _probe_standard_witness(
+    witness: Witness, store: LogStore[Any], outbound: Outbound, claimed_sizes: Mapping[str, int]
+) -> Report:
     """Offer the last witnessed checkpoint again, because C2SP defines no authenticated query.
 
     That reveals only a size. A witness that holds another tree will refuse to cosign, which stops releases.
+    An emptied log has nothing to offer, and learns the size when its genesis checkpoint is refused.
     """
+    size: int | None = claimed_sizes.get(witness.key, 0)
     if (stored := store.head.checkpoint) is not None:
         response = await outbound.send_checkpoint(witness, parse_note(stored.note), stored.size, [])
-        witness_size = stored.size if response.status == 200 else read_conflict_size(response)
-        if witness_size is None or witness_size > store.state.size:
-            raise UnavailableError(f"{witness.url} did not report a size within this log")
-    return Report(witness, store.state.chain, None)
+        size = stored.size if response.status == 200 else read_conflict_size(response)
+    if size is None:
+        raise UnavailableError(f"{witness.url} did not report its size")
+    return Report(f"witness {witness.url}", store.state.chain, None, size)

@@ -50,10 +50,15 @@ class WitnessClient:
         self._outbound = outbound
         self._spawn = spawn
         self._sizes: dict[tuple[str, int], int] = {}  # By witness key and generation.
+        self._claimed_sizes: dict[int, dict[str, int]] = collections.defaultdict(dict)
         self._locks: dict[str, asyncio.Lock] = collections.defaultdict(asyncio.Lock)
         self._witnesses: QuorumClient[Witness] = QuorumClient(random_source)
         self._newest_request: tuple[LogState, Note] | None = None
         self._is_update_scheduled = False
+
+    def get_claimed_sizes(self) -> dict[str, int]:
+        """Return, by witness key, the size beyond this generation's own with which each refused it."""
+        return self._claimed_sizes[self._store.generation]
 
     async def collect_cosignatures(self, state: LogState, replica_note: Note, *, is_broadcast: bool) -> Note:
         """Return `replica_note` with the fresh cosignatures of a witness quorum of each active roster."""
@@ -128,5 +133,6 @@ class WitnessClient:
                 self._sizes[size_key] = witness_size
             else:
                 self.has_conflict |= response.status in (409, 422)
+                self._claimed_sizes[generation][witness.key] = witness_size or 0
                 break
         raise UnavailableError(f"{witness.url} answered HTTP {response.status}")

@@ -54,7 +54,8 @@ class Proposal(Message, frozen=True, kw_only=True):
 
 # Replica keys only. Leader only.
 DELIVER = Endpoint("/v1/deliver", Delivery, MirrorHead, MAX_BATCH_BYTES + MAX_ROSTER_CHAIN_BYTES)
-# Replica and auditor keys. Leader only, and linearizable.
+# Replica and auditor keys. Leader only, and linearizable. A replica whose chain lacks a successor log that
+# the shard holds gets ConflictError instead of the head of a generation that has ended.
 READ_MIRROR_HEAD = Endpoint("/v1/mirror-head", MirrorRequest, MirrorHead, MAX_ROSTER_CHAIN_BYTES)
 READ_MIRROR = Endpoint("/v1/mirror", MirrorReadRequest, MirrorPage, MAX_ROSTER_CHAIN_BYTES)
 READ_PROPOSAL = Endpoint("/v1/proposal", MirrorRequest, Proposal, MAX_ROSTER_CHAIN_BYTES)

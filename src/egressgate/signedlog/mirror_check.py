@@ -1,0 +1,141 @@
+"""Compares the mirror's head with the log, and halts the log if the mirror proves another history.
+
+The mirror holds all that has left. A log that goes on from an older state would noise those releases again.
+"""
+
+import contextlib
+from typing import Any
+
+from egressgate.errors import ConflictError, UnavailableError, VerificationError
+from egressgate.ledger.chain import RosterChain, verify_chain
+from egressgate.ledger.log_state import GenesisEntry, Leaf, LogState, RosterEntry
+from egressgate.signedlog.publisher import Publisher
+from egressgate.signedlog.replica import Replica
+from egressgate.signedlog.rollback_check import MIRROR_SOURCE, Report, describe_recovery, find_own_checkpoint
+from egressgate.signedlog.store import LogStore
+from egressgate.tlog.checkpoint import Checkpoint
+from egressgate.tlog.merkle import compute_root
+from egressgate.tlog.note import parse_note
+from egressgate.transport.messages.shard import MirrorHead
+
+_MAX_SEARCHED_PAGE_COUNT = 4096
+
+
+class MirrorCheck:
+    """Lives for one term of leadership."""
+
+    def __init__(self, replica: Replica[Any], publisher: Publisher[Any]) -> None:
+        self._replica = replica
+        self._publisher = publisher
+        self._proven_notes: set[bytes] = set()
+
+    async def read_head(self, generation: int) -> MirrorHead:
+        """Return the mirror's current head, which has passed `verify_head`."""
+        shown_generation, head = await self._fetch_head(generation, self._replica.store.state.chain)
+        await self.verify_head(shown_generation, head)
+        if shown_generation != generation:
+            raise UnavailableError(f"the shard reported that generation {generation} has ended")
+        return head
+
+    async def verify_head(self, generation: int, head: MirrorHead) -> None:
+        """Raise unless `head` is a prefix of `generation`, and halt the log if its own keys signed `head`."""
+        if not await self._accept_prefix(generation, head, self._replica.store.state.chain):
+            raise self._build_error(generation, head)
+
+    async def inspect_mirror(self, chain: RosterChain, *, accepts_revoked_keys: bool = False) -> bool:
+        """Return whether the mirror that `chain` names holds only a prefix of the log, and no successor.
+
+        Raise if it holds more and does not prove it. `accepts_revoked_keys` is for a recovery, which the
+        owner has asked for: a restored log may have replaced its keys before it could reach the mirror.
+        """
+        is_prefix = True
+        for own_generation in range(self._replica.store.generation, chain.roster.generation + 1):
+            generation, head = await self._fetch_head(own_generation, chain)
+            if not await self._accept_prefix(generation, head, chain):
+                is_prefix = False
+                if accepts_revoked_keys and head.checkpoint not in self._proven_notes:
+                    self._keep_witnessed_head(head, chain)
+                if head.checkpoint not in self._proven_notes:
+                    raise self._build_error(generation, head)
+            elif generation != own_generation:
+                raise UnavailableError("the shard reported a successor log, and did not show it")
+        return is_prefix
+
+    async def _fetch_head(self, generation: int, chain: RosterChain) -> tuple[int, MirrorHead]:
+        """Return `generation` and its head, or the successor's if the shard holds one that `chain` lacks."""
+        outbound = self._replica.outbound
+        try:
+            return generation, await outbound.fetch_mirror_head(generation, chain)
+        except ConflictError:
+            successor = chain.roster.generation + 1
+            return successor, await outbound.fetch_mirror_head(successor, chain)
+
+    async def _accept_prefix(self, generation: int, head: MirrorHead, chain: RosterChain) -> bool:
+        replica = self._replica
+        if _is_prefix(replica.store, generation, head):
+            return True
+        # A deposed leader is behind the mirror too. Only the current leader's lag is a rollback.
+        await replica.node.confirm_leadership()
+        if _is_prefix(replica.store, generation, head):
+            return True
+        is_new = head.checkpoint not in self._proven_notes and generation >= replica.store.generation
+        if is_new and head.checkpoint is not None:
+            await self._prove_head(generation, head.checkpoint, chain)
+        return False
+
+    async def _prove_head(self, generation: int, note_bytes: bytes, chain: RosterChain) -> None:
+        """Keys that the log has lost may have signed the head, so search the mirror's leaves for rosters."""
+        store, note = self._replica.store, parse_note(note_bytes)
+        start = store.head.delivered_size if generation == store.generation else 0
+        for _ in range(_MAX_SEARCHED_PAGE_COUNT):
+            if (checkpoint := find_own_checkpoint(store, chain, note)) is not None:
+                self._keep_report(note_bytes, chain, checkpoint)
+                return
+            if not (
+                leaves := (await self._replica.outbound.fetch_mirror_page(chain, generation, start)).leaves
+            ):
+                return
+            start += len(leaves)
+            for leaf in leaves:
+                chain = _extend_chain(chain, store.state, leaf)
+
+    def _keep_witnessed_head(self, head: MirrorHead, chain: RosterChain) -> None:
+        if head.checkpoint is not None:
+            note = parse_note(head.checkpoint)
+            for roster in chain.rosters:
+                with contextlib.suppress(VerificationError):
+                    self._keep_report(head.checkpoint, chain, roster.verify_checkpoint(note))
+
+    def _keep_report(self, note_bytes: bytes, chain: RosterChain, checkpoint: Checkpoint) -> None:
+        self._proven_notes.add(note_bytes)
+        self._publisher.keep_report(Report(MIRROR_SOURCE, chain, checkpoint))
+
+    def _build_error(self, generation: int, head: MirrorHead) -> VerificationError:
+        return VerificationError(
+            "mirror-history",
+            f"the mirror's {head.size} entries of generation {generation} are not a prefix of this log, "
+            f"so it gets no more; {describe_recovery(self._replica.store.state.chain)}",
+        )
+
+
+def _is_prefix(store: LogStore[Any], generation: int, head: MirrorHead) -> bool:
+    if head.checkpoint is None:
+        return head.size == 0
+    if generation > store.generation or not 0 < head.size <= store.heads[generation].size:
+        return False
+    root = compute_root(head.size, store.get_subtree_reader(generation))
+    origin = store.state.chain.enrolment.format_origin(generation)
+    return head.checkpoint.startswith(Checkpoint(origin, head.size, root).encode() + b"\n")
+
+
+def _extend_chain(chain: RosterChain, state: LogState, leaf: Leaf) -> RosterChain:
+    """Return `chain` with any owner-signed links that `leaf` adds to it."""
+    with contextlib.suppress(VerificationError):
+        entry = state.decode_entry(leaf.entry)
+        if isinstance(entry, RosterEntry):
+            return verify_chain((*chain.notes, entry.roster))
+        if isinstance(entry, GenesisEntry):
+            successor = LogState()
+            successor.apply_leaf(leaf)
+            return chain.select_longer(successor.chain)
+    return chain

@@ -1,0 +1,234 @@
+"""A restored gate whose witnesses cannot expose it, or can only claim a size."""
+
+import asyncio
+from collections.abc import Sequence
+from typing import Any
+
+import msgspec
+from msgspec.structs import replace
+
+from egressgate.ledger.roster import Replica
+from egressgate.tlog.checkpoint import Checkpoint
+from egressgate.tlog.keys import KeyType
+from egressgate.tlog.note import Note, cosign_text, sign_text
+from egressgate.transport.environment import Request
+from egressgate.transport.messages import gate, shard
+from egressgate.transport.messages.log import CHANGE_ROSTER, Empty, RosterChange
+from egressgate.transport.messages.witness import ADD_ROSTER, AddRoster
+from egressgate.transport.rpc import Router, call_endpoint
+from tests.simulation.runtime.disk import EMPTY_BACKUP
+from tests.simulation.runtime.host import Host
+from tests.simulation.runtime.loop import wait_until
+from tests.support.site_log import SHARD_KEY, derive_key
+from tests.unit.gate.site import SimulatedSite, list_statuses, simulate_site
+from tests.unit.gate.test_recovery import sign_successor
+
+
+def take_backups(hosts: Sequence[Host]) -> list[Any]:
+    return [host.drive.take_backup() for host in hosts]
+
+
+def get_halt_reason(site: SimulatedSite) -> str | None:
+    leader = site.find_leader()
+    return leader.program.log.halt_reason if leader else None
+
+
+def record_sent_payloads(site: SimulatedSite) -> set[bytes]:
+    """Return a set that gains each release payload that is sent to the shard."""
+    payloads: set[bytes] = set()
+
+    def record_request(_source: str, _destination: str, request: Request) -> None:
+        if request.path == shard.DELIVER.path:
+            leaves = msgspec.msgpack.decode(request.body, type=shard.Delivery).leaves
+            payloads.update(leaf.payload for leaf in leaves if b'"type":"release"' in leaf.entry)
+
+    site.world.network.request_observers.append(record_request)
+    return payloads
+
+
+async def restore_without_evidence(site: SimulatedSite, backups: Sequence[Any]) -> None:
+    """Restore the gate and empty the witnesses while the shard is down, until the gate is ready."""
+    for host in site.shards + site.gates:
+        host.kill_process()
+    for host in site.witnesses:
+        host.restore_backup(EMPTY_BACKUP)
+        host.start_process()
+    await site.restore_gates(backups, is_halt_expected=False)
+    await wait_until(lambda: (leader := site.find_leader()) and leader.program.is_ready())
+
+
+async def start_shard_until_halted(site: SimulatedSite) -> None:
+    for host in site.shards:
+        host.start_process()
+    await wait_until(lambda: get_halt_reason(site))
+    assert "the mirror holds" in str(get_halt_reason(site))
+
+
+async def recover_with_successor(site: SimulatedSite) -> gate.RecoveryReply:
+    reply = await site.call_gate("owner", gate.RECOVER, Empty())
+    await site.call_gate("owner", gate.START_SUCCESSOR, sign_successor(site, reply.last_witnessed))
+    return reply
+
+
+async def replace_replica_keys(site: SimulatedSite) -> None:
+    for member_id in range(2):
+        site.keys.replica_keys[member_id] = derive_key(f"replacement-{member_id}", KeyType.COSIGNATURE)
+    replicas = tuple(Replica(key.verifier.encode()) for key in site.keys.replica_keys)
+    change = RosterChange(roster=site.keys.sign_roster(replicas=replicas))
+    await site.call_gate("owner", CHANGE_ROSTER, change)
+
+
+@simulate_site()
+async def test_longer_mirror_halts_the_log_and_refills_it(site: SimulatedSite) -> None:
+    backups = take_backups(site.gates)
+    original = await site.release_window()
+    await restore_without_evidence(site, backups)
+    await start_shard_until_halted(site)
+    assert list_statuses(await site.release_window()) == ["pending"] * 2
+    reply = await site.call_gate("owner", gate.RECOVER, Empty())
+    assert (reply.refilled_count, reply.last_witnessed) == (2, None)
+    retried = await site.release_window()
+    assert [(each.status, each.payload) for each in retried] == [
+        ("delivered", each.payload) for each in original
+    ]
+
+
+async def check_diverged_log(site: SimulatedSite, mirrored_count: int, diverged_count: int) -> None:
+    sent_payloads, backups = record_sent_payloads(site), take_backups(site.gates)
+    for age_days in range(mirrored_count):
+        await site.release_window(age_days)
+    expected_payloads = sent_payloads.copy()
+    await restore_without_evidence(site, backups)
+    for age_days in range(diverged_count):
+        assert list_statuses(await site.release_window(age_days)) == ["logged"] * 2
+    await start_shard_until_halted(site)
+    reply = await recover_with_successor(site)
+    assert reply.last_witnessed is not None and reply.last_witnessed.size == 4 + 2 * mirrored_count
+    assert list_statuses(await site.release_window()) == ["refused"] * 2
+
+    # A new leader has forgotten the mirror's history, and an emptied shard cannot show it again.
+    for host in site.shards:
+        host.restore_backup(EMPTY_BACKUP)
+    for host in site.shards + site.gates:
+        host.kill_process()
+        host.start_process()
+    site.world.time_offset_seconds += 60 * 86_400
+    await asyncio.sleep(5)
+    later = await site.release_window(-60)
+    assert list_statuses(later) == ["delivered"] * 2
+    assert len(expected_payloads) == 2 * mirrored_count
+    assert sent_payloads == expected_payloads | {each.payload for each in later}
+
+
+@simulate_site()
+async def test_diverged_log_that_is_shorter_than_its_mirror_sends_no_second_copy(site: SimulatedSite) -> None:
+    await check_diverged_log(site, mirrored_count=2, diverged_count=1)
+
+
+@simulate_site()
+async def test_diverged_log_as_long_as_its_mirror_sends_no_second_copy(site: SimulatedSite) -> None:
+    await check_diverged_log(site, mirrored_count=1, diverged_count=1)
+
+
+@simulate_site()
+async def test_diverged_log_that_is_longer_than_its_mirror_sends_no_second_copy(site: SimulatedSite) -> None:
+    await check_diverged_log(site, mirrored_count=1, diverged_count=2)
+
+
+@simulate_site()
+async def test_mirror_signed_by_keys_that_the_backup_predates_halts_the_log(site: SimulatedSite) -> None:
+    backups = take_backups(site.gates)
+    site.keys.log_key = derive_key("replacement").rename_key(site.keys.log_key.verifier.name)
+    change = RosterChange(roster=site.keys.sign_roster(log_key=site.keys.log_key.verifier.encode()))
+    await site.call_gate("owner", CHANGE_ROSTER, change)
+    original = await site.release_window()
+    for host in site.shards + site.witnesses:
+        host.kill_process()
+    await site.restore_gates(backups, is_halt_expected=False)
+    await start_shard_until_halted(site)
+    for host in site.witnesses:
+        host.start_process()
+    assert (await site.call_gate("owner", gate.RECOVER, Empty())).last_witnessed is None
+    assert [each.payload for each in await site.release_window()] == [each.payload for each in original]
+
+
+@simulate_site()
+async def test_successor_that_only_the_mirror_knows_halts_a_complete_predecessor(site: SimulatedSite) -> None:
+    backups = take_backups(site.gates)
+    for host in site.shards:
+        host.kill_process()
+    await site.release_window()
+    await site.restore_gates(backups)
+    for host in site.shards:
+        host.start_process()
+    await recover_with_successor(site)
+    site.world.time_offset_seconds += 60 * 86_400
+    original = await site.release_window(-60)
+    await restore_without_evidence(site, backups)
+    await start_shard_until_halted(site)
+    assert (await site.call_gate("owner", gate.RECOVER, Empty())).last_witnessed is None
+    assert [each.payload for each in await site.release_window(-60)] == [each.payload for each in original]
+
+
+@simulate_site()
+async def test_successor_starts_after_the_witnessed_entries_of_the_backup_left(site: SimulatedSite) -> None:
+    for host in site.shards:
+        host.kill_process()
+    held = await site.release_window(1)
+    backups = take_backups(site.gates)
+    await site.release_window()
+    await site.restore_gates(backups)
+    for host in site.shards:
+        host.start_process()
+    await recover_with_successor(site)
+    retried = await site.release_window(1)
+    assert [(each.status, each.payload) for each in retried] == [("delivered", each.payload) for each in held]
+
+
+@simulate_site()
+async def test_revoked_keys_and_a_lying_shard_cannot_halt_the_log(site: SimulatedSite) -> None:
+    revoked_keys = site.keys.replica_keys[:2]
+    await replace_replica_keys(site)
+    text = Checkpoint(site.keys.log_key.verifier.name, 2**40, bytes(32)).encode()
+    signatures = (sign_text(text, site.keys.log_key), *(cosign_text(text, key, 1) for key in revoked_keys))
+
+    async def report_forgery(*_: object) -> shard.MirrorHead:
+        return shard.MirrorHead(size=2**40, checkpoint=Note(text, signatures).encode(), receipt=None)
+
+    async def read_empty_page(*_: object) -> shard.MirrorPage:
+        return shard.MirrorPage(leaves=[], checkpoint=None, receipts=[])
+
+    for host in site.shards:
+        router = host.program._router = Router()
+        router.add_signed(shard.READ_MIRROR_HEAD, report_forgery, "shard-0", SHARD_KEY)
+        router.add_signed(shard.READ_MIRROR, read_empty_page, "shard-0", SHARD_KEY)
+    site.find_leader().kill_process()
+    site.sent_paths.clear()
+    outcomes = await site.release_window()
+    assert all(each.status == "logged" and "not a prefix" in str(each.reason) for each in outcomes)
+    assert get_halt_reason(site) is None and shard.DELIVER.path not in site.sent_paths
+
+
+async def use_standard_witnesses(site: SimulatedSite) -> None:
+    witnesses = tuple(replace(each, is_standard=True) for each in site.keys.ledger.chain.roster.witnesses)
+    roster = site.keys.sign_roster(witnesses=witnesses)
+    for host in site.witnesses:  # A standard witness has the roster's keys in its configuration.
+        message = AddRoster(roster_notes=(*site.keys.ledger.roster_notes, roster))
+        await call_endpoint(site.world.create_client("operator"), host.url, ADD_ROSTER, message, 5)
+    await site.call_gate("owner", CHANGE_ROSTER, RosterChange(roster=roster))
+
+
+@simulate_site()
+async def test_standard_witnesses_that_hold_more_halt_the_log(site: SimulatedSite) -> None:
+    await use_standard_witnesses(site)
+    await site.release_window(1)
+    backups = take_backups(site.gates)
+    original = await site.release_window()
+    for host in site.shards:
+        host.kill_process()
+    await site.restore_gates(backups)
+    assert "standard witnesses report a size of 10" in str(get_halt_reason(site))
+    for host in site.shards:
+        host.start_process()
+    assert (await site.call_gate("owner", gate.RECOVER, Empty())).last_witnessed is None
+    assert [each.payload for each in await site.release_window()] == [each.payload for each in original]
