@@ -15,7 +15,7 @@ from egressgate.errors import InputError
 from egressgate.gate.config import GateConfig
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.roster import Replica, Roster, Witness
-from egressgate.owner.files import write_json_file
+from egressgate.owner.files import MAX_INPUT_FILE_BYTES, write_json_file
 from egressgate.owner.signer import Signer, create_key_file
 from egressgate.provision.layout import (
     DATA_DIRECTORY_NAME,
@@ -28,7 +28,7 @@ from egressgate.tlog.keys import KeyType
 from egressgate.transport import certificates
 from egressgate.transport.config import OutboundConfig, TlsConfig, load_signing_key, write_config
 from egressgate.transport.environment import PeerIdentity
-from egressgate.transport.files import create_directory, write_file
+from egressgate.transport.files import create_directory, read_bounded_file, write_file
 from egressgate.transport.messages.log import Bootstrap
 from egressgate.transport.replica_serials import ReplicaSerials, get_serials_file
 from egressgate.witness.config import WitnessConfig
@@ -198,7 +198,7 @@ class Organisation:
         write_file(self.directory / POLICY_FILE_NAME, chain.roster.format_policy().encode())
 
     def _copy_log_file(self, name: str, target_directory: Path) -> Path:
-        data = (self.log_directory / name).read_bytes()
+        data = read_bounded_file(self.log_directory / name, "file", MAX_INPUT_FILE_BYTES)
         write_file(target_directory / name, data, is_secret=name.endswith(".key"))
         return target_directory / name
 

@@ -4,7 +4,7 @@ from pathlib import Path
 
 from egressgate.provision.organisation import OUTBOUND_CA_FILE_NAME, Organisation
 from egressgate.transport import certificates
-from egressgate.transport.files import write_file
+from egressgate.transport.files import read_bounded_file, write_file
 
 
 def renew_certificates(organisation: Organisation) -> list[Path]:
@@ -22,16 +22,22 @@ def replace_authority(organisation: Organisation) -> list[Path]:
     """Create a new authority and new TLS keys, which revokes every earlier certificate of a site."""
     # The old key is not loaded: it may be lost, or a crash in an earlier call may have replaced it alone.
     authority_directory = organisation.directory / "authority"
-    old_authority = (authority_directory / certificates.AUTHORITY_CERTIFICATE_FILE_NAME).read_bytes()
+    old_authority = read_bounded_file(
+        authority_directory / certificates.AUTHORITY_CERTIFICATE_FILE_NAME, "certificate"
+    )
     authority = certificates.create_authority(organisation.layout.name)
     hosts = {node.directory_name: [node.address.host] for node in organisation.layout.list_nodes()}
     certificate_files = _list_certificate_files(organisation)
+    other_authorities = {
+        ca_file: read_bounded_file(ca_file, "certificate").replace(old_authority, b"")
+        for ca_file in organisation.directory.glob(f"*/{OUTBOUND_CA_FILE_NAME}")
+    }
     for certificate_file in certificate_files:
         directory = certificate_file.parent
         if (identity := certificates.read_identity(certificate_file)) is not None:
             certificates.issue_tls_files(authority, directory, identity, hosts.get(directory.parent.name, []))
-    for ca_file in organisation.directory.glob(f"*/{OUTBOUND_CA_FILE_NAME}"):
-        write_file(ca_file, ca_file.read_bytes().replace(old_authority, b"") + authority.encode_certificate())
+    for ca_file, other_certificates in other_authorities.items():
+        write_file(ca_file, other_certificates + authority.encode_certificate())
     certificates.write_authority(authority, authority_directory)
     return certificate_files
 
