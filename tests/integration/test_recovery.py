@@ -60,7 +60,9 @@ def test_complete_mirror_refills_the_log_and_nothing_is_forfeited(cluster):
     erase_gate(cluster)
     assert (
         "gate recover"
-        in cluster.run_as("owner", "policy", "pause", expected_exit_code=75)["error"]["message"]
+        in cluster.run_as("owner", "policy", "set-budget", "--epsilon", 9, expected_exit_code=75)["error"][
+            "message"
+        ]
     )
 
     recovery = cluster.run_as("owner", "gate", "recover")

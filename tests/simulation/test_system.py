@@ -30,6 +30,7 @@ CHECK_BY_MUTATION = {
     "re-noising-on-retry": "P2-second-payload",
     "signing-before-commit": "P1-signed-before-commit",
     "sending-before-quorum": "P1-unwitnessed-send",
+    "earlier-resume-ends-stop": "released-after-stop",
     "cursor-moves-back": "P4-used-twice",
     "two-witnesses-suffice": "P1-unwitnessed-acknowledgement",
 }

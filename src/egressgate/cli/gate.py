@@ -35,7 +35,8 @@ def recover_gate(
     starts, which forfeits the rest of the period's budget. A healthy gate is left unchanged.
     """
     recovery = Owner(config, timeout_seconds).recover_gate()
-    print_result(recovery, _describe_recovery(recovery), is_json)
+    stop_text = "\nThe stop in the owner's archive is in force. `egressgate policy resume` ends it."
+    print_result(recovery, _describe_recovery(recovery) + stop_text * recovery.is_stopped, is_json)
 
 
 def _describe_recovery(recovery: Recovery) -> str:

@@ -25,6 +25,7 @@ from egressgate.cli.common import (
     format_table,
     print_progress,
     print_result,
+    print_text,
 )
 from egressgate.errors import ConflictError, InputError
 from egressgate.ledger.commands import SetBudget, Withdraw
@@ -37,6 +38,7 @@ from egressgate.privacy.plan import DEFAULT_MAX_QUERY_COUNT
 from egressgate.provision.withdrawal import WithdrawalEffect, audit_withdrawal
 from egressgate.transport.config import load_signing_key
 from egressgate.transport.messages.log import Acknowledgement
+from egressgate.transport.messages.stop import Stop, StopReply
 from egressgate.transport.site_config import read_time_seconds
 
 app = create_app("Show and change a site's policy. Each change is signed by the owner, logged and witnessed.")
@@ -148,9 +150,28 @@ def pause_releases(
     timeout_seconds: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
     is_json: JsonOption = False,
 ) -> None:
-    """Refuse new releases. Releases that are already logged are still delivered."""
-    owner = Owner(config, timeout_seconds)
-    _print_change(owner, owner.pause_releases(), "The pause", is_json)
+    """Refuse new releases at once, and list the committed ones that will still leave.
+
+    The stop needs only the owner's certificate and a majority of the site's replicas.
+    A signed pause follows it in the log when the owner has signed and the witnesses answer.
+    """
+    owner = Owner(config, timeout_seconds).share_timeout()
+    # The stop is printed at once: the signature and the witnesses may take long, or fail.
+    print_stop = print_progress if is_json else print_text
+    pause = owner.pause_releases(lambda stop: print_stop(_format_stop_reply(stop)))
+    if pause.acknowledgement is not None:
+        result, text = _describe_change(owner, pause.acknowledgement, "The pause")
+    else:
+        result = {"site": owner.config.site, "index": None, "is_deferred": False, "proof": None}
+        action = "The gate finishes that by itself." if pause.is_signed else "Run this command again later."
+        text = f"The signed pause is not witnessed yet: {pause.delay_reason}. {action}"
+    result |= {"is_signed": pause.is_signed, "delay_reason": pause.delay_reason}
+    if pause.stop is None:
+        result |= dict.fromkeys(StopReply.__struct_fields__)
+        text += "\nCommitted releases will still leave. `egressgate audit` lists them."
+    else:
+        result |= msgspec.structs.asdict(pause.stop)
+    print_result(result, text, is_json)
 
 
 @app.command("resume", epilog=format_example(f"egressgate policy resume {_CONFIG}"))
@@ -159,7 +180,7 @@ def resume_releases(
     timeout_seconds: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
     is_json: JsonOption = False,
 ) -> None:
-    """End a pause."""
+    """End a pause or a stop. It needs the owner's signature and the witnesses."""
     owner = Owner(config, timeout_seconds)
     _print_change(owner, owner.resume_releases(), "The end of the pause", is_json)
 
@@ -258,6 +279,26 @@ def _format_effect(effect: WithdrawalEffect) -> str:
     return "\n".join(lines)
 
 
+def _format_stop_reply(reply: StopReply) -> str:
+    text = "Releases are stopped: a majority of the gate's replicas has stored that."
+    if not (releases := reply.undelivered_releases):
+        return f"{text} No committed release is waiting to leave."
+    count = f"{'Over ' * reply.has_more_releases}{len(releases)}"
+    table = format_table(
+        ("Index", "Window", "Query"), [(row.index, row.window, row.query) for row in releases]
+    )
+    return (
+        f"{text}\n{count} committed releases have no receipt yet, and will still leave. "
+        f"`egressgate policy withdraw` keeps them out of the model.\n{table}"
+    )
+
+
+def _format_stop(stop: Stop) -> str:
+    pause = "awaits the witnesses" if stop.pause else "is outstanding: run `egressgate policy pause`"
+    stopped_at = datetime.datetime.fromtimestamp(stop.time, datetime.UTC)
+    return f"stopped by {stop.requester} at {stopped_at:%Y-%m-%d %H:%M:%S} UTC; the signed pause {pause}"
+
+
 def _format_policy(policy: Policy) -> str:
     state = "closed" if policy.is_closed else "paused" if policy.is_paused else "releasing"
     rows = {
@@ -266,6 +307,10 @@ def _format_policy(policy: Policy) -> str:
         "Budget": _format_budget(policy.budget) if policy.budget else "none",
         "Plan": f"{len(policy.plan.queries)} queries, sha256:{policy.plan_sha256}" if policy.plan else "none",
     }
+    if policy.stop is not None:
+        rows["Stop"] = _format_stop(policy.stop)
+    elif policy.is_stop_lost:
+        rows["Stop"] = "in the owner's archive, but NOT in force at the gate: run `egressgate policy pause`"
     if (period := policy.period) is not None:
         rows["Period"] = (
             f"{period.start:%Y-%m-%d} until {period.end:%Y-%m-%d}; "

@@ -1,13 +1,16 @@
 """Logs the owner's signed commands."""
 
 import asyncio
+import contextlib
 
 import msgspec
 
-from egressgate.errors import ConflictError, NotLeaderError, UnavailableError
+from egressgate.errors import ConflictError, InputError, NotLeaderError, RefusedError, UnavailableError
 from egressgate.gate.periods import GateLog, update_time
-from egressgate.ledger.commands import Command, Withdraw
-from egressgate.ledger.entries import CommandEntry, format_command_key
+from egressgate.gate.stop import drop_pause, end_stop, get_held_pause, get_stop, hold_pause
+from egressgate.gate.withdrawals import find_command_index
+from egressgate.ledger.commands import Command, Pause, Resume, Withdraw
+from egressgate.ledger.entries import CommandEntry
 from egressgate.ledger.statement import parse_statement
 from egressgate.signedlog.log import WAIT_TIMEOUT_SECONDS, refuse_invalid_entry
 from egressgate.transport.messages.log import Acknowledgement, Bootstrap
@@ -23,26 +26,48 @@ async def submit_command(
         command = parse_statement(command_note, Command).body
     sequence = command.sequence
     if sequence >= log.store.state.next_sequence:
+        if isinstance(command.action, Pause):
+            await hold_pause(log, command_note)
         async with log.open_draft(is_time_required=False) as draft:
             if sequence >= draft.state.next_sequence:
                 await update_time(log, draft)
+                if isinstance(command.action, Resume) and get_stop(log) is not None:
+                    raise RefusedError("releases are stopped, so a signed pause must precede this resume")
                 with refuse_invalid_entry():
                     draft.add_entry(CommandEntry(time=draft.time_seconds, command=command_note), payload)
 
-    generation = log.store.generation
-    if (index := log.store.find_index(generation, format_command_key(sequence))) is None:
-        raise log.report_damage(f"the index lacks command {sequence}")
+    generation, index = log.store.generation, find_command_index(log, sequence)
     if (
         msgspec.json.decode(log.store.read_leaf(generation, index)[0].entry, type=CommandEntry).command
         != command_note
     ):
         raise ConflictError(f"another command already has sequence {sequence}")
+    await end_stop(log, command_note)
     # A merge reads only the mirror, so a withdrawal binds later merges once the shard has signed for it.
     if isinstance(command.action, Withdraw) and not await log.wait_as_leader(
         lambda: log.store.heads[generation].delivered_size > index, WAIT_TIMEOUT_SECONDS
     ):
         raise UnavailableError("the withdrawal is logged, but the aggregator has not received it yet")
     return await log.acknowledge_leaf(index)
+
+
+async def submit_held_pauses(log: GateLog, bootstrap: Bootstrap) -> None:
+    """Log the signed pause of each stop, with no client to prompt it."""
+    failure_count = 0
+    while True:
+        if (pause_note := get_held_pause(log)) is None:
+            failure_count = 0
+            await log.wait_as_leader(lambda: get_held_pause(log) is not None)
+            continue
+        # The client that supplied the pause is still submitting it, so even the first attempt waits.
+        failure_count += 1
+        await asyncio.sleep(log.draw_backoff_seconds(failure_count))
+        with contextlib.suppress(UnavailableError):
+            try:
+                if get_held_pause(log) == pause_note:
+                    await submit_command(log, bootstrap, pause_note, b"")
+            except (InputError, RefusedError):  # Its sequence number is used, or the owner's key has changed.
+                await drop_pause(log, pause_note)
 
 
 def check_bootstrap(log: GateLog, bootstrap: Bootstrap) -> None:

@@ -15,6 +15,7 @@ from egressgate.errors import (
     VerificationError,
 )
 from egressgate.gate.periods import GateLog, is_period_due, update_time
+from egressgate.gate.stop import STOP_REFUSAL, get_stop
 from egressgate.gate.withdrawals import WithdrawalIndex
 from egressgate.ledger.entries import ReleaseEntry
 from egressgate.ledger.period import convert_to_date
@@ -63,6 +64,10 @@ class Sequencer:
 
     async def submit_request(self, request: ReleaseRequest, queries: list[str]) -> dict[str, str]:
         """Wait until each of `queries` is committed or refused, or time runs out. Return the refusals."""
+        if get_stop(self._log) is not None:  # A draft would first wait for the witnesses.
+            await self._log.confirm_leadership()
+            if get_stop(self._log) is not None:
+                return dict.fromkeys(queries, STOP_REFUSAL)
         submission = _Submission(request, queries)
         queued_bytes = sum(each.count_bytes() for each in (*self._queue, submission))
         if len(self._queue) >= MAX_QUEUED_REQUEST_COUNT or queued_bytes > MAX_QUEUED_BYTES:
@@ -126,6 +131,9 @@ class Sequencer:
     async def _add_releases(self, draft: Draft[SiteLedger], submission: _Submission) -> None:
         request, time_seconds = submission.request, draft.time_seconds
         queries = _list_new_queries(draft, submission)
+        if get_stop(self._log) is not None:
+            submission.refusals = dict.fromkeys(queries, STOP_REFUSAL)
+            return
         withdrawn = self._withdrawals.find_refusals(request.window, queries, time_seconds)
         charges, refusals = _admit_queries(
             draft, request, [each for each in queries if each not in withdrawn]

@@ -3,23 +3,28 @@
 import functools
 from collections.abc import Mapping
 
+import msgspec
+
 from egressgate.errors import InputError
 from egressgate.gate import recovery
 from egressgate.gate.access import check_client_certificate, get_roster_view
-from egressgate.gate.commands import check_bootstrap, submit_bootstrap, submit_command
+from egressgate.gate.commands import check_bootstrap, submit_bootstrap, submit_command, submit_held_pauses
 from egressgate.gate.config import GateConfig
 from egressgate.gate.delivery import Deliverer
 from egressgate.gate.periods import GateLog
 from egressgate.gate.reads import ReadEndpoints
 from egressgate.gate.release import run_release
 from egressgate.gate.sequencer import AddNoise, Sequencer
+from egressgate.gate.stop import STOP_FEATURE, get_stop, read_stop_state, stop_releases
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.privacy import noise
+from egressgate.signedlog.features import FeatureNegotiator
 from egressgate.signedlog.replica import ReplicaSettings, load_settings
 from egressgate.transport.environment import Environment, PeerNetwork, Request, Response
 from egressgate.transport.messages import gate
 from egressgate.transport.messages.log import CHANGE_ROSTER, Empty
 from egressgate.transport.messages.shard import Proposal
+from egressgate.transport.messages.stop import GET_STOP, STOP, StopReply
 from egressgate.transport.rpc import Router, parse_overdue_member
 
 
@@ -35,6 +40,7 @@ class GateService:
         self._bootstrap = settings.bootstrap
         self._sequencer = Sequencer(log, add_noise)
         self._deliverer = Deliverer(log)
+        self._features = FeatureNegotiator(log, [STOP_FEATURE])
         self._router = router = Router()
 
         site_roles, owner = ("releaser", "auditor", "owner"), ("owner",)
@@ -51,6 +57,8 @@ class GateService:
             lambda message, _: submit_command(log, settings.bootstrap, message.command, message.payload),
             owner,
         )
+        router.add_endpoint(STOP, self._stop_releases, owner)
+        router.add_endpoint(GET_STOP, lambda *_: read_stop_state(log), ("auditor", "owner"))
         router.add_endpoint(CHANGE_ROSTER, lambda message, _: log.change_roster(message.roster), owner)
         router.add_endpoint(gate.GET_PROPOSAL, self._get_proposal, owner)
         router.add_endpoint(gate.RECOVER, lambda *_: recovery.recover_log(log), owner)
@@ -60,8 +68,15 @@ class GateService:
         ReadEndpoints(log).add_routes(router)
 
     async def run(self) -> None:
-        log_bootstrap = functools.partial(submit_bootstrap, self.log, self._bootstrap)
-        await self.log.run([log_bootstrap, self._sequencer.sequence_forever, self._deliverer.deliver_forever])
+        await self.log.run(
+            [
+                self._features.enable_features,
+                functools.partial(submit_bootstrap, self.log, self._bootstrap),
+                functools.partial(submit_held_pauses, self.log, self._bootstrap),
+                self._sequencer.sequence_forever,
+                self._deliverer.deliver_forever,
+            ]
+        )
 
     def get_max_request_bytes(self, request: Request) -> int:
         check_client_certificate(self.log, request)
@@ -88,10 +103,17 @@ class GateService:
         return self.log.collect_metrics() | {
             "log_delivered_size": self.log.store.head.delivered_size,
             "release_queue_length": self._sequencer.queue_length,
-            "is_paused": float(ledger.is_paused),
+            "is_paused": float(self._is_paused()),
+            "is_stop_enabled": float(self._features.is_enabled(STOP_FEATURE)),
             "rho_spent": ledger.period.rho_spent if ledger.period else 0,
             "rho_cap": ledger.period.rho_cap if ledger.period else 0,
         }
+
+    def _is_paused(self) -> bool:
+        return self.log.store.state.is_paused or get_stop(self.log) is not None
+
+    async def _stop_releases(self, message: Empty, request: Request) -> StopReply:
+        return await stop_releases(self.log, self._features, request.peer.name if request.peer else "owner")
 
     async def _get_plan(self, message: Empty, _: Request) -> gate.PlanReply:
         await self.log.confirm_leadership()
@@ -101,7 +123,7 @@ class GateService:
     async def _get_policy(self, message: Empty, _: Request) -> gate.PolicyReply:
         await self.log.confirm_leadership()
         return gate.PolicyReply(
-            ledger=self.log.store.state,
+            ledger=msgspec.structs.replace(self.log.store.state, is_paused=self._is_paused()),
             last_witnessed=self.log.get_last_witnessed() if self.log.store.head.checkpoint else None,
             halt_reason=self.log.halt_reason,
         )

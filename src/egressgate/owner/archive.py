@@ -1,4 +1,4 @@
-"""The owner's own copies of the rosters and commands that it signed.
+"""The owner's own copies of the rosters and commands that it signed, and of its stop.
 
 They do not depend on the gate's disks, so they expose a gate that has lost or hides the owner's statements,
 and they let a recovery restore a policy change that the gate lost.
@@ -17,6 +17,8 @@ from egressgate.ledger.statement import parse_statement
 from egressgate.owner.files import read_json_file, write_json_file
 from egressgate.transport.messages.log import Acknowledgement
 
+_STOP_FILE_NAME = "stop.json"
+
 
 class CommandCopy(msgspec.Struct, frozen=True, kw_only=True):
     format: Literal[1] = 1
@@ -32,6 +34,10 @@ class CommandCopy(msgspec.Struct, frozen=True, kw_only=True):
 class _ChainCopy(msgspec.Struct, frozen=True, kw_only=True):
     format: Literal[1] = 1
     roster_notes: RosterNotes
+
+
+class _StopCopy(msgspec.Struct, frozen=True, kw_only=True):
+    format: Literal[1] = 1
 
 
 @dataclass(frozen=True, slots=True)
@@ -75,6 +81,16 @@ class Archive:
         generation = ledger.chain.roster.generation
         copies = self.list_commands(generation, ledger.next_sequence)
         return [self._get_command_file(generation, copy) for copy in copies if copy.acknowledgement]
+
+    def store_stop(self) -> None:
+        """Record a stop, which no witness or mirror can restore until a signed pause has replaced it."""
+        write_json_file(self.directory / _STOP_FILE_NAME, _StopCopy())
+
+    def has_stop(self) -> bool:
+        return (self.directory / _STOP_FILE_NAME).exists()
+
+    def remove_stop(self) -> None:
+        (self.directory / _STOP_FILE_NAME).unlink(missing_ok=True)
 
     def _get_command_file(self, generation: int, copy: CommandCopy) -> Path:
         return self.directory / "commands" / str(generation) / f"{copy.command.sequence:08}.json"

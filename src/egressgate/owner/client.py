@@ -1,6 +1,7 @@
 """The owner's Python API."""
 
 import asyncio
+import contextlib
 import math
 import time
 from collections.abc import Awaitable, Callable
@@ -9,9 +10,9 @@ from typing import Any, Self, TypeVar
 
 import msgspec
 
-from egressgate.errors import InputError, NotFoundError
+from egressgate.errors import EgressGateError, InputError, NotFoundError, RefusedError, UnavailableError
 from egressgate.ledger.chain import Trust
-from egressgate.ledger.commands import Action, Close, Pause, Resume, Withdraw
+from egressgate.ledger.commands import Close, Withdraw
 from egressgate.owner.archive import Archive
 from egressgate.owner.config import OwnerConfig
 from egressgate.owner.files import hold_lock
@@ -19,16 +20,25 @@ from egressgate.owner.policy import DEFAULT_BUDGET, Policy, build_approval, buil
 from egressgate.owner.recovery import Recovery, recover_log
 from egressgate.owner.session import (
     LogSession,
-    fetch_current_ledger,
     fetch_policy,
     fetch_proposal,
     submit_action,
 )
 from egressgate.owner.signer import Signer
+from egressgate.owner.stop import (
+    PauseResult,
+    fetch_command_base,
+    fetch_stop,
+    restore_stop,
+    submit_pause,
+    submit_resume,
+    submit_stop,
+)
 from egressgate.privacy.plan import Plan
 from egressgate.transport.config import TlsConfig, load_config
 from egressgate.transport.http_client import create_internal_client
 from egressgate.transport.messages.log import Acknowledgement
+from egressgate.transport.messages.stop import StopReply
 from egressgate.transport.replica_serials import refuse_replaced_replicas
 from egressgate.transport.rpc import GroupClient
 from egressgate.transport.site_config import read_time_seconds
@@ -36,6 +46,7 @@ from egressgate.transport.site_config import read_time_seconds
 Result = TypeVar("Result")
 
 DEFAULT_TIMEOUT_SECONDS = 60.0
+_NO_STOP_TEXT = "releases may not be paused, because a stop needs every replica to be upgraded"
 
 
 class LogClient:
@@ -56,7 +67,9 @@ class LogClient:
         self._deadline = time.monotonic() + self._timeout_seconds
         return self
 
-    def run_operation(self, operation: Callable[[LogSession], Awaitable[Result]]) -> Result:
+    def run_operation(
+        self, operation: Callable[[LogSession], Awaitable[Result]], *, is_exclusive: bool = True
+    ) -> Result:
         end_time = min(self._deadline, time.monotonic() + self._timeout_seconds)  # It covers the lock too.
 
         async def run_session() -> Result:
@@ -68,7 +81,8 @@ class LogClient:
                     LogSession(GroupClient(http, self._urls), self._signer, self.archive, deadline)
                 )
 
-        with hold_lock(self.archive.directory / "lock", max(0.0, end_time - time.monotonic())):
+        lock = hold_lock(self.archive.directory / "lock", max(0.0, end_time - time.monotonic()))
+        with lock if is_exclusive else contextlib.nullcontext():
             return asyncio.run(run_session())
 
 
@@ -82,7 +96,16 @@ class Owner(LogClient):
         super().__init__(config.tls, config.gate_urls, signer, archive, timeout_seconds)
 
     def get_policy(self) -> Policy:
-        return summarize_policy(self.run_operation(fetch_policy))
+        async def fetch_summary(session: LogSession) -> Policy:
+            reply = await fetch_policy(session)
+            is_releasing = not (reply.ledger.is_paused or reply.ledger.is_closed)
+            return msgspec.structs.replace(
+                summarize_policy(reply),
+                stop=await fetch_stop(session, reply.ledger),
+                is_stop_lost=is_releasing and self.archive.has_stop(),
+            )
+
+        return self.run_operation(fetch_summary)
 
     def get_proposal(self) -> Plan:
         """Return the plan that the vendor proposes. It has no effect until `approve_plan`."""
@@ -96,20 +119,33 @@ class Owner(LogClient):
         build_budget(**changes)  # Invalid values are reported even if the gate is unreachable.
 
         async def submit_budget(session: LogSession) -> Acknowledgement:
-            ledger = await fetch_current_ledger(session)
+            ledger = await fetch_command_base(session)
             budget = build_budget(ledger.next_budget or ledger.budget or DEFAULT_BUDGET, **changes)
             return await submit_action(session, ledger, budget)
 
         return self.run_operation(submit_budget)
 
     def approve_plan(self, plan: Plan) -> Acknowledgement:
-        return self._submit_action(*build_approval(plan))
+        async def submit_approval(session: LogSession) -> Acknowledgement:
+            return await submit_action(session, await fetch_command_base(session), *build_approval(plan))
 
-    def pause_releases(self) -> Acknowledgement:
-        return self._submit_action(Pause())
+        return self.run_operation(submit_approval)
+
+    def pause_releases(self, report_stop: Callable[[StopReply], None] = lambda _: None) -> PauseResult:
+        """Stop releases with a replica majority alone, call `report_stop`, and then log a signed pause."""
+        if (stop := self._stop_releases()) is not None:
+            report_stop(stop)
+        try:
+            return self.run_operation(lambda session: submit_pause(session, stop))
+        except EgressGateError as error:
+            if stop is not None and isinstance(error, UnavailableError):
+                return PauseResult(stop=stop, is_signed=False, delay_reason=str(error))
+            prefix = "releases are stopped, but the pause is not logged" if stop else _NO_STOP_TEXT
+            error.args = (f"{prefix}: {error}",)
+            raise
 
     def resume_releases(self) -> Acknowledgement:
-        return self._submit_action(Resume())
+        return self.run_operation(submit_resume)
 
     def withdraw_releases(self, selection: Withdraw) -> Acknowledgement:
         try:
@@ -121,7 +157,7 @@ class Owner(LogClient):
             raise InputError(f"the first window, {first_window}, is after the last, {last_window}")
 
         async def submit_withdrawal(session: LogSession) -> Acknowledgement:
-            ledger = await fetch_current_ledger(session)
+            ledger = await fetch_command_base(session)
             # A misspelt name would withdraw nothing. Releases of a predecessor log are not in `query_bits`.
             unknown_names = [name for name in selection.queries if name not in ledger.query_bits]
             if unknown_names and ledger.chain.roster.generation == 0:
@@ -134,17 +170,22 @@ class Owner(LogClient):
         """Refuse new releases permanently. Returns None if the site was already closed."""
 
         async def submit_close(session: LogSession) -> Acknowledgement | None:
-            ledger = await fetch_current_ledger(session)
+            ledger = await fetch_command_base(session)
             return None if ledger.is_closed else await submit_action(session, ledger, Close())
 
+        with contextlib.suppress(RefusedError):  # The site is closed already.
+            self._stop_releases()
         return self.run_operation(submit_close)
 
     def recover_gate(self) -> Recovery:
         time_seconds = int(read_time_seconds(self.config.clock_file))
-        return self.run_operation(lambda session: recover_log(session, time_seconds))
 
-    def _submit_action(self, action: Action, payload: bytes = b"") -> Acknowledgement:
-        async def submit_command(session: LogSession) -> Acknowledgement:
-            return await submit_action(session, await fetch_current_ledger(session), action, payload)
+        async def recover_stop_and_log(session: LogSession) -> Recovery:
+            is_stopped = await restore_stop(session)  # First, because a recovered gate admits releases.
+            return msgspec.structs.replace(await recover_log(session, time_seconds), is_stopped=is_stopped)
 
-        return self.run_operation(submit_command)
+        return self.run_operation(recover_stop_and_log)
+
+    def _stop_releases(self) -> StopReply | None:
+        # Another command may hold the lock for its whole timeout, waiting for the witnesses.
+        return self.run_operation(submit_stop, is_exclusive=False)

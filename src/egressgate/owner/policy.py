@@ -13,6 +13,7 @@ from egressgate.ledger.period import SECONDS_PER_DAY, compute_period_bounds
 from egressgate.privacy.accounting import compute_rho_cap
 from egressgate.privacy.plan import Plan, decode_plan, encode_plan
 from egressgate.transport.messages.gate import PolicyReply
+from egressgate.transport.messages.stop import Stop
 
 DEFAULT_BUDGET = SetBudget(epsilon="8", delta="1e-6")
 
@@ -33,7 +34,7 @@ class Policy(msgspec.Struct, frozen=True, kw_only=True):
     site: str
     origin: str
     roster_epoch: int
-    is_paused: bool
+    is_paused: bool  # By a signed pause or by a stop.
     is_closed: bool
     halt_reason: str | None
     budget: SetBudget | None
@@ -43,6 +44,8 @@ class Policy(msgspec.Struct, frozen=True, kw_only=True):
     # These two take effect when the next period opens.
     next_budget: SetBudget | None
     next_plan_sha256: str | None
+    stop: Stop | None = None  # Present until a signed pause is logged.
+    is_stop_lost: bool = False  # The owner's archive has a stop, and the gate is releasing.
 
     def get_budget(self, time_seconds: float) -> SetBudget:
         """Return the budget that a release at `time_seconds` gets, or the default if there is none."""

@@ -35,9 +35,10 @@ class Successor(msgspec.Struct, frozen=True, kw_only=True):
     closed_through: datetime.date | None  # No window up to this date can be released.
 
 
-class Recovery(msgspec.Struct, frozen=True, kw_only=True):
+class Recovery(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     refilled_count: int  # Entries copied back from the aggregator's mirror.
     successor: Successor | None
+    is_stopped: bool = False  # The stop in the owner's archive was repeated.
 
 
 async def recover_log(session: LogSession, time_seconds: int) -> Recovery:

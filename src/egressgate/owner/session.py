@@ -13,7 +13,7 @@ from egressgate.errors import (
     VerificationError,
 )
 from egressgate.ledger.canonical import compute_digest
-from egressgate.ledger.commands import Action, Command, PlanProposal
+from egressgate.ledger.commands import Action, Close, Command, Pause, PlanProposal, Resume
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.ledger.statement import parse_statement
 from egressgate.owner.acknowledgement import verify_acknowledgement
@@ -78,19 +78,26 @@ async def submit_action(
     roster = ledger.chain.roster
     command = Command(origin=roster.origin, sequence=ledger.next_sequence, action=action)
     (note,) = session.signer.sign_statements([command], roster.owner_key)
+    return await submit_note(session, roster.generation, note, payload)
+
+
+async def submit_note(
+    session: LogSession, generation: int, note: str, payload: bytes = b""
+) -> Acknowledgement:
+    """Submit a signed command, and return the verified proof that it is logged."""
     # The copy is stored first: the gate may log the command even if no reply arrives.
     copy = CommandCopy(note=note, payload=payload)
-    session.archive.store_command(roster.generation, copy)
+    session.archive.store_command(generation, copy)
     try:
         request = gate.CommandRequest(command=note, payload=payload)
         acknowledgement = await session.call_endpoint(gate.SUBMIT_COMMAND, request)
     except (RefusedError, ConflictError):
-        session.archive.remove_command(roster.generation, copy)
+        session.archive.remove_command(generation, copy)
         raise
     verify_acknowledgement(acknowledgement, session.archive, note)
-    session.archive.store_command(
-        roster.generation, msgspec.structs.replace(copy, acknowledgement=acknowledgement)
-    )
+    session.archive.store_command(generation, msgspec.structs.replace(copy, acknowledgement=acknowledgement))
+    if isinstance(copy.command.action, Pause | Resume | Close):
+        session.archive.remove_stop()
     return acknowledgement
 
 

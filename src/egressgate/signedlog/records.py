@@ -7,6 +7,9 @@ import msgspec
 from egressgate.ledger.log_state import Leaf
 from egressgate.signedlog.replication import create_record_decoder
 
+# While this setting has a value, the log rejects the leaves of clients' attempts, which are releases.
+STOP_SETTING = "stop/1"
+
 
 class AppendLeaves(msgspec.Struct, frozen=True, array_like=True, tag="append/1"):
     """Leaves that commit together or not at all, on condition that the log still has `start` leaves."""
@@ -30,5 +33,16 @@ class StoreReceipt(msgspec.Struct, frozen=True, array_like=True, tag="receipt/1"
     note: str
 
 
-Record = AppendLeaves | StoreCheckpoint | StoreReceipt
+class StoreSetting(msgspec.Struct, frozen=True, array_like=True, tag="setting/1"):
+    """Replaces a value outside the tree, on condition that it is still `previous`. None means absent.
+
+    Version 0.1.0 cannot decode this record, so `FeatureNegotiator` must enable its feature first.
+    """
+
+    name: str
+    previous: bytes | None
+    value: bytes | None
+
+
+Record = AppendLeaves | StoreCheckpoint | StoreReceipt | StoreSetting
 decode_record: Callable[[bytes], Record] = create_record_decoder(Record)

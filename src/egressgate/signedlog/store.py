@@ -2,7 +2,7 @@
 
 import functools
 import sqlite3
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from typing import Generic
 
 import msgspec
@@ -11,7 +11,14 @@ from msgspec.structs import replace
 from egressgate.errors import CorruptStateError, NotFoundError, VerificationError
 from egressgate.ledger.log_state import Leaf, format_roster_key
 from egressgate.signedlog.draft import Draft, State
-from egressgate.signedlog.records import AppendLeaves, StoreCheckpoint, StoreReceipt, decode_record
+from egressgate.signedlog.records import (
+    STOP_SETTING,
+    AppendLeaves,
+    StoreCheckpoint,
+    StoreReceipt,
+    StoreSetting,
+    decode_record,
+)
 from egressgate.signedlog.tables import ReportDamage, Table
 from egressgate.tlog.checkpoint import Checkpoint
 from egressgate.tlog.encoding import HASH_SIZE_BYTES
@@ -29,6 +36,7 @@ class Head(msgspec.Struct, frozen=True):
     checkpoint: StoreCheckpoint | None = None
     receipt: StoreReceipt | None = None
     unwitnessed_size_bytes: int = 0  # An upper bound: the leaves added since all were last witnessed.
+    settings: dict[str, bytes] = {}  # A successor inherits them. Stored here, they cannot go missing alone.
 
     @property
     def witnessed_size(self) -> int:
@@ -81,6 +89,11 @@ class LogStore(Generic[State]):
     def head(self) -> Head:
         return self.heads[-1] if self.heads else Head()
 
+    @property
+    def settings(self) -> Mapping[str, bytes]:
+        """The replicated values outside the tree, by name."""
+        return self.head.settings
+
     def get_head(self, generation: int) -> Head:
         if not 0 <= generation < len(self.heads):
             raise NotFoundError(f"this replica has no log of generation {generation}")
@@ -112,6 +125,8 @@ class LogStore(Generic[State]):
                 self._append_leaves(index, record)
             elif isinstance(record, StoreCheckpoint):
                 self._store_checkpoint(record)
+            elif isinstance(record, StoreSetting):
+                self._store_setting(record)
             else:
                 self._store_receipt(record)
         except VerificationError as error:
@@ -135,6 +150,8 @@ class LogStore(Generic[State]):
             starts_log or (record.generation, record.start) == (self.generation, self.state.size)
         ):
             raise VerificationError("append-position", "the log has changed since the record was built")
+        if STOP_SETTING in self.settings and any(record.attempt_ids):
+            raise VerificationError("paused", "the owner stopped releases after the record was built")
         base_state = self._state_type() if starts_log else self.state
         draft = self.proposed_draft
         if draft is None or draft.base_state is not base_state or draft.leaves != record.leaves:
@@ -151,7 +168,7 @@ class LogStore(Generic[State]):
         self._indexes.buffer_values(record.generation, draft.indexes.items())
         self._recent_segment, self._recent_record = (record.generation, segment), (record_index, record)
         self._recent_indexes = (record.generation, draft.indexes)
-        self.heads += [Head()] * (record.generation - self.generation)
+        self.heads += [Head(settings=self.head.settings)] * (record.generation - self.generation)
         size_bytes = self.head.unwitnessed_size_bytes + sum(
             len(leaf.entry) + len(leaf.payload) for leaf in record.leaves
         )
@@ -177,6 +194,14 @@ class LogStore(Generic[State]):
             row = _ReceiptRow(head.delivered_size, record.size, record.note)
             self._receipts.buffer_values(record.generation, [(record.size, row)])
             self.heads[record.generation] = replace(head, receipt=record)
+
+    def _store_setting(self, record: StoreSetting) -> None:
+        if self.settings.get(record.name) != record.previous:
+            raise VerificationError("setting", f"{record.name} has changed since the record was built")
+        settings = {name: value for name, value in self.settings.items() if name != record.name}
+        if record.value is not None:
+            settings[record.name] = record.value
+        self.heads[-1] = replace(self.head, settings=settings)
 
     def build_checkpoint(self, size: int) -> Checkpoint:
         """Return the checkpoint of the newest generation's first `size` committed leaves."""

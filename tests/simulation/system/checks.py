@@ -5,6 +5,7 @@ Trees, quorums and spend are recomputed here, so that a defect in the product's 
 
 import hashlib
 import itertools
+import math
 from collections import Counter
 from collections.abc import Sequence
 
@@ -117,6 +118,23 @@ def check_acknowledgements(site: LogGroup, leaves: list[Leaf], history: ClientHi
     for index, entry in history.entries[site.name]:
         is_kept = index < len(leaves) and leaves[index].entry == entry
         require(is_kept, "P3-acknowledged-entry-lost", f"entry {index} of {site.name}")
+
+
+def check_stops(site: LogGroup, leaves: list[Leaf], recorder: Recorder, history: ClientHistory) -> None:
+    """No release commits after an acknowledged stop, until a resume that was signed after it is logged."""
+    resume_signed_seconds = -math.inf
+    for index, leaf in enumerate(leaves):
+        entry = msgspec.json.decode(leaf.entry)
+        if entry["type"] == "command":
+            if msgspec.json.decode(entry["command"].split("\n")[1])["action"]["type"] == "resume":
+                resume_signed_seconds = history.signing_times[entry["command"]]
+        elif entry["type"] == "release":
+            committed_seconds = recorder.find_majority_sync_time(site.hosts, leaf.entry)
+            for start_seconds, acknowledged_seconds in history.stops[site.name]:
+                is_allowed = (
+                    committed_seconds <= acknowledged_seconds or resume_signed_seconds >= start_seconds
+                )
+                require(is_allowed, "released-after-stop", f"entry {index} of {site.name}")
 
 
 def check_versions(versions: list[VersionPayload], history: ClientHistory) -> None:

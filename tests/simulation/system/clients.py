@@ -1,5 +1,6 @@
 """The production clients of a site and of the vendor, and the record of what they were told."""
 
+import asyncio
 import contextlib
 import datetime
 import tempfile
@@ -16,7 +17,7 @@ from egressgate.aggregator.versions import merge_releases
 from egressgate.audit.auditor import Auditor
 from egressgate.audit.config import AuditorConfig
 from egressgate.audit.report import AuditReport
-from egressgate.errors import ConflictError, InputError, RefusedError, UnavailableError
+from egressgate.errors import ConflictError, InputError, RefusedError, UnavailableError, UpgradeNeededError
 from egressgate.ledger.commands import Action, Command, Pause, Resume, Withdraw
 from egressgate.ledger.period import convert_to_date
 from egressgate.ledger.site_ledger import SiteLedger
@@ -28,6 +29,7 @@ from egressgate.transport.environment import PeerIdentity
 from egressgate.transport.files import write_file
 from egressgate.transport.messages import gate
 from egressgate.transport.messages.log import CHANGE_ROSTER, Empty, RosterChange
+from egressgate.transport.messages.stop import STOP
 from egressgate.transport.rpc import GroupClient, call_endpoint
 from tests.simulation.outcome import ViolationError
 from tests.simulation.runtime.loop import get_loop_seconds
@@ -44,6 +46,9 @@ class ClientHistory:
     releases: dict[str, list[tuple[int, str]]] = field(default_factory=lambda: defaultdict(list))
     entries: dict[str, list[tuple[int, bytes]]] = field(default_factory=lambda: defaultdict(list))
     merges: list[tuple[VersionResult, float]] = field(default_factory=list)  # With the time of the call.
+    # By site, the times of the call and of the reply.
+    stops: dict[str, list[tuple[float, float]]] = field(default_factory=lambda: defaultdict(list))
+    signing_times: dict[str, float] = field(default_factory=dict)  # By command note.
     counts: Counter[str] = field(default_factory=Counter)
 
 
@@ -127,10 +132,18 @@ class SiteClients:
     async def fetch_ledger(self, timeout_seconds: float) -> SiteLedger:
         return (await self.owner.call(gate.GET_POLICY, Empty(), timeout_seconds)).ledger
 
-    async def submit_action(self, action: Action, timeout_seconds: float) -> None:
+    async def sign_action(self, action: Action, timeout_seconds: float) -> str:
         ledger = await self.fetch_ledger(timeout_seconds)
         command = Command(origin=ledger.chain.roster.origin, sequence=ledger.next_sequence, action=action)
-        request = gate.CommandRequest(command=command.sign_note(self.site.owner_key))
+        note = command.sign_note(self.site.owner_key)
+        self._history.signing_times[note] = get_loop_seconds()
+        return note
+
+    async def submit_action(self, action: Action, timeout_seconds: float) -> None:
+        await self.submit_note(await self.sign_action(action, timeout_seconds), timeout_seconds)
+
+    async def submit_note(self, note: str, timeout_seconds: float) -> None:
+        request = gate.CommandRequest(command=note)
         acknowledgement = await self.owner.call(gate.SUBMIT_COMMAND, request, timeout_seconds)
         self._history.entries[self.site.name].append((acknowledgement.index, acknowledgement.entry))
 
@@ -139,7 +152,28 @@ class SiteClients:
         with contextlib.suppress(ConflictError):
             await self.submit_action(Withdraw(queries=("unused",)), HEALED_TIMEOUT_SECONDS)
         if (await self.fetch_ledger(HEALED_TIMEOUT_SECONDS)).is_paused:
-            await self.submit_action(Resume(), HEALED_TIMEOUT_SECONDS)
+            for action in (Pause(), Resume()):  # The pause replaces any stop.
+                await self.submit_action(action, HEALED_TIMEOUT_SECONDS)
+
+    async def stop_releases(self) -> None:
+        """Stop beside a release, replay a resume that was signed earlier, release again, and then resume."""
+        timeout_seconds = self._random.choice(TIMEOUTS_SECONDS[1:])
+        with contextlib.suppress(UnavailableError, UpgradeNeededError, ConflictError, RefusedError):
+            earlier_resume = await self.sign_action(Resume(), timeout_seconds)
+            release = asyncio.create_task(self.release_random_window())
+            try:
+                await asyncio.sleep(self._random.uniform(1e-6, 0.002))
+                start_seconds = get_loop_seconds()
+                await self.owner.call(STOP, Empty(), timeout_seconds)
+                self._history.stops[self.site.name].append((start_seconds, get_loop_seconds()))
+                self._history.counts["stops"] += 1
+            finally:
+                await release
+            with contextlib.suppress(ConflictError, RefusedError):
+                await self.submit_note(earlier_resume, timeout_seconds)
+            await self.release_random_window()
+            for action in (Pause(), Resume()):
+                await self.submit_action(action, timeout_seconds)
 
     async def poll_auditor(self) -> None:
         """Every party is honest, so the auditor may report lag but never a violation."""

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from egressgate.aggregator import versions
 from egressgate.errors import EgressGateError
-from egressgate.gate import release
+from egressgate.gate import commands, release, stop
 from egressgate.ledger.roster import Roster
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.lineage import model_ledger
@@ -27,6 +27,10 @@ _start_attempt = versions._start_attempt
 
 def find_no_earlier_release(log, request, queries):
     return {} if queries is request.totals else _find_releases(log, request, queries)
+
+
+async def end_stop_at_any_command(log, _note):
+    await stop._commit_stop(log, None)
 
 
 async def sign_then_commit(replica, draft):
@@ -67,6 +71,11 @@ MUTATIONS.add_mutation(
     "re-noising-on-retry",
     (release, "_find_releases", find_no_earlier_release),
     (SiteLedger, "is_released", lambda *_: False),
+)
+MUTATIONS.add_mutation(
+    "earlier-resume-ends-stop",
+    (commands, "get_stop", lambda _: None),
+    (commands, "end_stop", end_stop_at_any_command),
 )
 MUTATIONS.add_mutation("signing-before-commit", (Replica, "commit_draft", sign_then_commit))
 MUTATIONS.add_mutation(

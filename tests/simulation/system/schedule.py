@@ -108,6 +108,7 @@ class SystemSchedule:
             site.poll_auditor: 2,
             site.run_audit: 2,
             site.change_policy: 1,
+            site.stop_releases: 0.5,
             site.change_roster: 0.5,
             self._operator.merge_random_version: 1.5,
         }
@@ -197,6 +198,7 @@ class SystemSchedule:
             checks.check_deliveries(deployment, site, leaves, recorder)
             checks.check_ledger(deployment, leaves)
             checks.check_acknowledgements(site, leaves, history)
+            checks.check_stops(site, leaves, recorder, history)
             checks.check_usage(deployment, site, leaves, versions, recorder, history)
             await clients.require_clean_audit(len(leaves), len(versions))
             counts.update(f"{msgspec.json.decode(leaf.entry)['type']} entries" for leaf in leaves)

@@ -1,0 +1,114 @@
+"""The owner's stop: a replicated setting outside the tree, so it needs no signature, witness or shard.
+
+1. `stop_releases` commits it. `LogStore` rejects every client's release that follows it in the Raft log.
+2. `hold_pause` adds the owner's signed pause, which the leader then logs as soon as it can.
+3. `end_stop` removes it once that pause is in the log, where only a signed resume ends it.
+
+A resume is refused during a stop, and the pause uses up the next sequence number. So no resume that was
+signed before the stop can end it.
+"""
+
+import itertools
+import logging
+from collections.abc import Iterator
+
+import msgspec
+
+from egressgate.errors import ConflictError, RefusedError
+from egressgate.gate.periods import GateLog
+from egressgate.ledger.commands import Command
+from egressgate.ledger.entries import ReleaseEntry
+from egressgate.ledger.site_ledger import SiteLedger
+from egressgate.ledger.statement import parse_statement
+from egressgate.signedlog.features import FeatureNegotiator
+from egressgate.signedlog.log import refuse_invalid_entry
+from egressgate.signedlog.records import STOP_SETTING, StoreSetting
+from egressgate.transport.messages.stop import (
+    MAX_LISTED_RELEASE_COUNT,
+    Stop,
+    StopReply,
+    StopState,
+    UndeliveredRelease,
+)
+
+STOP_FEATURE = "stop"
+STOP_REFUSAL = "paused: the owner stopped releases"
+
+logger = logging.getLogger(__name__)
+
+
+def get_stop(log: GateLog) -> Stop | None:
+    """Return the committed stop, unless closing the site has superseded it."""
+    value = log.store.settings.get(STOP_SETTING)
+    return None if value is None or log.store.state.is_closed else msgspec.msgpack.decode(value, type=Stop)
+
+
+def get_held_pause(log: GateLog) -> str | None:
+    return stop.pause if (stop := get_stop(log)) else None
+
+
+async def read_stop_state(log: GateLog) -> StopState:
+    await log.confirm_leadership()
+    unchecked_reason = None if log.get_publisher().is_checked else "the witnesses have not answered yet"
+    return StopState(stop=get_stop(log), delay_reason=log.delay_reason or unchecked_reason)
+
+
+async def stop_releases(log: GateLog, features: FeatureNegotiator, requester: str) -> StopReply:
+    """Commit a stop. It takes no lock and needs no rollback check, so a halted or isolated leader can."""
+    await log.confirm_leadership()
+    if log.store.state.is_closed:
+        raise RefusedError("the owner closed this site")
+    await features.require_feature(STOP_FEATURE)
+    # A held pause is dropped. After a restore, the refill may bring back the resume that followed it.
+    earlier = get_stop(log) or Stop(time=int(log.environment.get_time_seconds()), requester=requester)
+    stop = msgspec.structs.replace(earlier, pause=None)
+    await _commit_stop(log, stop)
+    logger.warning("%s stopped releases", requester)
+    releases = list(itertools.islice(_read_undelivered_releases(log), MAX_LISTED_RELEASE_COUNT + 1))
+    return StopReply(
+        stop=stop,
+        undelivered_releases=releases[:MAX_LISTED_RELEASE_COUNT],
+        has_more_releases=len(releases) > MAX_LISTED_RELEASE_COUNT,
+    )
+
+
+async def hold_pause(log: GateLog, pause_note: str) -> None:
+    """During a stop, keep the signed pause, if it is the log's next command."""
+    if (stop := get_stop(log)) is None or stop.pause == pause_note:
+        return
+    ledger, roster = log.store.state, log.store.state.chain.roster
+    with refuse_invalid_entry():
+        command = parse_statement(pause_note, Command).verify_signer(roster.owner_key)
+    if (command.origin, command.sequence) != (roster.origin, ledger.next_sequence):
+        raise ConflictError(f"the next command of {roster.origin} has sequence {ledger.next_sequence}")
+    await _commit_stop(log, msgspec.structs.replace(stop, pause=pause_note))
+
+
+async def drop_pause(log: GateLog, pause_note: str) -> None:
+    """Keep the stop without `pause_note`, which the log can no longer accept."""
+    if (stop := get_stop(log)) is not None and stop.pause == pause_note:
+        await _commit_stop(log, msgspec.structs.replace(stop, pause=None))
+
+
+async def end_stop(log: GateLog, logged_note: str) -> None:
+    """End the stop if `logged_note`, a command that is in the log, is its pause."""
+    if get_held_pause(log) == logged_note:
+        await _commit_stop(log, None)
+
+
+async def _commit_stop(log: GateLog, stop: Stop | None) -> None:
+    value = None if stop is None else msgspec.msgpack.encode(stop)
+    await log.commit_record(StoreSetting(STOP_SETTING, log.store.settings.get(STOP_SETTING), value))
+
+
+def _read_undelivered_releases(log: GateLog) -> Iterator[UndeliveredRelease]:
+    store = log.store
+    for generation, head in enumerate(store.heads):
+        # A predecessor log's unwitnessed entries never leave.
+        end = head.size if generation == store.generation else head.witnessed_size
+        for index in range(head.delivered_size, end):
+            entry = SiteLedger.decode_entry(store.read_leaf(generation, index)[0].entry)
+            if isinstance(entry, ReleaseEntry):
+                yield UndeliveredRelease(
+                    generation=generation, index=index, window=entry.window, query=entry.query
+                )

@@ -1,0 +1,106 @@
+"""The owner's side of a stop, and of the signed pause that follows it."""
+
+import contextlib
+
+import msgspec
+
+from egressgate.errors import (
+    ConflictError,
+    NotFoundError,
+    RefusedError,
+    UnavailableError,
+    UpgradeNeededError,
+)
+from egressgate.ledger.commands import Pause, Resume
+from egressgate.ledger.site_ledger import SiteLedger
+from egressgate.owner.session import (
+    LogSession,
+    fetch_current_ledger,
+    fetch_policy,
+    submit_action,
+    submit_note,
+)
+from egressgate.transport.messages.log import Acknowledgement, Empty
+from egressgate.transport.messages.stop import GET_STOP, STOP, Stop, StopReply
+
+# After each attempt of this length to log the pause, the gate is asked whether it reaches its witnesses.
+PAUSE_ATTEMPT_TIMEOUT_SECONDS = 3.0
+
+
+class PauseResult(msgspec.Struct, frozen=True, kw_only=True):
+    """Releases are refused. At least one of `stop` and `acknowledgement` is present."""
+
+    stop: StopReply | None  # None until every replica is upgraded.
+    acknowledgement: Acknowledgement | None = None  # Of the signed pause.
+    is_signed: bool = True  # The gate has the signed pause, and gets it witnessed by itself.
+    delay_reason: str | None = None  # Why there is no acknowledgement.
+
+
+async def submit_stop(session: LogSession) -> StopReply | None:
+    """Stop releases with the certificate alone. Return None if not every replica is upgraded."""
+    try:
+        reply = await session.call_endpoint(STOP, Empty())
+    except (NotFoundError, UpgradeNeededError):
+        return None
+    except UnavailableError:
+        session.archive.store_stop()  # The outcome is unknown.
+        raise
+    session.archive.store_stop()
+    return reply
+
+
+async def fetch_stop(session: LogSession, ledger: SiteLedger) -> Stop | None:
+    if ledger.is_paused:  # The gate reports a stop as a pause too.
+        with contextlib.suppress(NotFoundError):  # A replica that predates the stop.
+            return (await session.call_endpoint(GET_STOP, Empty())).stop
+    return None
+
+
+async def submit_pause(session: LogSession, stop: StopReply | None) -> PauseResult:
+    """Sign and log a pause. After `stop`, return as soon as the gate reports that the witnesses are away."""
+    if stop is None:
+        acknowledgement = await submit_action(session, await fetch_current_ledger(session), Pause())
+        return PauseResult(stop=None, acknowledgement=acknowledgement)
+    session.archive.store_stop()  # The command that held the lock until now may have removed it.
+    ledger = await fetch_current_ledger(session)
+    while True:  # The session's deadline bounds the loop.
+        try:
+            attempt = session.limit_time(PAUSE_ATTEMPT_TIMEOUT_SECONDS)
+            return PauseResult(stop=stop, acknowledgement=await submit_action(attempt, ledger, Pause()))
+        except ConflictError:  # An earlier command, which had timed out, took the sequence number.
+            ledger = await fetch_current_ledger(session)
+        except UnavailableError:
+            state = await session.call_endpoint(GET_STOP, Empty())
+            if state.delay_reason is not None and (state.stop is None or state.stop.pause is not None):
+                return PauseResult(stop=stop, delay_reason=state.delay_reason)
+
+
+async def fetch_command_base(session: LogSession) -> SiteLedger:
+    """Return the state that the next command follows. A pause that the gate holds is logged first."""
+    ledger = await fetch_current_ledger(session)
+    if (stop := await fetch_stop(session, ledger)) is None or stop.pause is None:
+        return ledger
+    with contextlib.suppress(ConflictError):
+        await submit_note(session, ledger.chain.roster.generation, stop.pause)
+    return await fetch_current_ledger(session)
+
+
+async def submit_resume(session: LogSession) -> Acknowledgement:
+    """The gate accepts a resume only after a pause has replaced the stop, so sign that first if need be."""
+    ledger = await fetch_command_base(session)
+    if await fetch_stop(session, ledger) is not None:
+        await submit_action(session, ledger, Pause())
+        ledger = await fetch_current_ledger(session)
+    return await submit_action(session, ledger, Resume())
+
+
+async def restore_stop(session: LogSession) -> bool:
+    """Repeat the archive's stop, unless a healthy gate is paused already. Return whether it was repeated."""
+    if not session.archive.has_stop():
+        return False
+    # A gate that has lost data may show an earlier pause, which its refill would end.
+    with contextlib.suppress(NotFoundError, RefusedError):
+        is_healthy = (await session.call_endpoint(GET_STOP, Empty())).delay_reason is None
+        if not (is_healthy and (await fetch_policy(session)).ledger.is_paused):
+            return await submit_stop(session) is not None
+    return False

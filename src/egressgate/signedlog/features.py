@@ -1,0 +1,77 @@
+"""Enables a feature once every replica supports it, so that none meets a record that it cannot decode.
+
+The result is a replicated setting. A feature therefore stays usable while a replica is down, and no replica
+may be downgraded afterwards.
+"""
+
+import asyncio
+import contextlib
+from collections.abc import Collection
+from typing import Any
+
+import msgspec
+
+from egressgate.errors import UnavailableError, UpgradeNeededError
+from egressgate.signedlog.records import StoreSetting
+from egressgate.signedlog.replica import Replica
+
+PROBE_INTERVAL_SECONDS = 0.25
+PROBE_TIMEOUT_SECONDS = 2.0
+
+_FEATURES_SETTING = "features/1"
+# A replica that predates this module answers with an error, as it does to any unknown call.
+_PROBE_REQUEST = msgspec.msgpack.encode(["features/1"])
+_NAMES_DECODER = msgspec.msgpack.Decoder(frozenset[str])
+
+
+class FeatureNegotiator:
+    def __init__(self, replica: Replica[Any], supported_names: Collection[str]) -> None:
+        self._replica = replica
+        self._supported_names = frozenset(supported_names)
+        replica.node.set_call_handler(self._handle_call)
+
+    def is_enabled(self, name: str) -> bool:
+        value = self._replica.store.settings.get(_FEATURES_SETTING)
+        return value is not None and name in _NAMES_DECODER.decode(value)
+
+    async def require_feature(self, name: str) -> None:
+        """On the leader, return once `name` is enabled, or raise `UpgradeNeededError`."""
+        if not self.is_enabled(name):
+            member_ids = [key for key, names in (await self._negotiate()).items() if name not in names]
+            if not self.is_enabled(name):
+                raise UpgradeNeededError(
+                    f"the feature {name} needs every replica to be upgraded, and member "
+                    f"{', '.join(map(str, member_ids))} has not reported that it is"
+                )
+
+    async def enable_features(self) -> None:
+        """A leader's duty, which ends when every supported feature is enabled."""
+        while not all(map(self.is_enabled, self._supported_names)):
+            with contextlib.suppress(UnavailableError):
+                await self._negotiate()
+            await asyncio.sleep(PROBE_INTERVAL_SECONDS)
+
+    async def _negotiate(self) -> dict[int, frozenset[str]]:
+        """Enable the features that all members report, and return each follower's report."""
+        node = self._replica.node
+        member_ids = [member_id for member_id in range(node.member_count) if member_id != node.member_id]
+        reports = await asyncio.gather(*map(self._probe_member, member_ids))
+        common_names = self._supported_names.intersection(*reports)
+        if not all(map(self.is_enabled, common_names)):
+            previous = self._replica.store.settings.get(_FEATURES_SETTING)
+            names = common_names.union(_NAMES_DECODER.decode(previous) if previous else ())
+            value = msgspec.msgpack.encode(sorted(names))
+            await self._replica.commit_record(StoreSetting(_FEATURES_SETTING, previous, value))
+        return dict(zip(member_ids, reports, strict=True))
+
+    async def _probe_member(self, member_id: int) -> frozenset[str]:
+        try:
+            reply = await self._replica.node.call_member(member_id, _PROBE_REQUEST, PROBE_TIMEOUT_SECONDS)
+        except UnavailableError:
+            return frozenset()
+        return _NAMES_DECODER.decode(reply)
+
+    async def _handle_call(self, sender_id: int, request: bytes) -> bytes:
+        if request == _PROBE_REQUEST:
+            return msgspec.msgpack.encode(sorted(self._supported_names))
+        return await self._replica.signer.handle_cosign_request(sender_id, request)

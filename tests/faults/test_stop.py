@@ -1,0 +1,115 @@
+"""`policy pause` on a running cluster whose witnesses, vendor, replicas or owner's key are unavailable."""
+
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+from egressgate.owner.files import hold_lock
+from tests.faults.scenario import GATE, SHARD, WITNESSES, Scenario
+from tests.support.cluster import run_cli, wait_until
+
+
+def list_policy_changes(scenario: Scenario) -> list[str]:
+    return [change.type for change in scenario.audit().policy_changes]
+
+
+def run_policy(scenario: Scenario, *arguments: object, expected_exit_code: int = 0) -> Any:
+    return scenario.cluster.run_as("owner", "policy", *arguments, expected_exit_code=expected_exit_code)
+
+
+def test_bare_majority_stops_without_the_outside_and_the_pause_follows(
+    create_scenario: Callable[..., Scenario],
+) -> None:
+    scenario = create_scenario(site_count=1)
+    cluster = scenario.cluster
+    scenario.release()
+    cluster.kill_nodes(*cluster.list_members(SHARD))
+    committed = scenario.release(status="logged")
+    # The next leader cannot pass its rollback check.
+    cluster.kill_nodes(*WITNESSES, cluster.get_leader(GATE))
+
+    result = run_policy(scenario, "pause")
+    assert (result["proof"], result["is_signed"]) == (None, True)
+    assert [row["index"] for row in result["undelivered_releases"]] == [
+        each.index for each in committed.releases
+    ]
+    scenario.release(status="refused")
+    policy = run_policy(scenario, "show")
+    assert policy["is_paused"] and policy["stop"]["pause"] is not None
+
+    cluster.cut_power(*cluster.list_members(GATE))
+    cluster.restore_service()
+    scenario.release(status="refused")
+    wait_until(lambda: list_policy_changes(scenario)[-1] == "pause")
+    assert run_policy(scenario, "show")["stop"] is None
+    run_policy(scenario, "resume")
+    assert list_policy_changes(scenario)[-2:] == ["pause", "resume"]
+    scenario.verify_history()
+
+
+def test_stop_under_load_needs_no_key_or_lock_and_resuming_needs_the_key(
+    scenario: Scenario, tmp_path: Path
+) -> None:
+    owner_directory = scenario.cluster.get_config("owner").parent / "owner"
+    offline_directory = (owner_directory / "keys").rename(tmp_path / "offline")
+    with hold_lock(owner_directory / "archive" / "lock"):
+        assert not run_policy(scenario, "pause", "--timeout", 3)["is_signed"]
+    last_index = max(row.index for row in wait_for_deliveries(scenario))
+
+    error = run_policy(scenario, "pause", expected_exit_code=2)["error"]
+    assert error["code"] == "signature-needed" and "releases are stopped" in error["message"]
+    assert run_policy(scenario, "resume", expected_exit_code=2)["error"]["code"] == "signature-needed"
+    scenario.cluster.kill_nodes(scenario.cluster.get_leader(GATE))
+    scenario.release(status="refused")
+    assert max(row.index for row in wait_for_deliveries(scenario)) == last_index
+    shown = run_cli("policy", "show", "--config", scenario.cluster.get_config("owner")).stdout
+    assert "the signed pause is outstanding" in shown
+
+    offline_directory.rename(owner_directory / "keys")
+    run_policy(scenario, "resume")
+    assert list_policy_changes(scenario)[-2:] == ["pause", "resume"]
+    scenario.verify_history()
+
+
+def wait_for_deliveries(scenario: Scenario) -> list[Any]:
+    scenario.wait_for_delivery()
+    return scenario.audit().releases
+
+
+def test_recovery_restores_a_stop_that_every_replica_lost(
+    create_scenario: Callable[..., Scenario], tmp_path: Path
+) -> None:
+    scenario = create_scenario(site_count=1)
+    cluster, members = scenario.cluster, scenario.cluster.list_members(GATE)
+    run_policy(scenario, "pause")
+    cluster.back_up_disks(*members)  # The refill will end this pause, and must not end the stop.
+    run_policy(scenario, "resume")
+    scenario.release()
+    key_directory = cluster.get_config("owner").parent / "owner" / "keys"
+    offline_directory = key_directory.rename(tmp_path / "offline")
+    run_policy(scenario, "pause", expected_exit_code=2)
+    cluster.replace_disks("old", *members)
+    cluster.start_nodes(members)
+
+    recovery = cluster.run_as("owner", "gate", "recover")
+    assert recovery["is_stopped"] and recovery["refilled_count"] == 3
+    scenario.release(status="refused")
+    offline_directory.rename(key_directory)
+    run_policy(scenario, "resume")
+    assert "is_stopped" not in cluster.run_as("owner", "gate", "recover")
+    scenario.release()
+
+
+def test_policy_shows_a_stop_that_a_restore_undid_unnoticed(
+    create_scenario: Callable[..., Scenario], tmp_path: Path
+) -> None:
+    scenario = create_scenario(site_count=1)
+    cluster, members = scenario.cluster, scenario.cluster.list_members(GATE)
+    cluster.back_up_disks(*members)
+    (cluster.get_config("owner").parent / "owner" / "keys").rename(tmp_path / "offline")
+    run_policy(scenario, "pause", expected_exit_code=2)
+    cluster.replace_disks("old", *members)
+    cluster.restore_service()
+    assert run_policy(scenario, "show")["is_stop_lost"]
+    cluster.run_as("owner", "gate", "recover")
+    scenario.release(status="refused")

@@ -1,0 +1,193 @@
+"""A stop needs a replica majority and the owner's certificate, and only a fresh signed resume ends it."""
+
+import asyncio
+
+import pytest
+
+from egressgate.errors import (
+    AuthorizationError,
+    ConflictError,
+    RefusedError,
+    UnavailableError,
+    UpgradeNeededError,
+)
+from egressgate.ledger.commands import Action, Close, Command, Pause, Resume, Withdraw
+from egressgate.signedlog import features, store
+from egressgate.signedlog.draft import Draft
+from egressgate.signedlog.records import AppendLeaves, StoreCheckpoint, StoreReceipt
+from egressgate.signedlog.replication import create_record_decoder
+from egressgate.transport.messages import gate
+from egressgate.transport.messages.log import Empty
+from egressgate.transport.messages.stop import GET_STOP, STOP, Stop, StopReply
+from tests.simulation.runtime.loop import run_simulation, wait_until
+from tests.unit.gate.site import SimulatedSite, list_statuses, simulate_site
+
+REFUSED, DELIVERED = ["refused"] * 2, ["delivered"] * 2
+
+
+async def stop_releases(site: SimulatedSite) -> StopReply:
+    return await site.call_gate("owner", STOP, Empty(), timeout_seconds=4)
+
+
+async def fetch_stop(site: SimulatedSite) -> Stop | None:
+    return (await site.call_gate("auditor", GET_STOP, Empty())).stop
+
+
+async def sign_next_command(site: SimulatedSite, action: Action) -> gate.CommandRequest:
+    ledger = await site.fetch_ledger()
+    command = Command(origin=ledger.chain.roster.origin, sequence=ledger.next_sequence, action=action)
+    return gate.CommandRequest(command=command.sign_note(site.keys.owner_key))
+
+
+@simulate_site()
+async def test_unchecked_leader_with_a_bare_majority_stops_and_later_logs_the_pause(
+    site: SimulatedSite,
+) -> None:
+    old_leader = site.find_leader()
+    for host in (*site.witnesses, *site.shards, old_leader):
+        host.kill_process()
+    await wait_until(site.find_leader)
+    assert not site.find_leader().program.log.get_publisher().is_checked
+    assert (await stop_releases(site)).undelivered_releases == []
+    assert list_statuses(await site.release_window()) == REFUSED
+    with pytest.raises(UnavailableError):
+        await site.submit_action(Pause(), timeout_seconds=1)
+
+    for host in site.gates:
+        host.cut_power()
+    for host in site.gates + site.witnesses + site.shards:
+        host.start_process()
+    await wait_until(lambda: (leader := site.find_leader()) and leader.program.log.store.state.is_paused)
+    await wait_until(lambda: site.get_mirror_size() == 5)
+    assert await fetch_stop(site) is None
+    assert list_statuses(await site.release_window()) == REFUSED
+    await site.submit_action(Resume())
+    assert list_statuses(await site.release_window()) == DELIVERED
+
+
+@simulate_site()
+async def test_stop_lists_exactly_the_releases_that_still_leave(site: SimulatedSite) -> None:
+    await site.release_window(2)
+    for host in site.witnesses:
+        host.kill_process()
+    await site.release_window(1)
+    listed = (await stop_releases(site)).undelivered_releases
+    for host in site.witnesses:
+        host.start_process()
+    await wait_until(lambda: site.get_mirror_size() == 8)
+    assert [(each.index, each.query) for each in listed] == [
+        (each.index, each.query) for each in await site.release_window(1)
+    ]
+    assert list_statuses(await site.release_window(0)) == REFUSED
+
+
+@simulate_site()
+async def test_release_that_was_drafted_before_the_stop_does_not_commit(site: SimulatedSite) -> None:
+    log = site.find_leader().program.log
+    commit_draft, replies = log.commit_draft, []
+
+    async def stop_before_commit(draft: Draft) -> None:
+        replies.append(await stop_releases(site))
+        await commit_draft(draft)
+
+    log.commit_draft = stop_before_commit
+    assert list_statuses(await site.release_window()) == REFUSED
+    assert len(replies) == 1 and (await site.fetch_ledger()).lifetime_rho == 0
+
+
+@simulate_site()
+async def test_commands_that_were_signed_before_the_stop_cannot_end_it(site: SimulatedSite) -> None:
+    logged_requests = []
+    for action in (Pause(), Resume()):
+        logged_requests.append(await sign_next_command(site, action))
+        await site.call_gate("owner", gate.SUBMIT_COMMAND, logged_requests[-1])
+    unlogged_resume = await sign_next_command(site, Resume())
+    await stop_releases(site)
+
+    for request in logged_requests:
+        await site.call_gate("owner", gate.SUBMIT_COMMAND, request)
+    with pytest.raises(RefusedError, match="a signed pause must precede"):
+        await site.call_gate("owner", gate.SUBMIT_COMMAND, unlogged_resume)
+    assert await fetch_stop(site) is not None
+    await site.submit_action(Pause())
+    with pytest.raises(ConflictError):
+        await site.call_gate("owner", gate.SUBMIT_COMMAND, unlogged_resume)
+    assert list_statuses(await site.release_window()) == REFUSED
+
+
+@simulate_site()
+async def test_only_the_owner_stops_and_only_its_key_replaces_the_stop(site: SimulatedSite) -> None:
+    for role in ("releaser", "auditor"):
+        with pytest.raises(AuthorizationError):
+            await site.call_gate(role, STOP, Empty())
+    stop = (await stop_releases(site)).stop
+    ledger = await site.fetch_ledger()
+    pause = Command(origin=ledger.chain.roster.origin, sequence=ledger.next_sequence, action=Pause())
+    request = gate.CommandRequest(command=pause.sign_note(site.keys.log_key))
+    with pytest.raises(AuthorizationError):
+        await site.call_gate("owner", gate.SUBMIT_COMMAND, request)
+    assert ledger.is_paused and await fetch_stop(site) == stop
+
+
+@simulate_site()
+async def test_stop_outlasts_a_held_pause_whose_sequence_another_command_took(site: SimulatedSite) -> None:
+    for host in (*site.witnesses, site.find_leader()):
+        host.kill_process()
+    await wait_until(site.find_leader)
+    await stop_releases(site)
+    withdrawal = asyncio.create_task(site.submit_action(Withdraw(queries=("unused",))))
+    await asyncio.sleep(0.1)
+    with pytest.raises(UnavailableError):
+        await site.submit_action(Pause(), timeout_seconds=0.2)
+    assert (await fetch_stop(site)).pause is not None
+    for host in site.witnesses:
+        host.start_process()
+    await withdrawal
+    await asyncio.sleep(5)
+    assert (await fetch_stop(site)).pause is None
+    assert list_statuses(await site.release_window()) == REFUSED
+
+
+@simulate_site()
+async def test_closing_supersedes_the_stop(site: SimulatedSite) -> None:
+    await stop_releases(site)
+    await site.submit_action(Close())
+    assert await fetch_stop(site) is None
+    with pytest.raises(RefusedError):
+        await stop_releases(site)
+
+
+def test_no_new_record_exists_until_the_last_replica_is_upgraded(monkeypatch: pytest.MonkeyPatch) -> None:
+    released_ids = {2}
+    handle_call = features.FeatureNegotiator._handle_call
+
+    async def handle_call_by_version(
+        self: features.FeatureNegotiator, sender_id: int, request: bytes
+    ) -> bytes:
+        if self._replica.node.member_id in released_ids:
+            return await self._replica.signer.handle_cosign_request(sender_id, request)
+        return await handle_call(self, sender_id, request)
+
+    async def run_scenario() -> None:
+        site = SimulatedSite()
+        with monkeypatch.context() as released:
+            released.setattr(
+                store, "decode_record", create_record_decoder(AppendLeaves | StoreCheckpoint | StoreReceipt)
+            )
+            await site.start_hosts()
+            assert site.find_leader() is not site.gates[2]
+            with pytest.raises(UpgradeNeededError, match="member 2 "):
+                await stop_releases(site)
+            site.gates[2].kill_process()
+            with pytest.raises(UpgradeNeededError, match="member 2 "):
+                await stop_releases(site)
+            assert list_statuses(await site.release_window(1)) == DELIVERED
+        released_ids.clear()
+        site.gates[2].start_process()
+        await wait_until(lambda: site.gates[2].program.collect_metrics()["is_stop_enabled"])
+        site.find_leader().kill_process()
+        await stop_releases(site)
+        assert list_statuses(await site.release_window()) == REFUSED
+
+    monkeypatch.setattr(features.FeatureNegotiator, "_handle_call", handle_call_by_version)
+    run_simulation(run_scenario())
