@@ -64,10 +64,12 @@ def test_stop_under_load_needs_no_key_or_lock_and_resuming_needs_the_key(
     assert max(row.index for row in wait_for_deliveries(scenario)) == last_index
     shown = run_cli("policy", "show", "--config", scenario.cluster.get_config("owner")).stdout
     assert "the signed pause is outstanding" in shown
+    assert "stopped" in [finding.check for finding in scenario.audit().warnings]
 
     offline_directory.rename(owner_directory / "keys")
     run_policy(scenario, "resume")
     assert list_policy_changes(scenario)[-2:] == ["pause", "resume"]
+    assert "stopped" not in [finding.check for finding in scenario.audit().warnings]
     scenario.verify_history()
 
 

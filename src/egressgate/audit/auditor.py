@@ -190,6 +190,8 @@ class Auditor:
             await self._site.reconcile_witnesses(reports, timeout_seconds)
             await self._site.wait_for_position(find_merged_position(model), timeout_seconds)
             findings.merge(assess_usage(site, model, self._site.is_confirmed))
+            if self._site.is_current:
+                findings.merge(await self._site.assess_stop(timeout_seconds))
             # 4. The journals come last, so that they cover every receipt.
             findings.merge(await self._journals.reconcile_journals(timeout_seconds))
             findings.merge(self._model.assess_view())

@@ -9,12 +9,14 @@ from egressgate.audit.history import SiteCopy, SiteHistory
 from egressgate.audit.log_reader import LogReader
 from egressgate.audit.peers import Peers, await_reply, record_failure
 from egressgate.audit.receipts import ReceiptIndex
+from egressgate.audit.report import convert_to_datetime
 from egressgate.audit.store import AuditStore
-from egressgate.errors import InputError, UnavailableError, VerificationError
+from egressgate.errors import EgressGateError, InputError, NotFoundError, UnavailableError, VerificationError
 from egressgate.ledger.chain import RosterChain, verify_chain
 from egressgate.ledger.log_state import Leaf
 from egressgate.transport.messages import gate, shard
 from egressgate.transport.messages.log import Empty, LeavesRequest
+from egressgate.transport.messages.stop import GET_STOP
 from egressgate.transport.rpc import GroupClient
 
 
@@ -43,6 +45,24 @@ class SiteReader(LogReader[SiteCopy, gate.HeadReply]):
         reply = await await_reply(self._client.call(gate.GET_POLICY, Empty(), timeout_seconds))
         chain = verify_chain(reply.ledger.roster_notes).verify_anchor(self.history.anchor)
         return chain.select_longer(self.history.chain or chain)
+
+    async def assess_stop(self, timeout_seconds: float) -> Assessment:
+        """Report a stop that no signed pause has replaced yet. It is outside the tree, so it has no proof."""
+        try:
+            stop = (await self._client.call(GET_STOP, Empty(), timeout_seconds)).stop
+        except NotFoundError:  # A replica that predates the stop, so that the group has none.
+            stop = None
+        except EgressGateError as error:
+            return Assessment(
+                warnings=[Finding("stop-unknown", f"the gate did not report its stop: {error}")]
+            )
+        if stop is None:
+            return Assessment()
+        detail = (
+            f"the gate reports that {stop.requester} stopped releases at "
+            f"{convert_to_datetime(stop.time):%Y-%m-%d %H:%M:%S} UTC; no signed pause is logged yet"
+        )
+        return Assessment(warnings=[Finding("stopped", detail)])
 
     async def read_mirror(self, timeout_seconds: float) -> Assessment:
         """Compare the shard's mirror with the copy, and take from it whatever the gate has not shown."""

@@ -44,7 +44,7 @@ class GateService:
         self._router = router = Router()
 
         site_roles, owner = ("releaser", "auditor", "owner"), ("owner",)
-        router.add_endpoint(gate.GET_ROSTER, lambda *_: get_roster_view(log), site_roles)
+        router.add_endpoint(gate.GET_ROSTER, lambda *_: get_roster_view(log), (*site_roles, "gate"))
         router.add_endpoint(gate.GET_PLAN, self._get_plan, site_roles)
         router.add_endpoint(gate.GET_POLICY, self._get_policy, site_roles)
         router.add_endpoint(
