@@ -20,6 +20,7 @@ from egressgate.signedlog.log import SignedLog, refuse_invalid_entry
 from egressgate.signedlog.records import StoreCheckpoint
 from egressgate.signedlog.replica import ReplicaSettings
 from egressgate.tlog.keys import VerifierKey
+from egressgate.transport.admission import SiteAdmission
 from egressgate.transport.environment import Environment, PeerNetwork, Request, Response
 from egressgate.transport.messages import model_log, vendor
 from egressgate.transport.messages.log import CHANGE_ROSTER, Acknowledgement, Empty
@@ -40,6 +41,12 @@ class ModelLogService:
     def __init__(self, settings: ReplicaSettings, environment: Environment, peers: PeerNetwork) -> None:
         self.log = SignedLog(settings, ModelLedger, environment, peers)
         self._first_chain = verify_chain(settings.bootstrap.roster_notes)
+        self._admission = SiteAdmission(
+            self._first_chain.enrolment.vendor_key,
+            self._require_service,
+            self._authorize_site,
+            environment.run_in_worker,
+        )
         self._routes = self._build_routes(self._first_chain.roster.log_key)
         self._get_usage_tree = functools.lru_cache(_CACHED_TREE_COUNT)(self._build_usage_tree)
 
@@ -80,9 +87,9 @@ class ModelLogService:
         router.add_endpoint(CHANGE_ROSTER, lambda message, _: self.log.change_roster(message.roster), roles)
         router.add_endpoint(model_log.READ_MODEL_HEAD, self._read_head, None)
         if (reply_key := self.log.keyring.find_key(log_key)) is not None:
-            audience = self._first_chain.anchor.origin
-            router.add_signed(model_log.READ_LINEAGE, self._read_lineage, audience, reply_key)
-            router.add_signed(model_log.READ_MODEL, self._read_model, audience, reply_key)
+            options = (self._first_chain.anchor.origin, reply_key, None, self._admission)
+            router.add_signed(model_log.READ_LINEAGE, self._read_lineage, *options)
+            router.add_signed(model_log.READ_MODEL, self._read_model, *options)
         return _Routes(log_key if reply_key else None, router)
 
     async def _submit_version(self, request: vendor.EncodedVersion, _: Request) -> Acknowledgement:
@@ -148,6 +155,9 @@ class ModelLogService:
         self._authorize_site(request.roster_notes, signer)
         payload = self._read_payload(self._find_version(request.version).index)
         return model_log.Model(model=decode_version_payload(payload).model)
+
+    async def _require_service(self) -> None:
+        self.log.check_serving()
 
     def _authorize_site(self, roster_notes: RosterNotes, signer: VerifierKey) -> int:
         """Return the slot of the site whose current auditor or replica is `signer`."""

@@ -23,6 +23,7 @@ from egressgate.tlog.checkpoint import Checkpoint, parse_checkpoint
 from egressgate.tlog.keys import VerifierKey
 from egressgate.tlog.merkle import hash_leaf
 from egressgate.tlog.note import list_claims, parse_note
+from egressgate.transport.admission import SiteAdmission
 from egressgate.transport.environment import Request
 from egressgate.transport.messages import shard
 from egressgate.transport.messages.log import PAGE_SIZE_BYTES
@@ -43,8 +44,11 @@ class SiteEndpoints:
         self._sign_receipt = functools.lru_cache(_CACHED_RECEIPT_COUNT)(self._sign_uncached_receipt)
 
     def add_routes(self, router: Router) -> None:
-        settings, preverify_claims = self._replica.settings, self._replica.preverify_claims
-        options = (settings.shard, settings.key, preverify_claims)
+        replica, settings = self._replica, self._replica.settings
+        admission = SiteAdmission(
+            settings.vendor_key, replica.require_leadership, self._authorize_site, replica.run_in_worker
+        )
+        options = (settings.shard, settings.key, replica.preverify_claims, admission)
         router.add_signed(shard.DELIVER, self._accept_delivery, *options)
         router.add_signed(shard.READ_MIRROR_HEAD, self._read_head, *options)
         router.add_signed(shard.READ_MIRROR, self._read_page, *options)
@@ -160,6 +164,11 @@ class SiteEndpoints:
         chain = self._select_chain(request.roster_notes)
         authorize_reader(chain, signer)
         return chain.enrolment.format_origin(request.generation)
+
+    def _authorize_site(self, roster_notes: RosterNotes, signer: VerifierKey) -> str:
+        chain = self._select_chain(roster_notes)
+        authorize_reader(chain, signer)
+        return chain.enrolment.origin
 
     def _select_chain(self, roster_notes: RosterNotes) -> RosterChain:
         settings = self._replica.settings

@@ -8,8 +8,8 @@ import msgspec
 from egressgate.errors import UpgradeNeededError
 from egressgate.ledger.chain import verify_chain
 from egressgate.ledger.log_state import GenesisEntry, Leaf
-from egressgate.ledger.roster import Enrolment, Roster
-from egressgate.ledger.statement import parse_statement
+from egressgate.ledger.roster import Enrolment
+from egressgate.ledger.unverified import parse_unverified_enrolment
 from egressgate.raft.inspection import discard_anonymous_log, iterate_stored_records
 from egressgate.signedlog.config import SignedLogConfig
 from egressgate.signedlog.records import AppendLeaves, StoreCheckpoint, decode_record
@@ -23,8 +23,7 @@ def create_log_binding(role: str, config: SignedLogConfig) -> GroupBinding:
 
 
 def parse_genesis_enrolment(genesis: Leaf) -> Enrolment:
-    roster = parse_statement(msgspec.json.decode(genesis.entry, type=GenesisEntry).roster, Roster).body
-    return parse_statement(roster.enrolment, Enrolment).body
+    return parse_unverified_enrolment(msgspec.json.decode(genesis.entry, type=GenesisEntry).roster)
 
 
 def _find_foreign_log(origin: str, directory: Path) -> str | None:

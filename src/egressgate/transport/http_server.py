@@ -196,8 +196,8 @@ class _Connection(MessageReader[HttpRequestParser]):
         if self._refusal is not None:
             return False
         check_request_size(body_bytes, self._max_request_bytes)
-        if self._server.buffered_bytes + chunk_bytes > self._server.limits.max_buffered_bytes:
-            raise self._server.create_overload_error()
+        while self._server.buffered_bytes + chunk_bytes > self._server.limits.max_buffered_bytes:
+            self._refuse_largest_body(body_bytes)
         self._server.buffered_bytes += chunk_bytes
         self._buffered_bytes += chunk_bytes
         return True
@@ -233,6 +233,15 @@ class _Connection(MessageReader[HttpRequestParser]):
             raise
         finally:
             del server.tasks[self]
+
+    def _refuse_largest_body(self, own_body_bytes: int) -> None:
+        """Free the largest incomplete body, so that slow senders of large ones cannot exclude small ones."""
+        server = self._server
+        receivers = (other for other in server.connections if other not in server.tasks)
+        largest = max(receivers, key=lambda other: other._buffered_bytes, default=self)
+        if largest._buffered_bytes <= own_body_bytes:
+            raise server.create_overload_error()
+        largest._refuse_and_close(encode_error(server.create_overload_error()))
 
     def _refuse_and_close(self, response: Response) -> None:
         """Reply to a request that has not arrived completely. The rest of it is discarded unparsed."""

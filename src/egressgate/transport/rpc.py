@@ -5,10 +5,11 @@ an error or a log line.
 """
 
 import asyncio
+import contextlib
 import re
 from collections.abc import Awaitable, Callable, Collection, Sequence
 from dataclasses import dataclass
-from typing import Any, Generic, TypeVar
+from typing import Any, Generic, Protocol, TypeVar
 
 import msgspec
 
@@ -21,8 +22,9 @@ from egressgate.errors import (
     UnavailableError,
 )
 from egressgate.tlog.keys import SigningKey, VerifierKey
-from egressgate.transport.environment import HttpClient, PreverifyClaims, Request, Response
+from egressgate.transport.environment import HttpClient, PreverifyClaims, Request, Response, Worker
 from egressgate.transport.error_body import JSON_CONTENT_TYPE, decode_error, encode_exception
+from egressgate.transport.fair_share import MAX_HELD_BODY_BYTES, FairShare
 from egressgate.transport.retry_schedule import (
     FIRST_ATTEMPT_TIMEOUT_SECONDS,
     HEDGE_DELAY_SECONDS,
@@ -39,6 +41,7 @@ DEFAULT_MAX_REQUEST_BYTES = 65536
 # Marks a long poll. Its value is the ID of the presumed leader, whose reply to the same request is overdue.
 OVERDUE_MEMBER_HEADER = "egressgate-overdue-member"
 
+_REJECTION_STATUSES = frozenset((400, 403, 404, 422))
 _FIELD_LOCATION = re.compile(r" - at `\$[\w.\[\]]*`$")
 
 
@@ -50,6 +53,16 @@ class Endpoint(Generic[Message, Reply]):
     request_type: type[Message]
     reply_type: type[Reply]
     max_request_bytes: int = DEFAULT_MAX_REQUEST_BYTES
+
+
+class Admission(Protocol):
+    """Decides whether, and when, the handler of a signed request decodes its body."""
+
+    run_in_worker: Worker
+
+    async def serve_request(
+        self, endpoint: Endpoint[Any, Any], request: Request, signer: VerifierKey, handler: Handler
+    ) -> Response: ...
 
 
 @dataclass(frozen=True, slots=True)
@@ -65,6 +78,7 @@ class Router:
     def __init__(self) -> None:
         self._endpoint_routes: dict[str, _Route] = {}
         self._raw_routes: list[tuple[str, str, _Route]] = []  # Longest path prefix first.
+        self._rejection_share = FairShare()
 
     def add_endpoint(
         self,
@@ -84,14 +98,23 @@ class Router:
         audience: str,
         reply_key: SigningKey,
         preverify_claims: PreverifyClaims | None = None,
+        admission: Admission | None = None,
     ) -> None:
         """Add an endpoint for signed requests. `handler` decides whether the signer is authorised."""
+        run_in_worker = admission.run_in_worker if admission else None
 
         async def handle(request: Request) -> Response:
             # A request that fails verification may have been altered in transit, so its refusal is unsigned.
-            signer, digest = await verify_request(request, audience, preverify_claims)
+            signer, digest = await verify_request(request, audience, preverify_claims, run_in_worker)
+
+            def invoke_handler(admitted: Request) -> Awaitable[Response]:
+                return _invoke_endpoint(endpoint, admitted, lambda message: handler(message, signer))
+
             try:
-                response = await _invoke_endpoint(endpoint, request, lambda message: handler(message, signer))
+                if admission is None:
+                    response = await invoke_handler(request)
+                else:
+                    response = await admission.serve_request(endpoint, request, signer, invoke_handler)
             except Exception as error:
                 response = encode_exception(error)
             return sign_reply(response, digest, reply_key)
@@ -119,9 +142,14 @@ class Router:
         try:
             route = self._find_authorized_route(request)
             check_request_size(len(request.body), route.max_request_bytes)
-            return await route.handler(request)
+            response = await route.handler(request)
         except Exception as error:
-            return encode_exception(error)
+            response = encode_exception(error)
+        # All rejected clients have one share. It delays the reply, and so the connection's next request.
+        if response.status in _REJECTION_STATUSES and len(request.body) <= MAX_HELD_BODY_BYTES:
+            with contextlib.suppress(UnavailableError):
+                await self._rejection_share.wait_for_turn(None)
+        return response
 
     def _add_endpoint_route(
         self, endpoint: Endpoint[Any, Any], handler: Handler, roles: Collection[str] | None
@@ -156,6 +184,10 @@ def parse_overdue_member(request: Request) -> int | None:
     return int(value) if len(value) == 1 and value.isdecimal() else None
 
 
+def has_json_body(request: Request) -> bool:
+    return request.headers.get("content-type", "").lower().startswith(JSON_CONTENT_TYPE)
+
+
 def check_request_size(size_bytes: int, max_request_bytes: int) -> None:
     if size_bytes > max_request_bytes:
         raise InputError(f"the request body exceeds the endpoint's limit of {max_request_bytes} bytes")
@@ -164,14 +196,14 @@ def check_request_size(size_bytes: int, max_request_bytes: int) -> None:
 async def _invoke_endpoint(
     endpoint: Endpoint[Message, Reply], request: Request, handler: Callable[[Message], Awaitable[Reply]]
 ) -> Response:
-    is_json = request.headers.get("content-type", "").lower().startswith(JSON_CONTENT_TYPE)
-    reply = await handler(_decode_body(request.body, endpoint.request_type, is_json=is_json))
+    is_json = has_json_body(request)
+    reply = await handler(decode_body(request.body, endpoint.request_type, is_json=is_json))
     if is_json:
         return Response(200, msgspec.json.encode(reply), {"content-type": JSON_CONTENT_TYPE})
     return Response(200, msgspec.msgpack.encode(reply), {"content-type": MSGPACK_CONTENT_TYPE})
 
 
-def _decode_body(body: bytes, struct_type: type[Message], *, is_json: bool) -> Message:
+def decode_body(body: bytes, struct_type: type[Message], *, is_json: bool) -> Message:
     try:
         if is_json:
             return msgspec.json.decode(body, type=struct_type)
@@ -204,7 +236,7 @@ class _Call(Generic[Reply]):
             verify_reply(response, self._digest, self._credentials)
         if response.status != 200:
             raise decode_error(response)
-        return _decode_body(response.body, self._reply_type, is_json=False)
+        return decode_body(response.body, self._reply_type, is_json=False)
 
 
 async def call_endpoint(

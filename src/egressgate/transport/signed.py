@@ -7,6 +7,7 @@ signature covers the request's nonce.
 
 import base64
 import binascii
+import functools
 import hashlib
 import random
 from collections.abc import Mapping
@@ -16,13 +17,14 @@ from msgspec.structs import replace
 
 from egressgate.errors import AuthorizationError, UnavailableError, UpgradeNeededError, VerificationError
 from egressgate.tlog.keys import SigningKey, VerifierKey, parse_verifier_key
-from egressgate.transport.environment import PreverifyClaims, Request, Response
+from egressgate.transport.environment import PreverifyClaims, Request, Response, Worker
 
 SIGNER_HEADER = "egressgate-signer"
 NONCE_HEADER = "egressgate-nonce"
 SIGNATURE_HEADER = "egressgate-signature"
 SIGNATURE_VERSION = "v1"
 NONCE_SIZE_BYTES = 16
+LARGE_BODY_BYTES = 2**20  # Hashing or scanning a body up to this size blocks the event loop for a few ms.
 
 # A signed note cannot contain NUL, so neither message can be mistaken for one.
 _REQUEST_DOMAIN = b"\x00egressgate/request/v1\x00"
@@ -52,13 +54,20 @@ def sign_request(request: Request, credentials: Credentials) -> tuple[Request, b
 
 
 async def verify_request(
-    request: Request, audience: str, preverify_claims: PreverifyClaims | None = None
+    request: Request,
+    audience: str,
+    preverify_claims: PreverifyClaims | None = None,
+    run_in_worker: Worker | None = None,
 ) -> tuple[VerifierKey, bytes]:
     """Return the key that signed `request` for `audience`, and its digest. The caller authorises the key."""
     try:
         signature = _decode_signature(request.headers)
         signer = _decode_signer(request.headers[SIGNER_HEADER])
-        digest = _hash_request(audience, request.path, request.headers, request.body)
+        hash_request = functools.partial(_hash_request, audience, request.path, request.headers, request.body)
+        if run_in_worker is not None and len(request.body) > LARGE_BODY_BYTES:
+            digest = await run_in_worker(hash_request)
+        else:
+            digest = hash_request()
         claim = signer.build_claim(_REQUEST_DOMAIN + digest, signature)
         if preverify_claims is not None:
             await preverify_claims((claim,))

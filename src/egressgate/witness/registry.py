@@ -8,6 +8,8 @@ from msgspec.structs import replace
 
 from egressgate.errors import AuthorizationError, EgressGateError, UnavailableError, VerificationError
 from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
+from egressgate.ledger.roster import Enrolment
+from egressgate.ledger.unverified import parse_unverified_enrolment
 from egressgate.tlog.keys import SigningKey
 from egressgate.tlog.note import NoteSignature, cosign_text, parse_note
 from egressgate.tlog.witness_protocol import hash_origin
@@ -75,11 +77,10 @@ class LogRegistry:
 
     def add_chain(self, roster_notes: RosterNotes) -> RosterChain:
         """Keep the longer of `roster_notes` and the site's stored chain, and return it."""
+        if roster_notes:  # Anyone can sign a long chain, so admission precedes verification.
+            self._check_admission(parse_unverified_enrolment(roster_notes[0]))
         chain = verify_chain(roster_notes)
         enrolment = chain.enrolment
-        config = self._config
-        if enrolment.vendor_key not in config.vendor_keys and enrolment.owner_key not in config.owner_keys:
-            raise AuthorizationError(f"neither vendor_keys nor owner_keys admit site {enrolment.site}")
         site = self.sites.get(enrolment.origin)
         if any(self.sites.get(roster.origin, site) is not site for roster in chain.rosters):
             raise VerificationError("roster", f"an origin of site {enrolment.site} belongs to another site")
@@ -111,6 +112,11 @@ class LogRegistry:
     def cancel_catch_ups(self) -> None:
         for task in self._catch_ups.values():
             task.cancel()
+
+    def _check_admission(self, enrolment: Enrolment) -> None:
+        config = self._config
+        if enrolment.vendor_key not in config.vendor_keys and enrolment.owner_key not in config.owner_keys:
+            raise AuthorizationError(f"neither vendor_keys nor owner_keys admit site {enrolment.site}")
 
     def _index_site(self, site: Site) -> None:
         for roster in site.chain.rosters:

@@ -23,6 +23,7 @@ from egressgate.tlog.witness_protocol import (
 )
 from egressgate.transport.environment import Environment, Request, Response
 from egressgate.transport.error_body import JSON_CONTENT_TYPE, encode_error
+from egressgate.transport.fair_share import FairShare
 from egressgate.transport.messages import witness as messages
 from egressgate.transport.messages.log import Empty
 from egressgate.transport.rpc import Router
@@ -43,6 +44,7 @@ class WitnessService:
             raise InputError(f"key_file holds {key.verifier.name}, which is not a cosignature key")
         self._logs = LogRegistry(config, key, environment)
         self._preverify_claims = environment.preverify_claims
+        self._share = FairShare()
         self._loaded = asyncio.Event()
         self._cosignature_count = 0
         self._router = router = Router()
@@ -110,12 +112,20 @@ class WitnessService:
 
         # 3. It extends the cosigned tree (400, 409, 422). No await separates that check from the write.
         record = rules.record_if_witnessed(self._logs.get_record(origin), note, chain)
-        record, response = self._extend_tree(record, submission, note, checkpoint, chain)
-        self._logs.put_record(record)
+        extended_record, response = self._extend_tree(record, submission, note, checkpoint, chain)
+        self._logs.put_record(extended_record)
 
         # 4. The reply is sent only once its tree is durable, whichever request wrote it.
         await self._logs.wait_until_durable(origin)
+        # Any reader of a checkpoint can replay it, so a replay does not use the share of new checkpoints.
+        is_replay = extended_record.cosigned == record.cosigned
+        await self._wait_for_turn(origin, "replay" if is_replay else "checkpoint", len(request.body))
         return response
+
+    async def _wait_for_turn(self, origin: str, request_kind: str, size_bytes: int = 0) -> None:
+        """A site has one share for each `request_kind`. All unknown origins count as one site."""
+        site = self._logs.sites.get(origin)
+        await self._share.wait_for_turn((site and site.chain.enrolment.origin, request_kind), size_bytes)
 
     def _extend_tree(
         self,
@@ -153,6 +163,7 @@ class WitnessService:
         match = _MONITORING_PATH_PATTERN.fullmatch(request.path)
         if match is None or (origin := self._logs.origins_by_hash.get(match[1])) is None:
             raise NotFoundError("the witness knows no log at this path")
+        await self._wait_for_turn(origin, "public read")
         await self._logs.wait_until_caught_up(origin)
         record = self._logs.get_record(origin)
         await self._logs.wait_until_durable(origin)
@@ -162,12 +173,16 @@ class WitnessService:
             raise NotFoundError("the witness has not cosigned this log")
         return Response(200, record.cosigned.encode(), _TEXT_HEADERS)
 
-    async def _add_roster(self, message: messages.AddRoster, _request: Request) -> Empty:
+    async def _add_roster(self, message: messages.AddRoster, request: Request) -> Empty:
         chain = self._logs.add_chain(message.roster_notes)
         await self._logs.wait_until_durable(chain.roster.origin)
+        await self._wait_for_turn(chain.roster.origin, "roster", len(request.body))
         return Empty()
 
-    async def _report_log(self, query: messages.LogQuery, _signer: VerifierKey) -> messages.LogReport:
+    async def _report_log(self, query: messages.LogQuery, signer: VerifierKey) -> messages.LogReport:
+        site = self._logs.sites.get(query.origin)
+        is_replica = site is not None and signer in site.chain.roster.internal_keys
+        await self._wait_for_turn(query.origin, "replica read" if is_replica else "public read")
         await self._logs.wait_until_caught_up(query.origin)
         if query.origin not in self._logs.sites:
             return messages.LogReport(roster_notes=(), checkpoint=None)
@@ -183,6 +198,7 @@ class WitnessService:
     async def _read_known_checkpoints(
         self, query: messages.LogQuery, _request: Request
     ) -> messages.KnownCheckpoints:
+        await self._wait_for_turn(query.origin, "known checkpoints")
         # This never waits for a catch-up, so witnesses that all rebooted cannot wait for one another.
         if query.origin not in self._logs.sites:
             return messages.KnownCheckpoints(roster_notes=(), checkpoints=[])

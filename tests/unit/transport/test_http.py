@@ -246,6 +246,23 @@ def test_overloaded_server_replies_503_and_recovers(organisation, limits):
     uvloop.run(run())
 
 
+def test_incomplete_large_body_gives_way_to_a_small_one(organisation: Organisation) -> None:
+    async def run() -> None:
+        tls, handlers, size_bytes = organisation.issue_client(), Handlers(), 1 << 20
+        context = create_server_context(organisation.issue_server(), require_client_certificate=False)
+        limits = ServerLimits(max_buffered_bytes=size_bytes)
+        async with serve_http("127.0.0.1:0", handlers.router, context, limits) as server:
+            url = f"https://127.0.0.1:{server.port}"
+            header = b"POST /block HTTP/1.1\r\ncontent-length: %d\r\n\r\n" % (size_bytes + 1)
+            slow_request = asyncio.create_task(read_status(tls, url, header + bytes(size_bytes)))
+            await wait_until(lambda: server.buffered_bytes == size_bytes)
+            handlers.is_released.set()
+            assert (await send_internal(tls, url, Request("POST", "/block", b"a"))).status == 200
+            assert await slow_request == 503
+
+    uvloop.run(run())
+
+
 def test_handler_finishes_after_its_client_disconnects(organisation):
     async def run():
         tls = organisation.issue_client()

@@ -14,8 +14,25 @@ from egressgate.transport.messages.witness import READ_KNOWN_CHECKPOINTS, LogQue
 from egressgate.transport.rpc import call_endpoint
 from egressgate.witness.rules import MAX_CONFLICT_COUNT
 from egressgate.witness.store import Conflict
+from tests.simulation.runtime.loop import run_simulation
 from tests.support.site_log import START_TIME_SECONDS, WITNESS_KEYS, derive_key
 from tests.unit.witness.fleet import WITNESS_URLS, Fleet, SubmittingLog, wait_until, with_fleet
+
+
+def test_replayed_checkpoints_wait_and_new_ones_do_not() -> None:
+    async def run() -> None:
+        fleet, log, loop = Fleet(), SubmittingLog(), asyncio.get_running_loop()
+        for index in range(4):
+            await fleet.start_witness(index)
+        await fleet.cosign_tree(log, [0], 0, 3)
+        replay, start_time = log.build_submission(3, 3), loop.time()
+        replays = [asyncio.create_task(fleet.submit_checkpoint(0, replay)) for _ in range(300)]
+        await wait_until(replays[0].done)
+        assert (await fleet.submit_checkpoint(0, log.build_submission(3, 7))).status == 200
+        assert loop.time() - start_time < 0.01 and not replays[-1].done()  # The clock is virtual.
+        assert {response.status for response in await asyncio.gather(*replays)} == {200}
+
+    run_simulation(run())
 
 
 async def read_conflicts(fleet: Fleet, origin: str) -> list[Conflict]:

@@ -5,11 +5,20 @@ All are signed: the audience is `Mirror.shard` and the reply key is `Mirror.key`
 and the one that it stores, and authorizes the signer against the result.
 """
 
+from typing import Annotated
+
+import msgspec
+
 from egressgate.ledger.canonical import Count
 from egressgate.ledger.chain import RosterNotes
 from egressgate.ledger.log_state import Leaf
 from egressgate.transport.messages.log import MAX_BATCH_BYTES, MAX_ROSTER_CHAIN_BYTES, Message
 from egressgate.transport.rpc import Endpoint
+
+# A log admits nothing while 16 MiB await the witnesses, and its entries average more than 128 bytes.
+MAX_DELIVERY_LEAF_COUNT = 2**17
+# No valid entry is shorter. The bound keeps the work on a delivery proportional to its size.
+MIN_ENTRY_BYTES = 64
 
 
 class MirrorRequest(Message, frozen=True, kw_only=True):
@@ -31,8 +40,12 @@ class Delivery(MirrorRequest, frozen=True, kw_only=True):
     """
 
     start: Count
-    leaves: list[Leaf]
+    leaves: Annotated[list[Leaf], msgspec.Meta(max_length=MAX_DELIVERY_LEAF_COUNT)]
     checkpoint: bytes
+
+    def __post_init__(self) -> None:
+        if any(len(leaf.entry) < MIN_ENTRY_BYTES for leaf in self.leaves):
+            raise ValueError(f"an entry has fewer than {MIN_ENTRY_BYTES} bytes")
 
 
 class MirrorReadRequest(MirrorRequest, frozen=True, kw_only=True):

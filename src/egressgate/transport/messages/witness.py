@@ -7,7 +7,11 @@ newest roster lists it. The note may hold other witnesses' cosignatures, which i
 checkpoint reached its quorum.
 """
 
-from egressgate.ledger.chain import RosterNotes
+from typing import Annotated
+
+import msgspec
+
+from egressgate.ledger.chain import MAX_EPOCH_COUNT, RosterNotes
 from egressgate.transport.messages.log import MAX_ROSTER_CHAIN_BYTES, Empty, Message
 from egressgate.transport.rpc import Endpoint
 
@@ -16,7 +20,7 @@ ROSTER_EPOCH_HEADER = "egressgate-roster-epoch"
 
 
 class AddRoster(Message, frozen=True, kw_only=True):
-    roster_notes: RosterNotes
+    roster_notes: Annotated[RosterNotes, msgspec.Meta(max_length=MAX_EPOCH_COUNT)]
 
 
 class LogQuery(Message, frozen=True, kw_only=True):

@@ -1,0 +1,188 @@
+"""The vendor's services decode no large body for an unauthorised signer, and limit each site to its share."""
+
+import asyncio
+import contextlib
+import tracemalloc
+from collections.abc import Awaitable, Callable
+from typing import Any
+
+import msgspec
+from msgspec.structs import replace
+
+from egressgate.errors import AuthorizationError, EgressGateError, FormatError, InputError, UnavailableError
+from egressgate.ledger.chain import verify_chain
+from egressgate.tlog.keys import KeyType, SigningKey
+from egressgate.transport import fair_share
+from egressgate.transport.environment import Request, Response
+from egressgate.transport.error_body import decode_error
+from egressgate.transport.messages import model_log, shard, witness
+from egressgate.transport.rpc import Endpoint
+from egressgate.transport.signed import Credentials, sign_request
+from tests.simulation.runtime.host import Host
+from tests.support.site_log import SHARD_KEY, WITNESS_KEYS, SiteLogBuilder, derive_key
+from tests.unit.aggregator.vendor import SimulatedVendor, build_delivery, change_enrolment, simulate_vendor
+
+UNKNOWN_KEY = derive_key("unknown", KeyType.COSIGNATURE)
+FLOOD_SECONDS = 2.0
+MAX_FLOOD_REPLY_COUNT = (FLOOD_SECONDS + fair_share.MAX_CREDIT_SECONDS) / fair_share.REQUEST_COST_SECONDS + 1
+
+SendRequest = Callable[[], Awaitable[Response]]
+
+
+def prepare_request(
+    vendor: SimulatedVendor,
+    host: Host[Any],
+    audience: str,
+    endpoint: Endpoint[Any, Any],
+    body: bytes,
+    key: SigningKey,
+    content_type: str = "application/msgpack",
+) -> SendRequest:
+    request = Request("POST", endpoint.path, body, {"content-type": content_type})
+    request, _ = sign_request(request, Credentials(key, audience, SHARD_KEY.verifier, vendor.world.random))
+    client = vendor.world.create_client("client")
+    return lambda: client.send_request(host.url, request, 30)
+
+
+def prepare_delivery(vendor: SimulatedVendor, body: bytes, key: SigningKey, **options: str) -> SendRequest:
+    leader = vendor.find_leader(vendor.shards[0])
+    return prepare_request(vendor, leader, "shard-0", shard.DELIVER, body, key, **options)
+
+
+def encode_delivery(site: SiteLogBuilder, **changes: object) -> bytes:
+    return msgspec.msgpack.encode(msgspec.structs.asdict(build_delivery(site)) | changes)
+
+
+async def measure_refusal(send_request: SendRequest) -> tuple[EgressGateError, int]:
+    """Return the server's error, and the peak of the memory that it allocated."""
+    tracemalloc.start()
+    try:
+        return decode_error(await send_request()), tracemalloc.get_traced_memory()[1]
+    finally:
+        tracemalloc.stop()
+
+
+@simulate_vendor()
+async def test_oversized_arrays_are_refused_without_being_built(vendor: SimulatedVendor) -> None:
+    site = vendor.sites[0]
+    empty_leaves = [(b"", b"")] * 1_000_000
+    for changes, key, expected_type in [
+        ({"leaves": empty_leaves}, UNKNOWN_KEY, AuthorizationError),
+        ({"roster_notes": [""] * 1_000_000}, UNKNOWN_KEY, FormatError),
+        ({"leaves": empty_leaves}, site.replica_keys[0], FormatError),
+    ]:
+        body = encode_delivery(site, **changes)
+        error, peak_bytes = await measure_refusal(prepare_delivery(vendor, body, key))
+        assert type(error) is expected_type
+        assert peak_bytes < 4 * len(body)  # Decoded, the leaves take eleven times their size.
+        await asyncio.sleep(5)
+    assert (await vendor.deliver_log(site)).size == len(site.leaves)
+
+
+@simulate_vendor()
+async def test_other_encodings_of_too_many_leaves_are_refused(vendor: SimulatedVendor) -> None:
+    site = vendor.sites[0]
+    key, fields = site.replica_keys[0], msgspec.structs.asdict(build_delivery(site))
+    short_leaves = encode_delivery(site, leaves=[(b"", b"")] * 1000)
+    assert type(decode_error(await prepare_delivery(vendor, short_leaves, key)())) is FormatError
+
+    json_body = msgspec.json.encode(fields | {"leaves": [("", "")] * 1_000_000})
+    response = await prepare_delivery(vendor, json_body, key, content_type="application/json")()
+    assert type(decode_error(response)) is InputError
+
+    repeated_field = msgspec.msgpack.encode({"leaves": [(b"", b"")] * 100_000})[1:]
+    body = b"\x86" + repeated_field + encode_delivery(site)[1:]
+    _, peak_bytes = await measure_refusal(prepare_delivery(vendor, body, key))
+    assert peak_bytes < 4 * len(body)
+
+    json_body = msgspec.json.encode(fields)
+    response = await prepare_delivery(vendor, json_body, key, content_type="application/json")()
+    assert msgspec.json.decode(response.body, type=shard.MirrorHead).size == len(site.leaves)
+
+
+@simulate_vendor()
+async def test_new_keys_share_one_account_for_large_bodies(vendor: SimulatedVendor) -> None:
+    site, other_site = vendor.sites
+    await vendor.deliver_log(site)
+    body = encode_delivery(site, checkpoint=bytes(20 << 20))
+    keys = [derive_key("first"), derive_key("second"), site.replica_keys[0]]
+    errors = [decode_error(await prepare_delivery(vendor, body, key)()) for key in keys]
+    assert list(map(type, errors)) == [AuthorizationError, UnavailableError, FormatError]
+    send_first_delivery = prepare_delivery(vendor, encode_delivery(other_site), other_site.replica_keys[0])
+    assert (await send_first_delivery()).status == 200
+
+
+@simulate_vendor()
+async def test_chain_of_another_vendor_is_refused_unverified(vendor: SimulatedVendor) -> None:
+    site = change_enrolment(SiteLogBuilder("foreign", 7), derive_key("other"), mirror=vendor.mirrors[0])
+    add_roster = msgspec.msgpack.encode(witness.AddRoster(roster_notes=site.ledger.roster_notes))
+    for send_request in [
+        prepare_delivery(vendor, encode_delivery(site), site.replica_keys[0]),
+        prepare_request(vendor, vendor.witnesses[0], "", witness.ADD_ROSTER, add_roster, UNKNOWN_KEY),
+    ]:
+        verify_chain.cache_clear()
+        assert type(decode_error(await send_request())) is AuthorizationError
+        assert verify_chain.cache_info().currsize == 0
+
+
+async def check_flood_is_limited(send_flood_request: SendRequest, send_other_request: SendRequest) -> None:
+    """Times are virtual: a round trip takes at most a few milliseconds, and the server's work takes none."""
+    loop, reply_count = asyncio.get_running_loop(), 0
+
+    async def flood_server() -> None:
+        nonlocal reply_count
+        while await send_flood_request():
+            reply_count += 1
+
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(FLOOD_SECONDS), asyncio.TaskGroup() as tasks:
+            for _ in range(40):
+                tasks.create_task(flood_server())
+            while True:
+                await asyncio.sleep(0.2)
+                start_time = loop.time()
+                assert (await send_other_request()).status == 200
+                assert loop.time() - start_time < 0.03
+    assert MAX_FLOOD_REPLY_COUNT / 2 < reply_count <= MAX_FLOOD_REPLY_COUNT
+
+
+@simulate_vendor()
+async def test_shard_limits_a_site_and_an_unauthorised_key(vendor: SimulatedVendor) -> None:
+    site, other_site = vendor.sites
+    await asyncio.gather(*map(vendor.deliver_log, vendor.sites))
+    for key in (site.replica_keys[0], UNKNOWN_KEY):
+        await check_flood_is_limited(
+            prepare_delivery(vendor, encode_delivery(site, leaves=[]), key),
+            prepare_delivery(vendor, encode_delivery(other_site), other_site.replica_keys[0]),
+        )
+
+
+@simulate_vendor()
+async def test_witness_limits_other_readers_but_not_the_sites_replicas(vendor: SimulatedVendor) -> None:
+    site, host = vendor.sites[0], vendor.witnesses[0]
+    add_roster = msgspec.msgpack.encode(witness.AddRoster(roster_notes=site.ledger.roster_notes))
+    await prepare_request(vendor, host, "", witness.ADD_ROSTER, add_roster, UNKNOWN_KEY)()
+    query = msgspec.msgpack.encode(witness.LogQuery(origin=site.ledger.chain.roster.origin))
+    send_flood_request, send_replica_request = (
+        prepare_request(vendor, host, WITNESS_KEYS[0].verifier.name, witness.REPORT_LOG, query, key)
+        for key in (UNKNOWN_KEY, site.replica_keys[0])
+    )
+    assert (await send_replica_request()).status == 200
+    await check_flood_is_limited(send_flood_request, send_replica_request)
+
+
+@simulate_vendor()
+async def test_model_log_limits_a_site(vendor: SimulatedVendor) -> None:
+    request = model_log.LineageRequest(roster_notes=(), start=0, end=1)
+    send_flood_request, send_other_request = (
+        prepare_request(
+            vendor,
+            vendor.model_log[0],
+            vendor.session.model_log.origin,
+            model_log.READ_LINEAGE,
+            msgspec.msgpack.encode(replace(request, roster_notes=site.ledger.roster_notes)),
+            site.auditor_key,
+        )
+        for site in vendor.sites
+    )
+    await check_flood_is_limited(send_flood_request, send_other_request)

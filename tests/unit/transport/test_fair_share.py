@@ -1,0 +1,60 @@
+"""A client that exceeds its share waits or is refused, and no other client is affected."""
+
+import asyncio
+import contextlib
+import random
+
+import pytest
+
+from egressgate.errors import UnavailableError
+from egressgate.transport import fair_share
+from egressgate.transport.fair_share import FairShare
+from tests.simulation.runtime.loop import run_simulation
+
+DURATION_SECONDS = 5.0
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_flood_gets_its_share_and_another_client_never_waits(seed: int) -> None:
+    generator = random.Random(seed)
+    connection_count = generator.choice([1, 30, 1000])
+    max_size_bytes = generator.choice([0, 2**16, 2**20])
+    admitted_sizes: list[int] = []
+
+    async def flood_server(share: FairShare) -> None:
+        while True:
+            size_bytes = generator.randint(0, max_size_bytes)
+            try:
+                await share.wait_for_turn("busy", size_bytes)
+                admitted_sizes.append(size_bytes)
+            except UnavailableError:
+                await asyncio.sleep(0.5)
+
+    async def run() -> None:
+        share, loop = FairShare(), asyncio.get_running_loop()
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(DURATION_SECONDS), asyncio.TaskGroup() as tasks:
+                for _ in range(connection_count):
+                    tasks.create_task(flood_server(share))
+                while True:
+                    await asyncio.sleep(0.1)
+                    start_time = loop.time()
+                    await share.wait_for_turn("quiet", 2**20)
+                    assert loop.time() == start_time
+
+    run_simulation(run())
+    cost_seconds = len(admitted_sizes) * fair_share.REQUEST_COST_SECONDS
+    cost_seconds += sum(admitted_sizes) / fair_share.BYTES_PER_SECOND
+    assert cost_seconds == pytest.approx(DURATION_SECONDS + fair_share.MAX_CREDIT_SECONDS, abs=0.1)
+
+
+def test_request_of_any_size_is_admitted_and_its_debt_ends() -> None:
+    async def run() -> None:
+        share = FairShare()
+        await share.wait_for_turn("site", 62 << 20)
+        with pytest.raises(UnavailableError, match="share"):
+            await share.wait_for_turn("site", 62 << 20)
+        await asyncio.sleep(4)
+        assert share.get_debt_seconds("site") == 0
+
+    run_simulation(run())
