@@ -23,6 +23,9 @@ SERIALS_FILE_NAME = "replica-serials.json"
 
 logger = logging.getLogger(__name__)
 
+# What could not be written to each file. `releaser serve` has a new client for each attempt.
+_unstored_serials: dict[Path, tuple[int, ...]] = {}
+
 
 class _FileHeader(msgspec.Struct, frozen=True, kw_only=True):
     format: int
@@ -49,7 +52,9 @@ class ReplicaSerials:
 
     def __init__(self, path: Path | None = None) -> None:
         self._path = path
-        self._minimum_serials = () if path is None else _read_serials(path)
+        self._minimum_serials: tuple[int, ...] = ()
+        if path is not None:
+            self._minimum_serials = _select_highest(_read_serials(path), _unstored_serials.get(path, ()))
 
     def add_roster(self, roster: Roster) -> None:
         """Raise the minimums to those of `roster`, which the caller has verified."""
@@ -80,7 +85,8 @@ class ReplicaSerials:
             self._minimum_serials = _select_highest(self._minimum_serials, _read_serials(path))
             write_file(path, msgspec.json.encode(_SerialsFile(minimum_serials=self._minimum_serials)) + b"\n")
         except OSError as error:
-            # This process enforces the serials regardless, and a read-only directory must not stop releases.
+            # A read-only directory must not stop releases.
+            _unstored_serials[path] = _select_highest(self._minimum_serials, _unstored_serials.get(path, ()))
             logger.warning(
                 "cannot store a replica's replacement in %s: %s; copy that file from the administrator's "
                 "directory",

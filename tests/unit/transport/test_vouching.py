@@ -274,3 +274,4 @@ def test_read_only_directory_warns_and_serials_still_apply(
         serials.add_roster(verify_chain(CHAINS[1]).roster)
     assert "Read-only file system" in caplog.text
     assert not serials.is_current(OLD_IDENTITY)
+    assert not ReplicaSerials(tmp_path / "serials.json").is_current(OLD_IDENTITY)
