@@ -1,5 +1,7 @@
 """The native accumulator; its source is in native/. Invalid arguments raise ValueError or TypeError."""
 
+import pyarrow as pa
+
 from egressgate.releaser.layout import Condition
 from egressgate.releaser.rows import Labels, Rows
 
@@ -8,6 +10,16 @@ _Query = tuple[str, int, int, float, tuple[int, ...]]
 
 def hash_keys(keys: Rows, /) -> bytes:
     """Return a 64-bit hash of each row, under a key that is random for each process."""
+
+def fold_labels(
+    labels: Rows, fold_table: bytes, elements: pa.Buffer, offsets: pa.Buffer, is_irregular: pa.Buffer, /
+) -> int:
+    """Write the FoldedKeys of unit_keys.h to the three buffers, and return a FoldResult."""
+
+def find_irregular_row(
+    data: bytes, offset: int, delimiter: bytes, field_count: int, header: bytes, max_row_size_bytes: int, /
+) -> tuple[int, int, int, int, bytes]:
+    """Return the status, start, end, line count and prefix of the ScannedRow of row_scan.h."""
 
 class Kernel:
     """The sums of one shard of the units. Methods release the GIL; calls on one kernel must not overlap."""
@@ -25,11 +37,15 @@ class Kernel:
         self,
         units: Rows,
         unit_hashes: bytes,
+        spelling_hashes: bytes,
         labels: tuple[Labels, ...],
         numbers: tuple[tuple[Rows, ...], ...],
         /,
     ) -> None:
         """Add the rows to their units' sums. The arguments are the fields of an EncodedBatch."""
+
+    def count_ambiguous_units(self) -> int:
+        """Return the number of units whose rows differ in spelling hash. They contribute nothing."""
 
     def clip_and_sum(self) -> bytes:
         """Return int64 values in native byte order.

@@ -51,7 +51,7 @@ class Accumulator:
 
     def add_batch(self, batch: EncodedBatch) -> None:
         """Add `batch`, or queue it. A queued batch that fails makes a later call raise."""
-        arguments = (batch.units, batch.unit_hashes, batch.labels, batch.numbers)
+        arguments = (*batch.units, batch.labels, batch.numbers)
         with _explain_memory_error():
             if not self._executors:
                 self._kernels[0].add_batch(*arguments)
@@ -78,6 +78,10 @@ class Accumulator:
             results[query.name] = (encode_grid_values(values[start:end]), diagnostics)
             start = end + _COUNTER_COUNT
         return results
+
+    def count_ambiguous_units(self) -> int:
+        """Call this after `clip_and_sum`, which waits for the queued batches."""
+        return sum(kernel.count_ambiguous_units() for kernel in self._kernels)
 
     def _sum_shards(self) -> list[int]:
         if not self._executors:

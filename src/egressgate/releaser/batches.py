@@ -1,57 +1,61 @@
 """The form in which rows reach the accumulator, whatever file they came from."""
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
 import pyarrow as pa
 
-from egressgate.releaser._kernel import hash_keys
-from egressgate.releaser.keys import encode_labels, encode_units
+from egressgate.releaser.causes import Finding
+from egressgate.releaser.keys import encode_labels
 from egressgate.releaser.layout import Layout, ValueColumn
 from egressgate.releaser.numbers import encode_numbers
 from egressgate.releaser.rows import Labels, Rows
+from egressgate.releaser.units import Units, encode_units
 
 
 class EncodedBatch(NamedTuple):
-    """`labels` and `numbers` follow the layout's columns. `missing_names` lists those that the rows lack."""
+    """`labels` and `numbers` follow the layout's columns."""
 
-    units: Rows
-    unit_hashes: bytes
+    units: Units
     labels: tuple[Labels, ...]
     numbers: tuple[tuple[Rows, ...], ...]  # Each column is consecutive chunks of rows.
-    missing_names: frozenset[str]
+    findings: list[Finding]
 
     @property
     def size_bytes(self) -> int:
         return (
-            self.units.size_bytes
-            + len(self.unit_hashes)
+            self.units.keys.size_bytes
+            + len(self.units.key_hashes)
             + sum(labels.indexes.nbytes for labels in self.labels)
             + sum(chunk.size_bytes for chunks in self.numbers for chunk in chunks)
         )
 
 
 def encode_batch(
-    row_count: int, columns: Mapping[str, pa.Array | list[pa.Array]], layout: Layout
+    columns: Mapping[str, pa.Array | list[pa.Array]],
+    layout: Layout,
+    reader_findings: Iterable[Finding] = (),
+    has_typed_nulls: bool = True,
 ) -> EncodedBatch:
-    """Encode `columns`, by normalized name. One of `layout.vector_only_names` may be a list of chunks."""
-    missing_names = frozenset(layout.column_names).difference(columns)
-    if missing_names:
-        columns = {**columns, **dict.fromkeys(missing_names, pa.nulls(row_count))}
-    units = encode_units(columns[layout.unit_column], layout.unit_column)
+    """Encode `columns`, by normalized name. One of `layout.vector_only_names` may be a list of chunks.
+
+    Only a column's type can make this raise. How a cell is read never depends on other cells.
+    """
+    findings = list(reader_findings)
+
+    def encode_chunks(column: ValueColumn) -> tuple[Rows, ...]:
+        cells = columns[column.name]
+        chunks = cells if isinstance(cells, list) else [cells]
+        return tuple(encode_numbers(chunk, column, findings) for chunk in chunks)
+
     return EncodedBatch(
-        units=units,
-        unit_hashes=hash_keys(units),
+        units=encode_units(columns[layout.unit_column], layout, findings, has_typed_nulls),
         labels=tuple(encode_labels(columns[column.name], column) for column in layout.label_columns),
-        numbers=tuple(_encode_chunks(columns[column.name], column) for column in layout.value_columns),
-        missing_names=missing_names,
+        numbers=tuple(map(encode_chunks, layout.value_columns)),
+        findings=findings,
     )
 
 
-def _encode_chunks(cells: pa.Array | list[pa.Array], column: ValueColumn) -> tuple[Rows, ...]:
-    return tuple(encode_numbers(chunk, column) for chunk in (cells if isinstance(cells, list) else [cells]))
-
-
-def encode_record_batch(batch: pa.RecordBatch, layout: Layout) -> EncodedBatch:
-    """Encode a batch that has the columns of `layout.column_names`, in that order."""
-    return encode_batch(batch.num_rows, dict(zip(layout.column_names, batch.columns, strict=True)), layout)
+def encode_findings(findings: Iterable[Finding], layout: Layout) -> EncodedBatch:
+    """Return a batch with no rows."""
+    return encode_batch(dict.fromkeys(layout.column_names, pa.nulls(0)), layout, findings)

@@ -50,12 +50,10 @@ class Cause(Enum):
     BACKSLASH_QUOTE = (
         'a quote is escaped with a backslash; double it instead, which in Spark is option("escape", \'"\')'
     )
-    QUOTED_ROWS = (
-        "a quoted field spans lines that are also complete rows, so its quotes may be stray; remove the "
-        "quotes or the line breaks, or use another format"
-    )
     INVALID_ENCODING = "some text is not UTF-8, or has a NUL or replacement character; save it as UTF-8"
-    OVERSIZED_ROW = f"a row is longer than the limit of {MAX_ROW_SIZE_BYTES // 2**20} MiB"
+    OVERSIZED_ROW = (
+        f"a row is longer than the limit of {MAX_ROW_SIZE_BYTES // 2**20} MiB, or a quote is not closed"
+    )
 
 
 class Finding(NamedTuple):

@@ -1,35 +1,17 @@
-"""Converts the privacy-unit column and label columns of any physical type to one canonical form.
+"""Converts unit and label columns of any physical type to text, and labels to codes."""
 
-A unit's key is its text, so the integer 7 in one file and `7` in a CSV file are one unit. Treating them as
-two would let one contract contribute twice the clipping bound.
-"""
-
-import math
+import datetime
 import struct
-from decimal import Decimal
 
 import pyarrow as pa
 
 from egressgate.errors import InputError
 from egressgate.releaser.layout import NULL_CODE, LabelColumn
-from egressgate.releaser.rows import TEXT_OFFSET_TYPES, Labels, Rows, view_texts, view_values
+from egressgate.releaser.rows import TEXT_OFFSET_TYPES, Labels, view_values
+from egressgate.releaser.unit_text import EPOCH, format_cell, format_timestamp
 
-
-def format_key(cell: object) -> bytes | None:
-    """Return the canonical text of one cell. NaN is null, and an integral number has no fraction."""
-    if cell is None or isinstance(cell, bytes):
-        return cell
-    if isinstance(cell, float | Decimal):
-        if math.isnan(cell):
-            return None
-        if math.isfinite(cell) and cell == int(cell):
-            cell = int(cell)
-    return str(cell).lower().encode() if isinstance(cell, bool) else str(cell).encode()
-
-
-def encode_units(array: pa.Array, name: str) -> Rows:
-    """Return the unit keys as rows of bytes."""
-    return view_texts(_convert_to_text(array, name))
+_NANOSECONDS_BY_UNIT = {"s": 10**9, "ms": 10**6, "us": 10**3, "ns": 1}
+_NANOSECONDS_BY_DATE_TYPE = {pa.date32(): 86_400 * 10**9, pa.date64(): 10**6}
 
 
 def encode_labels(array: pa.Array, column: LabelColumn) -> Labels:
@@ -37,7 +19,7 @@ def encode_labels(array: pa.Array, column: LabelColumn) -> Labels:
         array = array.dictionary_decode()
     if not pa.types.is_dictionary(array.type):
         if not pa.types.is_integer(array.type) and not pa.types.is_boolean(array.type):
-            array = _convert_to_text(array, column.name)
+            array = convert_to_text(array, column.name)
         array = array.dictionary_encode()
     codes = [
         NULL_CODE if key is None else column.get_code(key.decode(errors="replace"))
@@ -50,14 +32,14 @@ def encode_labels(array: pa.Array, column: LabelColumn) -> Labels:
     return Labels(view_values(indexes), memoryview(struct.pack(f"{len(codes)}i", *codes)).cast("i"))
 
 
-def _convert_to_text(array: pa.Array, name: str) -> pa.Array:
-    """Return the canonical text of each cell, in one of the types of TEXT_OFFSET_TYPES."""
+def convert_to_text(array: pa.Array, name: str) -> pa.Array:
+    """Return the text of each cell, in one of the types of TEXT_OFFSET_TYPES. It may not be UTF-8."""
     if array.type in TEXT_OFFSET_TYPES:
         return array
     if pa.types.is_dictionary(array.type):
         if len(array.dictionary) > len(array):
-            return _convert_to_text(array.dictionary_decode(), name)
-        return _convert_to_text(array.dictionary, name).take(array.indices)
+            return convert_to_text(array.dictionary_decode(), name)
+        return convert_to_text(array.dictionary, name).take(array.indices)
     if pa.types.is_integer(array.type):
         return array.cast(pa.large_string())
     if array.type in (pa.string_view(), pa.binary_view()):
@@ -65,7 +47,39 @@ def _convert_to_text(array: pa.Array, name: str) -> pa.Array:
     return pa.array(_format_cells(array, name), pa.large_binary())
 
 
+def is_counted_time(data_type: pa.DataType) -> bool:
+    """Return whether a value is one integer count of a time unit."""
+    return bool(pa.types.is_temporal(data_type)) and not pa.types.is_interval(data_type)
+
+
 def _format_cells(array: pa.Array, name: str) -> list[bytes | None]:
+    """No value makes this fail, although `to_pylist` rejects invalid UTF-8 and many times."""
+    if isinstance(array, pa.ExtensionArray) and array.type not in (pa.uuid(), pa.bool8()):
+        return _format_cells(array.storage, name)
+    if pa.types.is_dictionary(array.type):
+        return _format_cells(array.dictionary_decode(), name)
     if pa.types.is_nested(array.type):
         raise InputError(f"column {name!r} has type {array.type}; a unit or label must be a single value")
-    return list(map(format_key, array.to_pylist()))
+    if is_counted_time(array.type):
+        counts = array.view(pa.int32() if array.type.bit_width == 32 else pa.int64()).to_pylist()
+        return [None if count is None else _format_time(count, array.type) for count in counts]
+    if array.type in (pa.string(), pa.large_string(), pa.string_view()):
+        array = array.view(pa.binary()) if array.type == pa.string() else array.cast(pa.large_binary())
+    return list(map(format_cell, array.to_pylist()))
+
+
+def _format_time(count: int, data_type: pa.DataType) -> bytes | None:
+    nanoseconds = count * (_NANOSECONDS_BY_DATE_TYPE.get(data_type) or _NANOSECONDS_BY_UNIT[data_type.unit])
+    microseconds, nanosecond = divmod(nanoseconds, 1000)
+    try:
+        duration = datetime.timedelta(microseconds=microseconds)
+        if pa.types.is_timestamp(data_type):
+            epoch = EPOCH.replace(tzinfo=datetime.UTC) if data_type.tz else EPOCH
+            return format_timestamp(epoch + duration, nanosecond)
+        if pa.types.is_date(data_type):
+            return format_cell((EPOCH + duration).date())
+        if not nanosecond:
+            return format_cell((EPOCH + duration).time() if pa.types.is_time(data_type) else duration)
+    except OverflowError:
+        pass
+    return b"%d ns" % nanoseconds  # No Python type holds this value.

@@ -7,6 +7,7 @@ from functools import lru_cache
 from typing import NamedTuple
 
 from egressgate.privacy.plan import Label, Query, decode_plan, normalize_label
+from egressgate.releaser.options import UnitMatching
 
 # Every cell of a label column maps to one code. The plan's labels take the codes from FIRST_LABEL_CODE.
 NULL_CODE, UNLISTED_CODE, FIRST_LABEL_CODE = 0, 1, 2
@@ -68,6 +69,7 @@ class FilterGroup:
 class Layout:
     queries: tuple[Query, ...]
     unit_column: str
+    unit_matching: UnitMatching | None
     label_columns: tuple[LabelColumn, ...]
     value_columns: tuple[ValueColumn, ...]
     groups: tuple[FilterGroup, ...]
@@ -77,7 +79,9 @@ class Layout:
 
 
 @lru_cache(maxsize=64)
-def compile_layout(encoded_plan: bytes, query_names: frozenset[str]) -> Layout:
+def compile_layout(
+    encoded_plan: bytes, query_names: frozenset[str], unit_matching: UnitMatching | None = None
+) -> Layout:
     """Compile the named queries, or all if there are none. Raises NotFoundError for an unknown name."""
     plan = decode_plan(encoded_plan)
     for name in sorted(query_names):
@@ -111,6 +115,7 @@ def compile_layout(encoded_plan: bytes, query_names: frozenset[str]) -> Layout:
     return Layout(
         queries=queries,
         unit_column=unit_column,
+        unit_matching=unit_matching,
         label_columns=label_columns,
         value_columns=tuple(value_widths),
         groups=tuple(FilterGroup(key, tuple(members)) for key, members in queries_by_filter.items()),

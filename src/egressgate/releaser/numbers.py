@@ -6,6 +6,7 @@ from bisect import bisect_right
 import pyarrow as pa
 
 from egressgate.errors import InputError
+from egressgate.releaser.causes import Finding
 from egressgate.releaser.layout import ValueColumn
 from egressgate.releaser.results import RowStatus
 from egressgate.releaser.rows import FORMAT_CODES, Rows, build_statuses, view_values
@@ -13,7 +14,7 @@ from egressgate.releaser.rows import FORMAT_CODES, Rows, build_statuses, view_va
 _TEXT_TYPES = frozenset((pa.string(), pa.large_string(), pa.string_view()))
 
 
-def encode_numbers(array: pa.Array, column: ValueColumn) -> Rows:
+def encode_numbers(array: pa.Array, column: ValueColumn, findings: list[Finding]) -> Rows:
     """Return rows of a type in FORMAT_CODES. A scalar is a row of length 1, and a null element is NaN."""
     array = _unwrap_array(array)
     statuses = build_statuses(array)
@@ -26,7 +27,7 @@ def encode_numbers(array: pa.Array, column: ValueColumn) -> Rows:
         elements = elements.cast(pa.large_string())
         if column.is_vector and array.type in _TEXT_TYPES:
             elements, offsets = _flatten_rows(split_vectors(elements))
-        elements, causes = parse_numbers(elements, column.name)
+        elements, causes = parse_numbers(elements, column.name, findings)
         if causes:
             statuses = _record_causes(bytearray(statuses or len(array)), offsets, causes)
     if elements.type not in FORMAT_CODES:
@@ -39,7 +40,10 @@ def encode_numbers(array: pa.Array, column: ValueColumn) -> Rows:
 def _record_causes(statuses: bytearray, offsets: memoryview | int, causes: dict[int, RowStatus]) -> bytes:
     """Give each row the cause of its last element in `causes`, whose keys are ascending element indexes."""
     for index, cause in causes.items():
-        statuses[index // offsets if isinstance(offsets, int) else bisect_right(offsets, index) - 1] = cause
+        row = index // offsets if isinstance(offsets, int) else bisect_right(offsets, index) - 1
+        length = offsets if isinstance(offsets, int) else offsets[row + 1] - offsets[row]
+        # As in a typed list, a null element makes a vector non-finite.
+        statuses[row] = RowStatus.NON_FINITE if cause == RowStatus.NULL_VALUE and length > 1 else cause
     return bytes(statuses)
 
 

@@ -1,7 +1,9 @@
 """How a pass reads its outcome files. This module imports no reader, so configuration can use it."""
 
 from dataclasses import dataclass
-from typing import Literal
+from typing import Literal, get_args
+
+from egressgate.errors import InputError
 
 UnitMatching = Literal["exact", "normalized"]
 
@@ -15,6 +17,10 @@ class ReadOptions:
 
     is_unattended: bool = False
     unit_matching: UnitMatching | None = None
+
+    def __post_init__(self) -> None:
+        if self.unit_matching not in (None, *get_args(UnitMatching)):
+            raise InputError(f'unit_matching must be "exact" or "normalized", not {self.unit_matching!r}')
 
 
 DEFAULT_READ_OPTIONS = ReadOptions()

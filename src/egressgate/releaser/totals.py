@@ -20,8 +20,8 @@ from egressgate.releaser.layout import Layout, compile_layout
 from egressgate.releaser.options import DEFAULT_READ_OPTIONS, ReadOptions, UnitMatching
 from egressgate.releaser.read_ahead import read_ahead
 from egressgate.releaser.readers import arrow, delimited, json_lines, parquet
-from egressgate.releaser.readers.base import Segment
-from egressgate.releaser.results import Diagnostics, RowStatus, Totals
+from egressgate.releaser.readers.base import DamagedFileError, Segment
+from egressgate.releaser.results import Diagnostics, QueryDiagnostics, RowStatus, Totals
 from egressgate.releaser.workers import Workers
 
 _SEGMENT_LISTERS: dict[FileFormat, Callable[[OutcomeFile, Layout], list[Segment]]] = {
@@ -83,7 +83,7 @@ def compute_file_totals(
     options: ReadOptions = DEFAULT_READ_OPTIONS,
 ) -> Totals:
     """Like `compute_totals`, for files that are already listed. No files is a table with no rows."""
-    layout = compile_layout(encoded_plan, frozenset(query_names))
+    layout = compile_layout(encoded_plan, frozenset(query_names), options.unit_matching)
     segments: list[tuple[OutcomeFile, Segment]] = []
     for file in files:
         with _attribute_errors(file):
@@ -94,22 +94,20 @@ def compute_file_totals(
     # Batches arrive in file order, so each unit's rows are added in the same order in every run.
     row_count = null_unit_row_count = 0
     causes = CauseCounter(options.is_unattended)
-    missing_names = set(layout.column_names)
     with (
         closing(Accumulator(layout, shard_count=max(1, thread_count))) as accumulator,
         closing(_read_segments(segments, layout, thread_count)) as batches,
     ):
-        for batch in batches:
+        for file, batch in batches:
             if cancellation is not None and cancellation.is_set():
                 raise UnavailableError("reading was cancelled")
+            causes.add_findings(batch.findings, file.path)
             accumulator.add_batch(batch)
-            row_count += batch.units.row_count
-            null_unit_row_count += (batch.units.statuses or b"").count(RowStatus.NULL_VALUE)
-            missing_names &= batch.missing_names
-        if row_count and missing_names:
-            causes.add_findings([Finding(Cause.MISSING_KEY, f"missing column {min(missing_names)!r}")])
+            row_count += batch.units.keys.row_count
+            null_unit_row_count += (batch.units.keys.statuses or b"").count(RowStatus.NULL_VALUE)
         results = accumulator.clip_and_sum()
     query_diagnostics = {query.name: results[query.name][1] for query in layout.queries}
+    causes.add_findings(_list_table_findings(layout, accumulator.count_ambiguous_units(), query_diagnostics))
     return Totals(
         payloads={query.name: results[query.name][0] for query in layout.queries},
         diagnostics=Diagnostics(
@@ -124,6 +122,18 @@ def compute_file_totals(
     )
 
 
+def _list_table_findings(
+    layout: Layout, ambiguous_unit_count: int, query_diagnostics: dict[str, QueryDiagnostics]
+) -> Iterator[Finding]:
+    """Yield the causes that only the whole table shows."""
+    if ambiguous_unit_count:
+        yield Finding(Cause.AMBIGUOUS_UNIT, f"column {layout.unit_column!r}", ambiguous_unit_count)
+    for query in layout.queries:
+        diagnostics = query_diagnostics[query.name]
+        if diagnostics.used_row_count == 0 and "not_a_number" in diagnostics.skipped_rows:
+            yield Finding(Cause.NO_READABLE_VALUE, f"query {query.name!r}, column {query.column!r}")
+
+
 def choose_thread_count(files: Sequence[OutcomeFile], segment_count: int) -> int:
     # Small segments are mostly decoded under the GIL, so threads only add contention.
     size_bytes = sum(file.size_bytes for file in files)
@@ -135,16 +145,18 @@ def choose_thread_count(files: Sequence[OutcomeFile], segment_count: int) -> int
 
 def _read_segments(
     segments: list[tuple[OutcomeFile, Segment]], layout: Layout, thread_count: int
-) -> Generator[EncodedBatch, None, None]:
+) -> Generator[tuple[OutcomeFile, EncodedBatch], None, None]:
     if thread_count <= 1:
         for file, segment in segments:
             with _attribute_errors(file):
-                yield from segment(Workers())
+                yield from ((file, batch) for batch in segment(Workers()))
         return
 
-    def produce_batches(file: OutcomeFile, segment: Segment) -> Iterator[tuple[EncodedBatch, int]]:
+    def produce_batches(
+        file: OutcomeFile, segment: Segment
+    ) -> Iterator[tuple[tuple[OutcomeFile, EncodedBatch], int]]:
         with _attribute_errors(file):
-            yield from ((batch, batch.size_bytes) for batch in segment(workers))
+            yield from (((file, batch), batch.size_bytes) for batch in segment(workers))
 
     reader_count = max(1, min(thread_count, len(segments)))
     decoders = ThreadPoolExecutor(thread_count, "decoder")
@@ -158,12 +170,16 @@ def _read_segments(
 
 @contextmanager
 def _attribute_errors(file: OutcomeFile) -> Iterator[None]:
-    """Turn a failure to read `file` into an InputError that names it."""
+    """Turn a failure to read `file` into an InputError that names it and quotes no cell."""
     try:
         yield
     except InputError as error:
         raise InputError(f"{file.path}: {error}") from None
     except UnicodeError:
         raise InputError(f"{file.path}: the file is not UTF-8 text; save it as UTF-8") from None
-    except (OSError, ValueError, ArithmeticError, pa.ArrowException) as error:
+    except (OSError, DamagedFileError, pa.ArrowNotImplementedError) as error:
         raise InputError(f"{file.path}: unreadable {file.format} file: {error}") from None
+    except (ValueError, ArithmeticError, pa.ArrowException) as error:
+        # These messages may quote a value.
+        cause = f"it is truncated, damaged or in another format ({type(error).__name__})"
+        raise InputError(f"{file.path}: unreadable {file.format} file: {cause}") from None

@@ -7,6 +7,7 @@ import re
 import uuid
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager
+from decimal import Decimal
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, BinaryIO
 
@@ -14,11 +15,13 @@ import msgspec
 
 from egressgate.errors import ConflictError, InputError
 from egressgate.releaser.marker import MARKER_FILE_NAME, Marker
+from egressgate.releaser.unit_text import EPOCH, format_cell, format_timestamp, spell_bytes
 
 if TYPE_CHECKING:
     import pyarrow as pa
 
 _PART_NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9_-]{0,127}")
+_JSON_TYPES = frozenset((str, int, float, bool, list, type(None)))
 
 
 class OutcomeWriter:
@@ -38,7 +41,7 @@ class OutcomeWriter:
         path = self._get_part_path(name, ".jsonl")
         encoder = msgspec.json.Encoder(enc_hook=_convert_value)
         with self._publish_file(path) as file:
-            file.writelines(encoder.encode(dict(row)) + b"\n" for row in rows)
+            file.writelines(encoder.encode(_convert_row(row)) + b"\n" for row in rows)
         return path
 
     def write_table(self, table: "pa.Table", name: str | None = None) -> Path:
@@ -94,6 +97,26 @@ def _lock_directory(directory: Path) -> Iterator[int]:
         yield descriptor
     finally:
         os.close(descriptor)
+
+
+def _convert_row(row: Mapping[str, Any]) -> dict[str, Any]:
+    return {key: cell if type(cell) in _JSON_TYPES else _convert_cell(cell) for key, cell in row.items()}
+
+
+def _convert_cell(cell: Any) -> Any:
+    """Spell a cell that JSON has no type for as the readers spell it in a typed column."""
+    if hasattr(cell, "tolist") and not isinstance(cell, memoryview):
+        is_nanosecond_timestamp = getattr(cell, "dtype", None) == "datetime64[ns]"
+        cell = cell.tolist()
+        if is_nanosecond_timestamp and isinstance(cell, int):
+            return spell_bytes(format_timestamp(EPOCH + datetime.timedelta(0, 0, cell // 1000), cell % 1000))
+    if isinstance(cell, bytes | bytearray | memoryview):
+        return spell_bytes(bytes(cell))
+    if isinstance(cell, Decimal | datetime.date | datetime.time | datetime.timedelta):
+        # pandas.NaT is a datetime that differs from itself.
+        text = format_cell(cell) if cell == cell else None
+        return text and spell_bytes(text)
+    return cell
 
 
 def _convert_value(value: Any) -> Any:

@@ -61,7 +61,7 @@ def draw_vectors(data: st.DataObject, cells: list[Any]) -> pa.Array:
 def sum_batches(batches: list[dict[str, pa.Array]]) -> object:
     accumulator = Accumulator(LAYOUT, shard_count=1)
     for columns in batches:
-        accumulator.add_batch(encode_batch(len(columns["unit"]), columns, LAYOUT))
+        accumulator.add_batch(encode_batch(columns, LAYOUT))
     return accumulator.clip_and_sum()
 
 
@@ -94,5 +94,6 @@ def test_sliced_lists_of_dictionary_elements_with_nan_and_null_are_read() -> Non
     """pyarrow cannot concatenate such elements, which flattening around a null row would do."""
     elements = pa.array([7, 7, 1, 2, math.nan, None, 3, 4]).dictionary_encode("encode")
     vectors = pa.ListArray.from_arrays([0, 2, 4, 6, 8], elements, mask=pa.array([False, False, True, False]))
-    columns = {"unit": pa.array(["a"] * 3), "x": pa.array([[1, 2], None, [3, 4]])}
+    columns = dict.fromkeys(("label", "value"), pa.nulls(3))
+    columns |= {"unit": pa.array(["a"] * 3), "x": pa.array([[1, 2], None, [3, 4]])}
     assert sum_batches([columns | {"x": vectors[1:]}]) == sum_batches([columns])

@@ -36,7 +36,7 @@ def test_overwriting_the_file_leaves_a_validated_batch_unchanged(
     path = tmp_path / "outcomes.arrow"
     table = write_table(path, key_type, vector_type)
     layout = compile_layout(encode_plan(PLAN), frozenset())
-    (batch,) = arrow._read_mapped_file(find_outcome_files(path)[0], layout)
+    _, batch = arrow._read_mapped_file(find_outcome_files(path)[0], layout)
     with path.open("r+b") as file:
         file.write(bytes(path.stat().st_size))
     assert batch.to_pydict() == table.to_pydict()

@@ -5,6 +5,7 @@ import csv
 import dataclasses
 import gzip
 import io
+import math
 import threading
 from collections.abc import Callable
 from contextlib import suppress
@@ -19,10 +20,11 @@ from hypothesis import strategies as st
 
 from egressgate.errors import InputError, UnavailableError
 from egressgate.privacy.plan import Query, encode_plan
+from egressgate.releaser.causes import MAX_ROW_SIZE_BYTES
 from egressgate.releaser.files import find_outcome_files
 from egressgate.releaser.layout import ValueColumn
 from egressgate.releaser.numbers import encode_numbers
-from egressgate.releaser.readers.text import MAX_ROW_LENGTH
+from egressgate.releaser.results import RowStatus
 from egressgate.releaser.totals import choose_thread_count, compute_file_totals, compute_totals
 from tests.unit.releaser.outcomes import FORMATS, build_plan, compute_values, write_table
 
@@ -77,6 +79,11 @@ FORMAT_VARIANTS = [
     ("csv", CSV.replace('"[1, 2]"', "[1. 2.]").replace('"[3, 4]"', '"{3,4}"')),
     ("csv", CSV.replace("\n", ",\n")),
     ("csv", CSV + '7,"two\nlines",5" disk,,'),
+    ("csv", CSV.replace("[1, 2]", "[np.float64(1.0), np.int32(2)]")),
+    ("csv", CSV.replace("first", '"Cap" clause').replace('"[3, 4]"', '"[3, 4]" ').replace('"[1, 2]"', "1 2")),
+    ("csv", CSV.replace("7,audit,third", CSV.splitlines()[0] + "\n7.0,audit,third")),
+    ("csv", CSV.replace(",", "\t").replace("\t ", ", ").replace("first", '"one\ttwo\nthree"')),
+    ("jsonl", JSONL.replace("2.25", '"\\u0032.25"') + '{"unit": NaN, "hours": 1, "note": "\\ud83d NaN"}'),
     ("jsonl", JSONL.replace('"7"', "7", 1)),
     ("jsonl", JSONL.replace('"7"', "7.0", 1)),
     ("jsonl", JSONL.replace("2.25", '"2.25"').replace("[3, 4]", '"[3, 4]"')),
@@ -120,7 +127,7 @@ def test_gzip_gives_the_clean_result_unless_truncated(tmp_path: Path, file_forma
         ("a.csv", CSV.replace("1.5", '"1,234.5"').encode(), "digit grouping"),
         ("a.csv", CSV.replace("1.5", "$1.50").encode(), "currency"),
         ("a.csv", CSV.replace("1.5", "\uff11\uff0e\uff15").encode(), "display format"),
-        ("a.csv", CSV.replace("1.5", "1,5").encode(), "row 2 has 6 fields but the header has 5"),
+        ("a.csv", CSV.replace("1.5", "1,5").encode(), "line 2: a row and the header differ in field count"),
         ("a.csv", CSV.encode("cp1252"), "not UTF-8"),
         ("a.csv", CSV.encode("utf-16"), "not UTF-8"),
         ("a.csv", CSV.replace("é", "e").encode("utf-16-le"), "not UTF-8"),
@@ -141,12 +148,12 @@ def test_gzip_gives_the_clean_result_unless_truncated(tmp_path: Path, file_forma
         ("a.jsonl", JSONL.encode("cp1252"), "not UTF-8"),
         ("a.jsonl", JSONL.encode("utf-16"), "not UTF-8"),
         ("a.jsonl", f'{JSONL}{{"unit": "{MARKER}'.encode(), "line 4 is not one JSON object"),
-        ("a.jsonl", JSONL.replace("}\n", "}", 1).encode(), "line 1 is not one JSON object"),
-        ("a.jsonl", JSONL.replace("}\n", "}", 1).replace("4, ", "4,\n").encode(), "line 1 is not one"),
+        ("a.jsonl", JSONL.replace("}\n", "}", 1).encode(), "line 1: a line is not one JSON object"),
+        ("a.jsonl", JSONL.replace("}\n", "}", 1).replace("4, ", "4,\n").encode(), "line 1: a line is not"),
         ("a.jsonl", JSONL.replace('"hours"', '"Hours": 1, "hours"').encode(), "more than one key"),
         ("a.jsonl", JSONL.replace("2.25", '2.25, "Hours": 1').encode(), "more than one key"),
         ("a.json", f"[{JSONL.splitlines()[0]}]".encode(), "not JSON Lines"),
-        ("a.jsonl", b'{"unit": "' + b"x" * 2**23 + b'"}', "longer than"),
+        ("a.jsonl", b'{"unit": "' + b"x" * MAX_ROW_SIZE_BYTES + b'"}', "longer than"),
         ("a.parquet", CSV.encode(), "unreadable parquet file"),
         ("a.arrow", b"", "unreadable arrow file"),
         ("a.parquet.gz", b"", "remove the gzip layer"),
@@ -299,20 +306,22 @@ def test_csv_rows_match_the_standard_library_for_any_block_size(
     columns = {"unit": pa.array(units, pa.string()), "x": [2**index for index in range(len(rows))]}
     plan = build_plan(Query(name="q", kind="sum", column="x", clip_norm=20))
     directory = tmp_path_factory.getbasetemp()
-    expected = compute_totals(plan, write_table(directory / "rows.arrow", columns))
+    expected = compute_totals(plan, write_table(directory / "rows.arrow", columns), unit_matching="exact")
     (directory / "rows.csv").write_bytes(text.encode())
     with mock.patch("egressgate.releaser.readers.text.BLOCK_SIZE_BYTES", block_size_bytes):
-        assert compute_totals(plan, directory / "rows.csv", thread_count=thread_count) == expected
+        assert (
+            compute_totals(plan, directory / "rows.csv", (), thread_count, unit_matching="exact") == expected
+        )
 
 
 def test_unclosed_quote_is_rejected_without_reading_the_rest_of_the_file(tmp_path: Path) -> None:
-    (tmp_path / "a.csv").write_text(CSV + '7,audit,"' + "x\n" * (MAX_ROW_LENGTH // 2 + 2**20) + "\0")
-    with pytest.raises(InputError, match="not closed"):
+    (tmp_path / "a.csv").write_text(CSV + '7,audit,"' + "x\n" * (MAX_ROW_SIZE_BYTES // 2 + 2**20) + "\0")
+    with pytest.raises(InputError, match=r"line 5: a row is longer.*not closed"):
         compute_totals(PLAN, tmp_path)
 
 
 @pytest.mark.parametrize("block_size_bytes", range(1, 60, 7))
-@pytest.mark.parametrize(("file_format", "message"), [("csv", "row 5 has"), ("jsonl", "line 4 is")])
+@pytest.mark.parametrize(("file_format", "message"), [("csv", "line 5: a row"), ("jsonl", "line 4: a line")])
 def test_error_names_the_row_of_the_file_not_of_the_block(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, block_size_bytes: int, file_format: str, message: str
 ) -> None:
@@ -336,12 +345,10 @@ def test_text_that_is_not_a_number_skips_only_its_row(tmp_path: Path) -> None:
 @settings(derandomize=True, max_examples=500, deadline=None)
 @given(st.text('0123456789.eE+-_xinfaINF() \t\v"', max_size=6) | st.floats().map(repr))
 def test_how_a_number_is_parsed_does_not_depend_on_other_rows(text: str) -> None:
-    def parse_first_cell(cells: list[str]) -> float | str | None:
-        try:
-            value = float(encode_numbers(pa.array(cells), ValueColumn("x", is_vector=False)).elements[0])
-        except InputError:
-            return "error"
-        return value if abs(value) < float("inf") else None
+    def parse_first_cell(cells: list[str]) -> float | None:
+        rows = encode_numbers(pa.array(cells), ValueColumn("x", is_vector=False), [])
+        is_skipped = rows.statuses is not None and rows.statuses[0] != RowStatus.USED
+        return None if is_skipped or not math.isfinite(rows.elements[0]) else float(rows.elements[0])
 
     assert parse_first_cell([text]) == parse_first_cell([text, "not a number"])
 
@@ -350,12 +357,6 @@ def test_integer_label_matches_a_column_saved_with_zero_fractions(tmp_path: Path
     plan = build_plan(Query(name="q", kind="histogram", column="x", categories=(1, "2"), clip_norm=1))
     (tmp_path / "a.csv").write_text("unit,x\na,1.0\nb,1\nc,1.5\nd,2.0\ne,\n")
     assert compute_values(plan, tmp_path) == {"q": [2, 0]}
-
-
-def test_json_key_may_be_absent_from_a_whole_file_if_another_file_has_it(tmp_path: Path) -> None:
-    (tmp_path / "a.jsonl").write_text('{"unit": "7"}\n')
-    (tmp_path / "b.jsonl").write_text(JSONL)
-    assert compute_values(PLAN, tmp_path) == EXPECTED
 
 
 @pytest.mark.parametrize("text", ["unit,clause,hours,update", "unit;clause;hours;update\r\n"])

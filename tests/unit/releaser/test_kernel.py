@@ -11,7 +11,13 @@ from egressgate.releaser.rows import Labels, Rows
 UNITS = Rows(2, b"ab", np.array([0, 1, 2]), None)
 NUMBERS = Rows(2, np.array([5.0, np.nan]), np.array([0, 1, 2]), bytes(2))
 LABELS = Labels(np.array([1, 1], np.int32), np.array([0, 2], np.int32))
-BATCH = {"units": UNITS, "hashes": hash_keys(UNITS), "labels": (LABELS,), "numbers": ((NUMBERS,),)}
+BATCH = {
+    "units": UNITS,
+    "hashes": hash_keys(UNITS),
+    "spellings": bytes(16),
+    "labels": (LABELS,),
+    "numbers": ((NUMBERS,),),
+}
 SUM = ("sum", 0, 1, 1.0, ())
 INVALID_TEXTS = [
     UNITS._replace(row_count=3),
@@ -82,6 +88,7 @@ def test_invalid_definition_is_rejected(conditions: tuple, query: tuple) -> None
     [
         *({"units": units} for units in INVALID_TEXTS),
         {"hashes": bytes(15)},
+        {"spellings": bytes(15)},
         {"labels": (LABELS._replace(indexes=np.array([1, 2], np.int32)),)},
         {"labels": (LABELS._replace(indexes=np.array([1, -1], np.int32)),)},
         {"labels": (LABELS._replace(indexes=np.array([1], np.int32)),)},

@@ -41,13 +41,6 @@ def test_rows_are_summed_per_unit_then_clipped(path: Path) -> None:
     assert compute_values(plan, write_table(path, columns)) == expected
 
 
-def test_unit_identifiers_are_compared_exactly(path: Path) -> None:
-    units = ["007", "7", "7.0", "a", "A", " a", "", "NA", "null", None, "7", ""]
-    totals = compute_totals(UNIT_COUNT_PLAN, write_table(path, {"unit": units, "other": range(12)}))
-    assert totals.diagnostics.queries["q"].unit_count == 9
-    assert (totals.diagnostics.row_count, totals.diagnostics.null_unit_row_count) == (12, 1)
-
-
 def test_integer_units_above_2_to_the_53_stay_distinct(path: Path) -> None:
     units = pa.array([2**53, 2**53 + 1, 2**64 - 1, 2**64 - 2, None], pa.uint64())
     assert compute_values(UNIT_COUNT_PLAN, write_table(path, {"unit": units})) == {"q": [4]}

@@ -15,7 +15,7 @@ from hypothesis import strategies as st
 
 from benchmarks import workload
 from egressgate.privacy.accounting import GRID_BOUND
-from egressgate.privacy.payload import decode_values
+from egressgate.privacy.payload import decode_grid_values, decode_values
 from egressgate.privacy.plan import Query
 from egressgate.releaser.totals import compute_totals
 from tests.unit.releaser.outcomes import (
@@ -123,45 +123,11 @@ def test_how_a_json_row_is_read_does_not_depend_on_other_units(
     def compute_lines(lines: list[str]) -> list[int]:
         path = tmp_path_factory.getbasetemp() / "rows.jsonl"
         path.write_text("\n".join(lines))
-        assert compute_totals(plan, path, thread_count=2) == compute_totals(plan, path, thread_count=1)
-        return compute_grid_values(plan, path)
+        totals = compute_totals(plan, path, thread_count=1, is_unattended=True)
+        assert compute_totals(plan, path, thread_count=2, is_unattended=True) == totals
+        return list(decode_grid_values(b"".join(totals.payloads.values())))
 
     assert compute_lines(lines) == np.sum([compute_lines([line]) for line in lines], axis=0).tolist()
-
-
-@pytest.mark.parametrize("first_cell", ["1", '"1"', "true", "1.5", "null"])
-def test_json_cell_is_read_the_same_on_one_thread_and_on_several(tmp_path: Path, first_cell: str) -> None:
-    """Several threads use another parser, with the types of the block's first row."""
-    plan = build_plan(
-        Query(name="c", kind="count", clip_norm=1),
-        Query(name="s", kind="sum", column="s", clip_norm=1e20),
-        Query(name="v", kind="vector_sum", column="v", dimension=1, clip_norm=3),
-        Query(name="h", kind="histogram", column="h", categories=(0, 1, True, "é"), clip_norm=1),
-    )
-    numbers = [
-        "-0",
-        "1",
-        "1.0",
-        "1e0",
-        "1E+2",
-        "0.1",
-        "1e-400",
-        "1e999",
-        "NaN",
-        "-Infinity",
-        str(2**63),
-        str(10**30),
-    ]
-    texts = ['"1"', '"\\u0031"', '"\\u00e9"', '"true"', '"NaN"', '"2027-02-10"', '""']
-    first_row = {"unit": first_cell, "h": first_cell, "other": first_cell, "s": "1", "v": "[1]"}
-    for index, cell in enumerate([*numbers, *texts, "true", "null", "[]", "[1]", "{}"]):
-        for key, text in [*((key, cell) for key in first_row), ("v", f"[{cell}]")]:
-            rows = [first_row, first_row | {key: text}]
-            path = tmp_path / f"{index}-{key}-{len(text)}.jsonl"
-            path.write_text(
-                "".join("{" + ",".join(f'"{k}":{v}' for k, v in row.items()) + "}\n" for row in rows)
-            )
-            assert compute_totals(plan, path, thread_count=2) == compute_totals(plan, path), (key, text)
 
 
 def test_json_units_beyond_64_bits_stay_distinct(tmp_path: Path) -> None:

@@ -18,7 +18,7 @@ enum {
 typedef struct {
     size_t count;
     size_t rows[BLOCK_ROW_COUNT];
-    char **unit_cells[BLOCK_ROW_COUNT];
+    Unit *units[BLOCK_ROW_COUNT];
 } Matches;
 
 /* Rows that pass one group's filter, in ascending order, each with its unit's cell. */
@@ -198,8 +198,18 @@ static void match_rows(Kernel *kernel, const Batch *batch, size_t start, size_t 
     matches->count = match_count;
 }
 
+static void record_spelling(Kernel *kernel, Unit *unit, uint64_t spelling_hash) {
+    if (!unit->has_spelling) {
+        *unit = (Unit){.spelling_hash = spelling_hash, .has_spelling = true};
+    } else if (unit->spelling_hash != spelling_hash && !unit->is_ambiguous) {
+        unit->is_ambiguous = true;
+        kernel->ambiguous_unit_count++;
+    }
+}
+
 /* Step 2: find or create each match's unit. */
-static bool find_units(KeyTable *table, const Batch *batch, Matches *matches) {
+static bool find_units(Kernel *kernel, const Batch *batch, Matches *matches) {
+    KeyTable *table = &kernel->units;
     const UnalignedInt64 *hashes = batch->unit_hashes;
     Rows units = batch->units;
     for (size_t index = 0; index < matches->count; index++)
@@ -213,9 +223,10 @@ static bool find_units(KeyTable *table, const Batch *batch, Matches *matches) {
     }
     for (size_t index = 0; index < matches->count; index++) {
         size_t row = matches->rows[index], offset = get_offset(&units, row);
-        matches->unit_cells[index] = key_table_find_or_insert(
+        matches->units[index] = key_table_find_or_insert(
             table, (uint64_t)hashes[row], units.elements + offset, get_offset(&units, row + 1) - offset);
-        if (matches->unit_cells[index] == NULL) return false;
+        if (matches->units[index] == NULL) return false;
+        record_spelling(kernel, matches->units[index], (uint64_t)batch->spelling_hashes[row]);
     }
     return true;
 }
@@ -226,7 +237,7 @@ static bool add_matches(Kernel *kernel, size_t group_index, const Batch *batch, 
     size_t rows[BLOCK_ROW_COUNT], count = group->match_count;
     char *cells[BLOCK_ROW_COUNT];
     for (size_t index = 0; index < count; index++) {
-        char **cell = &matches->unit_cells[group->match_indexes[index]][group_index];
+        char **cell = &matches->units[group->match_indexes[index]]->cells[group_index];
         if (*cell == NULL) {
             if ((*cell = arena_allocate(&kernel->cells, group->cell_size_bytes)) == NULL) return false;
             *(Group **)*cell = group;
@@ -261,7 +272,7 @@ MULTIVERSIONED bool kernel_add_batch(Kernel *kernel, Batch *batch) {
     for (size_t start = 0, end; start < batch->row_count; start = end) {
         end = start_block(kernel, batch, start);
         match_rows(kernel, batch, start, end, &matches);
-        if (!find_units(&kernel->units, batch, &matches)) return false;
+        if (!find_units(kernel, batch, &matches)) return false;
         for (size_t index = 0; index < kernel->group_count; index++) {
             if (!add_matches(kernel, index, batch, &matches)) return false;
         }

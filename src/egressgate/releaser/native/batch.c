@@ -94,10 +94,10 @@ static Rows *parse_chunks(Views *views, PyObject *objects, size_t row_count) {
 }
 
 bool parse_batch(const Kernel *kernel, PyObject *arguments, Views *views, Batch *batch) {
-    PyObject *units, *hash_bytes, *labels, *numbers;
+    PyObject *units, *hash_bytes, *spelling_bytes, *labels, *numbers;
     size_t label_count = kernel->label_column_count, number_count = kernel->number_column_count;
-    if (!PyArg_ParseTuple(arguments, "OOO!O!", &units, &hash_bytes, &PyTuple_Type, &labels, &PyTuple_Type,
-                          &numbers) ||
+    if (!PyArg_ParseTuple(arguments, "OOOO!O!", &units, &hash_bytes, &spelling_bytes, &PyTuple_Type, &labels,
+                          &PyTuple_Type, &numbers) ||
         !require((size_t)PyTuple_GET_SIZE(labels) == label_count &&
                      (size_t)PyTuple_GET_SIZE(numbers) == number_count,
                  "the batch has the wrong number of columns") ||
@@ -110,6 +110,9 @@ bool parse_batch(const Kernel *kernel, PyObject *arguments, Views *views, Batch 
     const Py_buffer *hashes = acquire_column(views, hash_bytes, "B", batch->row_count * sizeof(int64_t));
     if (hashes == NULL) return false;
     batch->unit_hashes = hashes->buf;
+    hashes = acquire_column(views, spelling_bytes, "B", batch->row_count * sizeof(int64_t));
+    if (hashes == NULL) return false;
+    batch->spelling_hashes = hashes->buf;
     for (size_t index = 0; index < label_count; index++) {
         if (!parse_labels(views, PyTuple_GET_ITEM(labels, index), batch->row_count, &batch->labels[index]))
             return false;

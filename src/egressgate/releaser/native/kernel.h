@@ -88,6 +88,13 @@ typedef struct {
 } LabelColumn;
 
 typedef struct {
+    uint64_t spelling_hash; /* Of the unit's first row. */
+    bool has_spelling;
+    bool is_ambiguous; /* Its rows have several spellings, so it contributes nothing. */
+    char *cells[];     /* Its cell in each group, or NULL. */
+} Unit;
+
+typedef struct {
     Group *groups;
     size_t group_count;
     GroupMask all_groups;
@@ -95,8 +102,9 @@ typedef struct {
     size_t label_column_count;
     size_t number_column_count;
     size_t result_count;
+    size_t ambiguous_unit_count;
     Arena cells;          /* Each is a pointer to its Group, then the state of each query. */
-    KeyTable units;       /* From a unit's key to its cell in each group: char *[group_count]. */
+    KeyTable units;       /* From a unit's key to its Unit. */
     KeyTable sparse_bins; /* From the address of a list head and a bin to its SparseBin. */
     /* Kernels that receive the same batches divide the units between them by hash. */
     size_t shard_index;
@@ -129,6 +137,7 @@ typedef struct {
     size_t row_count;
     Rows units;
     const UnalignedInt64 *unit_hashes;
+    const UnalignedInt64 *spelling_hashes;
     Labels *labels;
     Rows **numbers; /* For each column, consecutive chunks that together cover the batch. */
 } Batch;

@@ -1,5 +1,7 @@
 /* The Python module (see _kernel.pyi). It checks every argument, then runs the kernel without the GIL. */
 #include "batch.h"
+#include "row_scan.h"
+#include "unit_keys.h"
 
 enum { MAX_DENSE_BIN_COUNT = 64, MAX_QUERY_SIZE = 65536, MAX_CODE_COUNT = 1 << 24 };
 
@@ -136,7 +138,7 @@ static bool parse_arguments(KernelObject *self, PyObject *arguments) {
     for (size_t index = 0; index < kernel->group_count; index++) {
         if (!parse_group(self, PyTuple_GET_ITEM(groups, index), index)) return false;
     }
-    if (key_table_initialize(&kernel->units, kernel->group_count * sizeof(char *)) &&
+    if (key_table_initialize(&kernel->units, sizeof(Unit) + kernel->group_count * sizeof(char *)) &&
         key_table_initialize(&kernel->sparse_bins, round_up_to_8(sizeof(SparseBin)))) {
         return true;
     }
@@ -205,6 +207,65 @@ static PyObject *hash_keys(PyObject *Py_UNUSED(module), PyObject *argument) {
     return bytes;
 }
 
+/* fold_labels */
+
+static PyObject *fold_labels(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    PyObject *object, *result = NULL;
+    const char *table;
+    Py_ssize_t table_size_bytes;
+    Py_buffer elements, offsets, flags;
+    if (!PyArg_ParseTuple(arguments, "Oy#w*w*w*", &object, &table, &table_size_bytes, &elements, &offsets,
+                          &flags)) {
+        return NULL;
+    }
+    Views views = {0};
+    Rows labels;
+    if (parse_rows(&views, object, "B", 0, &labels) &&
+        require(table_size_bytes == 0 || table_size_bytes == FOLD_TABLE_SIZE * sizeof(uint16_t),
+                "fold_table has the wrong length")) {
+        FoldedKeys keys = {elements.buf, offsets.buf, flags.buf};
+        FoldResult fold_result = KEYS_UNCHANGED;
+        bool is_valid;
+        Py_BEGIN_ALLOW_THREADS
+        is_valid = is_valid_rows(&labels) && (size_t)flags.len >= labels.end_row &&
+                   (size_t)offsets.len >= (labels.end_row + 1) * sizeof(int64_t) &&
+                   (size_t)elements.len >= get_offset(&labels, labels.end_row) - get_offset(&labels, 0);
+        if (is_valid)
+            fold_result = fold_unit_labels(&labels, table_size_bytes ? (const uint16_t *)table : NULL, keys);
+        Py_END_ALLOW_THREADS
+        if (require(is_valid, "an offset or an output length is out of range"))
+            result = PyLong_FromLong(fold_result);
+    }
+    release_views(&views);
+    PyBuffer_Release(&elements);
+    PyBuffer_Release(&offsets);
+    PyBuffer_Release(&flags);
+    return result;
+}
+
+/* find_irregular_row */
+
+static PyObject *scan_rows(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    PyObject *data;
+    Py_ssize_t offset, field_count, header_size_bytes, max_row_size_bytes;
+    char delimiter;
+    const char *header;
+    if (!PyArg_ParseTuple(arguments, "Sncny#n", &data, &offset, &delimiter, &field_count, &header,
+                          &header_size_bytes, &max_row_size_bytes) ||
+        !require(0 <= offset && offset <= PyBytes_GET_SIZE(data), "offset is out of range")) {
+        return NULL;
+    }
+    Dialect dialect = {delimiter, (size_t)field_count, (size_t)max_row_size_bytes, header,
+                       (size_t)header_size_bytes};
+    const char *text = PyBytes_AS_STRING(data), *end = text + PyBytes_GET_SIZE(data);
+    ScannedRow row;
+    Py_BEGIN_ALLOW_THREADS
+    row = find_irregular_row(&dialect, text + offset, end);
+    Py_END_ALLOW_THREADS
+    return Py_BuildValue("innny", (int)row.status, row.start - text, row.end - text, (Py_ssize_t)row.line_count,
+                         row.prefix);
+}
+
 /* clip_and_sum */
 
 static PyObject *clip_and_sum(PyObject *object, PyObject *Py_UNUSED(argument)) {
@@ -224,7 +285,12 @@ static PyObject *clip_and_sum(PyObject *object, PyObject *Py_UNUSED(argument)) {
     return bytes;
 }
 
+static PyObject *count_ambiguous_units(PyObject *object, PyObject *Py_UNUSED(argument)) {
+    return PyLong_FromSize_t(((KernelObject *)object)->kernel.ambiguous_unit_count);
+}
+
 static PyMethodDef kernel_methods[] = {
+    {"count_ambiguous_units", count_ambiguous_units, METH_NOARGS, NULL},
     {"add_batch", add_batch, METH_VARARGS, NULL},
     {"clip_and_sum", clip_and_sum, METH_NOARGS, NULL},
     {0},
@@ -241,6 +307,8 @@ static PyTypeObject kernel_type = {
 
 static PyMethodDef module_functions[] = {
     {"hash_keys", hash_keys, METH_O, NULL},
+    {"fold_labels", fold_labels, METH_VARARGS, NULL},
+    {"find_irregular_row", scan_rows, METH_VARARGS, NULL},
     {0},
 };
 

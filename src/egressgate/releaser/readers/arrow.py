@@ -8,10 +8,17 @@ from pathlib import Path
 import pyarrow as pa
 
 from egressgate.errors import InputError
-from egressgate.releaser.batches import encode_record_batch
+from egressgate.releaser.batches import EncodedBatch, encode_batch
 from egressgate.releaser.files import OutcomeFile
 from egressgate.releaser.layout import Layout
-from egressgate.releaser.readers.base import Batches, Segment, find_column_indexes, get_batch_row_count
+from egressgate.releaser.readers.base import (
+    Batches,
+    Segment,
+    build_partition_columns,
+    find_column_indexes,
+    get_batch_row_count,
+)
+from egressgate.releaser.readers.validation import validate_structure
 from egressgate.releaser.workers import Workers
 
 _FILE_FORMAT_MAGIC = b"ARROW1"
@@ -25,12 +32,16 @@ def list_segments(file: OutcomeFile, layout: Layout) -> list[Segment]:
 
 def _encode_batches(file: OutcomeFile, layout: Layout, workers: Workers) -> Batches:
     read_file = _read_mapped_file if file.is_local and not file.codec else _read_file
-    return workers.map_items(partial(encode_record_batch, layout=layout), read_file(file, layout))
+
+    def encode_columns(batch: pa.RecordBatch) -> EncodedBatch:
+        return encode_batch(dict(zip(batch.schema.names, batch.columns, strict=True)), layout)
+
+    return workers.map_items(encode_columns, read_file(file, layout))
 
 
 def _read_file(file: OutcomeFile, layout: Layout) -> Iterator[pa.RecordBatch]:
     with file.open_random_access() as source:
-        yield from _read_batches(source, layout)
+        yield from _read_batches(source, file, layout)
 
 
 def _read_mapped_file(file: OutcomeFile, layout: Layout) -> Iterator[pa.RecordBatch]:
@@ -38,21 +49,35 @@ def _read_mapped_file(file: OutcomeFile, layout: Layout) -> Iterator[pa.RecordBa
     with Path(file.path).open("rb") as source:
         mapping = mmap.mmap(source.fileno(), 0, access=mmap.ACCESS_READ)  # It lives as long as any batch.
     resident_size_bytes = 0
-    for batch in _read_batches(pa.BufferReader(mapping), layout):
+    for batch in _read_batches(pa.BufferReader(mapping), file, layout):
         yield batch
-        resident_size_bytes += batch.nbytes
+        resident_size_bytes += sum(_get_row_data(column).nbytes for column in batch.columns)
         if resident_size_bytes > _MAX_RESIDENT_SIZE_BYTES:
             mapping.madvise(mmap.MADV_DONTNEED)  # A page that is still needed is mapped again from the cache.
             resident_size_bytes = 0
 
 
-def _read_batches(source: pa.NativeFile, layout: Layout) -> Iterator[pa.RecordBatch]:
+def _read_batches(source: pa.NativeFile, file: OutcomeFile, layout: Layout) -> Iterator[pa.RecordBatch]:
+    """Yield batches whose column names are normalized."""
     is_file_format = source.read(len(_FILE_FORMAT_MAGIC)) == _FILE_FORMAT_MAGIC
     source.seek(0)
     reader = pa.ipc.open_file(source) if is_file_format else pa.ipc.open_stream(source)
-    indexes = find_column_indexes(reader.schema.names, layout)
+    indexes = find_column_indexes(reader.schema.names, file, layout)
+    # A column's type is judged with or without rows, so that the first row cannot fail the file.
+    yield pa.record_batch(
+        build_partition_columns(file, layout, 0)
+        | {name: pa.nulls(0, reader.schema.field(index).type) for name, index in indexes.items()}
+    )
+    copiers, slice_row_count = {name: _ColumnCopier() for name in indexes}, get_batch_row_count(layout)
     for batch in map(reader.get_batch, range(reader.num_record_batches)) if is_file_format else reader:
-        yield from _split_batch(batch.select(indexes), layout)
+        for name, index in indexes.items():
+            copiers[name].set_column(batch.column(index))
+        for offset in range(0, batch.num_rows, slice_row_count):
+            row_count = min(slice_row_count, batch.num_rows - offset)
+            yield pa.record_batch(
+                build_partition_columns(file, layout, row_count)
+                | {name: copier.copy_rows(offset, row_count) for name, copier in copiers.items()}
+            )
     if not is_file_format:
         _check_end_of_stream(source)
 
@@ -68,36 +93,50 @@ def _check_end_of_stream(source: pa.NativeFile) -> None:
         raise InputError("the Arrow stream has no end marker; it is truncated, or its writer was not closed")
 
 
-def _split_batch(batch: pa.RecordBatch, layout: Layout) -> Iterator[pa.RecordBatch]:
-    """Yield validated slices in private memory.
+class _ColumnCopier:
+    """Returns validated slices of one column, in private memory.
 
     The IPC reader checks neither offsets nor dictionary indexes, and the kernel trusts both. A file's writer
-    can change mapped bytes at any time, so only the validation of a copy stays true.
+    can change mapped bytes at any time, so only the validation of a copy stays true. Batches share a
+    dictionary, which is copied once: a copy for each would take time quadratic in the row count.
     """
-    is_copied_by_slice = [_has_separable_rows(field.type) for field in batch.schema]
-    columns = [
-        column if is_by_slice else _validate_array(column.copy_to(pa.default_cpu_memory_manager()))
-        for column, is_by_slice in zip(batch.columns, is_copied_by_slice, strict=True)
-    ]
-    for column in columns:
+
+    def __init__(self) -> None:
+        self._rows = self._dictionary = self._source_dictionary = pa.nulls(0)
+        self._is_dictionary = self._is_copied_by_slice = False
+
+    def set_column(self, column: pa.Array) -> None:
         column.validate()
-    row_count = get_batch_row_count(layout)
-    for offset in range(0, batch.num_rows, row_count):
-        slices = [column.slice(offset, row_count) for column in columns]
-        arrays = [
-            _validate_array(pa.concat_arrays([rows])) if is_by_slice else rows
-            for rows, is_by_slice in zip(slices, is_copied_by_slice, strict=True)
-        ]
-        yield pa.RecordBatch.from_arrays(arrays, schema=batch.schema)
+        self._is_dictionary = pa.types.is_dictionary(column.type)
+        if self._is_dictionary and _get_identity(column.dictionary) != _get_identity(self._source_dictionary):
+            self._source_dictionary = column.dictionary  # Holding it stops the reuse of its addresses.
+            self._dictionary = _copy_array(column.dictionary)
+        rows = _get_row_data(column)
+        self._is_copied_by_slice = _has_separable_rows(rows.type)
+        self._rows = rows if self._is_copied_by_slice else _copy_array(rows)
+
+    def copy_rows(self, offset: int, row_count: int) -> pa.Array:
+        rows = self._rows.slice(offset, row_count)
+        if self._is_copied_by_slice:
+            rows = validate_structure(pa.concat_arrays([rows]))
+        return pa.DictionaryArray.from_arrays(rows, self._dictionary) if self._is_dictionary else rows
+
+
+def _get_row_data(column: pa.Array) -> pa.Array:
+    return column.indices if pa.types.is_dictionary(column.type) else column
+
+
+def _get_identity(array: pa.Array) -> tuple[object, ...]:
+    buffers = [buffer and (buffer.address, buffer.size) for buffer in array.buffers()]
+    return array.type, array.offset, len(array), buffers
+
+
+def _copy_array(array: pa.Array) -> pa.Array:
+    return validate_structure(array.copy_to(pa.default_cpu_memory_manager()))
 
 
 def _has_separable_rows(data_type: pa.DataType) -> bool:
-    """Return whether copying a slice copies all its data. That of a dictionary or view stays shared."""
+    """Return whether copying a slice copies all its data. That of a view stays shared."""
     if isinstance(data_type, pa.ListType | pa.LargeListType | pa.FixedSizeListType):
         return bool(pa.types.is_primitive(data_type.value_type))
     return pa.types.is_primitive(data_type) or data_type in (pa.string(), pa.large_string())
-
-
-def _validate_array(array: pa.Array) -> pa.Array:
-    array.validate(full=True)
-    return array

@@ -3,32 +3,56 @@
 import difflib
 from collections.abc import Callable, Iterator, Sequence
 
+import pyarrow as pa
+
 from egressgate.errors import InputError
 from egressgate.privacy.plan import normalize_label
 from egressgate.releaser.batches import EncodedBatch
+from egressgate.releaser.files import OutcomeFile
 from egressgate.releaser.layout import Layout
 from egressgate.releaser.workers import Workers
 
 Batches = Iterator[EncodedBatch]
 
-# A range of a file that can be decoded independently of the other ranges.
+# A range of a file that can be decoded independently of the other ranges. Each call reads it again.
 Segment = Callable[[Workers], Batches]
 
 BATCH_VALUE_COUNT = 2**21
+
+
+class DamagedFileError(ValueError):
+    """A reader's own integrity check failed. Unlike the message of a library, this one holds no cell."""
 
 
 def get_batch_row_count(layout: Layout) -> int:
     return max(1, min(32_768, BATCH_VALUE_COUNT // layout.values_per_row))
 
 
-def find_column_indexes(file_column_names: Sequence[str], layout: Layout) -> list[int]:
-    """Return the index in the file of each of `layout.column_names`."""
+def get_partition_values(file: OutcomeFile, layout: Layout) -> dict[str, str | None]:
+    """Return the plan's columns that the file's directories state, by normalized name."""
+    values = {normalize_label(name): value for name, value in file.partition_values.items()}
+    return {name: values[name] for name in layout.column_names if name in values}
+
+
+def build_partition_columns(file: OutcomeFile, layout: Layout, row_count: int) -> dict[str, pa.Array]:
+    values = get_partition_values(file, layout)
+    return {name: pa.repeat(pa.scalar(value, pa.string()), row_count) for name, value in values.items()}
+
+
+def find_column_indexes(
+    file_column_names: Sequence[str], file: OutcomeFile, layout: Layout
+) -> dict[str, int]:
+    """Return the index of each of `layout.column_names` in the file. A partition column may be absent."""
     names = [normalize_label(name) for name in file_column_names]
+    indexes = {name: names.index(name) for name in layout.column_names if name in names}
+    partition_values = get_partition_values(file, layout)
     for name in layout.column_names:
-        if name not in names:
-            similar_names = difflib.get_close_matches(name, set(names) - set(layout.column_names), n=1)
+        if name not in indexes and name not in partition_values:
+            # If no name matches, the names may be the cells of a file that has no header.
+            other_names = set(names) - set(indexes) if indexes or file.format != "csv" else ()
+            similar_names = difflib.get_close_matches(name, other_names, n=1)
             hint = f" (the closest is {similar_names[0]!r})" if similar_names else ""
             raise InputError(f"missing column {name!r}{hint}")
         if names.count(name) > 1:
             raise InputError(f"more than one column is named {name!r}, ignoring letter case and spaces")
-    return [names.index(name) for name in layout.column_names]
+    return indexes

@@ -4,7 +4,8 @@ Vectors are decoded in small chunks. The other columns, which cost more for each
 are decoded in large batches by a second reader, on another thread if there is one.
 """
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from contextlib import suppress
 from functools import partial
 
 import pyarrow as pa
@@ -13,7 +14,15 @@ import pyarrow.parquet as pq
 from egressgate.releaser.batches import EncodedBatch, encode_batch
 from egressgate.releaser.files import OutcomeFile
 from egressgate.releaser.layout import Layout
-from egressgate.releaser.readers.base import Batches, Segment, find_column_indexes, get_batch_row_count
+from egressgate.releaser.readers.base import (
+    Batches,
+    DamagedFileError,
+    Segment,
+    build_partition_columns,
+    find_column_indexes,
+    get_batch_row_count,
+)
+from egressgate.releaser.readers.validation import validate_structure
 from egressgate.releaser.workers import Workers
 
 # Without a stream buffer, pyarrow loads a whole column chunk, and memory would grow with the row group.
@@ -28,11 +37,16 @@ _LENGTH_MESSAGE = "the columns of a row group differ in length"
 def list_segments(file: OutcomeFile, layout: Layout) -> list[Segment]:
     with file.open_random_access() as source:
         parquet_file = pq.ParquetFile(source)
-        metadata, file_names = parquet_file.metadata, parquet_file.schema_arrow.names
-    names = [file_names[index] for index in find_column_indexes(file_names, layout)]
+        metadata, schema = parquet_file.metadata, parquet_file.schema_arrow
+    fields = {name: schema[index] for name, index in find_column_indexes(schema.names, file, layout).items()}
+    if metadata.num_rows == 0:
+        # A column's type is judged with or without rows, so that the first row cannot fail the file.
+        columns = {name: pa.nulls(0, field.type) for name, field in fields.items()}
+        encode_batch(build_partition_columns(file, layout, 0) | columns, layout)
+    names = {name: field.name for name, field in fields.items()}
     group_indexes = range(metadata.num_row_groups)
     if sum(metadata.row_group(index).num_rows for index in group_indexes) < metadata.num_rows:
-        raise ValueError("the row groups have fewer rows than the footer states")
+        raise DamagedFileError("the row groups have fewer rows than the footer states")
     return [partial(_read_row_group, file, layout, metadata, names, index) for index in group_indexes]
 
 
@@ -40,21 +54,22 @@ def _read_row_group(
     file: OutcomeFile,
     layout: Layout,
     metadata: pq.FileMetaData,
-    names: list[str],
+    file_names: dict[str, str],
     index: int,
     workers: Workers,
 ) -> Batches:
-    file_names = dict(zip(layout.column_names, names, strict=True))
-    label_names = [file_names[column.name] for column in layout.label_columns]
+    label_names = [file_names[column.name] for column in layout.label_columns if column.name in file_names]
     # Do not ask for the metadata of a column chunk: pyarrow aborts the process if it is damaged or encrypted.
     group_row_count, batch_row_count = metadata.row_group(index).num_rows, get_batch_row_count(layout)
     chunk_row_count = _get_chunk_row_count(group_row_count, layout)
 
-    def read_columns(names: list[str], row_count: int) -> Iterator[pa.RecordBatch]:
+    def read_batches(
+        names: list[str], row_count: int, dictionary_names: list[str]
+    ) -> Iterator[pa.RecordBatch]:
         parquet_file = pq.ParquetFile(
             source,
             metadata=metadata,
-            read_dictionary=label_names,
+            read_dictionary=dictionary_names,
             buffer_size=_STREAM_BUFFER_SIZE_BYTES,
             pre_buffer=False,
             page_checksum_verification=True,
@@ -65,29 +80,55 @@ def _read_row_group(
             decoded_row_count += batch.num_rows
             yield batch
         if decoded_row_count != group_row_count:
-            raise ValueError(f"row group {index} does not have the number of rows that the footer states")
+            raise DamagedFileError(
+                f"row group {index} does not have the number of rows that the footer states"
+            )
 
     def encode_columns(item: tuple[pa.RecordBatch, list[pa.RecordBatch]]) -> EncodedBatch:
         batch, chunks = item
-        batch.select(label_names).validate(full=True)  # pyarrow does not check dictionary indexes.
+        for name in label_names:
+            validate_structure(batch[name])  # pyarrow does not check dictionary indexes.
         columns = {
             name: [chunk[file_name] for chunk in chunks] if file_name in chunked_names else batch[file_name]
             for name, file_name in file_names.items()
         }
-        return encode_batch(batch.num_rows, columns, layout)
+        return encode_batch(build_partition_columns(file, layout, batch.num_rows) | columns, layout)
 
     if group_row_count <= batch_row_count:
         workers = Workers()  # One batch has nothing to overlap with, except other row groups.
     is_chunked = group_row_count > 2 * chunk_row_count
-    chunked_names = [file_names[name] for name in sorted(layout.vector_only_names) if is_chunked]
+    chunked_names = [
+        file_names[name] for name in sorted(layout.vector_only_names & file_names.keys()) if is_chunked
+    ]
     with file.open_random_access() as source:
-        batches = read_columns([name for name in names if name not in chunked_names], batch_row_count)
+        names = [name for name in file_names.values() if name not in chunked_names]
+        batches = _decode_columns(partial(read_batches, names, batch_row_count), label_names)
         if chunked_names:
-            chunks = read_columns(chunked_names, chunk_row_count)
+            chunks = read_batches(chunked_names, chunk_row_count, [])
             items = _attach_chunks(workers.prefetch_items(batches), chunks)
         else:
             items = ((batch, []) for batch in batches)
         yield from workers.map_items(encode_columns, items)
+
+
+def _decode_columns(
+    read_batches: Callable[[list[str]], Iterator[pa.RecordBatch]], dictionary_names: list[str]
+) -> Iterator[pa.RecordBatch]:
+    """Decode `dictionary_names` as dictionaries, which is faster, for as long as pyarrow can.
+
+    It cannot for a page with a delta encoding. Writers switch to one when a column has many distinct values,
+    so that page may come at any row. A damaged page fails again in the second reading.
+    """
+    decoded_row_count = 0
+    with suppress(OSError, pa.ArrowNotImplementedError):
+        for batch in read_batches(dictionary_names):
+            decoded_row_count += batch.num_rows
+            yield batch
+        return
+    for batch in read_batches([]):
+        if batch.num_rows > decoded_row_count:
+            yield batch.slice(decoded_row_count)
+        decoded_row_count = max(0, decoded_row_count - batch.num_rows)
 
 
 def _get_chunk_row_count(group_row_count: int, layout: Layout) -> int:
@@ -107,9 +148,9 @@ def _attach_chunks(
             own_chunks.append(chunk)
             missing_count -= chunk.num_rows
         if missing_count > 0:
-            raise ValueError(_LENGTH_MESSAGE)
+            raise DamagedFileError(_LENGTH_MESSAGE)
         if missing_count < 0:
             own_chunks[-1], excess = own_chunks[-1][:missing_count], [own_chunks[-1][missing_count:]]
         yield batch, own_chunks
     if excess or next(chunks, None) is not None:
-        raise ValueError(_LENGTH_MESSAGE)
+        raise DamagedFileError(_LENGTH_MESSAGE)

@@ -1,0 +1,135 @@
+"""On the unattended path, one unit's rows change only that unit's contribution, whatever they hold."""
+
+import csv
+import io
+import json
+import random
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import pyarrow as pa
+import pytest
+
+from egressgate.privacy.accounting import GRID_BOUND
+from egressgate.privacy.payload import decode_grid_values
+from egressgate.privacy.plan import Query
+from egressgate.releaser.options import UnitMatching
+from egressgate.releaser.totals import compute_totals
+from tests.unit.releaser.outcomes import build_plan, write_table
+
+Row = dict[str, Any]
+
+PLAN = build_plan(
+    Query(name="count", kind="count", clip_norm=1),
+    Query(name="labels", kind="histogram", column="label", categories=("a", 1, True), clip_norm=1),
+    Query(name="sum", kind="sum", column="value", clip_norm=2, where={"label": ("a",)}),
+    Query(name="vector", kind="vector_sum", column="vector", dimension=2, clip_norm=2),
+)
+COLUMNS = ["note", "unit", "label", "value", "vector"]
+MAX_ROW_SIZE_BYTES = 400
+FRAGMENTS = [
+    *("a", "A", "1", "1.0", "-2e3", "true", "5%", "(5)", "10-20", "1.2.3", "1,5", "NA", "NaN", "[1, 2]"),
+    *('"', '"', '\\"', "\\", ",", ";", "\t", "|", " ", "\n", "\r", "\r\n", "\0", "\ufeff", "é", "\ud83d"),
+    *("\nu0,u0,a,1,1 2\n", '{"unit": "u0"}', "np.float64(1)", "y" * 150, '""' * 120),
+]
+JSON_CELLS = [None, True, 1, 0.5, 10**400, float("nan"), -float("inf"), [], [1, 2], [None, "1"], {"a": [1]}]
+UNIT_SPELLINGS = [["c-17", "C-17", " c-17"], ["7", "7.0", "7.00"], ["é", "e\u0301"], ["NA"], ["1e+99"]]
+
+
+def generate_text(generator: random.Random) -> str:
+    return "".join(generator.choices(FRAGMENTS, k=generator.choice((1, 1, 2, 5))))
+
+
+def generate_rows(generator: random.Random, units: list[str], file_format: str) -> list[Row]:
+    rows = []
+    for _ in range(generator.randint(1, 3)):
+        row: Row = {"note": "", "label": "a", "value": "1.5", "vector": "[1, 2]"}
+        for name in generator.sample(list(row), generator.randint(0, 3)):
+            row[name] = generator.choice([generate_text(generator)] * 4 + [None])
+            if file_format == "jsonl" and generator.random() < 0.5:
+                row[generator.choice((name, name.upper()))] = generator.choice(JSON_CELLS)
+        rows.append(row | {"unit": generator.choice(units)})
+    return rows
+
+
+def encode_text(text: str) -> bytes:
+    return text.encode(errors="surrogatepass")  # A surrogate becomes invalid UTF-8.
+
+
+def write_typed_rows(path: Path, rows: list[Row], columns: list[str]) -> None:
+    cells = {name: [row[name] and encode_text(row[name]) for row in rows] for name in columns}
+    write_table(path, {name: pa.array(cells[name], pa.binary()).view(pa.string()) for name in columns})
+
+
+def write_json_rows(path: Path, rows: list[Row], columns: list[str]) -> None:
+    present_cells = ({key: cell for key, cell in row.items() if cell is not None} for row in rows)
+    path.write_text("\n".join(map(json.dumps, present_cells)))
+
+
+def write_quoted_rows(path: Path, rows: list[Row], columns: list[str], delimiter: str) -> None:
+    text = io.StringIO()
+    csv.writer(text, delimiter=delimiter).writerows(
+        [columns, *([row[name] for name in columns] for row in rows)]
+    )
+    path.write_bytes(encode_text(text.getvalue()))
+
+
+def write_unquoted_rows(path: Path, rows: list[Row], columns: list[str]) -> None:
+    """Write tab-separated values as the IANA media type defines them: a field has no tab or line break."""
+    spaces = str.maketrans("\t\r\n", "   ")
+    lines = ["\t".join((row[name] or "").translate(spaces)[:30] for name in columns) for row in rows]
+    path.write_bytes(encode_text("\n".join(["\t".join(columns), *lines])))
+
+
+WRITERS: dict[str, Callable[[Path, list[Row], list[str]], None]] = {
+    "parquet": write_typed_rows,
+    "arrow": write_typed_rows,
+    "jsonl": write_json_rows,
+    "csv": partial(write_quoted_rows, delimiter=","),
+    "semicolon.csv": partial(write_quoted_rows, delimiter=";"),
+    "quoted.tsv": partial(write_quoted_rows, delimiter="\t"),
+    "unquoted.tsv": write_unquoted_rows,
+}
+
+
+def check_neighbours(directory: Path, file_format: str, seed: int) -> bool:
+    """Return whether the added unit contributed anything."""
+    generator = random.Random(seed)
+    columns = generator.sample(COLUMNS, len(COLUMNS))
+    unit_matching: UnitMatching | None = generator.choice((None, "normalized"))
+
+    def compute_values(rows: list[Row]) -> list[list[int]]:
+        path = directory / f"a.{file_format}"
+        WRITERS[file_format](path, rows, columns)
+        thread_count = generator.choice((1, 2))
+        totals = compute_totals(PLAN, path, (), thread_count, unit_matching=unit_matching, is_unattended=True)
+        values = [list(decode_grid_values(payload)) for payload in totals.payloads.values()]
+        assert list(map(len, values)) == [query.size for query in PLAN.queries]
+        return values
+
+    own_rows = generate_rows(generator, generator.choice(UNIT_SPELLINGS), file_format)
+    other_units = [f"u{index}" for index in range(generator.randint(0, 6))]
+    other_rows = [row for unit in other_units for row in generate_rows(generator, [unit], file_format)]
+    sources = [iter(own_rows)] * len(own_rows) + [iter(other_rows)] * len(other_rows)
+    generator.shuffle(sources)
+    tables = (list(map(next, sources)), other_rows, own_rows)
+    results = list(zip(*map(compute_values, tables), strict=True))
+    for with_unit, without_unit, alone in results:
+        assert [a - b for a, b in zip(with_unit, without_unit, strict=True)] == alone, f"seed {seed}"
+        assert sum(value * value for value in alone) <= GRID_BOUND**2, f"seed {seed}"
+    return any(any(alone) for _, _, alone in results)
+
+
+@pytest.mark.parametrize("file_format", WRITERS)
+def test_neighbouring_tables_differ_by_exactly_the_units_own_contribution(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, file_format: str
+) -> None:
+    for module in ("row_splitter", "json_lines"):
+        monkeypatch.setattr(f"egressgate.releaser.readers.{module}.MAX_ROW_SIZE_BYTES", MAX_ROW_SIZE_BYTES)
+    contribution_count = 0
+    for seed in range(100):
+        monkeypatch.setattr("egressgate.releaser.readers.text.BLOCK_SIZE_BYTES", (7, 97, 2**20)[seed % 3])
+        contribution_count += check_neighbours(tmp_path, file_format, seed)
+    assert contribution_count > 20

@@ -1,0 +1,167 @@
+"""Which labels name one unit, in every format and through OutcomeWriter."""
+
+import datetime
+import uuid
+from decimal import Decimal
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from egressgate.errors import InputError
+from egressgate.privacy.payload import decode_values
+from egressgate.privacy.plan import Query, encode_plan
+from egressgate.releaser.layout import compile_layout
+from egressgate.releaser.options import UnitMatching
+from egressgate.releaser.totals import compute_totals
+from egressgate.releaser.unit_text import _NULL_MARKERS, read_unit
+from egressgate.releaser.units import encode_units
+from egressgate.releaser.writer import OutcomeWriter
+from tests.unit.releaser.outcomes import FORMATS, build_plan, write_table
+
+QUERY = Query(name="q", kind="count", clip_norm=1)
+PLAN = build_plan(QUERY)
+TIMESTAMP = datetime.datetime(2027, 2, 10, 1, 2, 3)
+FRAGMENTS = [
+    *"0017.-+eExX \t\x1f\\aÉéßİΣςǅ契가\u1100\u1161\u11a8\u0301\u0345\u00a0\u212b\ufffd\U00010400",
+    *(".0", "e+1", "\\x", "ff", *sorted(_NULL_MARKERS)),
+]
+TEXTS = st.lists(st.sampled_from(FRAGMENTS), max_size=4).map("".join) | st.text(max_size=3)
+
+
+def count_units(path: Path, **options: Any) -> int:
+    totals = compute_totals(PLAN, path, **options)
+    assert compute_totals(PLAN, path, thread_count=3, **options) == totals
+    unit_count = totals.diagnostics.queries["q"].unit_count
+    assert list(decode_values(QUERY, totals.payloads["q"])) == [unit_count]
+    return unit_count
+
+
+def read_keys(labels: list[bytes | None], unit_matching: UnitMatching) -> list[bytes | None]:
+    layout = compile_layout(encode_plan(PLAN), frozenset(), unit_matching)
+    keys = encode_units(pa.array([b"x", *labels], pa.binary())[1:], layout, [], has_typed_nulls=False).keys
+    return [
+        None
+        if keys.statuses and keys.statuses[row]
+        else bytes(keys.elements[keys.get_offset(row) : keys.get_offset(row + 1)])
+        for row in range(len(labels))
+    ]
+
+
+@pytest.mark.parametrize("unit_matching", [None, "exact", "normalized"])
+@pytest.mark.parametrize("file_format", FORMATS)
+def test_spellings_of_one_integer_are_one_unit(tmp_path: Path, file_format: str, unit_matching: str) -> None:
+    groups = [
+        ["7", "7.0", "7.00"],
+        ["0", "-0.0"],
+        ["100000", "1e+05", "1.0E5"],
+        ["007"],
+        ["7.5"],
+        ["1e5"],
+        [""],
+    ]
+    units = [*(unit for group in groups for unit in group), None]
+    path = write_table(tmp_path / f"a.{file_format}", {"unit": units, "other": range(len(units))})
+    assert count_units(path, unit_matching=unit_matching) == len(groups)
+
+
+@pytest.mark.parametrize(
+    "labels",
+    [("C-17", "c-17"), ("c-17", " c-17\u00a0"), ("é", "e\u0301"), ("STRASSE", "straße"), ("7", "7.0 ")],
+)
+@pytest.mark.parametrize("file_format", FORMATS)
+def test_labels_that_differ_in_case_padding_or_composition_need_unit_matching(
+    tmp_path: Path, file_format: str, labels: tuple[str, str]
+) -> None:
+    write_table(tmp_path / "a.parquet", {"unit": [labels[0], "Other", "Other"]})
+    write_table(tmp_path / f"b.{file_format}", {"unit": [labels[1], labels[0], "Other"]})
+    with pytest.raises(InputError, match="unit_matching"):
+        compute_totals(PLAN, tmp_path)
+    assert count_units(tmp_path, is_unattended=True) == 1
+    assert count_units(tmp_path, unit_matching="normalized") == 2
+    assert count_units(tmp_path, unit_matching="exact") == 3
+
+
+@pytest.mark.parametrize("file_format", FORMATS)
+def test_null_marker_is_a_unit_only_if_matching_is_exact_and_the_format_has_nulls(
+    tmp_path: Path, file_format: str
+) -> None:
+    path = write_table(tmp_path / f"a.{file_format}", {"unit": ["NA", "None", "a"]})
+    assert count_units(path, is_unattended=True, unit_matching="normalized") == 1
+    assert count_units(path, is_unattended=True, unit_matching="exact") == (1 if file_format == "csv" else 3)
+
+
+@pytest.mark.parametrize(("float_type", "limit"), [(pa.float32(), 2.0**24), (pa.float64(), 2.0**53)])
+def test_float_that_stands_for_several_integers_is_no_unit(
+    tmp_path: Path, float_type: pa.DataType, limit: float
+) -> None:
+    path = write_table(tmp_path / "a.parquet", {"unit": pa.array([limit - 1, limit], float_type)})
+    assert count_units(path, is_unattended=True) == 1
+
+
+def test_unknown_unit_matching_is_an_error(tmp_path: Path) -> None:
+    with pytest.raises(InputError, match="unit_matching must be"):
+        count_units(write_table(tmp_path / "a.csv", {"unit": ["a"]}), unit_matching="loose")
+
+
+@pytest.mark.parametrize(
+    ("cell", "column"),
+    [
+        (b"C-17", pa.array([b"C-17"])),
+        (b"\xffA ", pa.array([b"\xffA "], pa.binary(3))),
+        (Decimal("7.00"), pa.array([Decimal("7")], pa.decimal128(9, 3))),
+        (Decimal("7.5"), pa.array([Decimal("7.5")], pa.decimal128(9, 3))),
+        (Decimal("1E+20"), pa.array([Decimal(10**20)])),
+        (TIMESTAMP, pa.array([TIMESTAMP], pa.timestamp("ns"))),
+        (
+            TIMESTAMP.replace(hour=3, tzinfo=datetime.timezone(datetime.timedelta(hours=2))),
+            pa.array([TIMESTAMP], pa.timestamp("ms", "Asia/Tokyo")),
+        ),
+        (
+            np.datetime64(1_800_000_000_000_000_001, "ns"),
+            pa.array([1_800_000_000_000_000_001], pa.timestamp("ns")),
+        ),
+        (TIMESTAMP.date(), pa.array([TIMESTAMP.date()], pa.date64())),
+        (TIMESTAMP.time(), pa.array([TIMESTAMP.time()])),
+        (datetime.timedelta(hours=1), pa.array([3600], pa.duration("s"))),
+        (uuid.UUID(int=2**100), pa.array([uuid.UUID(int=2**100).bytes], pa.uuid())),
+        (np.float32(7), pa.array([7])),
+    ],
+    ids=lambda value: str(value.type) if isinstance(value, pa.Array) else "",
+)
+def test_writer_spells_a_unit_the_same_in_rows_and_tables(
+    tmp_path: Path, cell: object, column: pa.Array
+) -> None:
+    writer = OutcomeWriter(tmp_path, TIMESTAMP.date())
+    writer.write_rows([{"unit": cell}])
+    writer.write_table(pa.table({"unit": column}))
+    assert count_units(writer.directory) == 1
+    assert compute_totals(PLAN, writer.directory).diagnostics.null_unit_row_count == 0
+
+
+@pytest.mark.parametrize("file_format", ["parquet", "arrow"])
+def test_timestamps_that_python_cannot_hold_are_distinct_units(tmp_path: Path, file_format: str) -> None:
+    write_table(tmp_path / f"a.{file_format}", {"unit": pa.array([1, 2, 1], pa.timestamp("ns"))})
+    write_table(tmp_path / f"b.{file_format}", {"unit": pa.array([2**62, 2**62 + 1], pa.timestamp("ms"))})
+    assert count_units(tmp_path) == 4
+
+
+def check_keys(labels: list[bytes | None]) -> None:
+    units = [None if label is None or (unit := read_unit(label)).cause else unit for label in labels]
+    assert read_keys(labels, "normalized") == [unit and unit.key for unit in units]
+    assert read_keys(labels, "exact") == [unit and unit.spelling for unit in units]
+
+
+@settings(derandomize=True, deadline=None, max_examples=1000)
+@given(st.lists(st.none() | TEXTS.map(str.encode) | st.binary(max_size=5), max_size=4))
+def test_native_folding_agrees_with_the_definition(labels: list[bytes | None]) -> None:
+    check_keys(labels)
+
+
+def test_native_folding_agrees_with_the_definition_for_every_character_of_three_bytes_or_fewer() -> None:
+    characters = [chr(code_point).encode(errors="surrogatepass") for code_point in range(0x10000)]
+    check_keys([prefix.encode() + character for prefix in ("A", "가") for character in characters])
