@@ -24,7 +24,7 @@ import numpy as np
 
 from benchmarks import workload
 from egressgate.aggregator.inspection import fetch_model, recompute_version
-from egressgate.aggregator.mirror_reader import batch_by_shard
+from egressgate.aggregator.mirror_heads import batch_by_shard
 from egressgate.aggregator.session import Session, run_operation
 from egressgate.aggregator.versions import merge_releases
 from egressgate.audit.auditor import open_auditor

@@ -62,7 +62,9 @@ The choice, fixed 0.2, on seeds 100 to 104, which had no part in it:
 
 A fixed *T* of 0.2 squared clip norms. From 0.1 to 0.3 the results are flat where sites differ. It gains 4 to 24 points over algorithm 1 on
 those fleets. It costs 2.3 points where all sites are alike and 1.4 with the loose clip norm, because it accepts noise to avoid a bias
-that is absent or small there. Both fleets also have a large site with a tiny budget. `algorithm = 1` remains for such a fleet.
+that is absent or small there. Both fleets also have a large site with a tiny budget. On the demo's task, whose sites are nearly
+alike, `benchmarks.merge_accuracy` with uneven budgets went from 88.9% to 88.8% at epsilon 8, and from 88.1% to 86.8% at epsilon 1.
+`algorithm = 1` remains for such a fleet.
 
 A constant also makes the weights a function of counts and sigmas alone. So no vector can choose its own weight, one pass over the vectors
 suffices, and `plan simulate` can predict the step's noise.

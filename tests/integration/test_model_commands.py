@@ -4,6 +4,7 @@ import csv
 import hashlib
 import json
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import pytest
@@ -150,3 +151,47 @@ def test_explained_sigma_is_that_of_the_next_release(cluster: RunningCluster, tm
         assert explained[-1]["sigma"] == pytest.approx(
             cluster.run_as("auditor", "audit", "show", index)["sigma"]
         )
+
+
+def test_dry_run_pinned_merge_and_publish(cluster: RunningCluster, tmp_path: Path) -> None:
+    def run_model(*arguments: object, expected_exit_code: int = 0) -> dict[str, Any]:
+        return cluster.run_as("operator", "model", *arguments, expected_exit_code=expected_exit_code)
+
+    candidate_file, tuned_file = tmp_path / "candidate", tmp_path / "tuned"
+    preview = run_model("merge", "--label", "week", "--dry-run", "--output", candidate_file)
+    shares = [site["step_share"] for site in preview["updates"][0]["sites"]]
+    assert shares == pytest.approx([0.25, 0.75], abs=0.002)
+    assert run_model("list")["versions"] == []
+    assert (
+        run_model("merge", "--label", "week", "--pin", candidate_file)["model_sha256"]
+        == preview["model_sha256"]
+    )
+    run_model("publish", candidate_file, "--parent", 1, "--label", "tuned", expected_exit_code=2)
+    run_model("merge", "--label", "next", "--output", tuned_file, expected_exit_code=2)
+
+    tensors = {name: 2 * tensor for name, tensor in safetensors.numpy.load_file(candidate_file).items()}
+    safetensors.numpy.save_file(tensors, tuned_file)
+    published = run_model("publish", tuned_file, "--parent", 1, "--label", "tuned")
+    assert run_model("verify")["is_recomputed"] is False
+    pulled = cluster.run_as("auditor", "model", "pull", "--output", tuned_file)
+    assert pulled["model_sha256"] == published["model_sha256"]
+
+
+def test_merge_after_a_shard_was_emptied_defers_its_site(cluster: RunningCluster) -> None:
+    gate_members, shard_members = cluster.list_members(SITES[1] + "-gate"), cluster.list_members("shard-1")
+    cluster.kill_nodes(*gate_members)  # It would refill the mirror.
+    cluster.erase_disks(*shard_members)
+    cluster.start_nodes(shard_members)
+    merged = cluster.run_as("operator", "model", "merge", "--label", "first")
+    assert (merged["release_count"], list(merged["deferred_sites"])) == (3, [SITES[1]])
+    cluster.run_as("operator", "model", "merge", "--label", "second", expected_exit_code=75)
+    status = cluster.run_as("operator", "fleet", "status", "--window", TODAY, expected_exit_code=75)
+    assert status["counts"] == {"delivered": 1, "behind": 1}
+    cluster.start_nodes(gate_members)
+    wait_until(
+        lambda: (
+            run_cli("fleet", "status", "--config", cluster.operator_config, expected_exit_code=None).exit_code
+            == 0
+        )
+    )
+    assert cluster.run_as("operator", "model", "merge", "--label", "second")["release_count"] == 3

@@ -1,18 +1,22 @@
 """The operations on the whole fleet: delivery status, and plan proposals."""
 
 import asyncio
+import contextlib
 import datetime
 from collections.abc import Sequence
 from typing import Literal
 
 import msgspec
+from msgspec.structs import asdict, replace
 
-from egressgate.aggregator.mirror_reader import batch_by_shard
+from egressgate.aggregator.mirror_heads import HeadReader, SiteRead, batch_by_shard
 from egressgate.aggregator.session import Session
 from egressgate.errors import InputError, UnavailableError
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.commands import PlanProposal
+from egressgate.ledger.entries import ReleaseEntry
 from egressgate.ledger.roster import Mirror
+from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.privacy.plan import Plan, encode_plan
 from egressgate.tlog.keys import SigningKey
 from egressgate.transport.messages import vendor
@@ -22,31 +26,50 @@ from egressgate.transport.rpc import GroupClient
 class FleetSite(msgspec.Struct, frozen=True, kw_only=True):
     site: str
     shard: str
-    state: vendor.SiteState | Literal["unknown"]  # Unknown if the shard is unreachable.
+    # "unknown" if the shard is unreachable, and "behind" if the witnesses hold more than the mirror.
+    state: vendor.SiteState | Literal["unknown", "behind"]
     delivered_count: int = 0
     query_count: int = 0
     plan_sha256: str | None = None
     rho_remaining: int | None = None
     last_delivery_time: int | None = None
     conflicts: list[vendor.Conflict] = msgspec.field(default_factory=list)
+    is_checked: bool = False  # False unless the model log and two of the site's witnesses replied.
+    # The base versions in the site's newest run that the model log lacks. A merge excludes such updates.
+    unknown_base_versions: list[int] = msgspec.field(default_factory=list)
 
 
 async def fetch_fleet_status(session: Session, window: datetime.date) -> list[FleetSite]:
-    """Return each enrolled site's state for `window`, from the mirrors alone."""
-    enrolments = session.load_enrolments()
+    """Return each enrolled site's state for `window`. It needs only the shards to answer."""
+    enrolments, history = session.load_enrolments(), None
+    with contextlib.suppress(UnavailableError, TimeoutError):
+        async with asyncio.timeout(session.witness_timeout_seconds):
+            history = await session.model_log_client.fetch_history()
+    witnesses = session.create_witness_reader(history) if history else None
+    timeout_seconds = session.shard_timeout_seconds
 
     async def fetch_batch(mirror: Mirror, slots: list[int]) -> list[FleetSite]:
-        request = vendor.StatusRequest(origins=[enrolments[slot].origin for slot in slots], window=window)
-        names = [enrolments[slot].site for slot in slots]
+        group = GroupClient(session.http, mirror.urls)
+        reads = [SiteRead(slot, enrolments[slot], []) for slot in slots]
+        request = vendor.StatusRequest(origins=[read.enrolment.origin for read in reads], window=window)
         try:
-            group = GroupClient(session.http, mirror.urls)
-            reply = await group.call(vendor.READ_STATUS, request, session.shard_timeout_seconds)
+            await HeadReader(group, witnesses, timeout_seconds).fetch_heads(reads)
+            statuses = (await group.call(vendor.READ_STATUS, request, timeout_seconds)).sites
+            sites = []
+            for read, status in zip(reads, statuses, strict=True):
+                site = FleetSite(site=read.enrolment.site, shard=mirror.shard, **asdict(status))
+                if read.is_behind and status.state != "delivered":
+                    site = replace(site, state="behind")
+                if history is not None:
+                    versions = await _fetch_base_versions(group, read, status.query_count, timeout_seconds)
+                    unknown = sorted(version for version in versions if version > len(history.versions))
+                    site = replace(site, is_checked=read.witnessed is not None, unknown_base_versions=unknown)
+                sites.append(site)
         except UnavailableError:
-            return [FleetSite(site=name, shard=mirror.shard, state="unknown") for name in names]
-        return [
-            FleetSite(site=name, shard=mirror.shard, **msgspec.structs.asdict(status))
-            for name, status in zip(names, reply.sites, strict=True)
-        ]
+            return [
+                FleetSite(site=read.enrolment.site, shard=mirror.shard, state="unknown") for read in reads
+            ]
+        return sites
 
     batches = await asyncio.gather(
         *(
@@ -56,6 +79,25 @@ async def fetch_fleet_status(session: Session, window: datetime.date) -> list[Fl
         )
     )
     return sorted((site for batch in batches for site in batch), key=lambda site: site.site)
+
+
+async def _fetch_base_versions(
+    group: GroupClient, read: SiteRead, entry_count: int, timeout_seconds: float
+) -> set[int]:
+    """Return the base versions that the last `entry_count` entries of the mirror name."""
+    generation, end = read.mirrored
+    start, versions = max(0, end - entry_count), set()
+    while start < end:
+        item = vendor.LeafRange(origin=read.enrolment.origin, generation=generation, start=start, end=end)
+        page = await group.call(vendor.READ_RANGES, vendor.RangesRequest(ranges=[item]), timeout_seconds)
+        if not (leaves := page.leaves[0]):
+            break
+        start += len(leaves)
+        for leaf in leaves:
+            entry = SiteLedger.decode_entry(leaf.entry)
+            if isinstance(entry, ReleaseEntry) and entry.base_version is not None:
+                versions.add(entry.base_version)
+    return versions
 
 
 async def propose_plan(

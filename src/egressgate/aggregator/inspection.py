@@ -4,7 +4,8 @@ from dataclasses import dataclass
 
 from msgspec.structs import asdict, replace
 
-from egressgate.aggregator.mirror_reader import SiteRead, read_mirrors
+from egressgate.aggregator.mirror_heads import SiteRead
+from egressgate.aggregator.mirror_reader import read_mirrors
 from egressgate.aggregator.model_log_client import History
 from egressgate.aggregator.results import (
     ListedRelease,
@@ -18,17 +19,22 @@ from egressgate.errors import InputError, UnavailableError, VerificationError
 from egressgate.lineage.manifest import compute_staleness, decode_manifest, list_inheriting_versions
 from egressgate.lineage.model_file import encode_model
 from egressgate.lineage.model_ledger import LoggedVersion, VersionPayload, verify_sites
+from egressgate.lineage.releases import Definition
 from egressgate.lineage.statistics import Statistic
 from egressgate.lineage.version_builder import MergeInput, VersionHeader, build_merge, build_payload
 
 
 @dataclass(frozen=True, slots=True)
 class Recomputation:
-    """A version that was rebuilt, bit for bit, from the releases that it lists."""
+    """A version that was rebuilt, bit for bit, from the releases that it lists.
+
+    For an init or a publish, that shows only that it lists none: its weights cannot be recomputed.
+    """
 
     summary: VersionSummary
     site_count: int  # Enrolled when the version was added.
     statistics: list[Statistic]
+    definitions: dict[str, Definition]  # The releases that it used.
 
 
 async def list_versions(session: Session) -> list[VersionSummary]:
@@ -82,7 +88,7 @@ async def recompute_version(session: Session, version: int | None = None) -> Rec
         source = await _read_listed_ranges(session, payload, previous)
 
     # 2. The recipe, applied to those releases, gives the same exclusions, model and statistics.
-    manifest, statistics = logged.manifest, []
+    manifest, statistics, definitions = logged.manifest, [], {}
     header = VersionHeader(
         manifest.version,
         manifest.label,
@@ -92,12 +98,12 @@ async def recompute_version(session: Session, version: int | None = None) -> Rec
         manifest.recipe,
         payload.excluded_sites,
     )
-    if manifest.kind == "merge":
-        staleness = compute_staleness(history.manifests, manifest.parent_version)
+    if manifest.recipe is not None and not manifest.is_published:
+        staleness = compute_staleness(history.manifests, manifest.parent_version, manifest.recipe.algorithm)
         output = build_merge(header, source, previous.model if previous else encode_model({}), staleness)
-        rebuilt, statistics = output.payload, output.statistics
+        rebuilt, statistics, definitions = output.payload, output.statistics, output.definitions
     else:
-        rebuilt = build_payload(header, source, payload.model, [], {})
+        rebuilt = build_payload(header, MergeInput(source.cursors, {}, {}), payload.model, [], {})
     for name, value in asdict(decode_manifest(rebuilt.manifest)).items():
         if value != getattr(manifest, name):
             raise VerificationError(
@@ -107,7 +113,7 @@ async def recompute_version(session: Session, version: int | None = None) -> Rec
         raise VerificationError(
             "recomputation", f"version {manifest.version} has other release counts or model bytes"
         )
-    return Recomputation(summarize_version(logged), len(payload.sites), statistics)
+    return Recomputation(summarize_version(logged), len(payload.sites), statistics, definitions)
 
 
 async def _fetch_previous(session: Session, history: History, logged: LoggedVersion) -> VersionPayload | None:

@@ -2,42 +2,24 @@
 
 import asyncio
 import math
-from collections import defaultdict, deque
-from collections.abc import Iterable, Mapping, Sequence
-from dataclasses import dataclass, field
+from collections import deque
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
 
-from egressgate.errors import EgressGateError, InputError, NotFoundError, UnavailableError, VerificationError
+from egressgate.aggregator.mirror_heads import HeadReader, SiteRead, batch_by_shard
+from egressgate.aggregator.witness_reader import WitnessReader
+from egressgate.errors import InputError, NotFoundError, UnavailableError, VerificationError
 from egressgate.ledger.canonical import compute_digest
-from egressgate.ledger.chain import TrustAnchor, verify_chain
 from egressgate.ledger.log_state import Leaf
-from egressgate.ledger.roster import Enrolment, Mirror
-from egressgate.lineage.model_ledger import RosterHead
-from egressgate.lineage.releases import SiteReleases, read_site_releases
+from egressgate.lineage.releases import read_site_releases
 from egressgate.privacy.plan import Plan, decode_plan
-from egressgate.tlog.merkle import EMPTY_ROOT, Frontier
-from egressgate.tlog.note import parse_note
+from egressgate.tlog.merkle import Frontier
 from egressgate.transport.environment import HttpClient
 from egressgate.transport.messages import vendor
 from egressgate.transport.rpc import GroupClient
 
 # While one batch is hashed here, the shard reads the next.
 _WORKERS_PER_SHARD = 3
-
-Head = tuple[int, bytes]  # A tree's size and root.
-
-
-@dataclass(slots=True)
-class SiteRead:
-    """What to read of one site, by generation, and the outcome."""
-
-    slot: int
-    enrolment: Enrolment
-    cursors: list[Frontier]
-    heads: list[Head] | None = None  # None selects the mirror's newest witnessed checkpoints.
-    roster_head: RosterHead | None = None
-    releases: SiteReleases | None = None
-    error: EgressGateError | None = None  # Set exactly when `releases` is not.
-    leaves: list[list[Leaf]] = field(default_factory=list)
 
 
 @dataclass(slots=True)
@@ -60,19 +42,12 @@ class _MemoryLimit:
             )
 
 
-def batch_by_shard(enrolments: Mapping[int, Enrolment]) -> dict[Mirror, list[list[int]]]:
-    """Return each shard's slots, in batches that fit one request."""
-    batches: defaultdict[Mirror, list[list[int]]] = defaultdict(lambda: [[]])
-    for slot, enrolment in enrolments.items():
-        if enrolment.mirror is not None:
-            if len(batches[enrolment.mirror][-1]) == vendor.MAX_BATCH_SITE_COUNT:
-                batches[enrolment.mirror].append([])
-            batches[enrolment.mirror][-1].append(slot)
-    return batches
-
-
 async def read_mirrors(
-    http: HttpClient, reads: Iterable[SiteRead], timeout_seconds: float, max_size_bytes: float = math.inf
+    http: HttpClient,
+    reads: Iterable[SiteRead],
+    timeout_seconds: float,
+    max_size_bytes: float = math.inf,
+    witnesses: WitnessReader | None = None,
 ) -> dict[str, Plan]:
     """Complete every read, from all shards concurrently. Return the releases' plans, by digest."""
     reads_by_slot = {read.slot: read for read in reads}
@@ -84,7 +59,7 @@ async def read_mirrors(
     ).items():
         queue = deque([reads_by_slot[slot] for slot in batch] for batch in batches)
         reader = _ShardReader(
-            GroupClient(http, mirror.urls), mirror.shard, plans, memory_limit, timeout_seconds
+            GroupClient(http, mirror.urls), mirror.shard, plans, memory_limit, witnesses, timeout_seconds
         )
         workers += [asyncio.create_task(reader.read_batches(queue)) for _ in range(_WORKERS_PER_SHARD)]
     try:
@@ -102,9 +77,11 @@ class _ShardReader:
         shard: str,
         plans: dict[str, Plan],
         memory_limit: _MemoryLimit,
+        witnesses: WitnessReader | None,
         timeout_seconds: float,
     ) -> None:
         self._group = group
+        self._heads = HeadReader(group, witnesses, timeout_seconds)
         self._shard = shard
         self._plans = plans
         self._memory_limit = memory_limit
@@ -114,7 +91,7 @@ class _ShardReader:
         while queue:
             batch = queue.popleft()
             try:
-                await self._fetch_heads([read for read in batch if read.heads is None])
+                await self._heads.fetch_heads([read for read in batch if read.heads is None])
                 await self._fetch_leaves([read for read in batch if read.error is None])
                 for read in batch:
                     if read.error is None:
@@ -125,17 +102,6 @@ class _ShardReader:
                     if read.releases is None:
                         read.error = UnavailableError(f"{self._shard} is unreachable: {error}")
                 queue.clear()
-
-    async def _fetch_heads(self, reads: Sequence[SiteRead]) -> None:
-        if not reads:
-            return
-        request = vendor.SitesRequest(origins=[read.enrolment.origin for read in reads])
-        reply = await self._group.call(vendor.READ_MIRRORED_LOGS, request, self._timeout_seconds)
-        for read in reads:
-            try:
-                _select_heads(read, [log for log in reply.logs if log.origin == read.enrolment.origin])
-            except VerificationError as error:
-                read.error = error
 
     async def _fetch_leaves(self, reads: Sequence[SiteRead]) -> None:
         pending: list[tuple[SiteRead, int, int]] = []
@@ -197,21 +163,3 @@ def _count_bytes(leaves: list[Leaf]) -> int:
 
 def _find_next_index(read: SiteRead, generation: int) -> int:
     return read.cursors[generation].size + len(read.leaves[generation])
-
-
-def _select_heads(read: SiteRead, logs: Sequence[vendor.MirroredLog]) -> None:
-    """Set `read.heads` to the witnessed checkpoints in `logs`."""
-    mirrored: dict[int, Head] = {}
-    for log in logs:
-        anchor = TrustAnchor(read.enrolment.origin, read.enrolment.owner_key)
-        chain = verify_chain(log.roster_notes).verify_anchor(anchor)
-        checkpoint = chain.roster.verify_checkpoint(parse_note(log.checkpoint))
-        mirrored[chain.roster.generation] = (checkpoint.size, checkpoint.root)
-        if read.roster_head is None or read.roster_head.epoch < chain.roster.epoch:
-            read.roster_head = RosterHead(chain.roster.epoch, chain.head_sha256)
-    generation_count = max(len(read.cursors), max(mirrored, default=-1) + 1)
-    read.heads = [mirrored.get(generation, (0, EMPTY_ROOT)) for generation in range(generation_count)]
-    for generation, cursor in enumerate(read.cursors):
-        # A mirror that lost data is being refilled. Its range stays empty; it never goes back.
-        if read.heads[generation][0] < cursor.size:
-            read.heads[generation] = (cursor.size, cursor.compute_root())

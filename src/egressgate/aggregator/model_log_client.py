@@ -27,6 +27,7 @@ from egressgate.transport.vouching import VouchedGroupClient
 @dataclass(frozen=True, slots=True)
 class History:
     versions: list[LoggedVersion]  # From version 1.
+    witness_urls: tuple[str, ...]  # Of the model log's egressgate witnesses.
 
     @property
     def manifests(self) -> dict[int, Manifest]:
@@ -86,7 +87,8 @@ class ModelLogClient:
                     count,
                 )
                 for usage, count in zip(usages, reply.release_counts, strict=True)
-            ]
+            ],
+            tuple(witness.url for witness in lineage.chain.roster.witnesses if not witness.is_standard),
         )
 
     async def fetch_payload(self, version: LoggedVersion) -> VersionPayload:

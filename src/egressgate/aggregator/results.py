@@ -1,6 +1,7 @@
 """What the operator's operations return. `--json` prints these fields."""
 
 import datetime
+from typing import Literal
 
 import msgspec
 
@@ -13,7 +14,7 @@ from egressgate.lineage.usage import ExclusionReason, UsageRange
 class VersionSummary(msgspec.Struct, frozen=True, kw_only=True):
     version: int
     label: str
-    kind: VersionKind
+    kind: VersionKind | Literal["publish"]
     parent_version: int
     release_count: int  # The releases that were used, statistics included.
     model_sha256: str
@@ -28,6 +29,35 @@ class VersionResult(VersionSummary, frozen=True, kw_only=True):
     duplicate: bool  # The label had this version already, and nothing was added.
     exclusion_counts: dict[ExclusionReason, int]
     deferred_sites: dict[str, str]  # The sites whose releases wait for the next version, and why.
+    unchecked_sites: list[str]  # Too few witnesses replied to show that their mirrors are not behind.
+
+
+class SiteShare(msgspec.Struct, frozen=True):
+    site: str
+    data_share: float  # Of the noised counts, or of the releases if the query has no denominator.
+    step_share: float  # Before clipping.
+
+
+class UpdatePreview(msgspec.Struct, frozen=True, kw_only=True):
+    query: str
+    definition_sha256: str
+    sites: list[SiteShare]
+
+
+class MergePreview(msgspec.Struct, frozen=True, kw_only=True):
+    """The version that a merge would add. The fields are those of `VersionResult`."""
+
+    dry_run: Literal[True] = True
+    version: int
+    label: str
+    parent_version: int
+    release_count: int
+    model_sha256: str
+    recipe: Recipe
+    exclusion_counts: dict[ExclusionReason, int]
+    deferred_sites: dict[str, str]
+    unchecked_sites: list[str]
+    updates: list[UpdatePreview]
 
 
 class SiteSummary(msgspec.Struct, frozen=True, kw_only=True):
@@ -59,11 +89,11 @@ def summarize_version(version: LoggedVersion) -> VersionSummary:
     return VersionSummary(
         version=manifest.version,
         label=manifest.label,
-        kind=manifest.kind,
+        kind="publish" if manifest.is_published else manifest.kind,
         parent_version=manifest.parent_version,
         release_count=version.release_count,
         model_sha256=manifest.model_sha256,
         manifest_sha256=version.entry.manifest_sha256,
         logged_at=datetime.datetime.fromtimestamp(version.entry.time, datetime.UTC),
-        recipe=manifest.recipe,
+        recipe=None if manifest.is_published else manifest.recipe,
     )

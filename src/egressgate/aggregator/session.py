@@ -10,14 +10,15 @@ from pathlib import Path
 from typing import TypeVar
 
 from egressgate.aggregator.config import OperatorConfig
-from egressgate.aggregator.model_log_client import ModelLogClient
+from egressgate.aggregator.model_log_client import History, ModelLogClient
 from egressgate.aggregator.registry import load_enrolments
+from egressgate.aggregator.witness_reader import WitnessReader
 from egressgate.errors import UnavailableError
 from egressgate.ledger.chain import TrustAnchor
 from egressgate.ledger.roster import Enrolment
 from egressgate.transport.config import load_config
 from egressgate.transport.environment import HttpClient
-from egressgate.transport.http_client import create_internal_client
+from egressgate.transport.http_client import create_internal_client, create_outbound_client
 from egressgate.transport.replica_serials import ReplicaSerials, get_serials_file
 
 Result = TypeVar("Result")
@@ -36,6 +37,8 @@ class Session:
     timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS  # For each operation.
     salt_source: random.Random = field(default_factory=random.SystemRandom)
     model_log_serials: ReplicaSerials = field(default_factory=ReplicaSerials)
+    outbound_http: HttpClient | None = None  # For the witnesses, if `http` cannot reach them.
+    other_witness_urls: tuple[str, ...] = ()
 
     @functools.cached_property
     def model_log_client(self) -> ModelLogClient:
@@ -47,6 +50,14 @@ class Session:
     def shard_timeout_seconds(self) -> float:
         """The timeout of one request to a shard. It leaves time to finish without that shard."""
         return min(_MAX_SHARD_TIMEOUT_SECONDS, self.timeout_seconds / 3)
+
+    @property
+    def witness_timeout_seconds(self) -> float:
+        return self.shard_timeout_seconds / 4
+
+    def create_witness_reader(self, history: History) -> WitnessReader:
+        urls = (*history.witness_urls, *self.other_witness_urls)
+        return WitnessReader(self.outbound_http or self.http, urls, self.witness_timeout_seconds)
 
     @contextlib.asynccontextmanager
     async def limit_duration(self, operation: str) -> AsyncIterator[None]:
@@ -64,7 +75,10 @@ class Session:
 async def open_session(
     config: OperatorConfig, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS
 ) -> AsyncIterator[Session]:
-    async with create_internal_client(config.tls, ["shard", "model-log"]) as http:
+    async with (
+        create_internal_client(config.tls, ["shard", "model-log"]) as http,
+        create_outbound_client(config.outbound) as outbound_http,
+    ):
         load_registry = functools.partial(load_enrolments, config.registry_directory, config.vendor_key)
         serials = ReplicaSerials(get_serials_file(config.tls))
         session = Session(
@@ -74,6 +88,8 @@ async def open_session(
             load_registry,
             timeout_seconds,
             model_log_serials=serials,
+            outbound_http=outbound_http,
+            other_witness_urls=config.other_witness_urls or (),
         )
         try:
             yield session

@@ -1,43 +1,42 @@
-"""The operations that add a model version. Each is atomic, and idempotent by label."""
+"""The operations that add a model version, and the dry run of a merge."""
 
-import re
-from collections import Counter
-from collections.abc import Awaitable, Callable, Collection, Mapping
-from dataclasses import dataclass, field
+from collections.abc import Collection
 
 import msgspec
 from msgspec.structs import asdict, replace
 
-from egressgate.aggregator.mirror_reader import SiteRead, read_mirrors
+from egressgate.aggregator.merge_source import (
+    read_new_releases,
+    read_pinned_releases,
+    refuse_later_withdrawals,
+)
 from egressgate.aggregator.model_log_client import History
-from egressgate.aggregator.results import VersionResult, summarize_version
+from egressgate.aggregator.results import MergePreview, SiteShare, UpdatePreview, VersionResult
 from egressgate.aggregator.session import DEFAULT_MAX_INPUT_BYTES, Session
-from egressgate.errors import ConflictError, InputError, UnavailableError
+from egressgate.aggregator.version_attempt import (
+    Attempt,
+    add_version,
+    check_label,
+    count_exclusions,
+    start_attempt,
+)
+from egressgate.errors import ConflictError, InputError, VerificationError
 from egressgate.ledger.canonical import compute_digest
-from egressgate.ledger.roster import Enrolment
-from egressgate.lineage.manifest import LABEL_PATTERN, Manifest, compute_staleness
-from egressgate.lineage.model_file import build_initial_model, encode_model
-from egressgate.lineage.model_ledger import SALT_SEED_SIZE_BYTES, SiteUsage, VersionPayload
-from egressgate.lineage.recipe import Recipe
-from egressgate.lineage.version_builder import MergeInput, VersionHeader, build_merge, build_payload
+from egressgate.ledger.roster import TreeHead
+from egressgate.lineage.manifest import Manifest, compute_staleness
+from egressgate.lineage.merge import compute_shares
+from egressgate.lineage.model_file import build_initial_model, build_published_model
+from egressgate.lineage.model_ledger import VersionPayload
+from egressgate.lineage.preview import MergePin, decode_pin, encode_preview, refuse_preview
+from egressgate.lineage.recipe import MERGE_ALGORITHM, PUBLISH_ALGORITHM, Recipe
+from egressgate.lineage.version_builder import (
+    MergeInput,
+    MergeOutput,
+    VersionHeader,
+    build_merge,
+    build_payload,
+)
 from egressgate.privacy.plan import Plan
-
-# Another operator can take the next version number first. Each attempt starts again from its result.
-MAX_ATTEMPT_COUNT = 16
-
-
-@dataclass(frozen=True, slots=True)
-class _Attempt:
-    history: History
-    enrolments: Mapping[int, Enrolment]
-    cursors: list[SiteUsage]
-    previous_model: bytes
-    salt_seed: bytes
-    deferred_sites: dict[str, str] = field(default_factory=dict)
-
-    @property
-    def version(self) -> int:
-        return len(self.history.versions) + 1
 
 
 async def merge_releases(
@@ -49,25 +48,135 @@ async def merge_releases(
 ) -> VersionResult:
     """Add a version that uses every delivered release that no earlier version has considered.
 
-    Sites whose new leaves do not fit in `max_input_bytes` are deferred, like those of an unreachable shard.
+    Without `recipe`, it has the settings of the last merge and the newest algorithm. Sites whose new leaves
+    do not fit in `max_input_bytes` are deferred, like those of an unreachable shard.
     """
-    recipe = _validate_recipe(recipe or Recipe())
-    excluded = tuple(sorted(set(excluded_sites)))
+    recipe, excluded = recipe and _validate_recipe(recipe), tuple(sorted(set(excluded_sites)))
 
-    async def build_version(attempt: _Attempt) -> VersionPayload:
-        if unknown_sites := set(excluded) - {cursor.site for cursor in attempt.cursors}:
-            raise InputError(f"cannot exclude {min(unknown_sites)!r}: no site with that name is enrolled")
-        source = await _read_new_releases(session, attempt, max_input_bytes)
-        parent = attempt.version - 1
-        header = VersionHeader(attempt.version, label, "merge", parent, attempt.salt_seed, recipe, excluded)
-        staleness = compute_staleness(attempt.history.manifests, parent)
-        return build_merge(header, source, attempt.previous_model, staleness).payload
+    async def build_version(attempt: Attempt) -> VersionPayload:
+        source = await read_new_releases(session, attempt, max_input_bytes)
+        return _compute_merge(
+            attempt, label, recipe or _inherit_recipe(attempt.history), excluded, source
+        ).payload
 
-    return await _add_version(
+    def is_same_request(manifest: Manifest, payload: VersionPayload) -> bool:
+        if manifest.recipe is None or manifest.is_published or payload.excluded_sites != excluded:
+            return False
+        # The default algorithm may have changed in an upgrade since the first call.
+        return recipe in (None, manifest.recipe, replace(manifest.recipe, algorithm=MERGE_ALGORITHM))
+
+    return await add_version(session, label, build_version, is_same_request)
+
+
+async def preview_merge(
+    session: Session,
+    label: str,
+    recipe: Recipe | None = None,
+    excluded_sites: Collection[str] = (),
+    max_input_bytes: int = DEFAULT_MAX_INPUT_BYTES,
+) -> tuple[MergePreview, bytes]:
+    """Return what `merge_releases` would add, and its model as a file for `merge_preview`. Change nothing."""
+    check_label(label)
+    recipe, excluded = recipe and _validate_recipe(recipe), tuple(sorted(set(excluded_sites)))
+    async with session.limit_duration("the dry run"):
+        history = await session.model_log_client.fetch_history()
+        if (logged := history.find_label(label)) is not None:
+            raise ConflictError(f"version {logged.manifest.version} has the label {label!r} already")
+        attempt = await start_attempt(session, history)
+        source = await read_new_releases(session, attempt, max_input_bytes)
+    recipe = recipe or _inherit_recipe(history)
+    output = _compute_merge(attempt, label, recipe, excluded, source)
+    payload = output.payload
+    pin = MergePin(
+        model_log_origin=session.model_log.origin,
+        version=attempt.version,
+        recipe=recipe,
+        excluded_sites=excluded,
+        heads={
+            usage.slot: tuple(TreeHead(item.end, item.root) for item in usage.ranges)
+            for usage in payload.sites
+            if any(item.start < item.end for item in usage.ranges)
+        },
+        model_sha256=compute_digest(payload.model),
+    )
+    preview = MergePreview(
+        version=attempt.version,
+        label=label,
+        parent_version=attempt.version - 1,
+        release_count=payload.release_count,
+        model_sha256=pin.model_sha256,
+        recipe=recipe,
+        exclusion_counts=count_exclusions(payload),
+        deferred_sites=attempt.deferred_sites,
+        unchecked_sites=attempt.unchecked_sites,
+        updates=_list_updates(output, recipe),
+    )
+    return preview, encode_preview(payload.model, pin)
+
+
+async def merge_preview(
+    session: Session, label: str, preview: bytes, max_input_bytes: int = DEFAULT_MAX_INPUT_BYTES
+) -> VersionResult:
+    """Add the version that `preview_merge` returned as `preview`. Later releases wait for the next merge."""
+    pin = decode_pin(preview)
+    if pin.model_log_origin != session.model_log.origin:
+        raise InputError(f"the dry run is one of another model log, {pin.model_log_origin!r}")
+
+    async def build_version(attempt: Attempt) -> VersionPayload:
+        if attempt.version != pin.version:
+            raise ConflictError(
+                f"the dry run previewed version {pin.version}, and the next version is {attempt.version}; "
+                "run the dry run again"
+            )
+        source, later_reads = await read_pinned_releases(session, attempt, pin.heads, max_input_bytes)
+        output = _compute_merge(attempt, label, _validate_recipe(pin.recipe), pin.excluded_sites, source)
+        refuse_later_withdrawals(source, output.exclusions, later_reads)
+        if (digest := compute_digest(output.payload.model)) != pin.model_sha256:
+            raise VerificationError(
+                "recomputation", f"the dry run gave {pin.model_sha256}; its releases give {digest}"
+            )
+        return output.payload
+
+    expected = (pin.version, pin.recipe, pin.model_sha256)
+    return await add_version(
         session,
         label,
         build_version,
-        lambda manifest, payload: (manifest.recipe, payload.excluded_sites) == (recipe, excluded),
+        lambda manifest, _: (manifest.version, manifest.recipe, manifest.model_sha256) == expected,
+    )
+
+
+async def publish_model(
+    session: Session, label: str, model: bytes, parent_version: int, plan: Plan | None = None
+) -> VersionResult:
+    """Add a version with weights that the vendor derived from `parent_version`, which must be the newest.
+
+    It uses no release. With `plan`, a tensor of `model` may have the name of a vector sum.
+    """
+    refuse_preview(model)
+    async with session.limit_duration("reading the parent version"):
+        history = await session.model_log_client.fetch_history()
+        parent = await session.model_log_client.fetch_payload(history.get_version(parent_version))
+    published_model = build_published_model(plan, model, parent.model)
+
+    async def build_version(attempt: Attempt) -> VersionPayload:
+        if parent_version != attempt.version - 1:
+            raise ConflictError(
+                f"the parent must be the newest version, {attempt.version - 1}, not {parent_version}; "
+                f"to discard later ones, run `egressgate model revert {parent_version}` and name its result"
+            )
+        recipe = Recipe(algorithm=PUBLISH_ALGORITHM)
+        header = VersionHeader(attempt.version, label, "merge", parent_version, attempt.salt_seed, recipe)
+        return build_payload(header, MergeInput(attempt.cursors, {}, {}), published_model, [], {})
+
+    expected = (True, parent_version, compute_digest(published_model))
+    return await add_version(
+        session,
+        label,
+        build_version,
+        lambda manifest, _: (
+            (manifest.is_published, manifest.parent_version, manifest.model_sha256) == expected
+        ),
     )
 
 
@@ -75,14 +184,16 @@ async def initialize_model(
     session: Session, label: str, plan: Plan, model: bytes | None = None
 ) -> VersionResult:
     """Add a version that inherits from no other: `model`, or zeros, with a tensor for each vector sum."""
+    if model is not None:
+        refuse_preview(model)
     initial_model = build_initial_model(plan, model)
 
-    async def build_version(attempt: _Attempt) -> VersionPayload:
+    async def build_version(attempt: Attempt) -> VersionPayload:
         header = VersionHeader(attempt.version, label, "init", 0, attempt.salt_seed)
         return build_payload(header, MergeInput(attempt.cursors, {}, {}), initial_model, [], {})
 
     expected = ("init", compute_digest(initial_model))
-    return await _add_version(
+    return await add_version(
         session, label, build_version, lambda manifest, _: (manifest.kind, manifest.model_sha256) == expected
     )
 
@@ -90,13 +201,13 @@ async def initialize_model(
 async def revert_model(session: Session, label: str, version: int) -> VersionResult:
     """Add a version with the model of `version`. The releases merged since then are never used again."""
 
-    async def build_version(attempt: _Attempt) -> VersionPayload:
+    async def build_version(attempt: Attempt) -> VersionPayload:
         target = await session.model_log_client.fetch_payload(attempt.history.get_version(version))
         header = VersionHeader(attempt.version, label, "revert", version, attempt.salt_seed)
         return build_payload(header, MergeInput(attempt.cursors, {}, {}), target.model, [], {})
 
     expected = ("revert", version)
-    return await _add_version(
+    return await add_version(
         session,
         label,
         build_version,
@@ -104,86 +215,34 @@ async def revert_model(session: Session, label: str, version: int) -> VersionRes
     )
 
 
-async def _add_version(
-    session: Session,
-    label: str,
-    build_version: Callable[[_Attempt], Awaitable[VersionPayload]],
-    is_same_request: Callable[[Manifest, VersionPayload], bool],
-) -> VersionResult:
-    if not re.match(LABEL_PATTERN, label) or not label.isprintable():
-        raise InputError("label must have 1 to 128 printable characters")
-    client = session.model_log_client
-    own_payload: VersionPayload | None = None
-    deferred_sites: dict[str, str] = {}
-    async with session.limit_duration(f"adding the version {label!r}"):
-        for _ in range(MAX_ATTEMPT_COUNT):
-            history = await client.fetch_history()
-            if (logged := history.find_label(label)) is not None:
-                break
-            attempt = await _start_attempt(session, history)
-            # Nothing has changed so far, so a crash leaves nothing behind.
-            own_payload, deferred_sites = await build_version(attempt), attempt.deferred_sites
-            try:
-                # The model, records and cursors commit together. After a crash, the label finds them.
-                await client.submit_version(own_payload)
-            except ConflictError:
-                continue
-        else:
-            raise UnavailableError(f"other versions were added during all {MAX_ATTEMPT_COUNT} attempts")
-        if own_payload is not None and compute_digest(own_payload.manifest) == logged.entry.manifest_sha256:
-            payload = own_payload
-        else:
-            payload, deferred_sites = await client.fetch_payload(logged), {}
-    if not is_same_request(logged.manifest, payload):
-        raise ConflictError(f"version {logged.manifest.version} has the label {label!r} and other parameters")
-    reasons = Counter(
-        exclusion.reason for usage in payload.sites for item in usage.ranges for exclusion in item.exclusions
-    )
-    return VersionResult(
-        **asdict(summarize_version(logged)),
-        duplicate=payload is not own_payload,
-        exclusion_counts=dict(reasons),
-        deferred_sites=deferred_sites,
-    )
+def _compute_merge(
+    attempt: Attempt, label: str, recipe: Recipe, excluded_sites: tuple[str, ...], source: MergeInput
+) -> MergeOutput:
+    if unknown_sites := set(excluded_sites) - {cursor.site for cursor in attempt.cursors}:
+        raise InputError(f"cannot exclude {min(unknown_sites)!r}: no site with that name is enrolled")
+    parent = attempt.version - 1
+    header = VersionHeader(attempt.version, label, "merge", parent, attempt.salt_seed, recipe, excluded_sites)
+    staleness = compute_staleness(attempt.history.manifests, parent, recipe.algorithm)
+    return build_merge(header, source, attempt.previous_model, staleness)
 
 
-async def _start_attempt(session: Session, history: History) -> _Attempt:
-    previous = (
-        await session.model_log_client.fetch_payload(history.versions[-1]) if history.versions else None
-    )
-    enrolments = session.load_enrolments()
-    cursors = {usage.slot: usage for usage in (previous.sites if previous else ())}
-    for slot, enrolment in enrolments.items():
-        cursor = cursors.setdefault(slot, SiteUsage(slot=slot, site=enrolment.site, origin=enrolment.origin))
-        if cursor.origin != enrolment.origin:
-            raise InputError(
-                f"the registry gives slot {slot} to {enrolment.site}; it belongs to {cursor.origin}"
-            )
-    return _Attempt(
-        history,
-        enrolments,
-        [cursors[slot] for slot in sorted(cursors)],
-        previous.model if previous else encode_model({}),
-        session.salt_source.randbytes(SALT_SEED_SIZE_BYTES),
-    )
+def _list_updates(output: MergeOutput, recipe: Recipe) -> list[UpdatePreview]:
+    names = {usage.slot: usage.site for usage in output.payload.sites}
+    return [
+        UpdatePreview(
+            query=output.definitions[digest].query.name,
+            definition_sha256=digest,
+            sites=[SiteShare(names[slot], *share) for slot, share in shares.items()],
+        )
+        for digest, shares in compute_shares(output.definitions, recipe).items()
+    ]
 
 
-async def _read_new_releases(session: Session, attempt: _Attempt, max_input_bytes: int) -> MergeInput:
-    reads = {
-        cursor.slot: SiteRead(cursor.slot, enrolment, list(cursor.frontiers), roster_head=cursor.roster_head)
-        for cursor in attempt.cursors
-        if (enrolment := attempt.enrolments.get(cursor.slot)) is not None
-    }
-    plans = await read_mirrors(session.http, reads.values(), session.shard_timeout_seconds, max_input_bytes)
-    errors = [read.error for read in reads.values() if isinstance(read.error, UnavailableError | InputError)]
-    if errors and len(errors) == len(reads):
-        raise errors[0]  # An empty version would only use up the label.
-    cursors = []
-    for cursor in attempt.cursors:
-        if (read := reads.get(cursor.slot)) is None or read.releases is None:
-            attempt.deferred_sites[cursor.site] = str(read.error) if read else "the registry has no enrolment"
-        cursors.append(replace(cursor, roster_head=read.roster_head) if read else cursor)
-    return MergeInput(cursors, {slot: read.releases for slot, read in reads.items() if read.releases}, plans)
+def _inherit_recipe(history: History) -> Recipe:
+    for version in reversed(history.versions):
+        if version.manifest.recipe is not None and not version.manifest.is_published:
+            return replace(version.manifest.recipe, algorithm=MERGE_ALGORITHM)
+    return Recipe()
 
 
 def _validate_recipe(recipe: Recipe) -> Recipe:

@@ -17,6 +17,7 @@ from egressgate.cli.common import (
     create_app,
     format_example,
     format_table,
+    print_progress,
     print_result,
 )
 from egressgate.errors import InputError, UnavailableError, VerificationError
@@ -45,7 +46,7 @@ def show_status(
     """Show which sites delivered a window, and which are missing, paused or out of budget.
 
     Exits with 1 if a site sent a witnessed checkpoint that conflicts with its mirror, and with 75 if a shard
-    is unreachable.
+    is unreachable or a mirror is behind the witnesses.
     """
     today = convert_to_date(int(read_time_seconds(load_config(config, OperatorConfig).clock_file)))
     window = window_time.date() if window_time else today - datetime.timedelta(days=1)
@@ -60,12 +61,31 @@ def show_status(
     print_result(
         {"window": window, "counts": counts, "sites": sites}, f"{table}\n\n{window}: {summary}", is_json
     )
+    warn_unchecked_sites([site.site for site in sites if not site.is_checked and site.state != "unknown"])
+    for site in sites:
+        for version in site.unknown_base_versions:
+            print_progress(
+                f"warning: the newest run of {site.site} names base version {version}, which does not exist; "
+                "a merge excludes its updates as stale"
+            )
     if conflicting := [site.site for site in sites if site.conflicts]:
         raise VerificationError(
             "fork", f"--json holds the conflicting checkpoints of {', '.join(conflicting)}"
         )
     if unreachable := sorted({site.shard for site in sites if site.state == "unknown"}):
         raise UnavailableError(f"no reply from {', '.join(unreachable)}")
+    if counts["behind"]:
+        raise UnavailableError(
+            f"{counts['behind']} mirrors are behind the witnesses; their gates must deliver the rest"
+        )
+
+
+def warn_unchecked_sites(sites: list[str]) -> None:
+    if sites:
+        print_progress(
+            f"warning: {len(sites)} mirrors, such as that of {sites[0]}, may be behind: fewer than two of "
+            "their witnesses could be asked; check the model log, the witnesses and other_witness_urls"
+        )
 
 
 def _format_row(site: FleetSite) -> tuple[object, ...]:

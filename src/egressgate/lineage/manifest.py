@@ -118,11 +118,22 @@ def list_inheriting_versions(manifests: Mapping[int, Manifest], version: int) ->
     return sorted(descendants - {version})
 
 
-def compute_staleness(manifests: Mapping[int, Manifest], version: int) -> dict[int, int]:
-    """Map `version` and each of its ancestors to the number of merges between the two."""
+def compute_staleness(manifests: Mapping[int, Manifest], version: int, algorithm: int) -> dict[int, int]:
+    """Map `version` and each of its ancestors to the number of merges between the two.
+
+    Algorithm 1 predates published versions, and counts them as merges.
+    """
     staleness = {version: 0}
     while version and manifests[version].kind != "init":
         manifest = manifests[version]
-        staleness[manifest.parent_version] = staleness[version] + (manifest.kind == "merge")
+        is_merge = manifest.kind == "merge" and (algorithm == 1 or not manifest.is_published)
+        staleness[manifest.parent_version] = staleness[version] + is_merge
         version = manifest.parent_version
     return staleness
+
+
+def find_reverting_version(manifests: Mapping[int, Manifest], version: int) -> int | None:
+    """Return the revert that discarded `version`, unless a later one restored it."""
+    descendants = {version, *list_inheriting_versions(manifests, version)}
+    successor = manifests.get(max(descendants) + 1)
+    return successor.version if successor is not None and successor.kind == "revert" else None

@@ -66,14 +66,33 @@ def compute_model(definitions: Definitions, parent_model: bytes, recipe: Recipe)
     tensors = decode_model(parent_model)
     for definition in _select_updates(definitions):
         query, denominator = definition.query, definition.denominator
-        updates = _stack_updates(definition.releases, _index_counts(definition, definitions))
-        sites = _sum_by_site(updates, definition.releases)
+        sites = _sum_definition(definition, definitions)
         mean = _compute_mean(sites, recipe, _get_mean_norm(denominator) if denominator else math.inf)
         scale = recipe.learning_rate * query.clip_norm / (denominator.clip_norm if denominator else 1.0)
         tensor = tensors.get(definition.digest, np.zeros(query.size))
         weights = convert_weights(f"definition {definition.digest}", tensor, query.size)
         tensors[definition.digest] = weights + (mean * scale).reshape(tensor.shape)
     return encode_model(tensors)
+
+
+def compute_shares(definitions: Definitions, recipe: Recipe) -> dict[str, dict[int, tuple[float, float]]]:
+    """Return, by vector sum and slot, the shares of the noised counts and of the step before clipping."""
+    shares = {}
+    for definition in _select_updates(definitions):
+        sites = _sum_definition(definition, definitions)
+        counts = np.maximum(sites.counts, 0.0)
+        columns = [
+            (values / (values.sum() or 1.0)).tolist()
+            for values in (counts, counts * _compute_weights(sites, recipe))
+        ]
+        slots = dict.fromkeys(release.slot for release in definition.releases)
+        shares[definition.digest] = dict(zip(slots, zip(*columns, strict=True), strict=True))
+    return shares
+
+
+def _sum_definition(definition: Definition, definitions: Definitions) -> Updates:
+    updates = _stack_updates(definition.releases, _index_counts(definition, definitions))
+    return _sum_by_site(updates, definition.releases)
 
 
 def _compute_weights(sites: Updates, recipe: Recipe) -> Floats:

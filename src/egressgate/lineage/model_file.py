@@ -1,5 +1,7 @@
 """Models as safetensors files. A merge updates the tensor that is named by a query's definition digest."""
 
+import json
+import re
 from collections.abc import Mapping
 from typing import Any
 
@@ -13,6 +15,8 @@ from egressgate.lineage.model_ledger import MAX_MODEL_BYTES
 from egressgate.privacy.plan import Plan
 
 Tensors = dict[str, NDArray[Any]]
+
+_DIGEST_PATTERN = re.compile("[0-9a-f]{64}")
 
 # A data type that NumPy lacks is a record of its raw bits, whose field has the type's name in `TensorSpec`.
 _BFLOAT16 = np.dtype([("bfloat16", "<u2")])
@@ -31,7 +35,8 @@ _DATA_TYPES: dict[str, np.dtype[Any]] = {
 }
 
 
-def encode_model(tensors: Mapping[str, NDArray[Any]]) -> bytes:
+def encode_model(tensors: Mapping[str, NDArray[Any]], metadata: dict[str, str] | None = None) -> bytes:
+    """A logged model has no `metadata`: the library keeps it in a hash map, whose order is unspecified."""
     # `arrays` keeps each buffer alive while `serialize` reads it.
     arrays = {
         name: np.asarray(tensor, tensor.dtype.newbyteorder("<"), order="C")
@@ -43,8 +48,7 @@ def encode_model(tensors: Mapping[str, NDArray[Any]]) -> bytes:
         )
         for name, array in arrays.items()
     }
-    # There is no metadata: the library keeps it in a hash map, whose order is unspecified.
-    return bytes(serialize(specifications))
+    return bytes(serialize(specifications, metadata))
 
 
 def decode_model(model: bytes) -> Tensors:
@@ -62,6 +66,13 @@ def decode_model(model: bytes) -> Tensors:
                 f"tensor {name!r} has the unsupported data type {view['dtype']} or shape {view['shape']}"
             ) from None
     return tensors
+
+
+def read_metadata(model: bytes) -> dict[str, str]:
+    """Return the metadata of a safetensors file. The library reads it only from a path."""
+    decode_model(model)  # Validates the header.
+    header = json.loads(model[8 : 8 + int.from_bytes(model[:8], "little")])
+    return header.get("__metadata__") or {}
 
 
 def convert_weights(name: str, tensor: NDArray[Any], value_count: int) -> Floats:
@@ -87,16 +98,36 @@ def build_initial_model(plan: Plan, model: bytes | None) -> bytes:
     A tensor that has the query's name or definition digest is its initial value; the default is zeros.
     Other tensors are kept, and no merge changes them.
     """
-    tensors = decode_model(model) if model is not None else {}
-    given_names = set(tensors)
-    queries = [query for query in plan.queries if query.kind == "vector_sum"]
-    for query in queries:
-        digest = plan.definition_digests[query.name]
-        tensor = tensors.pop(query.name, tensors.get(digest, np.zeros(query.size)))
-        tensors[digest] = convert_weights(f"query {query.name}", tensor, query.size)
-    names = {name for query in queries for name in (query.name, plan.definition_digests[query.name])}
-    if given_names and not given_names & names:
-        raise InputError("no tensor of the model has the name of a vector_sum query of the plan")
+    return _complete_model(plan, decode_model(model) if model is not None else {}, {})
+
+
+def build_published_model(plan: Plan | None, model: bytes, parent_model: bytes) -> bytes:
+    """Return `model` as `build_initial_model` does, with the parent's value for each tensor that it omits."""
+    if not (tensors := decode_model(model)):
+        raise InputError("the model has no tensor")
+    return _complete_model(plan, tensors, decode_model(parent_model))
+
+
+def _complete_model(plan: Plan | None, given: Tensors, parent: Tensors) -> bytes:
+    tensors = parent | given
+    # The name in `given` and the size of each tensor that a merge updates, by definition digest.
+    updates = {
+        name: (name, tensor.size) for name, tensor in parent.items() if _DIGEST_PATTERN.fullmatch(name)
+    }
+    if plan is not None:
+        for query in plan.queries:
+            if query.kind == "vector_sum":
+                updates[plan.definition_digests[query.name]] = (query.name, query.size)
+    if given and not any(name in given or digest in given for digest, (name, _) in updates.items()):
+        raise InputError(
+            "no tensor of the model has the name of a vector_sum query of the plan"
+            if plan is not None
+            else "no tensor of the model has a definition digest of the parent as its name; to use the names "
+            "of queries, pass --plan"
+        )
+    for digest, (name, size) in updates.items():
+        tensor = tensors.pop(name) if name in given else tensors.get(digest, np.zeros(size))
+        tensors[digest] = convert_weights(name, tensor, size)
     encoded = encode_model(tensors)
     if len(encoded) > MAX_MODEL_BYTES:
         raise InputError(f"the model has {len(encoded)} bytes; the limit is {MAX_MODEL_BYTES}")

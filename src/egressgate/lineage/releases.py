@@ -9,7 +9,8 @@ from typing import Literal
 import msgspec
 
 from egressgate.errors import VerificationError
-from egressgate.ledger.log_state import Entry, Leaf
+from egressgate.ledger.commands import Withdraw
+from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.lineage.usage import find_withdrawal
 from egressgate.privacy.plan import Plan, Query
@@ -46,6 +47,13 @@ class SiteReleases:
     frontiers: list[Frontier]  # At the end of each generation's range.
     releases: list[Release] = field(default_factory=list)
     withdrawn: set[Release] = field(default_factory=set)
+    withdrawals: list[Withdraw] = field(default_factory=list)
+
+    def add_withdrawal(self, withdrawal: Withdraw) -> None:
+        self.withdrawals.append(withdrawal)
+        self.withdrawn.update(
+            item for item in self.releases if withdrawal.matches_release(item.window, item.query)
+        )
 
 
 @dataclass(slots=True)
@@ -80,9 +88,8 @@ def read_site_releases(
             try:
                 release = _decode_release(leaf.entry)
             except msgspec.DecodeError:
-                result.withdrawn.update(
-                    _select_withdrawn(SiteLedger.decode_entry(leaf.entry), result.releases)
-                )
+                if (withdrawal := find_withdrawal(SiteLedger.decode_entry(leaf.entry))) is not None:
+                    result.add_withdrawal(withdrawal)
                 continue
             if hashlib.sha256(leaf.payload).hexdigest() != release.payload_sha256:
                 raise VerificationError("payload-digest", f"the payload of entry {index} does not match it")
@@ -90,12 +97,6 @@ def read_site_releases(
             release.payload = leaf.payload
             result.releases.append(release)
     return result
-
-
-def _select_withdrawn(entry: Entry, releases: Iterable[Release]) -> list[Release]:
-    if (withdrawal := find_withdrawal(entry)) is None:
-        return []
-    return [release for release in releases if withdrawal.matches_release(release.window, release.query)]
 
 
 def group_by_definition(releases: Iterable[Release], plans: Mapping[str, Plan]) -> dict[str, Definition]:

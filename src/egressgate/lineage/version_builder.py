@@ -12,7 +12,7 @@ from egressgate.lineage.manifest import Manifest, VersionKind
 from egressgate.lineage.merge import compute_model, screen_updates
 from egressgate.lineage.model_ledger import SiteUsage, UsageTree, VersionPayload
 from egressgate.lineage.recipe import MERGE_ALGORITHM, Recipe
-from egressgate.lineage.releases import Release, SiteReleases, group_by_definition
+from egressgate.lineage.releases import Definition, Release, SiteReleases, group_by_definition
 from egressgate.lineage.statistics import Statistic, compute_statistic, compute_statistics_digest
 from egressgate.lineage.usage import Exclusion, ExclusionReason, UsageRange
 from egressgate.privacy.plan import Plan
@@ -41,6 +41,7 @@ class MergeOutput:
     payload: VersionPayload
     statistics: list[Statistic]
     exclusions: dict[Release, ExclusionReason]
+    definitions: dict[str, Definition]  # The releases that were not excluded.
 
 
 def build_merge(
@@ -69,7 +70,9 @@ def build_merge(
     # 3. The model and the statistics, from the remaining releases alone.
     model = compute_model(definitions, parent_model, recipe)
     statistics = [compute_statistic(definition) for definition in definitions.values()]
-    return MergeOutput(build_payload(header, source, model, statistics, exclusions), statistics, exclusions)
+    return MergeOutput(
+        build_payload(header, source, model, statistics, exclusions), statistics, exclusions, definitions
+    )
 
 
 def build_payload(

@@ -59,6 +59,7 @@ def initialize_vendor(
         model_log=_create_model_log(vendor, witness_groups[0], vendor_key_file),
         model_log_urls=tuple(address.url for address in layout.model_log),
         shards=tuple(_create_shard(vendor, layout, index, vendor_key) for index in range(len(layout.shards))),
+        other_witness_urls=tuple(witness.url for group in witness_groups[1:] for witness in group) or None,
         registry_directory=directory / "registry",
         vendor_key=vendor_key,
         vendor_key_file=vendor_key_file,

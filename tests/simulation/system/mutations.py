@@ -5,7 +5,7 @@ import dataclasses
 
 from msgspec.structs import replace
 
-from egressgate.aggregator import versions
+from egressgate.aggregator import version_attempt
 from egressgate.errors import EgressGateError
 from egressgate.gate import commands, release, stop
 from egressgate.ledger.roster import Roster
@@ -22,7 +22,7 @@ from tests.simulation.system.deployment import derive_key
 MUTATIONS = MutationRegistry()
 _find_releases = release._find_releases
 _commit_draft = Replica.commit_draft
-_start_attempt = versions._start_attempt
+_start_attempt = version_attempt.start_attempt
 
 
 def find_no_earlier_release(log, request, queries):
@@ -85,7 +85,7 @@ MUTATIONS.add_mutation(
 )
 MUTATIONS.add_mutation(
     "cursor-moves-back",
-    (versions, "_start_attempt", start_attempt_from_zero),
+    (version_attempt, "start_attempt", start_attempt_from_zero),
     (model_ledger, "verify_ranges", lambda *_: None),
 )
 MUTATIONS.add_mutation(

@@ -18,7 +18,6 @@ from egressgate.errors import (
 )
 from egressgate.ledger.commands import Withdraw
 from egressgate.ledger.log_state import Leaf
-from egressgate.ledger.roster import TreeHead
 from egressgate.lineage import version_builder
 from egressgate.lineage.manifest import list_inheriting_versions
 from egressgate.lineage.model_file import decode_model, encode_model
@@ -27,7 +26,7 @@ from egressgate.lineage.usage import Exclusion
 from egressgate.privacy.plan import parse_plan_toml
 from egressgate.transport.messages import vendor as messages
 from tests.support.site_log import PLAN_TOML, START_DATE, derive_key
-from tests.unit.aggregator.vendor import append_update, run_scenario, simulate_vendor
+from tests.unit.aggregator.vendor import append_update, run_scenario, simulate_vendor, start_successor
 
 PLAN = parse_plan_toml(PLAN_TOML)
 
@@ -155,12 +154,15 @@ async def test_restored_shard_never_moves_a_cursor_back(vendor):
     for host, backup in zip(vendor.shards[0], backups, strict=True):
         host.restore_backup(backup)
     await vendor.start_hosts(vendor.shards[0])
-    assert (await merge_releases(vendor.session, "second")).release_count == 0
+    with pytest.raises(
+        UnavailableError, match="it has 4 entries of generation 0, and an earlier version read 6"
+    ):
+        await merge_releases(vendor.session, "second")
     with pytest.raises(UnavailableError, match="refill"):
         await recompute_version(vendor.session, 1)
     await vendor.deliver_updates(1)  # One record now spans the cursor.
-    await merge_releases(vendor.session, "third")
-    assert await read_bounds(vendor, site) == [[(0, 6)], [(6, 6)], [(6, 8)]]
+    await merge_releases(vendor.session, "second")
+    assert await read_bounds(vendor, site) == [[(0, 6)], [(6, 8)]]
     assert (await recompute_version(vendor.session, 1)).summary.release_count == 2
 
 
@@ -259,13 +261,7 @@ async def test_revert_restores_the_model_and_ends_inheritance(vendor):
 async def test_successor_log_gets_its_own_range_and_can_withdraw_from_its_predecessor(vendor):
     (site,) = vendor.sites
     await vendor.deliver_updates()
-    origin = site.ledger.chain.enrolment.format_origin(1)
-    site.log_key = site.log_key.rename_key(origin)
-    last_witnessed = TreeHead(6, site.tree.compute_root().hex())
-    note = site.sign_roster(
-        generation=1, log_key=site.log_key.verifier.encode(), last_witnessed=last_witnessed
-    )
-    site.start_log((*site.ledger.roster_notes, note))
+    start_successor(site)
     site.append_command(Withdraw(last_window=START_DATE))
     await vendor.deliver_log(site)
     assert (await merge_releases(vendor.session, "week")).exclusion_counts == {"withdrawn": 2}

@@ -13,16 +13,18 @@ from egressgate.aggregator.session import Session
 from egressgate.aggregator.shard_replica import ShardSettings
 from egressgate.aggregator.shard_service import ShardService
 from egressgate.ledger.chain import verify_chain
-from egressgate.ledger.roster import Mirror
+from egressgate.ledger.roster import Mirror, TreeHead
 from egressgate.lineage.site_lineage import SiteLineage, VersionUsage
 from egressgate.privacy.accounting import GRID_BOUND
 from egressgate.signedlog.replica import ReplicaSettings
 from egressgate.tlog.keys import SigningKey, parse_verifier_key
+from egressgate.tlog.merkle import build_consistency_proof
+from egressgate.tlog.witness_protocol import AddCheckpoint, parse_size_conflict
 from egressgate.transport.config import TlsConfig
-from egressgate.transport.environment import PeerIdentity
-from egressgate.transport.messages import model_log, shard
+from egressgate.transport.environment import PeerIdentity, Request
+from egressgate.transport.messages import model_log, shard, witness
 from egressgate.transport.messages.log import Bootstrap
-from egressgate.transport.rpc import GroupClient
+from egressgate.transport.rpc import GroupClient, call_endpoint
 from egressgate.transport.signed import Credentials
 from egressgate.witness.config import WitnessConfig
 from egressgate.witness.service import WitnessService
@@ -62,6 +64,15 @@ def append_update(
     site.append_leaf(
         site.build_release("update", window, [int(100 * x * GRID_BOUND) for x in mean], base_version)
     )
+
+
+def start_successor(site: SiteLogBuilder) -> None:
+    site.log_key = site.log_key.rename_key(site.ledger.chain.enrolment.format_origin(1))
+    last_witnessed = TreeHead(site.tree.size, site.tree.compute_root().hex())
+    note = site.sign_roster(
+        generation=1, log_key=site.log_key.verifier.encode(), last_witnessed=last_witnessed
+    )
+    site.start_log((*site.ledger.roster_notes, note))
 
 
 def build_delivery(site: SiteLogBuilder, start: int = 0, **changes) -> shard.Delivery:
@@ -139,6 +150,22 @@ class SimulatedVendor:
         if start < head.size < len(site.leaves):
             return await self.deliver_log(site, head.size, **changes)
         return head
+
+    async def witness_log(self, site: SiteLogBuilder, witness_count: int = 3) -> None:
+        """Have the first `witness_count` witnesses cosign the site's log, as its gate would."""
+        http, note = self.world.create_client("site"), site.sign_checkpoint(witness_times=())
+        for host in self.witnesses[:witness_count]:
+            roster = witness.AddRoster(roster_notes=site.ledger.roster_notes)
+            await call_endpoint(http, host.url, witness.ADD_ROSTER, roster, TIMEOUT_SECONDS)
+            old_size = 0
+            for _ in range(2):  # The first reply names the witness's size, unless it is 0.
+                proof = build_consistency_proof(old_size, site.tree.size, site.tree.read_subtree)
+                body = AddCheckpoint(old_size, proof, note).encode()
+                request = Request("POST", witness.ADD_CHECKPOINT_PATH, body, {})
+                if (response := await http.send_request(host.url, request, TIMEOUT_SECONDS)).status != 409:
+                    break
+                old_size = parse_size_conflict(response.body)
+            assert response.status == 200, response.body
 
     async def deliver_updates(self, age_days: int = 0, **options) -> None:
         for site in self.sites:

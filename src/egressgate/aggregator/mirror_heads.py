@@ -1,0 +1,141 @@
+"""Reads the witnessed heads of mirrors, and checks them against the cursors and the witnesses."""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+
+from egressgate.aggregator.witness_reader import LogPosition, WitnessReader
+from egressgate.errors import EgressGateError, UnavailableError, VerificationError
+from egressgate.ledger.chain import TrustAnchor, verify_chain
+from egressgate.ledger.log_state import Leaf
+from egressgate.ledger.roster import Enrolment, Mirror
+from egressgate.lineage.model_ledger import RosterHead
+from egressgate.lineage.releases import SiteReleases
+from egressgate.tlog.merkle import EMPTY_ROOT, Frontier
+from egressgate.tlog.note import parse_note
+from egressgate.transport.messages import vendor
+from egressgate.transport.rpc import GroupClient
+
+# A gate delivers its entries just after the witnesses cosign them, so a mirror is briefly behind every night.
+_MAX_DELIVERY_WAIT_SECONDS = 3.0
+_POLL_INTERVAL_SECONDS = 0.1
+
+Head = tuple[int, bytes]  # A tree's size and root.
+
+
+@dataclass(slots=True)
+class SiteRead:
+    """What to read of one site, by generation, and the outcome."""
+
+    slot: int
+    enrolment: Enrolment
+    cursors: list[Frontier]
+    heads: list[Head] | None = None  # None selects the mirror's newest witnessed checkpoints.
+    roster_head: RosterHead | None = None
+    releases: SiteReleases | None = None
+    error: EgressGateError | None = None  # Set exactly when `releases` is not.
+    leaves: list[list[Leaf]] = field(default_factory=list)
+    mirrored: LogPosition = field(default_factory=LogPosition)
+    witness_urls: list[str] | None = None  # Of the mirror's newest roster.
+    witnessed: LogPosition | None = None  # None unless two witnesses replied.
+
+    @property
+    def is_behind(self) -> bool:
+        return self.mirrored < self.proven_position
+
+    @property
+    def proven_position(self) -> LogPosition:
+        """The greatest position that the witnesses or an earlier version show the log to have reached."""
+        merged = LogPosition(len(self.cursors) - 1, self.cursors[-1].size) if self.cursors else LogPosition()
+        return max(merged, self.witnessed or merged)
+
+
+def batch_by_shard(enrolments: Mapping[int, Enrolment]) -> dict[Mirror, list[list[int]]]:
+    """Return each shard's slots, in batches that fit one request."""
+    batches: defaultdict[Mirror, list[list[int]]] = defaultdict(lambda: [[]])
+    for slot, enrolment in enrolments.items():
+        if enrolment.mirror is not None:
+            if len(batches[enrolment.mirror][-1]) == vendor.MAX_BATCH_SITE_COUNT:
+                batches[enrolment.mirror].append([])
+            batches[enrolment.mirror][-1].append(slot)
+    return batches
+
+
+class HeadReader:
+    """Reads one shard for one operation."""
+
+    def __init__(self, group: GroupClient, witnesses: WitnessReader | None, timeout_seconds: float) -> None:
+        self._group = group
+        self._witnesses = witnesses
+        self._timeout_seconds = timeout_seconds
+        # All batches share the wait, so that an emptied shard of many sites cannot use up the timeout.
+        self._remaining_wait_seconds = min(_MAX_DELIVERY_WAIT_SECONDS, timeout_seconds / 2)
+
+    async def fetch_heads(self, reads: Sequence[SiteRead]) -> None:
+        """Set `heads` or `error` of each read. A mirror that is behind may lack a withdrawal, so it fails."""
+        await self._fetch_mirrored(reads)
+        if self._witnesses is not None:
+            valid_reads = [read for read in reads if read.error is None]
+            positions = await asyncio.gather(
+                *(
+                    self._witnesses.fetch_position(read.enrolment, read.mirrored, read.witness_urls)
+                    for read in valid_reads
+                )
+            )
+            for read, position in zip(valid_reads, positions, strict=True):
+                read.witnessed = position
+        await self._fetch_mirrored(_select_behind(reads))
+        while (behind := _select_behind(reads)) and self._remaining_wait_seconds > 0:
+            self._remaining_wait_seconds -= _POLL_INTERVAL_SECONDS
+            await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+            await self._fetch_mirrored(behind)
+        for read in behind:
+            read.error = UnavailableError(_describe_lag(read))
+
+    async def _fetch_mirrored(self, reads: Sequence[SiteRead]) -> None:
+        if not reads:
+            return
+        request = vendor.SitesRequest(origins=[read.enrolment.origin for read in reads])
+        reply = await self._group.call(vendor.READ_MIRRORED_LOGS, request, self._timeout_seconds)
+        for read in reads:
+            try:
+                _select_heads(read, [log for log in reply.logs if log.origin == read.enrolment.origin])
+            except VerificationError as error:
+                read.error = error
+
+
+def _select_behind(reads: Sequence[SiteRead]) -> list[SiteRead]:
+    return [read for read in reads if read.error is None and read.is_behind]
+
+
+def _describe_lag(read: SiteRead) -> str:
+    generation, size = read.proven_position
+    mirrored_size = read.mirrored.size if read.mirrored.generation == generation else 0
+    source = "the witnesses show" if read.witnessed == read.proven_position else "an earlier version read"
+    return (
+        f"the mirror of {read.enrolment.site} is behind: it has {mirrored_size} entries of generation "
+        f"{generation}, and {source} {size}; the site's gate must deliver or refill the rest"
+    )
+
+
+def _select_heads(read: SiteRead, logs: Sequence[vendor.MirroredLog]) -> None:
+    """Set `read.heads` to the witnessed checkpoints in `logs`."""
+    mirrored: dict[int, Head] = {}
+    for log in logs:
+        anchor = TrustAnchor(read.enrolment.origin, read.enrolment.owner_key)
+        chain = verify_chain(log.roster_notes).verify_anchor(anchor)
+        roster = chain.roster
+        checkpoint = roster.verify_checkpoint(parse_note(log.checkpoint))
+        mirrored[roster.generation] = (checkpoint.size, checkpoint.root)
+        if roster.generation == max(mirrored):
+            read.mirrored = LogPosition(roster.generation, checkpoint.size)
+            read.witness_urls = [witness.url for witness in roster.witnesses]
+        if read.roster_head is None or read.roster_head.epoch < roster.epoch:
+            read.roster_head = RosterHead(roster.epoch, chain.head_sha256)
+    generation_count = max(len(read.cursors), max(mirrored, default=-1) + 1)
+    read.heads = [mirrored.get(generation, (0, EMPTY_ROOT)) for generation in range(generation_count)]
+    for generation, cursor in enumerate(read.cursors):
+        # A log with a successor may never be refilled. Its range stays empty; it never goes back.
+        if read.heads[generation][0] < cursor.size:
+            read.heads[generation] = (cursor.size, cursor.compute_root())

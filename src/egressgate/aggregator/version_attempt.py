@@ -1,0 +1,108 @@
+"""Adds one version to the model log: atomically, and idempotently by label."""
+
+import re
+from collections import Counter
+from collections.abc import Awaitable, Callable, Mapping
+from dataclasses import dataclass, field
+
+from msgspec.structs import asdict
+
+from egressgate.aggregator.model_log_client import History
+from egressgate.aggregator.results import VersionResult, summarize_version
+from egressgate.aggregator.session import Session
+from egressgate.errors import ConflictError, InputError, UnavailableError
+from egressgate.ledger.canonical import compute_digest
+from egressgate.ledger.roster import Enrolment
+from egressgate.lineage.manifest import LABEL_PATTERN, Manifest
+from egressgate.lineage.model_file import encode_model
+from egressgate.lineage.model_ledger import SALT_SEED_SIZE_BYTES, SiteUsage, VersionPayload
+from egressgate.lineage.usage import ExclusionReason
+
+# Another operator can take the next version number first. Each attempt starts again from its result.
+MAX_ATTEMPT_COUNT = 16
+
+
+@dataclass(frozen=True, slots=True)
+class Attempt:
+    history: History
+    enrolments: Mapping[int, Enrolment]
+    cursors: list[SiteUsage]
+    previous_model: bytes
+    salt_seed: bytes
+    deferred_sites: dict[str, str] = field(default_factory=dict)
+    unchecked_sites: list[str] = field(default_factory=list)
+
+    @property
+    def version(self) -> int:
+        return len(self.history.versions) + 1
+
+
+async def add_version(
+    session: Session,
+    label: str,
+    build_version: Callable[[Attempt], Awaitable[VersionPayload]],
+    is_same_request: Callable[[Manifest, VersionPayload], bool],
+) -> VersionResult:
+    check_label(label)
+    client = session.model_log_client
+    own_payload: VersionPayload | None = None
+    attempt: Attempt | None = None
+    async with session.limit_duration(f"adding the version {label!r}"):
+        for _ in range(MAX_ATTEMPT_COUNT):
+            history = await client.fetch_history()
+            if (logged := history.find_label(label)) is not None:
+                break
+            attempt = await start_attempt(session, history)
+            # Nothing has changed so far, so a crash leaves nothing behind.
+            own_payload = await build_version(attempt)
+            try:
+                # The model, records and cursors commit together. After a crash, the label finds them.
+                await client.submit_version(own_payload)
+            except ConflictError:
+                continue
+        else:
+            raise UnavailableError(f"other versions were added during all {MAX_ATTEMPT_COUNT} attempts")
+        if own_payload is not None and compute_digest(own_payload.manifest) == logged.entry.manifest_sha256:
+            payload = own_payload
+        else:
+            payload, attempt = await client.fetch_payload(logged), None
+    if not is_same_request(logged.manifest, payload):
+        raise ConflictError(f"version {logged.manifest.version} has the label {label!r} and other parameters")
+    return VersionResult(
+        **asdict(summarize_version(logged)),
+        duplicate=payload is not own_payload,
+        exclusion_counts=count_exclusions(payload),
+        deferred_sites=attempt.deferred_sites if attempt else {},
+        unchecked_sites=attempt.unchecked_sites if attempt else [],
+    )
+
+
+async def start_attempt(session: Session, history: History) -> Attempt:
+    previous = (
+        await session.model_log_client.fetch_payload(history.versions[-1]) if history.versions else None
+    )
+    enrolments = session.load_enrolments()
+    cursors = {usage.slot: usage for usage in (previous.sites if previous else ())}
+    for slot, enrolment in enrolments.items():
+        cursor = cursors.setdefault(slot, SiteUsage(slot=slot, site=enrolment.site, origin=enrolment.origin))
+        if cursor.origin != enrolment.origin:
+            raise InputError(
+                f"the registry gives slot {slot} to {enrolment.site}; it belongs to {cursor.origin}"
+            )
+    return Attempt(
+        history,
+        enrolments,
+        [cursors[slot] for slot in sorted(cursors)],
+        previous.model if previous else encode_model({}),
+        session.salt_source.randbytes(SALT_SEED_SIZE_BYTES),
+    )
+
+
+def check_label(label: str) -> None:
+    if not re.match(LABEL_PATTERN, label) or not label.isprintable():
+        raise InputError("label must have 1 to 128 printable characters")
+
+
+def count_exclusions(payload: VersionPayload) -> dict[ExclusionReason, int]:
+    ranges = (usage_range for usage in payload.sites for usage_range in usage.ranges)
+    return dict(Counter(exclusion.reason for item in ranges for exclusion in item.exclusions))

@@ -1,0 +1,94 @@
+"""A merge and the fleet's status say when the witnesses show that a mirror is behind."""
+
+import asyncio
+import dataclasses
+
+import pytest
+
+from egressgate.aggregator.fleet import fetch_fleet_status
+from egressgate.aggregator.inspection import list_versions
+from egressgate.aggregator.versions import merge_releases
+from egressgate.errors import UnavailableError
+from egressgate.ledger.commands import Withdraw
+from egressgate.transport.messages import witness
+from tests.support.site_log import START_DATE
+from tests.unit.aggregator.vendor import SimulatedVendor, append_update, simulate_vendor, start_successor
+
+
+@simulate_vendor()
+async def test_merge_of_an_empty_shard_leaves_the_label_unused(vendor: SimulatedVendor) -> None:
+    site = vendor.sites[0]  # The other site has not joined.
+    append_update(site)
+    await vendor.witness_log(site)
+    with pytest.raises(UnavailableError, match="it has 0 entries of generation 0, and the witnesses show 6"):
+        await merge_releases(vendor.session, "week")
+    assert await list_versions(vendor.session) == []
+    states = [item.state for item in await fetch_fleet_status(vendor.session, START_DATE)]
+    assert states == ["behind", "not-joined"]
+    await vendor.deliver_log(site)
+    result = await merge_releases(vendor.session, "week")
+    assert (result.release_count, result.deferred_sites, result.unchecked_sites) == (2, {}, [])
+
+
+@simulate_vendor()
+async def test_site_is_deferred_whole_because_its_mirror_may_lack_a_withdrawal(
+    vendor: SimulatedVendor,
+) -> None:
+    await vendor.deliver_updates()
+    site = vendor.sites[0]
+    site.append_command(Withdraw())
+    await vendor.witness_log(site)
+    result = await merge_releases(vendor.session, "first")
+    assert (result.release_count, list(result.deferred_sites)) == (2, ["site-0000"])
+    await vendor.deliver_log(site)
+    assert (await merge_releases(vendor.session, "second")).exclusion_counts == {"withdrawn": 2}
+
+
+@simulate_vendor(site_count=1)
+async def test_mirror_without_the_successor_log_is_behind(vendor: SimulatedVendor) -> None:
+    (site,) = vendor.sites
+    await vendor.deliver_updates()
+    start_successor(site)
+    await vendor.witness_log(site)
+    with pytest.raises(UnavailableError, match="0 entries of generation 1"):
+        await merge_releases(vendor.session, "week")
+
+
+@simulate_vendor(site_count=1)
+async def test_delivery_in_flight_and_a_single_witness_defer_nothing(vendor: SimulatedVendor) -> None:
+    (site,) = vendor.sites
+    append_update(site)
+    await vendor.witness_log(site)
+    merge = asyncio.create_task(merge_releases(vendor.session, "first"))
+    await asyncio.sleep(1)
+    await vendor.deliver_log(site)
+    assert (await merge).release_count == 2
+    append_update(site, 1)
+    await vendor.witness_log(site, witness_count=1)
+    assert (await merge_releases(vendor.session, "second")).deferred_sites == {}
+
+
+@simulate_vendor(site_count=1)
+async def test_mirror_that_no_witness_could_check_is_reported(vendor: SimulatedVendor) -> None:
+    class BlockedClient:
+        async def send_request(self, *_: object) -> None:
+            raise UnavailableError(f"{witness.READ_KNOWN_CHECKPOINTS.path} is blocked")
+
+    await vendor.deliver_updates()
+    session = dataclasses.replace(vendor.session, outbound_http=BlockedClient())
+    assert (await merge_releases(session, "week")).unchecked_sites == ["site-0000"]
+    assert [item.is_checked for item in await fetch_fleet_status(session, START_DATE)] == [False]
+
+
+@simulate_vendor()
+async def test_fleet_status_shows_a_base_version_that_does_not_exist(vendor: SimulatedVendor) -> None:
+    await merge_releases(vendor.session, "first")
+    for base_version, site in enumerate(vendor.sites, 1):
+        append_update(site, base_version=base_version)
+        await vendor.deliver_log(site)
+    sites = await fetch_fleet_status(vendor.session, START_DATE)
+    assert [item.unknown_base_versions for item in sites] == [[], [2]]
+    for host in vendor.model_log:
+        host.kill_process()
+    sites = await fetch_fleet_status(vendor.session, START_DATE)
+    assert [(item.state, item.is_checked) for item in sites] == [("delivered", False)] * 2
