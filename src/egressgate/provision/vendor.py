@@ -22,7 +22,7 @@ from egressgate.provision.layout import MODEL_LOG_NAME, Address, VendorLayout
 from egressgate.provision.organisation import Organisation, build_first_roster
 from egressgate.tlog.keys import KeyType, generate_signing_key
 from egressgate.transport.config import load_config, load_signing_key, write_config
-from egressgate.transport.files import write_file
+from egressgate.transport.files import read_bounded_text, write_file
 from egressgate.transport.messages.log import Bootstrap
 
 VENDOR_FILE_NAME = "vendor.json"
@@ -109,7 +109,7 @@ def enrol_sites(
                 witnesses=record.witness_groups[(enrolment.slot or 0) % len(record.witness_groups)],
                 model_log=config.model_log,
                 model_log_urls=config.model_log_urls,
-                ca_certificate=config.tls.ca_file.read_text(),
+                ca_certificate=read_bounded_text(config.tls.ca_file, "certificate"),
             )
             responses.append(response.sign_note(key))
     return responses

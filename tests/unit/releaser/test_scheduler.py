@@ -213,3 +213,16 @@ def test_withdrawn_day_is_offered_once_and_is_no_error(tmp_path: Path) -> None:
     publish_day(tmp_path, 1)
     publish_day(tmp_path, 2)
     run_scenario(scenario)
+
+
+@pytest.mark.parametrize("row", ['c,"[5%,0,0,0]"', "A,", "NULL,", 'c,"unclosed', "c,1,2,3"])
+def test_ambiguous_row_is_counted_and_does_not_move_the_send_time(tmp_path: Path, row: str) -> None:
+    async def scenario(site: ClientSite) -> None:
+        async with run_scheduler(site, tmp_path) as scheduler:
+            assert await list_released_ages(site, 0) == [1]
+        assert site.release_times == [pytest.approx(SEND_TIME_SECONDS, abs=0.01)]
+        assert scheduler.metrics.skip_counts and scheduler.metrics.warning_count
+        assert scheduler.metrics.is_ready()
+
+    publish_day(tmp_path, 1, text=f"{CSV}{row}\n")
+    run_scenario(scenario)
