@@ -119,6 +119,12 @@ def test_statistics_have_the_predicted_error_and_labels_stay_text(cluster, plan_
     with csv_file.open(newline="") as file:
         row = list(csv.DictReader(file))[1]
     assert (row["label"], row["site_count"], row["enrolled_site_count"]) == ("'=1+1", "2", "2")
+    export = ("stats", "export", "--from", 1, "--ratio", "by-clause/tasks", "--csv", csv_file)
+    assert len(cluster.run_as("operator", *export)["statistics"]) == 2
+    with csv_file.open(newline="") as file:
+        row = list(csv.DictReader(file))[3]
+    assert (row["query"], row["label"]) == ("by-clause/tasks", "'=1+1")
+    assert 0.99 < float(row["interval_low"]) < float(row["ratio"]) < float(row["interval_high"]) < 1.01
     options = ("--sites", 2, "--epsilon", "1e6", "--runs-per-period", 90, "--runs-per-version", 1, "--json")
     forecasts = run_cli("plan", "simulate", plan_file, *options).json["queries"]
     assert [item["total_standard_error"] for item in forecasts] == pytest.approx(
@@ -174,7 +180,11 @@ def test_dry_run_pinned_merge_and_publish(cluster: RunningCluster, tmp_path: Pat
     published = run_model("publish", tuned_file, "--parent", 1, "--label", "tuned")
     assert run_model("verify")["is_recomputed"] is False
     pulled = cluster.run_as("auditor", "model", "pull", "--output", tuned_file)
-    assert pulled["model_sha256"] == published["model_sha256"]
+    assert (pulled["model_sha256"], pulled["reverted_by"]) == (published["model_sha256"], None)
+    run_model("revert", 1, "--label", "undo")
+    assert (
+        cluster.run_as("auditor", "model", "pull", "--version", 2, "--output", tuned_file)["reverted_by"] == 3
+    )
 
 
 def test_merge_after_a_shard_was_emptied_defers_its_site(cluster: RunningCluster) -> None:

@@ -168,6 +168,10 @@ class Auditor:
             manifest = versions[version - 1].manifest
             return manifest, await self._model.read_model(manifest, timeout_seconds)
 
+    def list_manifests(self) -> dict[int, Manifest]:
+        """Return the manifest of each version that has been verified so far."""
+        return {item.manifest.version: item.manifest for item in list_versions(self._model.history)}
+
     def _load_stored(self) -> None:
         self._site.load_stored()
         if self._records.site.copies:

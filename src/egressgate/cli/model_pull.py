@@ -11,8 +11,8 @@ from egressgate.audit.config import AuditorConfig
 from egressgate.audit.wording import format_size
 from egressgate.cli.audit_options import write_output_file
 from egressgate.cli.audit_timeout import AuditTimeoutOption, limit_duration
-from egressgate.cli.common import ConfigOption, JsonOption, print_result
-from egressgate.lineage.manifest import Manifest
+from egressgate.cli.common import ConfigOption, JsonOption, print_progress, print_result
+from egressgate.lineage.manifest import Manifest, find_reverting_version
 from egressgate.transport.config import load_config
 
 
@@ -27,14 +27,20 @@ def pull_model(
 ) -> None:
     """Download a model version. Without a witnessed proof of its exact bytes, nothing is written."""
 
-    async def read_model() -> tuple[Manifest, bytes]:
+    async def read_model() -> tuple[Manifest, bytes, int | None]:
         async with (
             open_auditor(load_config(config, AuditorConfig)) as auditor,
             limit_duration(timeout_seconds) as request_timeout_seconds,
         ):
-            return await auditor.pull_model(version, request_timeout_seconds)
+            manifest, model = await auditor.pull_model(version, request_timeout_seconds)
+            return manifest, model, find_reverting_version(auditor.list_manifests(), manifest.version)
 
-    manifest, model = asyncio.run(read_model())
+    manifest, model, reverted_by = asyncio.run(read_model())
+    if reverted_by is not None:
+        print_progress(
+            f"warning: the vendor reverted version {manifest.version} in version {reverted_by}; "
+            "a merge excludes updates that are computed on it"
+        )
     write_output_file(output_file, model)
     result = {
         "ok": True,
@@ -43,6 +49,7 @@ def pull_model(
         "model_sha256": manifest.model_sha256,
         "size_bytes": len(model),
         "output": output_file,
+        "reverted_by": reverted_by,
     }
     text = f"Verified version {manifest.version} ({manifest.label})"
     text += f"; wrote {format_size(len(model))} to {output_file}"

@@ -25,6 +25,7 @@ from egressgate.cli.common import (
 )
 from egressgate.errors import InputError
 from egressgate.owner.plan_file import read_plan_file
+from egressgate.owner.plan_text import compute_budget_shares, list_plan_warnings
 from egressgate.owner.policy import build_budget, count_period_days
 from egressgate.privacy.plan import DEFAULT_MAX_QUERY_COUNT
 from egressgate.transport.config import load_config, load_signing_key
@@ -83,6 +84,7 @@ def simulate_plan(
     forecasts = forecast_noise(plan, fleet.group, budget.delta, run_count, version_run_count)
     header = (
         "QUERY",
+        "BUDGET",
         "SITES",
         "SIGMA OF A RELEASE",
         "SE OF THE TOTAL",
@@ -91,17 +93,27 @@ def simulate_plan(
         "IN A MERGE",
     )
     text = f"One version merges {version_run_count} of each site's {run_count} runs in a period.\n\n"
-    result = {"runs_per_period": run_count, "runs_per_version": version_run_count, "queries": forecasts}
-    print_result(result, text + format_table(header, map(_format_forecast, forecasts)), is_json)
+    shares, warnings = compute_budget_shares(plan), list_plan_warnings(plan)
+    text += format_table(
+        header, [(item.name, f"{shares[item.name]:.1%}", *_format_forecast(item)) for item in forecasts]
+    )
+    result = {
+        "runs_per_period": run_count,
+        "runs_per_version": version_run_count,
+        "queries": forecasts,
+        "budget_shares": shares,
+        "warnings": warnings,
+    }
+    print_result(result, "\n\nWarning: ".join([text, *warnings]), is_json)
 
 
 def _format_forecast(item: "QueryForecast") -> tuple[object, ...]:
     if item.site_count == 0:
-        return item.name, 0, None, None, None, None, None
+        return 0, None, None, None, None, None
     sigmas = " to ".join(dict.fromkeys(f"{sigma:.4g}" for sigma in (item.lowest_sigma, item.highest_sigma)))
     errors = (f"{item.total_standard_error:.4g}", f"{item.mean_standard_error:.4g}")
     step_noise = None if item.step_noise is None else f"{item.step_noise:.3%}"
-    return item.name, item.site_count, sigmas, *errors, f"{item.relative_noise:.3%}", step_noise
+    return item.site_count, sigmas, *errors, f"{item.relative_noise:.3%}", step_noise
 
 
 def publish_proposal(

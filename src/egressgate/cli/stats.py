@@ -1,6 +1,7 @@
-"""`egressgate stats`."""
+"""`egressgate stats`. The modules that need NumPy are imported on use."""
 
 import csv
+import dataclasses
 import io
 from collections.abc import Iterator
 from pathlib import Path
@@ -21,9 +22,10 @@ from egressgate.cli.common import (
     format_table,
     print_result,
 )
+from egressgate.errors import InputError
 
 if TYPE_CHECKING:
-    from egressgate.aggregator.inspection import Recomputation
+    from egressgate.aggregator.statistics_export import StatisticsExport
 
 CSV_HEADER = (
     "version",
@@ -39,69 +41,131 @@ CSV_HEADER = (
     "release_count",
     "first_window",
     "last_window",
+    "first_version",
+    "ratio",
+    "interval_low",
+    "interval_high",
 )
 
-app = create_app("Export the statistics that a model version merged.")
+app = create_app("Export the statistics that model versions merged.")
 
 
-@app.command("export", epilog=format_example("egressgate stats export --csv week.csv --config operator.toml"))
-def export_statistics(
+@app.command(
+    "export",
+    epilog=format_example(
+        "egressgate stats export --csv week.csv --config operator.toml",
+        "egressgate stats export --from 2 --to 14 --ratio accepted-by-clause/tasks --config operator.toml",
+    ),
+)
+def show_statistics(
     config: ConfigOption,
-    version: Annotated[int | None, typer.Option(metavar="N", help="The newest by default.")] = None,
+    last_version: Annotated[
+        int | None, typer.Option("--version", "--to", metavar="N", help="The newest by default.")
+    ] = None,
+    first_version: Annotated[
+        int | None, typer.Option("--from", metavar="N", help="Combine the versions from N to --to.")
+    ] = None,
+    ratios: Annotated[
+        list[str] | None,
+        typer.Option("--ratio", metavar="QUERY/QUERY", help="Divide one query by another. Repeatable."),
+    ] = None,
+    include_updates: Annotated[
+        bool | None,
+        typer.Option("--updates/--no-updates", help="Include vector sums. By default, only without --from."),
+    ] = None,
     csv_file: Annotated[
         Path | None, typer.Option("--csv", "--output", metavar="FILE", help="Write one row for each value.")
     ] = None,
     timeout_seconds: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
     is_json: JsonOption = False,
 ) -> None:
-    """Show each query's fleet-wide values, with standard errors and site coverage."""
-    from egressgate.aggregator.inspection import recompute_version
+    """Show each query's fleet-wide values, with confidence intervals and site coverage."""
+    from egressgate.aggregator.statistics_export import export_statistics
+    from egressgate.lineage.statistics import CONFIDENCE_LEVEL
 
-    result = run_operation(config, lambda session: recompute_version(session, version), timeout_seconds)
+    pairs = [_parse_ratio(text) for text in ratios or ()]
+    has_updates = first_version is None if include_updates is None else include_updates
+    result = run_operation(
+        config,
+        lambda session: export_statistics(
+            session, first_version, last_version, pairs, include_updates=has_updates
+        ),
+        timeout_seconds,
+    )
     if csv_file is not None:
         output = io.StringIO()
-        csv.writer(output).writerows([CSV_HEADER, *(map(escape_cell, row) for row in _list_csv_rows(result))])
+        writer = csv.DictWriter(output, CSV_HEADER)
+        writer.writeheader()
+        writer.writerows(
+            {name: escape_cell(cell) for name, cell in row.items()} for row in _list_csv_rows(result)
+        )
         write_output_file(csv_file, output.getvalue().encode())
-    summary = result.summary
-    table = format_table(
-        ("QUERY", "LABEL", "TOTAL", "STANDARD ERROR", "SITES", "RELEASES"), _list_text_rows(result)
-    )
-    print_result(
-        {
-            "version": summary.version,
-            "label": summary.label,
-            "enrolled_site_count": result.site_count,
-            "statistics": result.statistics,
-        },
-        f"Version {summary.version} ({summary.label}): {summary.release_count:,} releases\n\n{table}",
-        is_json,
-    )
+    fields = {field.name: getattr(result, field.name) for field in dataclasses.fields(result)}
+    print_result({**fields, "confidence_level": CONFIDENCE_LEVEL}, _format_export(result), is_json)
 
 
-def _list_csv_rows(result: "Recomputation") -> Iterator[tuple[object, ...]]:
+def _parse_ratio(text: str) -> tuple[str, str]:
+    numerator, _, denominator = text.partition("/")
+    if not numerator or not denominator:
+        raise InputError(f"--ratio must have the form NUMERATOR/DENOMINATOR, not {text!r}")
+    return numerator, denominator
+
+
+def _list_csv_rows(result: "StatisticsExport") -> Iterator[dict[str, object]]:
+    versions = {name: getattr(result, name) for name in ("first_version", "version", "enrolled_site_count")}
     for item in result.statistics:
+        shared = versions | {name: getattr(item, name) for name in CSV_HEADER if hasattr(item, name)}
         labels = item.query.categories or range(item.query.size)
-        coverage = (
-            item.site_count,
-            result.site_count,
-            item.release_count,
-            item.first_window,
-            item.last_window,
-        )
-        for label, total, mean in zip(labels, item.totals, item.weighted_means, strict=True):
-            values = (total, item.total_standard_error, mean, item.weighted_mean_standard_error)
-            yield result.summary.version, item.query.name, item.definition_sha256, label, *values, *coverage
+        for label, total, mean, (low, high) in zip(
+            labels, item.totals, item.weighted_means, item.total_intervals, strict=True
+        ):
+            values = {"total": total, "weighted_mean": mean, "interval_low": low, "interval_high": high}
+            yield shared | values | {"query": item.query.name, "label": label}
+    for ratio in result.ratios:
+        shared = versions | {
+            "query": f"{ratio.numerator}/{ratio.denominator}",
+            "definition_sha256": f"{ratio.numerator_sha256}/{ratio.denominator_sha256}",
+            "site_count": ratio.site_count,
+            "release_count": ratio.window_count,
+        }
+        for label, value, interval in zip(ratio.labels, ratio.values, ratio.intervals, strict=True):
+            bounds = dict(zip(("interval_low", "interval_high"), interval or (), strict=False))
+            yield shared | bounds | {"label": label, "ratio": value}
 
 
-def _list_text_rows(result: "Recomputation") -> Iterator[tuple[object, ...]]:
+def _format_export(result: "StatisticsExport") -> str:
+    versions = f"Versions {result.first_version} to" if result.first_version < result.version else "Version"
+    header = ("QUERY", "LABEL", "TOTAL", "STANDARD ERROR", "95% INTERVAL", "SITES", "RELEASES")
+    parts = [
+        f"{versions} {result.version} ({result.label}): {result.release_count:,} releases",
+        format_table(header, _list_text_rows(result)),
+    ]
+    if result.ratios:
+        rows = [
+            (
+                f"{ratio.numerator}/{ratio.denominator}",
+                label if len(ratio.labels) > 1 else None,
+                None if value is None else f"{value:.4g}",
+                "{:.4g} to {:.4g}".format(*interval) if interval else "the denominator may be 0",
+                f"{ratio.site_count}/{result.enrolled_site_count}",
+            )
+            for ratio in result.ratios
+            for label, value, interval in zip(ratio.labels, ratio.values, ratio.intervals, strict=True)
+        ]
+        parts.append(format_table(("RATIO", "LABEL", "VALUE", "95% INTERVAL", "SITES"), rows))
+    return "\n\n".join(
+        [*parts, "Values are sums of clipped contributions. Intervals cover the noise, not the clipping."]
+    )
+
+
+def _list_text_rows(result: "StatisticsExport") -> Iterator[tuple[object, ...]]:
     for item in result.statistics:
-        details = (
-            f"{item.total_standard_error:.4g}",
-            f"{item.site_count}/{result.site_count}",
-            item.release_count,
-        )
+        error = f"{item.total_standard_error:.4g}"
+        coverage = (f"{item.site_count}/{result.enrolled_site_count}", item.release_count)
         if item.query.kind == "vector_sum":
-            yield item.query.name, None, f"{item.query.size} values", *details
-        else:
-            for label, total in zip(item.query.categories or [None], item.totals, strict=True):
-                yield item.query.name, label, f"{total:.6g}", *details
+            yield item.query.name, None, f"{item.query.size} values", error, None, *coverage
+            continue
+        for label, total, (low, high) in zip(
+            item.query.categories or [None], item.totals, item.total_intervals, strict=True
+        ):
+            yield item.query.name, label, f"{total:.6g}", error, f"{low:.6g} to {high:.6g}", *coverage

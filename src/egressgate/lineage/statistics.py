@@ -1,10 +1,10 @@
-"""The fleet-wide statistics of the releases in one version."""
+"""The fleet-wide statistics of the releases in one or more versions."""
 
 import datetime
 import hashlib
 import math
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -12,6 +12,11 @@ from egressgate.lineage.estimator import Floats, sum_rows
 from egressgate.lineage.releases import Definition, Release
 from egressgate.privacy.accounting import GRID_BOUND
 from egressgate.privacy.plan import Query
+
+CONFIDENCE_LEVEL = 0.95
+CONFIDENCE_SIGMAS = 1.959963984540054  # The standard normal distribution's quantile at 0.975.
+
+Interval = tuple[float, float]
 
 
 @dataclass(frozen=True, slots=True)
@@ -26,6 +31,7 @@ class Statistic:
     last_window: datetime.date
     totals: list[float]  # Of the clipped contributions, and as noisy as the smallest budget.
     total_standard_error: float
+    total_intervals: list[Interval]  # At `CONFIDENCE_LEVEL`.
     weighted_means: list[float]  # Per release, weighted by inverse noise variance.
     weighted_mean_standard_error: float
 
@@ -37,23 +43,57 @@ def stack_releases(releases: Sequence[Release]) -> tuple[Floats, Floats]:
     return grid_values.reshape(len(releases), -1).astype(np.float64) / GRID_BOUND, sigmas * sigmas
 
 
+class RunningStatistic:
+    """The sums of one definition's releases, which may be added in several parts."""
+
+    def __init__(self) -> None:
+        self._definition: Definition | None = None  # Without its releases.
+        self._slots: set[int] = set()
+        self._windows: set[datetime.date] = set()
+        self._release_count = 0
+        # Of the values, their variances, the values divided by their variances, and the inverse variances.
+        self._sums: list[Floats] = []
+
+    def add_releases(self, definition: Definition) -> None:
+        values, variances = stack_releases(definition.releases)
+        sums = [
+            sum_rows(values),
+            sum_rows(variances),
+            sum_rows(values / variances[:, None]),
+            sum_rows(1 / variances),
+        ]
+        self._sums = [old + new for old, new in zip(self._sums, sums, strict=True)] if self._sums else sums
+        self._definition = self._definition or replace(definition, releases=[])
+        self._slots.update(release.slot for release in definition.releases)
+        self._windows.update(release.window for release in definition.releases)
+        self._release_count += len(definition.releases)
+
+    def get_statistic(self) -> Statistic:
+        if self._definition is None:
+            raise ValueError("a statistic needs at least one release")
+        total, variance, weighted_total, precision = self._sums
+        scale = self._definition.query.clip_norm
+        totals, standard_error = (total * scale).tolist(), math.sqrt(variance) * scale
+        margin = CONFIDENCE_SIGMAS * standard_error
+        return Statistic(
+            definition_sha256=self._definition.digest,
+            query=self._definition.query,
+            site_count=len(self._slots),
+            release_count=self._release_count,
+            first_window=min(self._windows),
+            last_window=max(self._windows),
+            totals=totals,
+            total_standard_error=standard_error,
+            total_intervals=[(value - margin, value + margin) for value in totals],
+            weighted_means=(weighted_total / precision * scale).tolist(),
+            weighted_mean_standard_error=scale / math.sqrt(precision),
+        )
+
+
 def compute_statistic(definition: Definition) -> Statistic:
-    values, variances = stack_releases(definition.releases)
-    scale = definition.query.clip_norm
-    precision = float(sum_rows(1 / variances))
-    windows = {release.window for release in definition.releases}
-    return Statistic(
-        definition_sha256=definition.digest,
-        query=definition.query,
-        site_count=definition.site_count,
-        release_count=len(definition.releases),
-        first_window=min(windows),
-        last_window=max(windows),
-        totals=(sum_rows(values) * scale).tolist(),
-        total_standard_error=math.sqrt(sum_rows(variances)) * scale,
-        weighted_means=(sum_rows(values / variances[:, None]) / precision * scale).tolist(),
-        weighted_mean_standard_error=scale / math.sqrt(precision),
-    )
+    running = RunningStatistic()
+    running.add_releases(definition)
+    return running.get_statistic()
 
 
 def compute_statistics_digest(statistics: Iterable[Statistic]) -> str:

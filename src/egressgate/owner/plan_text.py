@@ -12,6 +12,9 @@ from egressgate.privacy.plan import Plan, Query, encode_plan
 
 # The most periods that overlap a calendar year.
 _YEARLY_PERIOD_COUNTS: dict[PeriodLength, int] = {"week": 54, "month": 12, "quarter": 4, "year": 1}
+# Below the first share, the updates have at least twice the noise that the whole budget would give them.
+_MIN_UPDATE_SHARE = 0.25
+_SUGGESTED_UPDATE_SHARE = 0.8
 
 
 class QueryExplanation(msgspec.Struct, frozen=True, kw_only=True):
@@ -21,6 +24,7 @@ class QueryExplanation(msgspec.Struct, frozen=True, kw_only=True):
     payload_size_bytes: int
     clip_norm: float
     rho: int
+    budget_share: float
     sigma: float | None  # In the query's own units. None if its share is too small to be released.
 
 
@@ -35,6 +39,7 @@ class PlanExplanation(msgspec.Struct, frozen=True, kw_only=True):
     payload_cap_bytes: int
     yearly_period_count: int
     yearly_epsilon: float  # At the budget's delta, if every period's cap is spent.
+    warnings: list[str]
 
 
 def explain_plan(plan: Plan, budget: SetBudget, period_day_count: int) -> PlanExplanation:
@@ -42,6 +47,7 @@ def explain_plan(plan: Plan, budget: SetBudget, period_day_count: int) -> PlanEx
     run_count = budget.runs_per_period or period_day_count
     rho_cap = compute_rho_cap(budget.epsilon, budget.delta)
     schedule = compute_schedule(encode_plan(plan), rho_cap, run_count, budget.payload_cap_bytes)
+    plan_shares = compute_budget_shares(plan)
     queries = [
         QueryExplanation(
             name=query.name,
@@ -50,6 +56,7 @@ def explain_plan(plan: Plan, budget: SetBudget, period_day_count: int) -> PlanEx
             payload_size_bytes=charge.payload_size_bytes,
             clip_norm=query.clip_norm,
             rho=charge.rho,
+            budget_share=plan_shares[query.name],
             sigma=charge.grid_sigma * get_grid_step(query) if charge.rho else None,
         )
         for query, charge in zip(plan.queries, schedule.charges.values(), strict=True)
@@ -66,7 +73,29 @@ def explain_plan(plan: Plan, budget: SetBudget, period_day_count: int) -> PlanEx
         payload_cap_bytes=schedule.payload_cap_bytes,
         yearly_period_count=period_count,
         yearly_epsilon=compute_epsilon(period_count * rho_cap, budget.delta),
+        warnings=list_plan_warnings(plan),
     )
+
+
+def compute_budget_shares(plan: Plan) -> dict[str, float]:
+    total_weight = math.fsum(query.weight for query in plan.queries)
+    return {query.name: query.weight / total_weight for query in plan.queries}
+
+
+def list_plan_warnings(plan: Plan) -> list[str]:
+    """Warn if the model updates get little of the budget. Their noise grows with their dimension."""
+    shares = compute_budget_shares(plan)
+    names = [query.name for query in plan.queries if query.kind == "vector_sum"]
+    share = math.fsum(shares[name] for name in names)
+    if not names or share >= _MIN_UPDATE_SHARE:
+        return []
+    weight_factor = _SUGGESTED_UPDATE_SHARE / (1 - _SUGGESTED_UPDATE_SHARE) * (1 - share) / share
+    return [
+        f"The model updates ({', '.join(names)}) get only {share:.1%} of the budget. With "
+        f"{weight_factor:.3g} times the weight they would get {_SUGGESTED_UPDATE_SHARE:.0%}, and "
+        f"{math.sqrt(_SUGGESTED_UPDATE_SHARE / share):.2g} times less noise; the other queries would get "
+        f"{math.sqrt((1 - share) / (1 - _SUGGESTED_UPDATE_SHARE)):.2g} times more."
+    ]
 
 
 def format_explanation(explanation: PlanExplanation) -> str:
@@ -85,7 +114,8 @@ def format_explanation(explanation: PlanExplanation) -> str:
             f"  One {unit} can move the result by at most {query.clip_norm:g} (L2 norm).",
             "  Its share of the budget rounds down to nothing, so it is always refused."
             if query.sigma is None
-            else f"  Noise on each value has standard deviation {query.sigma:.4g}.",
+            else f"  Noise on each value has standard deviation {query.sigma:.4g}, "
+            f"from {query.budget_share:.1%} of the budget.",
         ]
     return "\n".join(
         [
@@ -97,6 +127,7 @@ def format_explanation(explanation: PlanExplanation) -> str:
             f"Each {budget.period_length} is limited to epsilon {budget.epsilon} at delta {budget.delta}.",
             f"For a {unit} that is present all year, the {explanation.yearly_period_count} periods add up to "
             f"epsilon {explanation.yearly_epsilon:.3g}.",
+            *(f"Warning: {warning}" for warning in explanation.warnings),
         ]
     )
 

@@ -58,3 +58,13 @@ def test_label_cannot_add_a_line_to_the_explanation():
 @pytest.mark.parametrize(("text", "expected"), [(".5", "0.5"), ("8.", "8"), ("1E2", "1e2"), ("0.25", "0.25")])
 def test_epsilon_is_written_in_the_logs_syntax(text, expected):
     assert build_budget(epsilon=text).epsilon == expected
+
+
+@pytest.mark.parametrize(("weight", "is_warned"), [(1, True), (156, False)])
+def test_update_with_little_of_the_budget_gets_a_warning(weight: float, is_warned: bool) -> None:
+    counts = [Query(name=f"q{index}", kind="count", clip_norm=1 + index) for index in range(39)]
+    update = Query(name="update", kind="vector_sum", column="u", dimension=8, clip_norm=1, weight=weight)
+    explanation = explain_plan(Plan(privacy_unit="contract", queries=(*counts, update)), DEFAULT_BUDGET, 90)
+    assert explanation.queries[-1].budget_share == pytest.approx(0.025 if is_warned else 0.8)
+    assert ("2.5% of the budget. With 156 times the weight" in format_explanation(explanation)) == is_warned
+    assert bool(explanation.warnings) == is_warned

@@ -1,0 +1,76 @@
+"""The statistics of a range of versions, each recomputed and checked against its manifest."""
+
+from collections import defaultdict
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from egressgate.aggregator.inspection import recompute_version
+from egressgate.aggregator.session import Session
+from egressgate.errors import InputError
+from egressgate.lineage.ratios import Ratio, compute_ratio, pair_releases
+from egressgate.lineage.statistics import RunningStatistic, Statistic
+
+
+@dataclass(frozen=True, slots=True)
+class StatisticsExport:
+    first_version: int
+    version: int  # The last one, which `label` and `enrolled_site_count` describe.
+    label: str
+    enrolled_site_count: int
+    release_count: int
+    statistics: list[Statistic]
+    ratios: list[Ratio]
+
+
+async def export_statistics(
+    session: Session,
+    first_version: int | None = None,
+    last_version: int | None = None,
+    ratios: Sequence[tuple[str, str]] = (),
+    *,
+    include_updates: bool = False,
+) -> StatisticsExport:
+    """Combine the versions from `first_version` to `last_version`, one at a time.
+
+    The last is the newest by default, and the first is the last. `ratios` holds pairs of query names.
+    """
+    history = await session.model_log_client.fetch_history()
+    last = history.get_version(last_version).manifest
+    first_version = (
+        last.version if first_version is None else history.get_version(first_version).manifest.version
+    )
+    if first_version > last.version:
+        raise InputError(f"the first version, {first_version}, is after the last, {last.version}")
+    if same_names := [name for name, other in ratios if name == other]:
+        raise InputError(f"a ratio needs two different queries, not {same_names[0]} twice")
+    statistics: defaultdict[str, RunningStatistic] = defaultdict(RunningStatistic)
+    # By the queries' names and their definitions' digests.
+    pairs: defaultdict[tuple[tuple[str, str], str, str], tuple[RunningStatistic, RunningStatistic]] = (
+        defaultdict(lambda: (RunningStatistic(), RunningStatistic()))
+    )
+    release_count = 0
+    for version in range(first_version, last.version + 1):
+        result = await recompute_version(session, version)
+        release_count += result.summary.release_count
+        for digest, definition in result.definitions.items():
+            if include_updates or definition.query.kind != "vector_sum":
+                statistics[digest].add_releases(definition)
+        for names in dict.fromkeys(ratios):
+            for numerator, denominator in pair_releases(result.definitions, *names):
+                totals = pairs[names, numerator.digest, denominator.digest]
+                totals[0].add_releases(numerator)
+                totals[1].add_releases(denominator)
+    if missing := set(ratios) - {key[0] for key in pairs}:
+        raise InputError(f"no site has releases of both {' and '.join(min(missing))} for one window")
+    return StatisticsExport(
+        first_version=first_version,
+        version=last.version,
+        label=last.label,
+        enrolled_site_count=result.site_count,
+        release_count=release_count,
+        statistics=[item.get_statistic() for item in statistics.values()],
+        ratios=[
+            compute_ratio(key[0], numerator.get_statistic(), denominator.get_statistic())
+            for key, (numerator, denominator) in pairs.items()
+        ],
+    )
