@@ -119,19 +119,22 @@ def join_site(
 def diagnose_site(config: ConfigOption, is_json: JsonOption = False) -> None:
     """Check certificates, disks, peers, clocks and outbound connections, and print the firewall allow-list.
 
-    Give it owner.toml for the whole site, or a replica's node.toml on that replica's machine. It exits with 1
-    if a check fails.
+    Give it owner.toml for the whole site, or a node.toml, releaser.toml or auditor.toml on the machine that
+    uses it. It exits with 1 if a check fails.
     """
-    is_site = (config.parent / site.SITE_FILE_NAME).exists()
-    diagnosis = doctor.diagnose_site(config) if is_site else doctor.diagnose_replica(config)
+    diagnosis = doctor.diagnose_config(config)
     checks = [(check.status, check.kind, check.subject, check.detail) for check in diagnosis.checks]
     rules = [(rule.source, rule.destination, rule.purpose) for rule in diagnosis.allow_list]
     route = f"through the proxy {diagnosis.proxy_url}" if diagnosis.proxy_url else "outbound"
-    lines = [
-        format_table(("STATUS", "CHECK", "SUBJECT", "DETAIL"), checks),
-        f"\nAllow these TCP connections {route}. Nothing needs to connect into the site.",
-        format_table(("FROM", "TO", "PURPOSE"), rules),
-    ]
+    lines = [format_table(("STATUS", "CHECK", "SUBJECT", "DETAIL"), checks)]
+    if diagnosis.not_checked:
+        lines.append(
+            "\nFiles and routes of other machines are not checked. Run `egressgate site doctor` there, with: "
+            + ", ".join(diagnosis.not_checked)
+        )
+    if rules:
+        lines.append(f"\nAllow these TCP connections {route}. Nothing needs to connect into the site.")
+        lines.append(format_table(("FROM", "TO", "PURPOSE"), rules))
     print_result(diagnosis, "\n".join(lines), is_json)
     raise typer.Exit(0 if diagnosis.ok else 1)
 

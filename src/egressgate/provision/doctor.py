@@ -1,13 +1,9 @@
-"""Checks of a site's certificates, disks, peers, clocks and outbound connections. They change nothing."""
+"""`site doctor`: which checks apply to a site or to one of its machines, and what the firewall must allow."""
 
 import asyncio
-import datetime
-import email.utils
-import shutil
-import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
+from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Literal
 from urllib.parse import urlsplit
 
 import msgspec
@@ -16,32 +12,25 @@ from egressgate.audit.config import AuditorConfig
 from egressgate.errors import EgressGateError
 from egressgate.gate.config import GateConfig
 from egressgate.ledger.chain import RosterChain, verify_chain
-from egressgate.ledger.roster import CLOCK_TOLERANCE_SECONDS
 from egressgate.owner.client import Owner
 from egressgate.owner.files import read_json_file
-from egressgate.provision.layout import NODE_CONFIG_FILE_NAME
-from egressgate.provision.site import AUDITOR_CONFIG_FILE_NAME, load_site_record
-from egressgate.transport import certificates, disk
-from egressgate.transport.config import OutboundConfig, TlsConfig, load_config, parse_address
-from egressgate.transport.environment import HttpClient, Request
-from egressgate.transport.http_client import create_internal_client, create_outbound_client
+from egressgate.provision import probes
+from egressgate.provision.layout import NODE_CONFIG_FILE_NAME, Address
+from egressgate.provision.probes import PROBE_TIMEOUT_SECONDS, Check
+from egressgate.provision.site import AUDITOR_CONFIG_FILE_NAME, RELEASER_CONFIG_FILE_NAME, load_site_record
+from egressgate.releaser.config import ReleaserConfig
+from egressgate.transport.config import NodeConfig, OutboundConfig, TlsConfig, load_config, parse_address
+from egressgate.transport.environment import HttpClient
+from egressgate.transport.http_client import create_internal_client
 from egressgate.transport.messages import gate
-from egressgate.transport.messages.log import Bootstrap
+from egressgate.transport.messages.log import Bootstrap, Empty
+from egressgate.transport.redaction import redact_url
 from egressgate.transport.rpc import call_endpoint
+from egressgate.transport.site_config import SiteClientConfig
+from egressgate.witness.config import WitnessConfig
+from egressgate.witness.store import ChainRecord, read_stored_records
 
-PROBE_TIMEOUT_SECONDS = 5.0
-EXPIRY_WARNING_DAYS = 30
-CLOCK_WARNING_SECONDS = 30
-MIN_FREE_BYTES = 2**30
-
-Status = Literal["ok", "warning", "failed"]
-
-
-class Check(msgspec.Struct, frozen=True):
-    kind: Literal["certificate", "disk", "peer", "gate", "outbound", "clock"]
-    subject: str
-    status: Status
-    detail: str
+SITE_WITNESS_SOURCE = "site witness"
 
 
 class FirewallRule(msgspec.Struct, frozen=True):
@@ -56,83 +45,179 @@ class Diagnosis(msgspec.Struct, frozen=True, kw_only=True):
     ok: bool
     checks: list[Check]
     allow_list: list[FirewallRule]
-    proxy_url: str | None  # If set, the firewall admits only the proxy, and the proxy admits `allow_list`.
+    # Without credentials. If set, the firewall admits only the proxy, and the proxy admits `allow_list`.
+    proxy_url: str | None
+    # Configuration files that may be in use on another machine, where this run cannot read them.
+    not_checked: list[str]
 
 
-def diagnose_site(owner_config_file: Path) -> Diagnosis:
-    """Check the site from the administrator's machine."""
+@dataclass(slots=True)
+class _Destination:
+    purpose: str
+    is_standard: bool
+    sources: list[str] = field(default_factory=list)
+
+
+class _SiteOrNodeConfig(msgspec.Struct):
+    """For each kind of configuration file except the releaser's, a key that tells it from the later kinds."""
+
+    archive_directory: str | None = None
+    bootstrap_file: str | None = None
+    listen: str | None = None
+    state_directory: str | None = None
+
+
+class _Findings:
+    def __init__(self, outbound: OutboundConfig | None = None) -> None:
+        self.checks: list[Check] = []
+        self.not_checked: list[str] = []
+        self._outbound = outbound
+        self._destinations: dict[str, _Destination] = {}  # By URL.
+
+    def add_destinations(
+        self, source: str, urls: Sequence[str], purpose: str, is_standard: bool = False
+    ) -> None:
+        for url in urls:
+            sources = self._destinations.setdefault(url, _Destination(purpose, is_standard)).sources
+            if source not in sources:
+                sources.append(source)
+
+    def add_roster_destinations(self, source: str, chain: RosterChain) -> None:
+        for witness in chain.roster.witnesses:
+            self.add_destinations(source, [witness.url], "witness", witness.is_standard)
+        self.add_shard_destinations(source, chain)
+
+    def add_shard_destinations(self, source: str, chain: RosterChain) -> None:
+        if chain.enrolment.mirror is not None:
+            self.add_destinations(source, chain.enrolment.mirror.urls, "aggregator shard")
+
+    def add_local_node(self, config: NodeConfig) -> None:
+        self.checks += [probes.check_certificate_file(config.tls), *probes.check_disks(config)]
+
+    def complete_diagnosis(self) -> Diagnosis:
+        """Probe every destination from this machine."""
+        checks, proxy_url = self.checks, None
+        if self._outbound is not None:
+            is_standard_by_url = {url: target.is_standard for url, target in self._destinations.items()}
+            checks = checks + asyncio.run(probes.check_outbound(self._outbound, is_standard_by_url))
+            proxy_url = self._outbound.proxy_url
+        return Diagnosis(
+            ok=all(check.status != "failed" for check in checks),
+            checks=checks,
+            allow_list=[
+                FirewallRule(", ".join(target.sources), urlsplit(url).netloc, target.purpose)
+                for url, target in self._destinations.items()
+            ],
+            proxy_url=proxy_url and redact_url(proxy_url),
+            not_checked=self.not_checked,
+        )
+
+
+def diagnose_config(config_file: Path) -> Diagnosis:
+    """Check the whole site, given `owner.toml`, or else the one program that `config_file` configures."""
+    keys = load_config(config_file, _SiteOrNodeConfig)
+    if keys.archive_directory is not None:
+        findings = _examine_site(config_file)
+    elif keys.bootstrap_file is not None:
+        findings = _examine_replica(load_config(config_file, GateConfig))
+    elif keys.listen is not None:
+        findings = _examine_witness(load_config(config_file, WitnessConfig))
+    elif keys.state_directory is not None:
+        findings = _examine_client(load_config(config_file, AuditorConfig))
+    else:
+        findings = _examine_client(load_config(config_file, ReleaserConfig))
+    return findings.complete_diagnosis()
+
+
+def _examine_site(owner_config_file: Path) -> _Findings:
     directory, owner = owner_config_file.parent, Owner(owner_config_file, PROBE_TIMEOUT_SECONDS)
     auditor = load_config(directory / AUDITOR_CONFIG_FILE_NAME, AuditorConfig)
-    checks = [_check_certificate(owner.config.tls), _check_certificate(auditor.tls), _check_gate(owner)]
-    for node in load_site_record(directory).layout.list_replicas():
-        config = load_config(directory / node.directory_name / NODE_CONFIG_FILE_NAME, GateConfig)
-        checks.append(_check_certificate(config.tls))
-        if config.data_directory.exists():  # Otherwise the replica runs on another machine.
-            checks += _check_disks(config)
-    rules = _list_rules(owner.archive.read_chain(), auditor.model_log_urls)
-    checks += asyncio.run(_check_replicas(owner.config.tls, owner.config.gate_urls))
-    return _complete_diagnosis(checks, rules, auditor.outbound)
+    releaser = load_config(directory / RELEASER_CONFIG_FILE_NAME, ReleaserConfig)
+    findings = _Findings(auditor.outbound)
+    findings.checks += [probes.check_certificate_file(each.tls) for each in (owner.config, releaser, auditor)]
+    findings.not_checked += [RELEASER_CONFIG_FILE_NAME, AUDITOR_CONFIG_FILE_NAME]
+    findings.checks.append(_check_quorum(owner))  # It also brings the archive's chain up to date.
+    findings.checks += asyncio.run(_check_replicas(owner.config.tls, owner.config.gate_urls))
+    chain = owner.archive.read_chain()
+    for source in ("replicas", "auditor"):
+        findings.add_roster_destinations(source, chain)
+    findings.add_destinations("auditor", auditor.model_log_urls, "model log")
+    for node in load_site_record(directory).layout.list_nodes():
+        config_name = f"{node.directory_name}/{NODE_CONFIG_FILE_NAME}"
+        config = load_config(directory / config_name, GateConfig if node.role == "gate" else WitnessConfig)
+        findings.checks.append(
+            asyncio.run(probes.check_served_certificate(owner.config.tls, node.address.url))
+        )
+        if config.data_directory.exists():
+            findings.add_local_node(config)
+        else:  # The node runs from a copy of this directory.
+            findings.not_checked.append(config_name)
+        if isinstance(config, WitnessConfig):
+            findings.add_destinations(SITE_WITNESS_SOURCE, config.peer_urls, "witness")
+            findings.add_shard_destinations(SITE_WITNESS_SOURCE, chain)
+    return findings
 
 
-def diagnose_replica(config_file: Path) -> Diagnosis:
-    """Check one replica's machine, against the witnesses and shard that the site joined with."""
-    config = load_config(config_file, GateConfig)
-    checks = [_check_certificate(config.tls), *_check_disks(config)]
-    checks += [asyncio.run(_check_peer(address)) for address in config.peer_addresses]
-    chain = verify_chain(read_json_file(config.bootstrap_file, Bootstrap).roster_notes)
-    return _complete_diagnosis(checks, _list_rules(chain, ()), config.outbound)
-
-
-def _complete_diagnosis(
-    checks: list[Check], rules: dict[str, FirewallRule], outbound: OutboundConfig
-) -> Diagnosis:
-    checks = checks + asyncio.run(_check_outbound(outbound, list(rules)))
-    return Diagnosis(
-        ok=all(check.status != "failed" for check in checks),
-        checks=checks,
-        allow_list=list(rules.values()),
-        proxy_url=outbound.proxy_url,
+def _examine_replica(config: GateConfig) -> _Findings:
+    findings = _Findings(config.outbound)
+    findings.add_local_node(config)
+    findings.checks += [asyncio.run(probes.check_peer_port(address)) for address in config.peer_addresses]
+    host, _ = parse_address(config.peer_addresses[config.member_id])
+    url = Address(host, parse_address(config.listen)[1]).url
+    findings.checks.append(asyncio.run(probes.check_served_certificate(config.tls, url)))
+    # A replica that is not serving yet has only the roster that the site joined with.
+    chain = _fetch_chain(findings, config.tls, [url]) or verify_chain(
+        read_json_file(config.bootstrap_file, Bootstrap).roster_notes
     )
+    findings.add_roster_destinations("replicas", chain)
+    return findings
 
 
-def _list_rules(chain: RosterChain, model_log_urls: Sequence[str]) -> dict[str, FirewallRule]:
-    mirror = chain.enrolment.mirror
-    targets = [(witness.url, "replicas, auditor", "witness") for witness in chain.roster.witnesses]
-    targets += [(url, "replicas, auditor", "aggregator shard") for url in (mirror.urls if mirror else ())]
-    targets += [(url, "auditor", "model log") for url in model_log_urls]
-    return {url: FirewallRule(source, urlsplit(url).netloc, purpose) for url, source, purpose in targets}
+def _examine_witness(config: WitnessConfig) -> _Findings:
+    findings = _Findings(config.outbound)
+    findings.add_local_node(config)
+    findings.checks.append(
+        asyncio.run(probes.check_served_certificate(config.tls, f"https://{config.listen}"))
+    )
+    findings.add_destinations(SITE_WITNESS_SOURCE, config.peer_urls, "witness")
+    for record in read_stored_records(config.data_directory):
+        if isinstance(record, ChainRecord):
+            findings.add_shard_destinations(SITE_WITNESS_SOURCE, verify_chain(record.roster_notes))
+    return findings
 
 
-def _check_certificate(tls: TlsConfig) -> Check:
-    subject = str(tls.certificate_file)
-    try:
-        certificates.check_own_certificate(tls)
-    except EgressGateError as error:
-        return Check("certificate", subject, "failed", str(error))
-    if tls.key_file.exists() and tls.key_file.stat().st_mode & 0o007:
-        return Check("certificate", subject, "failed", f"every user can access {tls.key_file}")
-    expiry = certificates.load_certificates(tls.certificate_file)[0].not_valid_after_utc
-    day_count = (expiry - datetime.datetime.now(datetime.UTC)).days
-    status: Status = "warning" if day_count < EXPIRY_WARNING_DAYS else "ok"
-    return Check("certificate", subject, status, f"expires in {day_count} days")
+def _examine_client(config: SiteClientConfig) -> _Findings:
+    findings = _Findings(config.outbound if isinstance(config, AuditorConfig) else None)
+    findings.checks.append(probes.check_certificate_file(config.tls))
+    chain = _fetch_chain(findings, config.tls, config.gate_urls)
+    if isinstance(config, AuditorConfig):
+        if chain is not None:
+            findings.add_roster_destinations("auditor", chain)
+        findings.add_destinations("auditor", config.model_log_urls, "model log")
+    return findings
 
 
-def _check_disks(config: GateConfig) -> Iterator[Check]:
-    mounts = disk.MOUNTS_FILE.read_text(errors="surrogateescape")
-    for directory, must_be_volatile in ((config.data_directory, False), (config.runtime_directory, True)):
-        file_system = disk.find_file_system_type(directory, mounts)
-        free_bytes = shutil.disk_usage(next(filter(Path.exists, (directory, *directory.parents)))).free
-        if (file_system in disk.VOLATILE_FILE_SYSTEMS) != must_be_volatile:
-            expectation = "be erased by" if must_be_volatile else "survive"
-            yield Check(
-                "disk", str(directory), "failed", f"is on {file_system}, but must {expectation} a reboot"
-            )
-        else:
-            status: Status = "ok" if must_be_volatile or free_bytes >= MIN_FREE_BYTES else "warning"
-            yield Check("disk", str(directory), status, f"{file_system}, {free_bytes / 2**30:.1f} GiB free")
+def _fetch_chain(findings: _Findings, tls: TlsConfig, urls: Sequence[str]) -> RosterChain | None:
+    """Check that each replica accepts the certificate, and return the longest chain that any holds."""
+    chains: list[RosterChain] = []
+
+    async def check_replica(http: HttpClient, url: str) -> Check:
+        try:
+            view = await call_endpoint(http, url, gate.GET_ROSTER, Empty(), PROBE_TIMEOUT_SECONDS)
+            chains.append(verify_chain(view.roster_notes))
+        except EgressGateError as error:
+            return Check("peer", url, "failed", str(error))
+        return Check("peer", url, "ok", f"serves roster epoch {len(view.roster_notes) - 1}")
+
+    async def check_replicas() -> list[Check]:
+        async with create_internal_client(tls, ["gate"]) as http:
+            return await asyncio.gather(*(check_replica(http, url) for url in urls))
+
+    findings.checks += asyncio.run(check_replicas())
+    return max(chains, key=lambda chain: len(chain.notes), default=None)
 
 
-def _check_gate(owner: Owner) -> Check:
+def _check_quorum(owner: Owner) -> Check:
     try:
         halt_reason = owner.get_policy().halt_reason
     except EgressGateError as error:
@@ -140,48 +225,16 @@ def _check_gate(owner: Owner) -> Check:
     return Check("gate", owner.config.site, "failed" if halt_reason else "ok", halt_reason or "has a quorum")
 
 
-async def _check_peer(address: str) -> Check:
-    try:
-        async with asyncio.timeout(PROBE_TIMEOUT_SECONDS):
-            _, writer = await asyncio.open_connection(*parse_address(address))
-    except OSError as error:
-        return Check("peer", address, "failed", error.strerror or "no reply")
-    writer.close()
-    return Check("peer", address, "ok", "accepts connections")
-
-
 async def _check_replicas(tls: TlsConfig, urls: Sequence[str]) -> list[Check]:
     async def check_replica(http: HttpClient, url: str) -> list[Check]:
         try:
             request = gate.HeadRequest(is_linearizable=False)
             await call_endpoint(http, url, gate.READ_HEAD, request, PROBE_TIMEOUT_SECONDS)
-            return [Check("peer", url, "ok", "verified and serving"), await _check_clock(http, url)]
+            clock_check = probes.check_clock(url, await probes.send_probe(http, url))
         except EgressGateError as error:
             return [Check("peer", url, "failed", str(error))]
+        return [Check("peer", url, "ok", "verified and serving"), clock_check]
 
     async with create_internal_client(tls, ["gate"]) as http:
         results = await asyncio.gather(*(check_replica(http, url) for url in urls))
     return [check for checks in results for check in checks]
-
-
-async def _check_outbound(config: OutboundConfig, urls: Sequence[str]) -> list[Check]:
-    async def check_server(http: HttpClient, url: str) -> list[Check]:
-        try:
-            return [Check("outbound", url, "ok", "reachable"), await _check_clock(http, url)]
-        except EgressGateError as error:
-            return [Check("outbound", url, "failed", str(error))]
-
-    async with create_outbound_client(config) as http:
-        results = await asyncio.gather(*(check_server(http, url) for url in urls))
-    return [check for checks in results for check in checks]
-
-
-async def _check_clock(http: HttpClient, url: str) -> Check:
-    """Compare this machine's clock with the Date header of any reply. The request carries no site data."""
-    response = await http.send_request(url, Request("GET", "/"), PROBE_TIMEOUT_SECONDS)
-    if (date := email.utils.parsedate_tz(response.headers.get("date", ""))) is None:
-        return Check("clock", url, "warning", "the server did not state its time")
-    skew_seconds = abs(email.utils.mktime_tz(date) - int(time.time()))
-    status: Status = "ok" if skew_seconds < CLOCK_WARNING_SECONDS else "warning"
-    status = "failed" if skew_seconds > CLOCK_TOLERANCE_SECONDS else status
-    return Check("clock", url, status, f"differs from this machine's by {skew_seconds} s")

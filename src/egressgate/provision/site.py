@@ -32,6 +32,7 @@ SITE_FILE_NAME = "site.json"
 REQUEST_FILE_NAME = "enrolment-request.json"
 TRUST_FILE_NAME = "trust.toml"
 OWNER_CONFIG_FILE_NAME = "owner.toml"
+RELEASER_CONFIG_FILE_NAME = "releaser.toml"
 AUDITOR_CONFIG_FILE_NAME = "auditor.toml"
 AUDITOR_KEY_PATH = "auditor/auditor.key"
 
@@ -120,7 +121,9 @@ def _write_client_configs(site: Organisation, response: EnrolmentResponse, clock
         "trust_file": directory / TRUST_FILE_NAME,
         "clock_file": clock_file,
     }
-    write_config(directory / "releaser.toml", ReleaserConfig(tls=site.get_tls_config("releaser"), **fields))
+    write_config(
+        directory / RELEASER_CONFIG_FILE_NAME, ReleaserConfig(tls=site.get_tls_config("releaser"), **fields)
+    )
     auditor_config = AuditorConfig(
         tls=site.get_tls_config("auditor"),
         key_file=directory / AUDITOR_KEY_PATH,

@@ -20,6 +20,7 @@ from egressgate.errors import AuthorizationError, EgressGateError, FormatError, 
 from egressgate.transport.config import OutboundConfig, TlsConfig
 from egressgate.transport.environment import CheckServer, Request, Response
 from egressgate.transport.http_message import MessageReader, encode_message
+from egressgate.transport.redaction import redact_url
 from egressgate.transport.sockets import HTTP_KEEPALIVE_INTERVAL_SECONDS, enable_keepalive
 from egressgate.transport.tls import (
     ReloadableContext,
@@ -62,7 +63,7 @@ def _parse_server(base_url: str) -> _Server:
             raise ValueError("its host has a control character")
         authority = (f"[{host}]" if ":" in host else host) + ("" if url.port is None else f":{url.port}")
     except ValueError as error:
-        raise InputError(f"invalid URL {base_url!r}: {error}") from error
+        raise InputError(f"invalid URL {redact_url(base_url)!r}: {error}") from error
     is_https = url.scheme == "https"
     path_prefix = quote(url.path.rstrip("/"), safe="/%:@+=,")
     return _Server(is_https, host, url.port or (443 if is_https else 80), authority, path_prefix)

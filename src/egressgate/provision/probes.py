@@ -1,0 +1,144 @@
+"""The single checks of `site doctor`: certificates, disks, peers, clocks and outbound connections."""
+
+import asyncio
+import datetime
+import email.utils
+import shutil
+import ssl
+import time
+from collections.abc import Iterator, Mapping
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from egressgate.errors import EgressGateError, NotFoundError
+from egressgate.ledger.roster import CLOCK_TOLERANCE_SECONDS
+from egressgate.transport import certificates, disk
+from egressgate.transport.config import NodeConfig, OutboundConfig, TlsConfig, parse_address
+from egressgate.transport.environment import HttpClient, Request, Response
+from egressgate.transport.error_body import decode_error
+from egressgate.transport.http_client import create_outbound_client
+from egressgate.transport.tls import create_client_context
+
+PROBE_TIMEOUT_SECONDS = 5.0
+EXPIRY_WARNING_DAYS = 30
+CLOCK_WARNING_SECONDS = 30
+MIN_FREE_BYTES = 2**30
+
+Status = Literal["ok", "warning", "failed"]
+
+
+class Check(msgspec.Struct, frozen=True):
+    kind: Literal["certificate", "disk", "peer", "gate", "outbound", "clock"]
+    subject: str
+    status: Status
+    detail: str
+
+
+def check_certificate_file(tls: TlsConfig) -> Check:
+    subject = str(tls.certificate_file)
+    try:
+        certificates.check_own_certificate(tls)
+    except EgressGateError as error:
+        return Check("certificate", subject, "failed", str(error))
+    if tls.key_file.exists() and tls.key_file.stat().st_mode & 0o007:
+        return Check("certificate", subject, "failed", f"every user can access {tls.key_file}")
+    # A certificate is valid only while its authority is. Renewal extends the first and not the second.
+    expiry = min(
+        certificates.load_certificates(tls.certificate_file)[0].not_valid_after_utc,
+        max(authority.not_valid_after_utc for authority in certificates.load_certificates(tls.ca_file)),
+    )
+    return _check_expiry(subject, expiry.timestamp())
+
+
+async def check_served_certificate(tls: TlsConfig, url: str) -> Check:
+    """Check the certificate that a running node presents, which a renewal of its file does not change."""
+    try:
+        async with asyncio.timeout(PROBE_TIMEOUT_SECONDS):
+            address = parse_address(url.removeprefix("https://"))
+            context = create_client_context(tls, check_hostname=False)
+            _, writer = await asyncio.open_connection(*address, ssl=context)
+    except ssl.SSLCertVerificationError as error:
+        return Check(
+            "certificate", url, "failed", f"the served certificate is refused: {error.verify_message}"
+        )
+    except (OSError, EgressGateError) as error:
+        return Check("certificate", url, "failed", f"no TLS connection: {str(error) or 'no reply'}")
+    certificate = writer.get_extra_info("peercert")
+    writer.transport.abort()
+    return _check_expiry(url, ssl.cert_time_to_seconds(certificate["notAfter"]))
+
+
+def _check_expiry(subject: str, expiry_time_seconds: float) -> Check:
+    day_count = datetime.timedelta(seconds=expiry_time_seconds - time.time()).days
+    status: Status = "warning" if day_count < EXPIRY_WARNING_DAYS else "ok"
+    return Check("certificate", subject, status, f"expires in {day_count} days")
+
+
+def check_disks(config: NodeConfig) -> Iterator[Check]:
+    mounts = disk.MOUNTS_FILE.read_text(errors="surrogateescape")
+    for directory, must_be_volatile in ((config.data_directory, False), (config.runtime_directory, True)):
+        file_system = disk.find_file_system_type(directory, mounts)
+        free_bytes = shutil.disk_usage(next(filter(Path.exists, (directory, *directory.parents)))).free
+        if (file_system in disk.VOLATILE_FILE_SYSTEMS) != must_be_volatile:
+            expectation = "be erased by" if must_be_volatile else "survive"
+            yield Check(
+                "disk", str(directory), "failed", f"is on {file_system}, but must {expectation} a reboot"
+            )
+        else:
+            status: Status = "ok" if must_be_volatile or free_bytes >= MIN_FREE_BYTES else "warning"
+            yield Check("disk", str(directory), status, f"{file_system}, {free_bytes / 2**30:.1f} GiB free")
+
+
+async def check_peer_port(address: str) -> Check:
+    try:
+        async with asyncio.timeout(PROBE_TIMEOUT_SECONDS):
+            _, writer = await asyncio.open_connection(*parse_address(address))
+    except OSError as error:
+        return Check("peer", address, "failed", error.strerror or "no reply")
+    writer.close()
+    return Check("peer", address, "ok", "accepts connections")
+
+
+async def check_outbound(config: OutboundConfig, is_standard_by_url: Mapping[str, bool]) -> list[Check]:
+    """Probe each URL. A standard witness implements C2SP only, so its reply has no known form."""
+
+    async def check_server(http: HttpClient, url: str, is_standard: bool) -> list[Check]:
+        try:
+            response = await send_probe(http, url)
+        except EgressGateError as error:
+            return [Check("outbound", url, "failed", str(error))]
+        status, detail = _classify_reply(response, is_standard, has_proxy=config.proxy_url is not None)
+        # The time in a proxy's page says nothing about the server's clock.
+        return [Check("outbound", url, status, detail), *([check_clock(url, response)] * (status == "ok"))]
+
+    async with create_outbound_client(config) as http:
+        results = await asyncio.gather(*(check_server(http, *item) for item in is_standard_by_url.items()))
+    return [check for checks in results for check in checks]
+
+
+def _classify_reply(response: Response, is_standard: bool, *, has_proxy: bool) -> tuple[Status, str]:
+    """Every egressgate server answers the probe with its JSON error. No proxy's page has that form."""
+    if isinstance(decode_error(response), NotFoundError):
+        return "ok", "reachable"
+    if not is_standard or response.status in (403, 407) or response.status >= 500:
+        return "failed", f"HTTP status {response.status}, from a proxy or another server"
+    if has_proxy:
+        return "warning", f"HTTP status {response.status}, from this standard witness or from the proxy"
+    return "ok", "reachable"
+
+
+async def send_probe(http: HttpClient, url: str) -> Response:
+    """The request carries no site data."""
+    return await http.send_request(url, Request("GET", "/"), PROBE_TIMEOUT_SECONDS)
+
+
+def check_clock(url: str, response: Response) -> Check:
+    """Compare this machine's clock with the Date header of a reply that has just arrived."""
+    if (date := email.utils.parsedate_tz(response.headers.get("date", ""))) is None:
+        return Check("clock", url, "warning", "the server did not state its time")
+    skew_seconds = abs(email.utils.mktime_tz(date) - int(time.time()))
+    status: Status = "ok" if skew_seconds < CLOCK_WARNING_SECONDS else "warning"
+    status = "failed" if skew_seconds > CLOCK_TOLERANCE_SECONDS else status
+    return Check("clock", url, status, f"differs from this machine's by {skew_seconds} s")
