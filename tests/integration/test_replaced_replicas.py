@@ -112,7 +112,11 @@ def test_replaced_gate_replica_gets_no_totals_and_no_owner_request(cluster: Runn
             async with serve_stand_in(directory, plan) as stand_in:
                 await asyncio.to_thread(cluster.run_as, "owner", "policy", "pause")
                 await asyncio.to_thread(cluster.run_as, "auditor", "audit")
+                diagnosis = await asyncio.to_thread(
+                    cluster.run_as, "owner", "site", "doctor", expected_exit_code=None
+                )
             assert stand_in.paths == set()
+            assert any("replaced replica" in check["detail"] for check in diagnosis["checks"])
 
     asyncio.run(run_clients())
 

@@ -25,6 +25,7 @@ from egressgate.transport.http_client import create_internal_client
 from egressgate.transport.messages import gate
 from egressgate.transport.messages.log import Bootstrap, Empty
 from egressgate.transport.redaction import redact_url
+from egressgate.transport.replica_serials import refuse_replaced_replicas
 from egressgate.transport.rpc import call_endpoint
 from egressgate.transport.site_config import SiteClientConfig
 from egressgate.witness.config import WitnessConfig
@@ -137,7 +138,7 @@ def _examine_site(owner_config_file: Path) -> _Findings:
     findings.checks += [probes.check_certificate_file(each.tls) for each in (owner.config, releaser, auditor)]
     findings.not_checked += [RELEASER_CONFIG_FILE_NAME, AUDITOR_CONFIG_FILE_NAME]
     findings.checks.append(_check_quorum(owner))  # It also brings the archive's chain up to date.
-    findings.checks += asyncio.run(_check_replicas(owner.config.tls, owner.config.gate_urls))
+    findings.checks += asyncio.run(_check_replicas(owner))
     chain = owner.archive.read_chain()
     for source in ("replicas", "auditor"):
         findings.add_roster_destinations(source, chain)
@@ -225,7 +226,7 @@ def _check_quorum(owner: Owner) -> Check:
     return Check("gate", owner.config.site, "failed" if halt_reason else "ok", halt_reason or "has a quorum")
 
 
-async def _check_replicas(tls: TlsConfig, urls: Sequence[str]) -> list[Check]:
+async def _check_replicas(owner: Owner) -> list[Check]:
     async def check_replica(http: HttpClient, url: str) -> list[Check]:
         try:
             request = gate.HeadRequest(is_linearizable=False)
@@ -235,6 +236,7 @@ async def _check_replicas(tls: TlsConfig, urls: Sequence[str]) -> list[Check]:
             return [Check("peer", url, "failed", str(error))]
         return [Check("peer", url, "ok", "verified and serving"), clock_check]
 
-    async with create_internal_client(tls, ["gate"]) as http:
-        results = await asyncio.gather(*(check_replica(http, url) for url in urls))
+    async with create_internal_client(owner.config.tls, ["gate"]) as connections:
+        http = refuse_replaced_replicas(connections, owner.archive.find_chain)
+        results = await asyncio.gather(*(check_replica(http, url) for url in owner.config.gate_urls))
     return [check for checks in results for check in checks]
