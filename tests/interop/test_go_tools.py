@@ -143,6 +143,10 @@ def test_litewitness_completes_the_quorum(
         for _ in range(3):
             releases = site.release_night()
             assert {release["status"] for release in releases} == {"delivered"}
+        # The model log does not use litewitness, so it alone has no witness quorum until one returns.
+        report = site.cluster.run_as("auditor", "audit", expected_exit_code=75)
+        assert (report["is_site_log_current"], report["is_model_log_current"]) == (True, False)
+        site.cluster.start_nodes(["witness-3"])  # The site's roster no longer has it.
         assert site.cluster.run_as("auditor", "audit")["ok"]
         policy, proof_file = site.export_proof(releases[-1]["index"])
 
