@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable
 
 from egressgate.errors import CorruptStateError, NotLeaderError, UnavailableError
 from egressgate.raft.calls import CallChannel, CallHandler
@@ -101,18 +101,15 @@ class RaftNode:
         """The number of elections, commits and read barriers that lacked a verified majority."""
         return self._driver.replica.weak_quorum_count if self._driver else 0
 
-    async def propose(self, data: bytes, preceding: Sequence[bytes] = ()) -> object:
+    async def propose(self, data: bytes) -> object:
         """Replicate `data` and return what `apply_record` returned for it on this node.
 
-        The `preceding` records share its write and commit before it; their results are discarded. After
-        `NotLeaderError` or a cancellation, each record may or may not commit.
+        After `NotLeaderError` or a cancellation, the record may or may not commit.
         """
         driver, leadership = self._require_leadership()
         if leadership.is_transferring:
             raise NotLeaderError(None)
         driver.schedule_flush()
-        for record in preceding:
-            self._requests.add_proposal(leadership, record).cancel()
         return await self._requests.add_proposal(leadership, data)
 
     async def confirm_leadership(self) -> None:
