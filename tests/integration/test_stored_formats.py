@@ -86,3 +86,13 @@ def test_stored_cluster_keeps_its_history_and_continues(stored_cluster):
     cluster.set_clock(START_TIME + datetime.timedelta(days=1))
     cluster.run_release(-1)
     assert cluster.run_as("operator", "model", "merge", "--label", "third")["release_count"] == 3
+
+    # That merge gave the model log its mirror, with the versions from before the upgrade.
+    members = cluster.list_members("model-log")
+    cluster.erase_disks(*members)
+    cluster.start_nodes(members)
+    assert cluster.run_as("operator", "model", "recover")["version_count"] == 3
+    assert (
+        cluster.run_as("operator", "model", "verify", 2)["model_sha256"] == expected["model"]["model_sha256"]
+    )
+    assert cluster.run_as("auditor", "audit")["ok"]

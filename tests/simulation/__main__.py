@@ -20,6 +20,7 @@ from tests.simulation.raft import mutations as raft_mutations
 from tests.simulation.raft.core_schedule import run_core_seed
 from tests.simulation.raft.node_schedule import run_node_seed
 from tests.simulation.runtime.host import enable_tracing
+from tests.simulation.system import mirror_mutations
 from tests.simulation.system import mutations as system_mutations
 from tests.simulation.system.restore_schedule import run_restore_seed
 from tests.simulation.system.schedule import run_system_seed
@@ -30,7 +31,7 @@ SIMULATORS = {
     "node": run_node_seed,
     "core": run_core_seed,
 }
-MUTATIONS = raft_mutations.MUTATIONS | system_mutations.MUTATIONS
+MUTATIONS = raft_mutations.MUTATIONS | system_mutations.MUTATIONS | mirror_mutations.MUTATIONS
 
 
 def run_seed(simulator: str, mutation: str | None, seed: int) -> RunSummary:

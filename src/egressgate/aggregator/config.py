@@ -42,7 +42,7 @@ class OperatorConfig(Config, frozen=True, kw_only=True):
     other_witness_urls: tuple[str, ...] | None = None
     registry_directory: Path  # One signed `Enrolment` for each site; see `aggregator.registry`.
     vendor_key: str
-    # The signing key of `vendor_key`. Only enrolment and plan proposals read it; a merge does not.
+    # The signing key of `vendor_key`. It signs enrolments and plan proposals; a merge does not need it.
     vendor_key_file: Path
     # Set by a local cluster only: a text file with the offset of simulated time, in seconds.
     clock_file: Path | None = None

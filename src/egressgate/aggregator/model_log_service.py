@@ -4,19 +4,19 @@ import functools
 from collections.abc import Mapping
 from dataclasses import dataclass
 
+from egressgate.aggregator.model_log_mirror import GENERATION, ModelLog
 from egressgate.errors import AuthorizationError, ConflictError, NotFoundError, UnavailableError
 from egressgate.ledger.canonical import encode_canonical
 from egressgate.ledger.chain import RosterNotes, verify_chain
 from egressgate.lineage.manifest import decode_manifest
 from egressgate.lineage.model_ledger import (
     LoggedVersion,
-    ModelLedger,
     UsageTree,
     build_version_leaf,
     decode_version_payload,
 )
 from egressgate.lineage.site_lineage import LineageItem
-from egressgate.signedlog.log import SignedLog, refuse_invalid_entry
+from egressgate.signedlog.log import refuse_invalid_entry
 from egressgate.signedlog.records import StoreCheckpoint
 from egressgate.signedlog.replica import ReplicaSettings
 from egressgate.tlog.keys import VerifierKey
@@ -26,7 +26,6 @@ from egressgate.transport.messages import model_log, vendor
 from egressgate.transport.messages.log import CHANGE_ROSTER, Acknowledgement, Empty
 from egressgate.transport.rpc import Router
 
-GENERATION = 0  # The model log has no mirror to recover from, so it never has a successor.
 _LINEAGE_PAGE_COUNT = 16
 _CACHED_TREE_COUNT = 32
 
@@ -39,7 +38,7 @@ class _Routes:
 
 class ModelLogService:
     def __init__(self, settings: ReplicaSettings, environment: Environment, peers: PeerNetwork) -> None:
-        self.log = SignedLog(settings, ModelLedger, environment, peers)
+        self.log = ModelLog(settings, environment, peers)
         self._first_chain = verify_chain(settings.bootstrap.roster_notes)
         self._admission = SiteAdmission(
             self._first_chain.enrolment.vendor_key,
@@ -51,7 +50,7 @@ class ModelLogService:
         self._get_usage_tree = functools.lru_cache(_CACHED_TREE_COUNT)(self._build_usage_tree)
 
     async def run(self) -> None:
-        await self.log.run()
+        await self.log.run([self.log.refill_mirror_forever])
 
     def get_max_request_bytes(self, request: Request) -> int:
         return self._get_router().get_max_request_bytes(request)
@@ -68,6 +67,8 @@ class ModelLogService:
     def collect_metrics(self) -> Mapping[str, float]:
         versions = self.log.store.state.versions
         return self.log.collect_metrics() | {
+            "model_log_has_mirror": float(self.log.has_mirror),
+            "model_log_mirror_size": self.log.mirror_size,
             "model_version": len(versions),
             "model_version_timestamp_seconds": versions[-1].entry.time if versions else 0,
         }
@@ -84,6 +85,7 @@ class ModelLogService:
         router.add_endpoint(vendor.LIST_VERSIONS, self._list_versions, roles)
         router.add_endpoint(vendor.READ_VERSION, self._read_version, roles)
         router.add_endpoint(vendor.SUBMIT_VERSION, self._submit_version, roles)
+        router.add_endpoint(vendor.RECOVER_MODEL_LOG, self._recover_log, roles)
         router.add_endpoint(CHANGE_ROSTER, lambda message, _: self.log.change_roster(message.roster), roles)
         router.add_endpoint(model_log.READ_MODEL_HEAD, self._read_head, None)
         if (reply_key := self.log.keyring.find_key(log_key)) is not None:
@@ -107,8 +109,17 @@ class ModelLogService:
                     draft.add_leaves([build_version_leaf(request.payload, draft.time_seconds)])
         return await self.log.acknowledge_leaf(index)
 
+    async def _recover_log(self, request: vendor.RecoveryRequest, _: Request) -> vendor.RecoveryResult:
+        return vendor.RecoveryResult(
+            refilled_count=await self.log.recover_log(request.roster_notes),
+            version_count=len(self.log.store.state.versions),
+            has_mirror=self.log.has_mirror,
+        )
+
     async def _list_versions(self, request: Empty, _: Request) -> vendor.VersionList:
         await self.log.confirm_leadership()
+        if self.log.halt_reason is not None:
+            raise UnavailableError(self.log.halt_reason)
         # A version whose client crashed may be committed but not witnessed yet. The next one follows it.
         if versions := self.log.store.state.versions:
             await self.log.acknowledge_leaf(versions[-1].index)
@@ -177,7 +188,7 @@ class ModelLogService:
     def _get_checkpoint(self) -> StoreCheckpoint:
         self.log.check_serving()
         if (checkpoint := self.log.store.head.checkpoint) is None:
-            raise UnavailableError("the model log has no witnessed checkpoint yet")
+            raise UnavailableError(self.log.halt_reason or "the model log has no witnessed checkpoint yet")
         return checkpoint
 
     def _index_versions(self, checkpoint: StoreCheckpoint) -> dict[int, LoggedVersion]:

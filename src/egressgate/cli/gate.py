@@ -31,8 +31,9 @@ def recover_gate(
 ) -> None:
     """Bring back a gate that halted because most of its replicas lost data.
 
-    The log is refilled from the aggregator's mirror. If the mirror lacks witnessed entries, a successor log
-    starts, which forfeits the rest of the period's budget. A healthy gate is left unchanged.
+    The log is refilled from the aggregator's mirror. If the mirror lacks witnessed entries, or the log has
+    diverged from it, a successor log starts, which forfeits the rest of the period's budget.
+    A healthy gate is left unchanged.
     """
     recovery = Owner(config, timeout_seconds).recover_gate()
     stop_text = "\nThe stop in the owner's archive is in force. `egressgate policy resume` ends it."
@@ -44,7 +45,8 @@ def _describe_recovery(recovery: Recovery) -> str:
     if (successor := recovery.successor) is None:
         return f"{refill_text} The log is complete, and nothing was forfeited."
     lines = [
-        f"{refill_text} {successor.lost_entry_count} witnessed entries are lost; none reached the mirror.",
+        f"{refill_text} Even so, {successor.cause or 'the log is incomplete'}.",
+        *([f"At least {count} witnessed entries are lost."] if (count := successor.lost_entry_count) else []),
         f"The successor log {successor.origin} has started with the newest budget, plan and pause state.",
         f"{successor.restored_command_count} lost policy changes were restored from the owner's own copies.",
     ]

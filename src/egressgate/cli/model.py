@@ -19,6 +19,7 @@ from egressgate.cli.common import (
     print_result,
 )
 from egressgate.cli.model_pull import pull_model
+from egressgate.cli.model_recovery import recover_model
 from egressgate.errors import InputError
 
 app = create_app("Merge, inspect, verify and pull model versions.")
@@ -50,6 +51,9 @@ app.command(
 app.command(
     "revert", epilog=format_example("egressgate model revert 7 --label undo-w08 --config operator.toml")
 )(model_changes.revert_to_version)
+app.command("recover", epilog=format_example("egressgate model recover --config operator.toml"))(
+    recover_model
+)
 
 
 @app.command("list", epilog=format_example("egressgate model list --config operator.toml"))

@@ -19,6 +19,7 @@ from egressgate.cli.common import (
     print_result,
 )
 from egressgate.cli.fleet import warn_unchecked_sites
+from egressgate.cli.model_recovery import migrate_model_log
 from egressgate.errors import InputError
 from egressgate.lineage.model_ledger import MAX_MODEL_BYTES
 from egressgate.lineage.recipe import Recipe
@@ -92,6 +93,7 @@ def merge_model(
     else:
         result = run_operation(config, lambda session: merge_releases(session, *arguments), timeout_seconds)
     _print_new_version(result, is_json)
+    migrate_model_log(config, timeout_seconds)
 
 
 def init_model(
@@ -116,6 +118,7 @@ def init_model(
         config, lambda session: initialize_model(session, label, plan, model), timeout_seconds
     )
     _print_new_version(result, is_json)
+    migrate_model_log(config, timeout_seconds)
 
 
 def publish_weights(
@@ -140,6 +143,7 @@ def publish_weights(
         config, lambda session: publish_model(session, label, model, parent_version, plan), timeout_seconds
     )
     _print_new_version(result, is_json)
+    migrate_model_log(config, timeout_seconds)
 
 
 def revert_to_version(
@@ -154,6 +158,7 @@ def revert_to_version(
 
     result = run_operation(config, lambda session: revert_model(session, label, version), timeout_seconds)
     _print_new_version(result, is_json)
+    migrate_model_log(config, timeout_seconds)
 
 
 def format_recipe(recipe: Recipe) -> str:

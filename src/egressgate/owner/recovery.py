@@ -1,4 +1,4 @@
-"""Recovery of a gate that halted because a witness holds a longer log than its replicas do."""
+"""Recovery of a gate that halted because a witness or its mirror holds entries that its replicas lack."""
 
 import asyncio
 import datetime
@@ -29,7 +29,8 @@ class Successor(msgspec.Struct, frozen=True, kw_only=True):
     """A new log that replaces one whose newest entries are lost, and what that cost."""
 
     origin: str
-    lost_entry_count: int
+    cause: str | None  # Why the log that it replaces was halted.
+    lost_entry_count: int  # A lower bound, if the log had diverged or only standard witnesses held more.
     restored_command_count: int  # The owner's commands that the gate had lost.
     forfeited_until: datetime.datetime | None  # No budget is left before this time. None for a closed site.
     closed_through: datetime.date | None  # No window up to this date can be released.
@@ -42,14 +43,15 @@ class Recovery(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
 
 
 async def recover_log(session: LogSession, time_seconds: int) -> Recovery:
-    """Refill the log from its mirror, and start a successor log if the mirror lacks witnessed entries."""
+    """Refill the log from its mirror, and start a successor log if that leaves it halted."""
     reply = await session.call_endpoint(gate.RECOVER, Empty())
     if reply.last_witnessed is None:
         # The gate can lose a roster that it committed before any witness saw it, and still be consistent.
         for roster_note in session.archive.extend_chain(reply.roster_notes).notes[len(reply.roster_notes) :]:
             await session.submit_roster(roster_note)
         return Recovery(refilled_count=reply.refilled_count, successor=None)
-    ledger = (await fetch_policy(session)).ledger
+    halted_reply = await fetch_policy(session)
+    ledger = halted_reply.ledger
     chain = session.archive.extend_chain(reply.roster_notes)
     lost_copies = session.archive.list_commands(ledger.chain.roster.generation, ledger.next_sequence)
     for generation in range(ledger.chain.roster.generation + 1, chain.roster.generation + 1):
@@ -63,6 +65,7 @@ async def recover_log(session: LogSession, time_seconds: int) -> Recovery:
     period = summarize_policy(policy_reply).period
     successor = Successor(
         origin=policy_reply.ledger.chain.roster.origin,
+        cause=halted_reply.halt_reason and halted_reply.halt_reason.partition(";")[0],
         lost_entry_count=max(0, reply.last_witnessed.size - ledger.size),
         restored_command_count=len(lost_copies),
         forfeited_until=period.end if period else None,

@@ -118,9 +118,11 @@ class Organisation:
     def create_outbound_config(self, directory_name: str) -> OutboundConfig:
         ca_file = self._copy_log_file(OUTBOUND_CA_FILE_NAME, self.directory / directory_name)
         proxy_url = self.layout.settings.proxy_url
-        # The organisation's own witnesses are inside its network, where a proxy does not route.
+        # The organisation's own witnesses and shards are inside its network, where a proxy does not route.
         hosts = {
-            node.address.host for node in self.layout.list_nodes() if node.role == "witness" and proxy_url
+            node.address.host
+            for node in self.layout.list_nodes()
+            if node.role in ("witness", "shard") and proxy_url
         }
         return OutboundConfig(ca_file=ca_file, proxy_url=proxy_url, direct_hosts=tuple(sorted(hosts)))
 

@@ -185,6 +185,18 @@ class RosterEditor:
         )
         return self._change_roster(description, prepare_witnesses, False, is_override=is_override)
 
+    def set_enrolment(self, enrolment_note: str) -> RosterResult:
+        """Log the vendor's new enrolment, which may differ from the old one only in its mirror."""
+        description = "set-enrolment"
+        try:
+            return self._change_roster(
+                description, lambda chain, _: build_next_roster(chain, enrolment=enrolment_note), False
+            )
+        finally:
+            # The change has no new keys, so a later call builds the same roster and needs no pending file.
+            if (pending := self._read_pending_change()) is not None and pending.description == description:
+                self.cancel_change()
+
     def cancel_change(self) -> str | None:
         """Forget the unfinished change and return its description. The log may still have committed it."""
         pending = self._read_pending_change()

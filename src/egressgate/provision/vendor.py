@@ -20,7 +20,7 @@ from egressgate.owner.signer import create_key_file, write_key_file
 from egressgate.provision.enrolment import EnrolmentRequest, EnrolmentResponse
 from egressgate.provision.layout import MODEL_LOG_NAME, Address, VendorLayout
 from egressgate.provision.organisation import Organisation, build_first_roster
-from egressgate.tlog.keys import KeyType, generate_signing_key
+from egressgate.tlog.keys import KeyType, SigningKey, generate_signing_key
 from egressgate.transport.config import load_config, load_signing_key, write_config
 from egressgate.transport.files import read_bounded_text, write_file
 from egressgate.transport.messages.log import Bootstrap
@@ -40,6 +40,13 @@ def load_vendor_record(directory: Path) -> VendorRecord:
     return read_json_file(directory / VENDOR_FILE_NAME, VendorRecord)
 
 
+def load_vendor_key(config: OperatorConfig) -> SigningKey:
+    key = load_signing_key(config.vendor_key_file)
+    if key.verifier.encode() != config.vendor_key:
+        raise InputError(f"{config.vendor_key_file} is not the key of vendor_key {config.vendor_key}")
+    return key
+
+
 def initialize_vendor(
     directory: Path, layout: VendorLayout, clock_file: Path | None = None
 ) -> OperatorConfig:
@@ -53,12 +60,13 @@ def initialize_vendor(
         _create_witness_group(vendor, layout, index, vendor_key)
         for index in range(len(layout.witness_groups))
     )
+    shards = tuple(_create_shard(vendor, layout, index, vendor_key) for index in range(len(layout.shards)))
     config = OperatorConfig(
         tls=vendor.get_tls_config("operator"),
         outbound=vendor.create_outbound_config("operator"),
-        model_log=_create_model_log(vendor, witness_groups[0], vendor_key_file),
+        model_log=_create_model_log(vendor, witness_groups[0], shards[0], vendor_key_file),
         model_log_urls=tuple(address.url for address in layout.model_log),
-        shards=tuple(_create_shard(vendor, layout, index, vendor_key) for index in range(len(layout.shards))),
+        shards=shards,
         other_witness_urls=tuple(witness.url for group in witness_groups[1:] for witness in group) or None,
         registry_directory=directory / "registry",
         vendor_key=vendor_key,
@@ -94,9 +102,7 @@ def enrol_sites(
     """Add each site to the registry and return its signed response. A repeated request gets the same one."""
     config = load_config(config_file, OperatorConfig)
     record = load_vendor_record(config_file.parent)
-    key = load_signing_key(config.vendor_key_file)
-    if key.verifier.encode() != config.vendor_key:
-        raise InputError(f"{config.vendor_key_file} is not the key of vendor_key {config.vendor_key}")
+    key = load_vendor_key(config)
     responses = []
     with hold_lock(config_file.parent / "lock"):
         registry = _Registry(config, record.layout.name, shard)
@@ -181,7 +187,7 @@ def _create_shard(vendor: Organisation, layout: VendorLayout, shard_index: int, 
 
 
 def _create_model_log(
-    vendor: Organisation, witnesses: Sequence[Witness], vendor_key_file: Path
+    vendor: Organisation, witnesses: Sequence[Witness], mirror: Mirror, vendor_key_file: Path
 ) -> TrustAnchor:
     key = load_signing_key(vendor_key_file)
     anchor = TrustAnchor(
@@ -193,7 +199,7 @@ def _create_model_log(
         owner_key=anchor.owner_key,
         vendor_key=key.verifier.encode(),
         slot=None,
-        mirror=None,
+        mirror=mirror,
     )
     roster = build_first_roster(
         enrolment=enrolment.sign_note(key),

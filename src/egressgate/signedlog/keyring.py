@@ -8,6 +8,7 @@ from egressgate.tlog.keys import KeyType, SigningKey, VerifierKey, parse_verifie
 
 class Keyring:
     def __init__(self, load_keys: Callable[[], Sequence[SigningKey]]) -> None:
+        self.refused_keys: set[VerifierKey] = set()
         self._load_keys = load_keys
         self._keys: dict[VerifierKey, SigningKey] = {key.verifier: key for key in load_keys()}
         if not any(verifier.key_type == KeyType.COSIGNATURE for verifier in self._keys):
@@ -26,6 +27,12 @@ class Keyring:
         return self._keys.get(verifier)
 
     def select_request_key(self, vkey: str) -> SigningKey:
-        """Return the key `vkey`, or the newest cosignature key if a restored log names a retired one."""
+        """Return the key `vkey`, or the newest cosignature key that the shard has not refused.
+
+        A restored log can name a key that a later roster has retired.
+        """
         cosigners = [key for verifier, key in self._keys.items() if verifier.key_type == KeyType.COSIGNATURE]
-        return self.find_key(vkey) or cosigners[-1]
+        keys = [key for key in (self.find_key(vkey), *reversed(cosigners)) if key is not None]
+        if all(key.verifier in self.refused_keys for key in keys):
+            self.refused_keys.clear()
+        return next(key for key in keys if key.verifier not in self.refused_keys)

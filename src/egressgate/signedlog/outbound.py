@@ -1,14 +1,16 @@
 """Every request that a replica sends across the boundary. No other module holds the outbound HTTP client.
 
 Each method sends one closed message type, and each request is in the send journal before it is sent.
-Checkpoints leave only with a replica majority's cosignatures, and leaves only under a witnessed checkpoint.
+Checkpoints leave only with a replica majority's cosignatures, and a site's leaves only under a witnessed
+checkpoint.
 """
 
+import contextlib
 import hashlib
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any, TypeVar
 
-from egressgate.errors import UnavailableError, VerificationError
+from egressgate.errors import AuthorizationError, UnavailableError, VerificationError
 from egressgate.ledger.chain import RosterChain, verify_chain
 from egressgate.ledger.log_state import Leaf, verify_payload_digest
 from egressgate.ledger.roster import Mirror, Witness
@@ -103,7 +105,7 @@ class Outbound:
             witness.REPORT_LOG,
             witness.LogQuery(origin=roster.origin),
             QUERY_TIMEOUT_SECONDS,
-            self._create_credentials(parse_verifier_key(target.key).name, target.key),
+            self._create_credentials(self._get_chain(), parse_verifier_key(target.key).name, target.key),
         )
 
     async def fetch_mirror_head(self, generation: int, chain: RosterChain) -> shard.MirrorHead:
@@ -113,7 +115,7 @@ class Outbound:
         errors = []
         for _ in mirror.urls:
             url = mirror.urls[self._mirror_leader_id % len(mirror.urls)]
-            credentials = self._create_credentials(mirror.shard, mirror.key)
+            credentials = self._create_credentials(chain, mirror.shard, mirror.key)
             try:
                 return await call_endpoint(
                     client, url, shard.READ_MIRROR_HEAD, message, QUERY_TIMEOUT_SECONDS, credentials
@@ -121,6 +123,9 @@ class Outbound:
             except UnavailableError as error:
                 errors.append(str(error))
                 self._mirror_leader_id += 1
+            except AuthorizationError:
+                self._keyring.refused_keys.add(credentials.signing_key.verifier)
+                raise
         raise UnavailableError(f"no member of {mirror.shard} answered as leader: {'; '.join(errors)}")
 
     async def fetch_mirror_page(self, chain: RosterChain, generation: int, start: int) -> shard.MirrorPage:
@@ -137,35 +142,53 @@ class Outbound:
         self, frontier: Frontier, leaves: list[Leaf], witnessed: StoreCheckpoint
     ) -> shard.MirrorHead:
         """Deliver `leaves`, which follow `frontier` and end at the checkpoint `witnessed`."""
+        with self._rebuild_on_failure():
+            checkpoint = _verify_leaves(self._get_chain(), frontier, leaves, witnessed)
+        return await self._send_delivery(
+            witnessed.generation, frontier.size, leaves, checkpoint, witnessed.note
+        )
+
+    async def send_model_leaves(self, frontier: Frontier, leaves: list[Leaf], note: Note) -> shard.MirrorHead:
+        """Deliver the model log's `leaves` before they are witnessed. They stay inside the vendor."""
         chain = self._get_chain()
+        if not chain.enrolment.is_model_log:
+            raise VerificationError("witness-quorum", "a site's leaves leave only once they are witnessed")
+        checkpoint = chain.roster.verify_replica_signatures(note)
+        with self._rebuild_on_failure():
+            _verify_root(frontier, leaves, checkpoint)
+        return await self._send_delivery(0, frontier.size, leaves, checkpoint, note.encode())
+
+    @contextlib.contextmanager
+    def _rebuild_on_failure(self) -> Iterator[None]:
         try:
-            checkpoint = _verify_leaves(chain, frontier, leaves, witnessed)
+            yield
         except VerificationError as error:
             raise self._report_damage(
                 f"stored leaves failed verification before delivery: {error}"
             ) from error
+
+    async def _send_delivery(
+        self, generation: int, start: int, leaves: list[Leaf], checkpoint: Checkpoint, note: bytes
+    ) -> shard.MirrorHead:
+        chain = self._get_chain()
         delivery = shard.Delivery(
-            roster_notes=chain.notes,
-            generation=witnessed.generation,
-            start=frontier.size,
-            leaves=leaves,
-            checkpoint=witnessed.note,
+            roster_notes=chain.notes, generation=generation, start=start, leaves=leaves, checkpoint=note
         )
         client = self._create_client(
-            witnessed.generation,
+            generation,
             tree_size=checkpoint.size,
             root=checkpoint.root,
-            start=delivery.start,
+            start=start,
             epoch=chain.roster.epoch,
-            checkpoint=witnessed.note,
+            checkpoint=note,
         )
         return await self._call_mirror(shard.DELIVER, delivery, client)
 
     async def _call_mirror(
         self, endpoint: Endpoint[SiteRequest, Reply], message: SiteRequest, client: _JournalledClient
     ) -> Reply:
-        mirror = get_mirror(verify_chain(message.roster_notes))
-        group = GroupClient(client, mirror.urls, self._create_credentials(mirror.shard, mirror.key))
+        mirror = get_mirror(chain := verify_chain(message.roster_notes))
+        group = GroupClient(client, mirror.urls, self._create_credentials(chain, mirror.shard, mirror.key))
         group.leader_id = self._mirror_leader_id % len(mirror.urls)
         try:
             return await group.call(endpoint, message, MIRROR_TIMEOUT_SECONDS)
@@ -175,8 +198,8 @@ class Outbound:
     def _create_client(self, generation: int, **description: Any) -> _JournalledClient:
         return _JournalledClient(self._environment, self.journal, generation=generation, **description)
 
-    def _create_credentials(self, audience: str, reply_key: str) -> Credentials:
-        key = self._keyring.select_request_key(self._get_chain().roster.replicas[self._member_id].key)
+    def _create_credentials(self, chain: RosterChain, audience: str, reply_key: str) -> Credentials:
+        key = self._keyring.select_request_key(chain.roster.replicas[self._member_id].key)
         return Credentials(key, audience, parse_verifier_key(reply_key), self._environment.random)
 
 
@@ -190,11 +213,15 @@ def _verify_leaves(
     chain: RosterChain, frontier: Frontier, leaves: list[Leaf], witnessed: StoreCheckpoint
 ) -> Checkpoint:
     """Return the checkpoint if it has both quorums and commits to exactly these entries and payloads."""
-    frontier = frontier.copy()
     checkpoint = chain.rosters[witnessed.epoch].verify_checkpoint(parse_note(witnessed.note))
+    _verify_root(frontier, leaves, checkpoint)
+    return checkpoint
+
+
+def _verify_root(frontier: Frontier, leaves: list[Leaf], checkpoint: Checkpoint) -> None:
+    frontier = frontier.copy()
     for leaf in leaves:
         verify_payload_digest(leaf)
         frontier.append(hash_leaf(leaf.entry))
     if (frontier.size, frontier.compute_root()) != (checkpoint.size, checkpoint.root):
-        raise VerificationError("checkpoint-root", "the leaves do not lead to the witnessed root")
-    return checkpoint
+        raise VerificationError("checkpoint-root", "the leaves do not lead to the signed root")

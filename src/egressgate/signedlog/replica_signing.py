@@ -52,15 +52,21 @@ class ReplicaSigner:
         self._get_time_seconds = environment.get_time_seconds
         self._followers: QuorumClient[int] = QuorumClient(environment.random)
 
-    async def collect_cosignatures(self, state: LogState, spawn: Spawn, *, is_broadcast: bool) -> Note:
-        """Return the checkpoint of the committed `state`, signed by the log key and a replica majority."""
+    async def collect_cosignatures(
+        self, state: LogState, spawn: Spawn, *, is_broadcast: bool, size: int | None = None
+    ) -> Note:
+        """Return the checkpoint of the committed `state`, signed by the log key and a replica majority.
+
+        With `size`, the keys that are in force in `state` sign the checkpoint of that prefix instead.
+        """
         rosters = state.list_active_rosters()
-        text = state.build_checkpoint().encode()
+        checkpoint = state.build_checkpoint() if size is None else self._store.build_checkpoint(size)
+        text = checkpoint.encode()
         note = Note(text, (*self._sign_with_log_keys(state, text), *self._cosign_text(state, text)))
         keys = [key for roster in rosters for key in roster.list_replica_keys()]
         timestamps: dict[VerifierKey, int] = verify_signatures(note, keys)
         request = msgspec.msgpack.encode(
-            _CosignRequest(self._node.applied_index, rosters[-1].generation, state.size)
+            _CosignRequest(self._node.applied_index, rosters[-1].generation, checkpoint.size)
         )
 
         def has_majority() -> bool:

@@ -65,7 +65,7 @@ class LogGroup:
             owner_key=self.owner_key.verifier.encode(),
             vendor_key=VENDOR_KEY.verifier.encode(),
             slot=slot,
-            mirror=None if slot is None else mirror,
+            mirror=mirror,
         )
         self.chain = verify_chain(self._sign_rosters(member_count, witnesses))
         self.bootstrap = Bootstrap(

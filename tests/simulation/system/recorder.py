@@ -59,7 +59,10 @@ class Recorder:
         self._world = deployment.world
         self._origins = {host.name: log.origin for log in deployment.logs for host in log.hosts}
         self._sync_histories = {host.name: SyncHistory(host) for host in deployment.hosts}
+        self._model_origin = deployment.model_log.origin
         self.is_rollback_allowed = False
+        # Once every witness has lost its disk, a gate can acknowledge a second history inside its site.
+        self.are_gate_replies_recorded = True
         self.signed_trees: dict[TreeClaim, float] = {}
         self.true_times: dict[
             TreeClaim, float
@@ -79,10 +82,13 @@ class Recorder:
 
     def _record_request(self, source: str, _destination: str, request: Request) -> None:
         if request.path == "/add-checkpoint":
-            self._record_checkpoint(request.body.split(b"\n\n", 1)[1], is_acknowledged=False)
+            note = request.body.split(b"\n\n", 1)[1]
+            self._record_checkpoint(note, is_acknowledged=False)
+            self._check_model_log_is_mirrored(parse_claim(note))
         elif request.path == "/v1/deliver":
             delivery = msgspec.msgpack.decode(request.body)
-            self._record_checkpoint(delivery["checkpoint"], is_acknowledged=True)
+            is_site = self._origins[source] != self._model_origin
+            self._record_checkpoint(delivery["checkpoint"], is_acknowledged=is_site)
             for index, (entry, payload) in enumerate(delivery["leaves"], delivery["start"]):
                 self._record_leaf(source, delivery["checkpoint"], index, entry, payload)
             if delivery["start"] + len(delivery["leaves"]) > parse_claim(delivery["checkpoint"]).size:
@@ -90,6 +96,13 @@ class Recorder:
         elif request.path == SUBMIT_VERSION.path:
             payload = msgspec.msgpack.decode(msgspec.msgpack.decode(request.body)["payload"])
             self.version_submissions.setdefault(payload["manifest"], self._loop.time())
+
+    def _check_model_log_is_mirrored(self, claim: TreeClaim) -> None:
+        """No witness sees an entry of the model log, other than its genesis, before the shard has signed."""
+        if claim.origin == self._model_origin and claim.size > 1:
+            sizes = [receipt.size for receipt in self.receipts if receipt.origin == claim.origin]
+            if max(sizes, default=0) < claim.size:
+                raise ViolationError("P3-witnessed-before-mirrored", f"the model log at size {claim.size}")
 
     def _record_response(self, _client: str, server: str, request: Request, response: Response) -> None:
         if response.status != 200 or response.headers.get("content-type") != "application/msgpack":
@@ -99,7 +112,7 @@ class Recorder:
             receipt = msgspec.json.decode(reply["receipt"].split("\n")[1])
             claim = TreeClaim(receipt["origin"], receipt["size"], bytes.fromhex(receipt["root"]))
             self.receipts.setdefault(claim, self._loop.time())
-        if server not in self._origins:
+        if server not in self._origins or not self.are_gate_replies_recorded:
             return
         for outcome in reply.get("outcomes", ()):
             if outcome["entry"] is not None:

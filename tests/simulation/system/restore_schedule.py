@@ -2,10 +2,14 @@
 
 The log may then lose entries that no witness quorum saw, and replicas may serve an older view. What has left
 the site must still hold: one payload for each key, no period over its cap, and one witnessed history.
+
+A last phase restores the site once more, with every witness emptied and the shard down. The site may then
+fork its log, but no second history may reach the shard.
 """
 
 import asyncio
 import contextlib
+import datetime
 import tempfile
 from collections import Counter
 from pathlib import Path
@@ -93,6 +97,41 @@ class RestoreSchedule(SystemSchedule):
             await self._recover_log(self._random.choice(TIMEOUTS_SECONDS))
 
     async def _run_healed_phase(self) -> RunSummary:
+        await self._recover_and_check()
+        await self._restore_without_witnesses()
+        await self._recover_and_check()
+        counts = self._history.counts + Counter(faults=self._nemesis.fault_count)
+        return RunSummary(self.world.compute_run_digest(), counts)
+
+    async def _restore_without_witnesses(self) -> None:
+        """Lose a delivered window everywhere but in the mirror, and perhaps release it again."""
+        deployment, clients = self.deployment, self._clients
+        snapshot = [host.drive.take_backup() for host in self._site.hosts]
+        if self._random.random() < 0.3:
+            snapshot = self._random.choice(self._snapshots)
+        windows = [clients.get_today() - datetime.timedelta(days=age_days) for age_days in (1, 2, 3)]
+        for window in windows[: self._random.randint(1, 2)]:
+            await clients.release_window(window, ["tasks", "update"], HEALED_TIMEOUT_SECONDS)
+        await self._wait_for_delivery(clients)
+
+        for host in deployment.shard_hosts:
+            host.kill_process()
+        self._recorder.are_gate_replies_recorded = False
+        for host, backup in zip(self._site.hosts, snapshot, strict=True):
+            host.restore_backup(backup)
+        for host in deployment.witness_hosts:
+            host.restore_backup(EMPTY_BACKUP)
+        for host in (*deployment.witness_hosts, *self._site.hosts):
+            host.start_process()
+        for window in windows[: self._random.choice((0, 0, 1, 2, 3))]:
+            await clients.release_window(window, ["tasks", "update"], 8)
+        await asyncio.sleep(5)
+        for host in deployment.shard_hosts:
+            host.start_process()
+        await asyncio.sleep(self._random.uniform(0, 10))
+        await clients.release_window(windows[0], ["tasks", "update"], 8)
+
+    async def _recover_and_check(self) -> None:
         # A witness that was slow or down during one rollback check may halt the log at the next.
         for _ in range(3):
             await asyncio.sleep(6)
@@ -103,8 +142,6 @@ class RestoreSchedule(SystemSchedule):
             await self._recover_log(HEALED_TIMEOUT_SECONDS)
         await self._release_and_merge_after_healing()
         self._check_sent_leaves()
-        counts = self._history.counts + Counter(faults=self._nemesis.fault_count)
-        return RunSummary(self.world.compute_run_digest(), counts)
 
     def _check_sent_leaves(self) -> None:
         """The recorder has already refused any second payload for a key."""

@@ -14,6 +14,7 @@ from egressgate.gate.service import GateService
 from egressgate.ledger.commands import Action, Command
 from egressgate.ledger.roster import Enrolment, Mirror
 from egressgate.signedlog.replica import ReplicaSettings
+from egressgate.tlog.keys import SigningKey
 from egressgate.transport.config import TlsConfig
 from egressgate.transport.environment import PeerIdentity
 from egressgate.transport.messages import gate
@@ -63,6 +64,7 @@ class SimulatedSite:
             for index, name in enumerate(shard_names)
         ]
         self.witnesses = [self.create_witness(key) for key in keys.witness_keys]
+        self.retired_keys: list[SigningKey] = []  # By member ID. They are still in each `key_directory`.
         self.sent_paths: list[str] = []
         self.world.network.request_observers.append(self._observe_request)
 
@@ -84,7 +86,11 @@ class SimulatedSite:
 
     def _create_gate(self, member_id: int, environment, peers) -> GateService:
         def load_keys():
-            return [self.keys.log_key, self.keys.replica_keys[member_id]]
+            return [
+                self.keys.log_key,
+                *self.retired_keys[member_id : member_id + 1],
+                self.keys.replica_keys[member_id],
+            ]
 
         return GateService(ReplicaSettings(member_id, 3, self.bootstrap, load_keys), environment, peers)
 

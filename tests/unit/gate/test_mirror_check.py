@@ -70,8 +70,8 @@ async def recover_with_successor(site: SimulatedSite) -> gate.RecoveryReply:
     return reply
 
 
-async def replace_replica_keys(site: SimulatedSite) -> None:
-    for member_id in range(2):
+async def replace_replica_keys(site: SimulatedSite, member_count: int = 2) -> None:
+    for member_id in range(member_count):
         site.keys.replica_keys[member_id] = derive_key(f"replacement-{member_id}", KeyType.COSIGNATURE)
     replicas = tuple(Replica(key.verifier.encode()) for key in site.keys.replica_keys)
     change = RosterChange(roster=site.keys.sign_roster(replicas=replicas))
@@ -141,6 +141,22 @@ async def test_mirror_signed_by_keys_that_the_backup_predates_halts_the_log(site
     site.keys.log_key = derive_key("replacement").rename_key(site.keys.log_key.verifier.name)
     change = RosterChange(roster=site.keys.sign_roster(log_key=site.keys.log_key.verifier.encode()))
     await site.call_gate("owner", CHANGE_ROSTER, change)
+    original = await site.release_window()
+    for host in site.shards + site.witnesses:
+        host.kill_process()
+    await site.restore_gates(backups, is_halt_expected=False)
+    await start_shard_until_halted(site)
+    for host in site.witnesses:
+        host.start_process()
+    assert (await site.call_gate("owner", gate.RECOVER, Empty())).last_witnessed is None
+    assert [each.payload for each in await site.release_window()] == [each.payload for each in original]
+
+
+@simulate_site()
+async def test_restored_log_that_still_holds_its_revoked_keys_reads_the_mirror(site: SimulatedSite) -> None:
+    backups = take_backups(site.gates)
+    site.retired_keys = site.keys.replica_keys.copy()
+    await replace_replica_keys(site, member_count=3)
     original = await site.release_window()
     for host in site.shards + site.witnesses:
         host.kill_process()

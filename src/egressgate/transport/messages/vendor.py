@@ -15,7 +15,13 @@ from egressgate.ledger.entries import ModelVersion
 from egressgate.ledger.log_state import Leaf
 from egressgate.lineage.site_lineage import LineageItem
 from egressgate.privacy.plan import MAX_PLAN_SIZE_BYTES
-from egressgate.transport.messages.log import MAX_BATCH_BYTES, Acknowledgement, Empty, Message
+from egressgate.transport.messages.log import (
+    MAX_BATCH_BYTES,
+    MAX_ROSTER_CHAIN_BYTES,
+    Acknowledgement,
+    Empty,
+    Message,
+)
 from egressgate.transport.rpc import Endpoint
 
 OPERATOR_ROLES = ("operator",)
@@ -106,6 +112,16 @@ class VersionList(Message, frozen=True, kw_only=True):
     release_counts: list[int]  # From version 1.
 
 
+class RecoveryRequest(Message, frozen=True, kw_only=True):
+    roster_notes: RosterNotes  # The operator's copy of the model log's chain; empty if it has none.
+
+
+class RecoveryResult(Message, frozen=True, kw_only=True):
+    refilled_count: int  # Entries copied back from the mirror.
+    version_count: int
+    has_mirror: bool
+
+
 class VersionRequest(Message, frozen=True, kw_only=True):
     version: ModelVersion
 
@@ -126,6 +142,8 @@ PUBLISH_PROPOSAL = Endpoint("/v1/publish-proposal", ProposalRequest, Empty, 2 * 
 # The model log.
 LIST_VERSIONS = Endpoint("/v1/versions", Empty, VersionList)
 READ_VERSION = Endpoint("/v1/version", VersionRequest, EncodedVersion)
+# Idempotent. RefusedError if the log is still halted after it has adopted all that the mirror holds.
+RECOVER_MODEL_LOG = Endpoint("/v1/recover", RecoveryRequest, RecoveryResult, MAX_ROSTER_CHAIN_BYTES)
 # If a version has the label already, it is acknowledged instead. Otherwise ConflictError unless the payload
 # is the next version.
 SUBMIT_VERSION = Endpoint("/v1/submit-version", EncodedVersion, Acknowledgement, MAX_BATCH_BYTES)

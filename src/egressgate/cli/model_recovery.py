@@ -1,0 +1,44 @@
+"""`egressgate model recover`, and the step that gives an upgraded model log its mirror."""
+
+from pathlib import Path
+
+from egressgate.cli.common import (
+    DEFAULT_TIMEOUT_SECONDS,
+    ConfigOption,
+    JsonOption,
+    TimeoutOption,
+    print_progress,
+    print_result,
+)
+from egressgate.errors import EgressGateError
+
+
+def recover_model(
+    config: ConfigOption,
+    timeout_seconds: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
+    is_json: JsonOption = False,
+) -> None:
+    """Bring back a model log that halted because most of its replicas lost data.
+
+    The log is refilled from its mirror on a shard. A healthy log is left unchanged, except that one from
+    version 0.1.0 gets its mirror.
+    """
+    from egressgate.provision.model_mirror import recover_model_log
+
+    result = recover_model_log(config, timeout_seconds)
+    text = (
+        f"{result.refilled_count} entries were copied back from the mirror. "
+        f"The model log is complete, with {result.version_count} versions."
+    )
+    print_result(result, text, is_json)
+
+
+def migrate_model_log(config_file: Path, timeout_seconds: float) -> None:
+    """Run after a new version is logged, which a failure here does not undo."""
+    from egressgate.provision.model_mirror import add_missing_mirror
+
+    try:
+        if (mirror := add_missing_mirror(config_file, timeout_seconds)) is not None:
+            print_progress(f"The model log is now mirrored on {mirror.shard}.")
+    except (EgressGateError, OSError) as error:
+        print_progress(f"warning: the model log has no mirror yet; run `egressgate model recover`: {error}")

@@ -1,0 +1,97 @@
+"""The operator's side of the model log's mirror: recovery from it, and its addition to an older log."""
+
+import asyncio
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from egressgate.aggregator.config import OperatorConfig
+from egressgate.aggregator.session import DEFAULT_TIMEOUT_SECONDS, Session, run_operation
+from egressgate.errors import InputError, NotFoundError, UpgradeNeededError
+from egressgate.ledger.chain import RosterChain, verify_chain
+from egressgate.ledger.roster import Mirror
+from egressgate.owner.archive import Archive
+from egressgate.provision.organisation import Organisation
+from egressgate.provision.roster_changes import RosterEditor
+from egressgate.provision.vendor import VENDOR_FILE_NAME, load_vendor_key, load_vendor_record
+from egressgate.transport.config import load_config
+from egressgate.transport.messages import vendor
+from egressgate.transport.messages.log import Empty
+from egressgate.transport.messages.model_log import READ_MODEL_HEAD, ModelHeadRequest
+from egressgate.transport.rpc import GroupClient, call_endpoint
+
+FEATURES_TIMEOUT_SECONDS = 5.0
+
+
+def recover_model_log(
+    config_file: Path, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS
+) -> vendor.RecoveryResult:
+    """Refill a halted model log from its mirror. A complete log that has no mirror gets one."""
+    chain = _read_archived_chain(config_file)
+    request = vendor.RecoveryRequest(roster_notes=chain.notes if chain else ())
+
+    async def request_recovery(session: Session) -> vendor.RecoveryResult:
+        group = GroupClient(session.http, session.model_log_urls)
+        try:
+            return await group.call(vendor.RECOVER_MODEL_LOG, request, timeout_seconds)
+        except NotFoundError:
+            raise UpgradeNeededError("upgrade needed: the model log's leader has no recovery") from None
+
+    result = run_operation(config_file, request_recovery, timeout_seconds)
+    if not result.has_mirror:
+        add_missing_mirror(config_file, timeout_seconds)
+    return replace(result, has_mirror=True)
+
+
+def add_missing_mirror(config_file: Path, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS) -> Mirror | None:
+    """Give a model log from version 0.1.0 the first shard as its mirror, and return it once it is filled.
+
+    Return None if the log has a mirror already.
+    """
+    archived_chain = _read_archived_chain(config_file)
+    chain = archived_chain or run_operation(config_file, _fetch_chain, timeout_seconds)
+    if chain.enrolment.mirror is not None:
+        return None
+    if archived_chain is None:
+        raise InputError(
+            f"adding the mirror needs the operator.toml beside {VENDOR_FILE_NAME} and the vendor's keys"
+        )
+    config = load_config(config_file, OperatorConfig)
+    mirror = config.shards[0]
+    enrolment_note = replace(chain.enrolment, mirror=mirror).sign_note(load_vendor_key(config))
+    run_operation(config_file, lambda session: _check_shard_is_upgraded(session, mirror), timeout_seconds)
+    editor = RosterEditor(config_file, timeout_seconds)
+    if editor.get_chain().enrolment.mirror is None:  # An earlier call may have timed out after its commit.
+        editor.set_enrolment(enrolment_note)
+    return mirror
+
+
+def _read_archived_chain(config_file: Path) -> RosterChain | None:
+    directory = config_file.parent
+    if not (directory / VENDOR_FILE_NAME).exists():
+        return None
+    signer = Organisation(directory, load_vendor_record(directory).layout).signer
+    return Archive(signer.archive_directory, load_config(config_file, OperatorConfig).model_log).read_chain()
+
+
+async def _fetch_chain(session: Session) -> RosterChain:
+    request = ModelHeadRequest(origin=session.model_log.origin, is_linearizable=True)
+    group = GroupClient(session.http, session.model_log_urls)
+    head = await group.call(READ_MODEL_HEAD, request, session.timeout_seconds)
+    return verify_chain(head.roster_notes).verify_anchor(session.model_log)
+
+
+async def _check_shard_is_upgraded(session: Session, mirror: Mirror) -> None:
+    """A member of version 0.1.0 would stop at the first record of the model log's copy."""
+
+    async def check_member(url: str) -> None:
+        try:
+            reply = await call_endpoint(
+                session.http, url, vendor.READ_FEATURES, Empty(), FEATURES_TIMEOUT_SECONDS
+            )
+        except NotFoundError:
+            reply = vendor.Features(names=())
+        if vendor.MODEL_MIRROR_FEATURE not in reply.names:
+            raise UpgradeNeededError(f"upgrade needed: {url} of {mirror.shard} cannot mirror the model log")
+
+    await asyncio.gather(*map(check_member, mirror.urls))

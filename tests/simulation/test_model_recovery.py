@@ -1,0 +1,115 @@
+"""Scripted losses of the model log, and its recovery from the copy on a shard."""
+
+import asyncio
+from collections.abc import Sequence
+from typing import Any
+
+import pytest
+
+from egressgate.errors import RefusedError, UnavailableError
+from egressgate.transport.messages import vendor
+from egressgate.transport.messages.log import CHANGE_ROSTER, RosterChange
+from egressgate.transport.rpc import GroupClient
+from tests.simulation.runtime.disk import EMPTY_BACKUP
+from tests.simulation.runtime.host import Host
+from tests.simulation.runtime.loop import wait_until
+from tests.simulation.system.clients import ClientHistory, OperatorClient, SiteClients
+from tests.simulation.system.deployment import Deployment
+from tests.simulation.test_system import simulate_deployment, wait_until_ready
+
+
+class Operator(OperatorClient):
+    def __init__(self, deployment: Deployment) -> None:
+        super().__init__(deployment, ClientHistory())
+        self.hosts = deployment.model_log.hosts
+        self.group = GroupClient(self.http, deployment.model_log.urls)
+
+    def take_backups(self) -> list[Any]:
+        return [host.drive.take_backup() for host in self.hosts]
+
+    def get_log_size(self) -> int:
+        return max(host.program.log.store.state.size for host in self.hosts)
+
+    async def recover_log(self) -> tuple[int, int]:
+        result = await self.group.call(vendor.RECOVER_MODEL_LOG, vendor.RecoveryRequest(roster_notes=()), 60)
+        return result.refilled_count, result.version_count
+
+
+def restore_hosts(hosts: Sequence[Host], backups: Sequence[Any] = (EMPTY_BACKUP,) * 3) -> None:
+    for host, backup in zip(hosts, backups, strict=True):
+        host.restore_backup(backup)
+    for host in hosts:
+        host.start_process()
+
+
+async def start_with_one_version(deployment: Deployment, clients: SiteClients) -> Operator:
+    await wait_until_ready(deployment)
+    await clients.release_window(clients.get_today(), ["tasks", "update"], 30)
+    operator = Operator(deployment)
+    await operator.merge_version("first", 60)
+    await asyncio.sleep(5)
+    return operator
+
+
+@simulate_deployment
+async def test_version_that_only_the_mirror_holds_is_not_replaced(
+    deployment: Deployment, clients: SiteClients
+) -> None:
+    operator = await start_with_one_version(deployment, clients)
+    backups, network = operator.take_backups(), deployment.world.network
+    network.block_links(
+        [host.name for host in operator.hosts], [host.name for host in deployment.witness_hosts]
+    )
+    with pytest.raises(UnavailableError):
+        await operator.merge_version("mirrored", 4.5)
+    assert operator.get_log_size() == 3
+    restore_hosts(operator.hosts, backups)
+    network.heal_links()
+    with pytest.raises(UnavailableError, match="model recover"):
+        await operator.merge_version("rival", 20)
+    assert await operator.recover_log() == (1, 2)
+    assert (await operator.merge_version("mirrored", 60)).duplicate
+
+
+@simulate_deployment
+async def test_nothing_is_committed_while_the_mirror_is_unreachable(
+    deployment: Deployment, clients: SiteClients
+) -> None:
+    operator = await start_with_one_version(deployment, clients)
+    for host in deployment.shard_hosts:
+        host.kill_process()
+    change = RosterChange(roster=deployment.model_log.chain.notes[1])
+    with pytest.raises(UnavailableError, match="mirror"):
+        await operator.group.call(CHANGE_ROSTER, change, 20)
+    assert operator.get_log_size() == 2
+    assert len((await operator.open_session(5).model_log_client.fetch_history()).versions) == 1
+
+
+@simulate_deployment
+async def test_copy_that_was_rebuilt_under_new_keys_refills_an_emptied_log(
+    deployment: Deployment, clients: SiteClients
+) -> None:
+    operator = await start_with_one_version(deployment, clients)
+    for roster_note in deployment.model_log.chain.notes[1:]:
+        await operator.group.call(CHANGE_ROSTER, RosterChange(roster=roster_note), 60)
+    await asyncio.sleep(5)
+    restore_hosts(deployment.shard_hosts)
+    origin = deployment.model_log.origin
+    await wait_until(
+        lambda: all(host.program.replica.store.find_mirror(origin) for host in deployment.shard_hosts), 120
+    )
+    restore_hosts(operator.hosts)
+    assert await operator.recover_log() == (5, 1)
+    assert (await operator.merge_version("second", 60)).version == 2
+
+
+@simulate_deployment
+async def test_loss_of_both_copies_asks_for_a_backup(deployment: Deployment, clients: SiteClients) -> None:
+    operator = await start_with_one_version(deployment, clients)
+    backups = operator.take_backups()
+    restore_hosts(operator.hosts)
+    restore_hosts(deployment.shard_hosts)
+    with pytest.raises(RefusedError, match="restore a newer backup"):
+        await operator.recover_log()
+    restore_hosts(operator.hosts, backups)
+    assert await operator.recover_log() == (0, 1)
