@@ -7,12 +7,12 @@ from typing import Annotated, Any
 import msgspec
 from msgspec.structs import replace
 
-from egressgate.errors import AuthorizationError, UnavailableError
+from egressgate.errors import AuthorizationError, InputError, UnavailableError, VerificationError
 from egressgate.ledger.chain import MAX_EPOCH_COUNT, RosterNotes
 from egressgate.ledger.unverified import parse_unverified_enrolment
 from egressgate.tlog.keys import VerifierKey
 from egressgate.transport.environment import Request, Response, Worker
-from egressgate.transport.fair_share import FairShare
+from egressgate.transport.fair_share import SMALL_BODY_BYTES, FairShare
 from egressgate.transport.messages.log import MAX_ROSTER_CHAIN_BYTES
 from egressgate.transport.rpc import Endpoint, Handler, check_request_size, decode_body, has_json_body
 from egressgate.transport.signed import LARGE_BODY_BYTES
@@ -30,7 +30,7 @@ class SiteAdmission:
     """The `admission` of `Router.add_signed`, for endpoints whose message has the field `roster_notes`.
 
     `require_service` raises unless this node answers now. `authorize_signer` returns the site of a chain,
-    or raises unless the signer is one of its keys. A handler repeats that check, because a request may wait.
+    or raises unless the signer is one of its keys. The handler must make that check too.
     """
 
     def __init__(
@@ -51,28 +51,41 @@ class SiteAdmission:
         self, endpoint: Endpoint[Any, Any], request: Request, signer: VerifierKey, handler: Handler
     ) -> Response:
         """A site has one share for each endpoint, so that its auditor's reads never delay its deliveries."""
-        await self._require_service()
         size_bytes = len(request.body)
-        if (known_site := self._sites.get(signer)) is not None:
-            await self._share.wait_for_turn((known_site, endpoint.path), size_bytes)
-        elif size_bytes > LARGE_BODY_BYTES and self._share.get_debt_seconds(_UNAUTHORIZED_CLIENT) > 0:
+        if (site := self._sites.get(signer)) is not None:
+            await self._share.wait_for_turn((site, endpoint.path), size_bytes)
+        # A known signer has paid for the decoding of a small body, so the handler's own check suffices.
+        if site is None or size_bytes > SMALL_BODY_BYTES:
+            site, request = await self._admit_request(endpoint, request, signer)
+        try:
+            response = await handler(request)
+        except (InputError, VerificationError):
+            self._sites.pop(signer, None)  # A revoked key must not use its former site's share.
+            raise
+        self._share.charge_client((site, endpoint.path), len(response.body))
+        return response
+
+    async def _admit_request(
+        self, endpoint: Endpoint[Any, Any], request: Request, signer: VerifierKey
+    ) -> tuple[Hashable, Request]:
+        await self._require_service()
+        size_bytes, is_known = len(request.body), signer in self._sites
+        is_large = size_bytes > LARGE_BODY_BYTES
+        if is_large and not is_known and self._share.get_debt_seconds(_UNAUTHORIZED_CLIENT) > 0:
             raise UnavailableError("unknown signers have exceeded their share of large requests; retry later")
         try:
             site, request = self._authorize_request(endpoint, request, signer)
-            if known_site is None:
+            if not is_known:
                 await self._share.wait_for_turn((site, endpoint.path), size_bytes)
         except Exception:
-            # Keys are free to create, so all that fail share one account.
             self._sites.pop(signer, None)
-            if size_bytes > LARGE_BODY_BYTES:
+            if is_large:  # Keys are free to create, so all that fail share one account.
                 self._share.charge_client(_UNAUTHORIZED_CLIENT, size_bytes)
             raise
         self._sites[signer] = site
         if len(self._sites) > MAX_KNOWN_SIGNER_COUNT:
             del self._sites[next(iter(self._sites))]
-        response = await handler(request)
-        self._share.charge_client((site, endpoint.path), len(response.body))
-        return response
+        return site, request
 
     def _authorize_request(
         self, endpoint: Endpoint[Any, Any], request: Request, signer: VerifierKey

@@ -11,7 +11,7 @@ BYTES_PER_SECOND = 16 << 20
 MAX_CREDIT_SECONDS = 0.5
 MAX_DELAY_SECONDS = 1.0
 # The refusal of a body up to this size is delayed too, so that a connection cannot repeat it at once.
-MAX_HELD_BODY_BYTES = 65536
+SMALL_BODY_BYTES = 65536
 
 
 class FairShare:
@@ -36,7 +36,7 @@ class FairShare:
         """Charge one request, and wait out the client's earlier debt. Refuse if that exceeds the maximum."""
         debt_seconds = self.get_debt_seconds(client)
         if debt_seconds > MAX_DELAY_SECONDS:
-            if size_bytes <= MAX_HELD_BODY_BYTES:
+            if size_bytes <= SMALL_BODY_BYTES:
                 await asyncio.sleep(MAX_DELAY_SECONDS)
             raise UnavailableError("the client has exceeded its share of the server; retry later")
         self.charge_client(client, size_bytes, request_count=1)

@@ -24,7 +24,7 @@ from egressgate.errors import (
 from egressgate.tlog.keys import SigningKey, VerifierKey
 from egressgate.transport.environment import HttpClient, PreverifyClaims, Request, Response, Worker
 from egressgate.transport.error_body import JSON_CONTENT_TYPE, decode_error, encode_exception
-from egressgate.transport.fair_share import MAX_HELD_BODY_BYTES, FairShare
+from egressgate.transport.fair_share import SMALL_BODY_BYTES, FairShare
 from egressgate.transport.retry_schedule import (
     FIRST_ATTEMPT_TIMEOUT_SECONDS,
     HEDGE_DELAY_SECONDS,
@@ -146,7 +146,7 @@ class Router:
         except Exception as error:
             response = encode_exception(error)
         # All rejected clients have one share. It delays the reply, and so the connection's next request.
-        if response.status in _REJECTION_STATUSES and len(request.body) <= MAX_HELD_BODY_BYTES:
+        if response.status in _REJECTION_STATUSES and len(request.body) <= SMALL_BODY_BYTES:
             with contextlib.suppress(UnavailableError):
                 await self._rejection_share.wait_for_turn(None)
         return response

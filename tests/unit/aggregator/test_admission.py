@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from egressgate.errors import AuthorizationError, EgressGateError, FormatError, InputError, UnavailableError
 from egressgate.ledger.chain import verify_chain
+from egressgate.ledger.roster import Replica
 from egressgate.tlog.keys import KeyType, SigningKey
 from egressgate.transport import fair_share
 from egressgate.transport.environment import Request, Response
@@ -186,3 +187,16 @@ async def test_model_log_limits_a_site(vendor: SimulatedVendor) -> None:
         for site in vendor.sites
     )
     await check_flood_is_limited(send_flood_request, send_other_request)
+
+
+@simulate_vendor()
+async def test_revoked_key_does_not_use_its_former_sites_share(vendor: SimulatedVendor) -> None:
+    site = vendor.sites[0]
+    old_key, new_key = site.replica_keys[0], derive_key("replacement", KeyType.COSIGNATURE)
+    start = (await vendor.deliver_log(site)).size
+    site.append_roster(replicas=(Replica(new_key.verifier.encode()), *site.ledger.chain.roster.replicas[1:]))
+    site.replica_keys[0] = new_key
+    site.append_handover()
+    await vendor.deliver_log(site, start)
+    body = encode_delivery(site, leaves=[])
+    await check_flood_is_limited(*(prepare_delivery(vendor, body, key) for key in (old_key, new_key)))
