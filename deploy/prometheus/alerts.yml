@@ -107,6 +107,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The node refused requests at its concurrency or memory limit."
+      - alert: EgressgateModelLogNotMirrored
+        expr: egressgate_model_log_has_mirror == 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "The model log has no second copy. Run `egressgate model recover` in the vendor's directory."
       - alert: EgressgateMergeOverdue
         expr: time() - (egressgate_model_version_timestamp_seconds > 0) > 8 * 86400
         labels: {severity: warning}
