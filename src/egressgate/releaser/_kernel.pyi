@@ -1,5 +1,7 @@
 """The native accumulator; its source is in native/. Invalid arguments raise ValueError or TypeError."""
 
+from collections.abc import Callable
+
 import pyarrow as pa
 
 from egressgate.releaser.layout import Condition
@@ -20,6 +22,11 @@ def find_irregular_row(
     data: bytes, offset: int, delimiter: bytes, field_count: int, header: bytes, max_row_size_bytes: int, /
 ) -> tuple[int, int, int, int, bytes]:
     """Return the status, start, end, line count and prefix of the ScannedRow of row_scan.h."""
+
+def split_json_lines(
+    text: bytes, default_cells: tuple[bytes, ...], find_column: Callable[[bytes], int], /
+) -> tuple[bytes, list[tuple[bytes, bytes, int, int]]]:
+    """Return each line's LineStatus, and for each column the offsets, cells and counts of json_scan.h."""
 
 class Kernel:
     """The sums of one shard of the units. Methods release the GIL; calls on one kernel must not overlap."""

@@ -50,7 +50,9 @@ def encode_batch(
 
     return EncodedBatch(
         units=encode_units(columns[layout.unit_column], layout, findings, has_typed_nulls),
-        labels=tuple(encode_labels(columns[column.name], column) for column in layout.label_columns),
+        labels=tuple(
+            encode_labels(columns[column.name], column, findings) for column in layout.label_columns
+        ),
         numbers=tuple(map(encode_chunks, layout.value_columns)),
         findings=findings,
     )

@@ -32,6 +32,11 @@ class Cause(Enum):
         "a unit is an object or an array, not a single value; write one JSON object per row, as "
         'DataFrame.to_json(orient="records", lines=True) does'
     )
+    SUMMARY_ROW = "a row's unit is Total or the like, so it may add up the other rows; remove that row"
+    SIMILAR_LABEL = (
+        "a label differs from one of the plan's only by a final period or by character forms such as "
+        "full-width letters; spell it as the plan does"
+    )
     DISPLAY_FORMAT = (
         "a number is in a display format (a decimal comma, digit grouping, a currency or percent sign, or "
         "another minus sign or script); save numbers in the form -1234.5"
@@ -39,7 +44,7 @@ class Cause(Enum):
     NO_READABLE_VALUE = "no value is usable, and some are text that is not a number; save numbers as -1234.5"
     MISSING_KEY = "no row of a JSON Lines file has a key that the plan reads; write null if it has no value"
     DUPLICATE_KEY = "a row has more than one key with the same name, ignoring letter case and spaces"
-    MALFORMED_JSON = "a line is not one JSON object, or is nested too deeply"
+    MALFORMED_JSON = "a line is not one JSON object, or is nested more than 512 levels deep"
     WRONG_FIELD_COUNT = (
         "a row and the header differ in field count; quote each field that holds the delimiter"
     )

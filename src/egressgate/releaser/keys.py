@@ -6,7 +6,8 @@ import struct
 import pyarrow as pa
 
 from egressgate.errors import InputError
-from egressgate.releaser.layout import NULL_CODE, LabelColumn
+from egressgate.releaser.causes import Cause, Finding
+from egressgate.releaser.layout import NULL_CODE, UNLISTED_CODE, LabelColumn
 from egressgate.releaser.rows import TEXT_OFFSET_TYPES, Labels, view_values
 from egressgate.releaser.unit_text import EPOCH, format_cell, format_timestamp
 
@@ -14,18 +15,25 @@ _NANOSECONDS_BY_UNIT = {"s": 10**9, "ms": 10**6, "us": 10**3, "ns": 1}
 _NANOSECONDS_BY_DATE_TYPE = {pa.date32(): 86_400 * 10**9, pa.date64(): 10**6}
 
 
-def encode_labels(array: pa.Array, column: LabelColumn) -> Labels:
+def encode_labels(array: pa.Array, column: LabelColumn, findings: list[Finding]) -> Labels:
     if pa.types.is_dictionary(array.type) and len(array.dictionary) > len(array):
         array = array.dictionary_decode()
     if not pa.types.is_dictionary(array.type):
         if not pa.types.is_integer(array.type) and not pa.types.is_boolean(array.type):
             array = convert_to_text(array, column.name)
         array = array.dictionary_encode()
-    codes = [
-        NULL_CODE if key is None else column.get_code(key.decode(errors="replace"))
-        for key in _format_cells(array.dictionary, column.name)
-    ]
+    keys = _format_cells(array.dictionary, column.name)
+    texts = [None if key is None else key.decode(errors="replace") for key in keys]
+    codes = [NULL_CODE if text is None else column.get_code(text) for text in texts]
+    similar_indexes = {
+        index
+        for index, text in enumerate(texts)
+        if text and codes[index] == UNLISTED_CODE and column.is_similar_label(text)
+    }
     indexes = array.indices
+    # A dictionary may hold labels that no row uses.
+    if similar_indexes and (row_count := sum(map(similar_indexes.__contains__, indexes.to_pylist()))):
+        findings.append(Finding(Cause.SIMILAR_LABEL, f"column {column.name!r}", row_count))
     if indexes.type != pa.int32() or indexes.null_count:
         indexes = indexes.cast(pa.int32()).fill_null(len(codes))
         codes.append(NULL_CODE)

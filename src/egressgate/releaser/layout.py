@@ -1,6 +1,7 @@
 """A plan compiled for one pass over the rows: the columns to read and the queries grouped by filter."""
 
 import re
+import unicodedata
 from collections.abc import Iterable
 from dataclasses import dataclass
 from functools import lru_cache
@@ -35,6 +36,11 @@ class LabelColumn:
             if label not in self.integer_labels:
                 return UNLISTED_CODE
         return self.codes_by_label.get(label, UNLISTED_CODE)
+
+    def is_similar_label(self, text: str) -> bool:
+        """Return whether `text`, which is unlisted, looks like a listed label."""
+        plain_text = unicodedata.normalize("NFKC", text).rstrip().removesuffix(".")
+        return plain_text != text and self.get_code(plain_text) != UNLISTED_CODE
 
 
 @dataclass(frozen=True)

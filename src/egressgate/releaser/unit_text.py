@@ -20,6 +20,7 @@ FLOAT64_INTEGER_LIMIT = 2**53
 _NULL_MARKERS = frozenset(
     ("NA", "N/A", "n/a", "#N/A", "<NA>", "\\N", "NULL", "Null", "null", "(null)", "<null>")
 ) | {"NONE", "None", "none", "NAN", "NaN", "nan", "NaT"}
+_SUMMARY_LABELS = frozenset(("total", "totals", "subtotal", "grand total"))
 _INTEGER_PATTERN = re.compile(r"(-?(?:0|[1-9][0-9]*))(?:\.0+)?")
 # Without a decimal point or a plus sign, as in 12e3, the label is more likely hexadecimal than a number.
 _EXPONENT_PATTERN = re.compile(r"-?[1-9](?:\.[0-9]+[eE]\+?|[eE]\+)[0-9]{1,3}")
@@ -51,6 +52,8 @@ def read_unit(label: bytes) -> Unit:
     spelling = key if text == normalized else _canonicalize_text(text) or label
     if text.strip() in _NULL_MARKERS:
         return Unit(spelling, key, Cause.NULL_MARKER_UNIT)
+    if normalized in _SUMMARY_LABELS:
+        return Unit(spelling, key, Cause.SUMMARY_ROW)
     return Unit(spelling, key, Cause.INVALID_ENCODING if "\ufffd" in text else None)
 
 

@@ -98,7 +98,7 @@ def _read_irregular_labels(
     labels = labels.cast(pa.large_binary())
     irregular = labels.filter(is_irregular).dictionary_encode()
     units = list(map(read_unit, irregular.dictionary.to_pylist()))
-    allowed_causes = (None, Cause.NULL_MARKER_UNIT) if allows_markers else (None,)
+    allowed_causes = (None, Cause.NULL_MARKER_UNIT, Cause.SUMMARY_ROW) if allows_markers else (None,)
     causes = {index: unit.cause for index, unit in enumerate(units) if unit.cause not in allowed_causes}
     indexes = irregular.indices.to_pylist() if causes else []
 

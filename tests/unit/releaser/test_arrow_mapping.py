@@ -1,7 +1,9 @@
 """A local Arrow file is memory-mapped, and its writer can change it after a batch has been validated."""
 
 import random
+from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 import pyarrow as pa
 import pytest
@@ -55,3 +57,26 @@ def test_offset_outside_its_buffer_is_an_input_error(tmp_path: Path) -> None:
         )
         with pytest.raises(InputError, match="unreadable arrow file"):
             compute_totals(PLAN, path)
+
+
+@pytest.mark.parametrize("create_writer", [pa.ipc.new_file, pa.ipc.new_stream])
+def test_batches_share_one_copy_of_their_dictionary(
+    tmp_path: Path, create_writer: Callable[..., Any]
+) -> None:
+    """A copy for each batch would take time quadratic in the row count."""
+    table = pa.table({"unit": pa.array(KEYS).dictionary_encode(), "x": [[1.0, 2.0]] * len(KEYS)})
+    with create_writer(tmp_path / "a.arrow", table.schema) as writer:
+        writer.write_table(table, max_chunksize=5)
+    layout = compile_layout(encode_plan(PLAN), frozenset())
+    _, *batches = arrow._read_mapped_file(find_outcome_files(tmp_path)[0], layout)
+    assert pa.Table.from_batches(batches).to_pydict() == table.to_pydict()
+    assert len({batch["unit"].dictionary.buffers()[2].address for batch in batches}) == 1
+
+
+def test_replaced_dictionary_of_a_stream_is_used(tmp_path: Path) -> None:
+    batches = [
+        pa.record_batch({"unit": pa.array([key]).dictionary_encode(), "x": [[1, 2]]}) for key in "abca"
+    ]
+    with pa.ipc.new_stream(tmp_path / "a.arrows", batches[0].schema) as writer:
+        writer.write_table(pa.Table.from_batches(batches))
+    assert compute_totals(PLAN, tmp_path).diagnostics.queries["v"].unit_count == 3

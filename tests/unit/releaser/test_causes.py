@@ -16,6 +16,7 @@ from tests.unit.releaser.outcomes import FORMATS, build_plan, compute_values, wr
 
 QUERY = Query(name="q", kind="sum", column="x", clip_norm=1024)
 PLAN = build_plan(QUERY)
+LABEL_PLAN = build_plan(QUERY, Query(name="z", kind="count", clip_norm=1, where={"note": ("z",)}))
 SECRET = "SECRET"
 LONG_TEXT = "y" * MAX_ROW_SIZE_BYTES
 
@@ -41,6 +42,8 @@ CASES = [
     (Cause.ROUNDED_UNIT, "jsonl", build_jsonl('{"unit": 9007199254740993.0, "x": 4}'), 3),
     (Cause.NESTED_UNIT, "json", json.dumps({"unit": {"0": SECRET}, "x": {"0": 1}}).encode(), 0),
     *((Cause.DISPLAY_FORMAT, "csv", build_csv(f"c,{x},"), 3) for x in ("5%", "(5)", "10-20", "1.2.3")),
+    (Cause.SUMMARY_ROW, "csv", build_csv("Grand Total,4,\ntotals,8,"), 3),
+    (Cause.SIMILAR_LABEL, "csv", build_csv("c,4,z.\nd,8,\uff5a\ne,16,z+"), 31),
     (Cause.NO_READABLE_VALUE, "csv", f"unit,x\na,{SECRET}\nb,\n".encode(), 0),
     (Cause.MISSING_KEY, "jsonl", b'{"unit": "a"}\n', 0),
     (Cause.DUPLICATE_KEY, "jsonl", build_jsonl('{"unit": "c", "x": 4, "X": 8}'), 3),
@@ -73,9 +76,10 @@ def test_cause_is_an_error_if_attended_and_a_warning_if_not(
     tmp_path: Path, cause: Cause, suffix: str, data: bytes, expected_total: int
 ) -> None:
     (tmp_path / f"a.{suffix}").write_bytes(data)
+    plan = LABEL_PLAN if cause == Cause.SIMILAR_LABEL else PLAN
     with pytest.raises(InputError) as raised:
-        compute_totals(PLAN, tmp_path)
-    totals = compute_totals(PLAN, tmp_path, is_unattended=True)
+        compute_totals(plan, tmp_path)
+    totals = compute_totals(plan, tmp_path, is_unattended=True)
     assert list(decode_values(QUERY, totals.payloads["q"])) == [expected_total]
     warnings = "\n".join(totals.diagnostics.list_warnings())
     for text in (str(raised.value), warnings):

@@ -35,7 +35,14 @@ FRAGMENTS = [
     *("\nu0,u0,a,1,1 2\n", '{"unit": "u0"}', "np.float64(1)", "y" * 150, '""' * 120),
 ]
 JSON_CELLS = [None, True, 1, 0.5, 10**400, float("nan"), -float("inf"), [], [1, 2], [None, "1"], {"a": [1]}]
-UNIT_SPELLINGS = [["c-17", "C-17", " c-17"], ["7", "7.0", "7.00"], ["é", "e\u0301"], ["NA"], ["1e+99"]]
+UNIT_SPELLINGS = [
+    ["c-17", "C-17", " c-17"],
+    ["7", "7.0", "7.00"],
+    ["é", "e\u0301"],
+    ["NA"],
+    ["1e+99"],
+    ["Total"],
+]
 
 
 def generate_text(generator: random.Random) -> str:

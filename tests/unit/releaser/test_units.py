@@ -18,7 +18,7 @@ from egressgate.privacy.plan import Query, encode_plan
 from egressgate.releaser.layout import compile_layout
 from egressgate.releaser.options import UnitMatching
 from egressgate.releaser.totals import compute_totals
-from egressgate.releaser.unit_text import _NULL_MARKERS, read_unit
+from egressgate.releaser.unit_text import _NULL_MARKERS, _SUMMARY_LABELS, read_unit
 from egressgate.releaser.units import encode_units
 from egressgate.releaser.writer import OutcomeWriter
 from tests.unit.releaser.outcomes import FORMATS, build_plan, write_table
@@ -28,7 +28,7 @@ PLAN = build_plan(QUERY)
 TIMESTAMP = datetime.datetime(2027, 2, 10, 1, 2, 3)
 FRAGMENTS = [
     *"0017.-+eExX \t\x1f\\aÉéßİΣςǅ契가\u1100\u1161\u11a8\u0301\u0345\u00a0\u212b\ufffd\U00010400",
-    *(".0", "e+1", "\\x", "ff", *sorted(_NULL_MARKERS)),
+    *(".0", "e+1", "\\x", "ff", *sorted(_NULL_MARKERS | _SUMMARY_LABELS)),
 ]
 TEXTS = st.lists(st.sampled_from(FRAGMENTS), max_size=4).map("".join) | st.text(max_size=3)
 

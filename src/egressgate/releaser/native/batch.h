@@ -31,3 +31,8 @@ void release_views(Views *views);
 /* Return whether every offset, status, dictionary index and label code is in range. */
 bool is_valid_rows(const Rows *rows);
 bool is_valid_batch(const Kernel *kernel, const Batch *batch);
+
+/* Python's own keyed hash: whoever writes the rows cannot choose keys that collide. It needs no GIL. */
+static inline uint64_t hash_key(const void *key, size_t size_bytes) {
+    return (uint64_t)PyHash_GetFuncDef()->hash(key, (Py_ssize_t)size_bytes);
+}

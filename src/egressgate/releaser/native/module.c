@@ -1,7 +1,5 @@
 /* The Python module (see _kernel.pyi). It checks every argument, then runs the kernel without the GIL. */
-#include "batch.h"
-#include "row_scan.h"
-#include "unit_keys.h"
+#include "text_functions.h"
 
 enum { MAX_DENSE_BIN_COUNT = 64, MAX_QUERY_SIZE = 65536, MAX_CODE_COUNT = 1 << 24 };
 
@@ -11,11 +9,6 @@ typedef struct {
     Arena configuration; /* Owns the groups, queries, label columns and their lookup tables. */
     bool is_unavailable; /* While a call runs without the GIL, and after a batch was only partly added. */
 } KernelObject;
-
-/* Python's own keyed hash: whoever writes the rows cannot choose keys that collide. It needs no GIL. */
-static uint64_t hash_key(const void *key, size_t size_bytes) {
-    return (uint64_t)PyHash_GetFuncDef()->hash(key, (Py_ssize_t)size_bytes);
-}
 
 /* Construction */
 
@@ -207,65 +200,6 @@ static PyObject *hash_keys(PyObject *Py_UNUSED(module), PyObject *argument) {
     return bytes;
 }
 
-/* fold_labels */
-
-static PyObject *fold_labels(PyObject *Py_UNUSED(module), PyObject *arguments) {
-    PyObject *object, *result = NULL;
-    const char *table;
-    Py_ssize_t table_size_bytes;
-    Py_buffer elements, offsets, flags;
-    if (!PyArg_ParseTuple(arguments, "Oy#w*w*w*", &object, &table, &table_size_bytes, &elements, &offsets,
-                          &flags)) {
-        return NULL;
-    }
-    Views views = {0};
-    Rows labels;
-    if (parse_rows(&views, object, "B", 0, &labels) &&
-        require(table_size_bytes == 0 || table_size_bytes == FOLD_TABLE_SIZE * sizeof(uint16_t),
-                "fold_table has the wrong length")) {
-        FoldedKeys keys = {elements.buf, offsets.buf, flags.buf};
-        FoldResult fold_result = KEYS_UNCHANGED;
-        bool is_valid;
-        Py_BEGIN_ALLOW_THREADS
-        is_valid = is_valid_rows(&labels) && (size_t)flags.len >= labels.end_row &&
-                   (size_t)offsets.len >= (labels.end_row + 1) * sizeof(int64_t) &&
-                   (size_t)elements.len >= get_offset(&labels, labels.end_row) - get_offset(&labels, 0);
-        if (is_valid)
-            fold_result = fold_unit_labels(&labels, table_size_bytes ? (const uint16_t *)table : NULL, keys);
-        Py_END_ALLOW_THREADS
-        if (require(is_valid, "an offset or an output length is out of range"))
-            result = PyLong_FromLong(fold_result);
-    }
-    release_views(&views);
-    PyBuffer_Release(&elements);
-    PyBuffer_Release(&offsets);
-    PyBuffer_Release(&flags);
-    return result;
-}
-
-/* find_irregular_row */
-
-static PyObject *scan_rows(PyObject *Py_UNUSED(module), PyObject *arguments) {
-    PyObject *data;
-    Py_ssize_t offset, field_count, header_size_bytes, max_row_size_bytes;
-    char delimiter;
-    const char *header;
-    if (!PyArg_ParseTuple(arguments, "Sncny#n", &data, &offset, &delimiter, &field_count, &header,
-                          &header_size_bytes, &max_row_size_bytes) ||
-        !require(0 <= offset && offset <= PyBytes_GET_SIZE(data), "offset is out of range")) {
-        return NULL;
-    }
-    Dialect dialect = {delimiter, (size_t)field_count, (size_t)max_row_size_bytes, header,
-                       (size_t)header_size_bytes};
-    const char *text = PyBytes_AS_STRING(data), *end = text + PyBytes_GET_SIZE(data);
-    ScannedRow row;
-    Py_BEGIN_ALLOW_THREADS
-    row = find_irregular_row(&dialect, text + offset, end);
-    Py_END_ALLOW_THREADS
-    return Py_BuildValue("innny", (int)row.status, row.start - text, row.end - text, (Py_ssize_t)row.line_count,
-                         row.prefix);
-}
-
 /* clip_and_sum */
 
 static PyObject *clip_and_sum(PyObject *object, PyObject *Py_UNUSED(argument)) {
@@ -309,6 +243,7 @@ static PyMethodDef module_functions[] = {
     {"hash_keys", hash_keys, METH_O, NULL},
     {"fold_labels", fold_labels, METH_VARARGS, NULL},
     {"find_irregular_row", scan_rows, METH_VARARGS, NULL},
+    {"split_json_lines", split_json_lines, METH_VARARGS, NULL},
     {0},
 };
 

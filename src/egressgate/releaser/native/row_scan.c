@@ -45,7 +45,8 @@ static const char *find_closing_quote(const char *text, const char *end, size_t 
     return text;
 }
 
-static ScanStatus classify_row(const Dialect *dialect, ScannedRow row, size_t size_bytes, size_t field_count) {
+static ScanStatus classify_row(const Dialect *dialect, ScannedRow row, size_t size_bytes,
+                               size_t field_count) {
     if (size_bytes > dialect->max_row_size_bytes) return SCAN_OVERSIZED;
     if (field_count != dialect->field_count) return SCAN_WRONG_FIELD_COUNT;
     if (size_bytes == dialect->header_size_bytes && memcmp(row.start, dialect->header, size_bytes) == 0)

@@ -19,12 +19,14 @@ static bool is_upper_case(uint8_t byte) {
     return (uint8_t)(byte - 'A') < 26;
 }
 
-/* Return false only if a trimmed, lower-case label is no null marker, escaped bytes or spelling of a number. */
+/* Return false only if a trimmed, lower-case label is no marker, summary, escaped bytes or number. */
 static bool may_be_special(const uint8_t *text, size_t size) {
     if (size == 0) return false;
     if (text[0] == '\\') return true;
     if (size <= MAX_NULL_MARKER_SIZE_BYTES && memchr("n<#(", text[0], 4) && !is_digit(text[size - 1]))
         return true;
+    size_t singular_size = size - (text[size - 1] == 's');
+    if (singular_size >= 5 && memcmp(text + singular_size - 5, "total", 5) == 0) return true;
     if (!is_digit(text[size - 1]) || (!is_digit(text[0]) && text[0] != '-')) return false;
     if (size == 2 && text[0] == '-') return true;
     size_t index = 1;
@@ -67,7 +69,8 @@ static size_t fold_label(const uint8_t *label, size_t label_size, const uint16_t
     while (size > 0 && is_space(text[size - 1])) size--;
     TextResult result = TEXT_FOLDED;
     if (fold_table == NULL) {
-        for (size_t index = 0; index < size; index++) key[index] = text[index] | is_upper_case(text[index]) << 5;
+        for (size_t index = 0; index < size; index++)
+            key[index] = text[index] | is_upper_case(text[index]) << 5;
     } else {
         result = fold_text(text, size, fold_table, key);
     }
@@ -90,7 +93,8 @@ static bool has_padded_or_special_label(const Rows *labels) {
 MULTIVERSIONED FoldResult fold_unit_labels(const Rows *labels, const uint16_t *fold_table, FoldedKeys keys) {
     const uint8_t *elements = (const uint8_t *)labels->elements;
     uint8_t all_bits = 0, has_upper_case = 0;
-    for (size_t index = get_offset(labels, 0), end = get_offset(labels, labels->end_row); index < end; index++) {
+    for (size_t index = get_offset(labels, 0), end = get_offset(labels, labels->end_row); index < end;
+         index++) {
         all_bits |= elements[index];
         has_upper_case |= is_upper_case(elements[index]);
     }

@@ -1,4 +1,5 @@
-/* Folds unit labels as `unit_text.read_unit` does, for the labels where that is a matter of single characters.
+/* Folds unit labels as `unit_text.read_unit` does, for the labels where that is a matter of single
+ * characters.
  */
 #pragma once
 

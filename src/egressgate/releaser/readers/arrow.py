@@ -9,8 +9,8 @@ import pyarrow as pa
 
 from egressgate.errors import InputError
 from egressgate.releaser.batches import EncodedBatch, encode_batch
-from egressgate.releaser.files import OutcomeFile
 from egressgate.releaser.layout import Layout
+from egressgate.releaser.outcome_file import OutcomeFile
 from egressgate.releaser.readers.base import (
     Batches,
     Segment,

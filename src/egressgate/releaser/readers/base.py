@@ -8,8 +8,8 @@ import pyarrow as pa
 from egressgate.errors import InputError
 from egressgate.privacy.plan import normalize_label
 from egressgate.releaser.batches import EncodedBatch
-from egressgate.releaser.files import OutcomeFile
 from egressgate.releaser.layout import Layout
+from egressgate.releaser.outcome_file import OutcomeFile
 from egressgate.releaser.workers import Workers
 
 Batches = Iterator[EncodedBatch]

@@ -17,8 +17,8 @@ from egressgate.errors import InputError
 from egressgate.privacy.plan import normalize_label
 from egressgate.releaser.batches import EncodedBatch, encode_batch, encode_findings
 from egressgate.releaser.causes import MAX_ROW_SIZE_BYTES
-from egressgate.releaser.files import OutcomeFile
 from egressgate.releaser.layout import Layout
+from egressgate.releaser.outcome_file import OutcomeFile
 from egressgate.releaser.readers.base import Batches, Segment, build_partition_columns, find_column_indexes
 from egressgate.releaser.readers.row_splitter import DELIMITERS, Block, Dialect, RowSplitter, is_blank
 from egressgate.releaser.readers.text import read_chunks, repair_encoding

@@ -12,8 +12,8 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from egressgate.releaser.batches import EncodedBatch, encode_batch
-from egressgate.releaser.files import OutcomeFile
 from egressgate.releaser.layout import Layout
+from egressgate.releaser.outcome_file import OutcomeFile
 from egressgate.releaser.readers.base import (
     Batches,
     DamagedFileError,

@@ -14,7 +14,7 @@ from typing import NamedTuple
 from egressgate.errors import InputError
 from egressgate.releaser._kernel import find_irregular_row
 from egressgate.releaser.causes import MAX_ROW_SIZE_BYTES, Cause, Finding
-from egressgate.releaser.readers.text import LINE_ENDING_PATTERN, TRUNCATED_MESSAGE
+from egressgate.releaser.readers.text import LINE_ENDING_PATTERN, TRUNCATED_MESSAGE, count_lines
 
 DELIMITERS = ",;\t|"
 _BLANK_ROW_CHARACTERS = DELIMITERS.encode() + b' "\r\n'
@@ -94,7 +94,7 @@ class RowSplitter:
 
     def _take_text(self, end: int) -> bytes:
         text, self._offset = self._data[self._offset : end], end
-        self._line_number += text.count(b"\n") + text.count(b"\r") - text.count(b"\r\n")
+        self._line_number += count_lines(text)
         return text
 
     def _add_rows(self, block: Block, dialect: Dialect, has_more_text: bool) -> bool:

@@ -1,0 +1,170 @@
+/* Each `skip_` function returns the end of what starts at `text`, or NULL if that is malformed. */
+#include "json_scan.h"
+
+#include <stdlib.h>
+#include <string.h>
+
+typedef struct {
+    bool is_known;
+    long column_index;
+} KnownKey;
+
+static const char *skip_value(JsonScanner *scanner, const char *text, size_t depth);
+
+static void append_bytes(JsonScanner *scanner, ByteVector *vector, const void *data, size_t size_bytes) {
+    if (vector->size_bytes + size_bytes > vector->capacity_bytes) {
+        size_t capacity_bytes = 2 * (vector->size_bytes + size_bytes);
+        char *larger = realloc(vector->data, capacity_bytes);
+        scanner->has_failed |= larger == NULL;
+        if (larger == NULL) return;
+        *vector = (ByteVector){larger, vector->size_bytes, capacity_bytes};
+    }
+    if (size_bytes > 0) memcpy(vector->data + vector->size_bytes, data, size_bytes);
+    vector->size_bytes += size_bytes;
+}
+
+static bool is_digit(char character) {
+    return character >= '0' && character <= '9';
+}
+
+static bool is_line_end(char character) {
+    return character == '\n' || character == '\r' || character == '\0';
+}
+
+static const char *skip_spaces(const char *text) {
+    while (*text == ' ' || *text == '\t') text++;
+    return text;
+}
+
+static const char *skip_word(const char *text, const char *word) {
+    return strncmp(text, word, strlen(word)) == 0 ? text + strlen(word) : NULL;
+}
+
+static const char *skip_digits(const char *text) {
+    if (!is_digit(*text)) return NULL;
+    while (is_digit(*text)) text++;
+    return text;
+}
+
+static const char *skip_number(const char *text) {
+    text += *text == '-';
+    if (*text == 'I') return skip_word(text, "Infinity");
+    text = *text == '0' ? text + 1 : skip_digits(text);
+    if (text != NULL && *text == '.') text = skip_digits(text + 1);
+    if (text != NULL && (*text == 'e' || *text == 'E'))
+        text = skip_digits(text + 1 + (text[1] == '+' || text[1] == '-'));
+    return text;
+}
+
+static const char *skip_string(const char *text) {
+    if (*text++ != '"') return NULL;
+    while (*(text += strcspn(text, "\"\\\r\n")) == '\\') {
+        if (text[1] == '\0' || strchr("\"\\/bfnrtu", text[1]) == NULL) return NULL;
+        if (text[1] == 'u' && strspn(text + 2, "0123456789abcdefABCDEF") < 4) return NULL;
+        text += 2;
+    }
+    return *text == '"' ? text + 1 : NULL;
+}
+
+static void record_member(JsonScanner *scanner, Span key, Span cell) {
+    if (scanner->has_failed) return;
+    uint64_t hash = scanner->hash_key(key.start, key.size_bytes);
+    KnownKey *known = key_table_find_or_insert(&scanner->known_keys, hash, key.start, key.size_bytes);
+    if (known != NULL && !known->is_known)
+        *known = (KnownKey){true, scanner->find_column(scanner->context, key)};
+    if (known == NULL || known->column_index == KEY_ERROR) {
+        scanner->has_failed = true;
+    } else if (known->column_index != UNUSED_KEY) {
+        scanner->columns[known->column_index].cell = cell;
+        scanner->columns[known->column_index].key_count++;
+    }
+}
+
+static const char *skip_member(JsonScanner *scanner, const char *key, size_t depth) {
+    const char *key_end = skip_string(key), *colon = key_end == NULL ? NULL : skip_spaces(key_end);
+    if (colon == NULL || *colon != ':') return NULL;
+    const char *cell = skip_spaces(colon + 1), *end = skip_value(scanner, cell, depth);
+    if (end != NULL && depth == 1)
+        record_member(scanner, (Span){key, (size_t)(key_end - key)}, (Span){cell, (size_t)(end - cell)});
+    return end;
+}
+
+/* Skip an object or an array. `depth` counts it and those that enclose it. */
+static const char *skip_container(JsonScanner *scanner, const char *text, size_t depth) {
+    char closing = *text == '{' ? '}' : ']';
+    if ((scanner->is_too_deep = depth > MAX_JSON_DEPTH)) return NULL;
+    if (*(text = skip_spaces(text + 1)) == closing) return text + 1;
+    while ((text = closing == '}' ? skip_member(scanner, text, depth) : skip_value(scanner, text, depth))) {
+        if (*(text = skip_spaces(text)) != ',') return *text == closing ? text + 1 : NULL;
+        text = skip_spaces(text + 1);
+    }
+    return NULL;
+}
+
+static const char *skip_value(JsonScanner *scanner, const char *text, size_t depth) {
+    switch (*text) {
+    case '{':
+    case '[':
+        return skip_container(scanner, text, depth + 1);
+    case '"':
+        return skip_string(text);
+    case 't':
+        return skip_word(text, "true");
+    case 'f':
+        return skip_word(text, "false");
+    case 'n':
+        return skip_word(text, "null");
+    case 'N':
+        return skip_word(text, "NaN");
+    default:
+        return skip_number(text);
+    }
+}
+
+static void append_offset(JsonScanner *scanner, JsonColumn *column) {
+    int64_t offset = (int64_t)column->cells.size_bytes;
+    append_bytes(scanner, &column->offsets, &offset, sizeof offset);
+}
+
+static void append_row(JsonScanner *scanner) {
+    for (JsonColumn *column = scanner->columns; column < scanner->columns + scanner->column_count; column++) {
+        Span cell = column->key_count == 0 ? column->default_cell : column->cell;
+        if (column->key_count > 1) cell = (Span){"null", 4};
+        append_bytes(scanner, &column->cells, cell.start, cell.size_bytes);
+        append_offset(scanner, column);
+        column->present_row_count += column->key_count > 0;
+        column->duplicate_row_count += column->key_count > 1;
+    }
+}
+
+static LineStatus scan_line(JsonScanner *scanner, const char *text) {
+    if (is_line_end(*(text = skip_spaces(text)))) return LINE_BLANK;
+    if (*text != '{') return LINE_MALFORMED;
+    for (size_t index = 0; index < scanner->column_count; index++) scanner->columns[index].key_count = 0;
+    if ((text = skip_container(scanner, text, 1)) == NULL || !is_line_end(*skip_spaces(text)))
+        return scanner->is_too_deep ? LINE_TOO_DEEP : LINE_MALFORMED;
+    append_row(scanner);
+    return LINE_ROW;
+}
+
+bool scan_json_lines(JsonScanner *scanner, const char *text, const char *end) {
+    scanner->has_failed = !key_table_initialize(&scanner->known_keys, round_up_to_8(sizeof(KnownKey)));
+    for (size_t index = 0; index < scanner->column_count; index++)
+        append_offset(scanner, &scanner->columns[index]);
+    while (text < end && !scanner->has_failed) {
+        uint8_t status = (uint8_t)scan_line(scanner, text);
+        append_bytes(scanner, &scanner->line_statuses, &status, 1);
+        text += strcspn(text, "\r\n");
+        if (text < end) text += 1 + (text[0] == '\r' && text[1] == '\n');
+    }
+    return !scanner->has_failed;
+}
+
+void free_json_scanner(JsonScanner *scanner) {
+    for (size_t index = 0; index < scanner->column_count; index++) {
+        free(scanner->columns[index].cells.data);
+        free(scanner->columns[index].offsets.data);
+    }
+    free(scanner->line_statuses.data);
+    key_table_free(&scanner->known_keys);
+}
