@@ -16,6 +16,10 @@ the cursors and the witnesses can.
 Every delivery is briefly behind its witnesses, so the reader polls the shard for up to 3 s. That wait is shared by all of a shard's
 batches: 3 s for each batch of an emptied shard of 3,400 sites would exceed the merge's timeout.
 
+The check is one request for each site and witness. `benchmarks.weekly_merge --sites 64`, on 4 cores of a busy machine and one run of
+three weeks each, gave a median merge of 0.38 s in 0.1.0 and 0.52 s with the check and algorithm 2. A witness endpoint for many origins
+would remove most of the requests, and was not built.
+
 ## Recognising a dry run's output
 
 A register of digests on the operator's disk would keep the candidate byte-identical to the version. It needs a writable directory, and
