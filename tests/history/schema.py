@@ -121,10 +121,16 @@ class ActivateFormat(Action, tag="activate-format"):
     format: int
 
 
+class SetLifetimeCap(Action, tag="set-lifetime-cap"):
+    epsilon: str
+    delta: str
+    earlier_rho: int
+
+
 class Command(Closed):
     origin: str
     sequence: int
-    action: SetBudget | ApprovePlan | Pause | Resume | Withdraw | Close | ActivateFormat
+    action: SetBudget | ApprovePlan | Pause | Resume | Withdraw | Close | ActivateFormat | SetLifetimeCap
 
 
 class Receipt(Closed):

@@ -98,7 +98,9 @@ class SiteLog(SignedLog):
         self._budget: schema.SetBudget | None = None
         # An approved plan may wait for the next period, so the plan in force is one of those approved.
         self._queries: dict[tuple[str, str], PlanQuery] = {}
-        self._command_count = 0
+        self._command_count = self._rho_spent = 0
+        self._format = 1
+        self._lifetime_cap: schema.SetLifetimeCap | None = None
         self._is_paused = self._is_closed = False
         self._time = 0
         for index, (data, payload) in enumerate(leaves):
@@ -152,6 +154,12 @@ class SiteLog(SignedLog):
             self._is_closed = True
         elif isinstance(action, schema.Withdraw):
             self.withdrawals[index] = action
+        elif isinstance(action, schema.ActivateFormat):
+            self._format = max(self._format, action.format)
+        elif self._format < 2:
+            raise ValueError("a lifetime cap precedes the activation of format 2")
+        else:
+            self._lifetime_cap = action
 
     def _set_budget(self, budget: schema.SetBudget) -> None:
         self._budget = budget
@@ -191,6 +199,9 @@ class SiteLog(SignedLog):
         cap = _compute_budget_cap(period.budget)
         if period.rho_spent > cap:
             self._violations.add(Kind.OVER_CAP, f"{subject} brings spend to {period.rho_spent}, cap {cap}")
+        self._rho_spent += entry.rho
+        if (limit := self._lifetime_cap) and limit.earlier_rho + self._rho_spent > _compute_budget_cap(limit):
+            self._violations.add(Kind.OVER_CAP, f"{subject} exceeds the lifetime epsilon {limit.epsilon}")
         if entry.time >= period.end:
             self._violations.add(Kind.OVER_CAP, f"{subject} is charged to a period that had ended")
         age_days = (convert_to_date(entry.time) - entry.window).days
@@ -198,5 +209,5 @@ class SiteLog(SignedLog):
             raise ValueError(f"the site was paused or closed, or window age {age_days} days is not allowed")
 
 
-def _compute_budget_cap(budget: schema.SetBudget) -> int:
+def _compute_budget_cap(budget: schema.SetBudget | schema.SetLifetimeCap) -> int:
     return compute_rho_cap(float(budget.epsilon), float(budget.delta))

@@ -49,7 +49,7 @@ def test_budget_change_keeps_spend_and_other_settings(create_cluster):
     error = cluster.run_as("owner", "policy", "set-budget", "--epsilon", 1, expected_exit_code=3)["error"]
     assert "below spend" in error["message"]
 
-    cluster.run_as("owner", "policy", "set-budget", "--epsilon", 9)
+    cluster.run_as("owner", "policy", "set-budget", "--epsilon", 9, "--yes")
     after = cluster.run_as("owner", "policy", "show")
     assert after["budget"] == before["budget"] | {"epsilon": "9"}
     assert after["period"]["rho_spent"] == before["period"]["rho_spent"] > 0

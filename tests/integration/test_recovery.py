@@ -143,7 +143,7 @@ def test_successor_forfeits_the_period_and_keeps_the_lost_policy(cluster_without
 
 def test_shorter_period_that_was_pending_does_not_shorten_the_forfeit(cluster_without_shard):
     cluster = cluster_without_shard
-    cluster.run_as("owner", "policy", "set-budget", "--period", "week")
+    cluster.run_as("owner", "policy", "set-budget", "--period", "week", "--yes")
     lose_undelivered_entries(cluster)
 
     assert cluster.run_as("owner", "gate", "recover")["successor"]["forfeited_until"].startswith("2030-04-01")

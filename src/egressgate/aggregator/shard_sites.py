@@ -19,6 +19,7 @@ from egressgate.errors import AuthorizationError, VerificationError
 from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
 from egressgate.ledger.commands import Receipt
 from egressgate.ledger.log_state import Leaf, LogState
+from egressgate.ledger.site_ledger import LOG_FORMAT
 from egressgate.tlog.checkpoint import Checkpoint, parse_checkpoint
 from egressgate.tlog.keys import VerifierKey
 from egressgate.tlog.merkle import hash_leaf
@@ -26,7 +27,7 @@ from egressgate.tlog.note import list_claims, parse_note
 from egressgate.transport.admission import SiteAdmission
 from egressgate.transport.environment import Request
 from egressgate.transport.messages import shard
-from egressgate.transport.messages.log import PAGE_SIZE_BYTES
+from egressgate.transport.messages.log import PAGE_SIZE_BYTES, Empty
 from egressgate.transport.messages.witness import READ_KNOWN_CHECKPOINTS, KnownCheckpoints, LogQuery
 from egressgate.transport.rpc import Router
 
@@ -53,6 +54,7 @@ class SiteEndpoints:
         router.add_signed(shard.READ_MIRROR_HEAD, self._read_head, *options)
         router.add_signed(shard.READ_MIRROR, self._read_page, *options)
         router.add_signed(shard.READ_PROPOSAL, self._read_proposal, *options)
+        router.add_signed(shard.READ_LOG_FORMAT, self._read_log_format, settings.shard, settings.key)
         router.add_endpoint(READ_KNOWN_CHECKPOINTS, self._read_known_checkpoints, None)
 
     async def _accept_delivery(self, delivery: shard.Delivery, signer: VerifierKey) -> shard.MirrorHead:
@@ -148,6 +150,9 @@ class SiteEndpoints:
         if (record := self._store.totals.proposal) is None:
             return shard.Proposal(proposal=None, plan=None)
         return shard.Proposal(proposal=record.proposal, plan=record.plan)
+
+    async def _read_log_format(self, _request: Empty, _signer: VerifierKey) -> shard.LogFormat:
+        return shard.LogFormat(log_format=LOG_FORMAT)
 
     async def _read_known_checkpoints(self, query: LogQuery, _: Request) -> KnownCheckpoints:
         mirror = self._store.find_mirror(query.origin)

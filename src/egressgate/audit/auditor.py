@@ -24,7 +24,7 @@ from egressgate.audit.history import create_site_history
 from egressgate.audit.journal_reader import JournalReader
 from egressgate.audit.model_reader import ModelReader
 from egressgate.audit.peers import Peers
-from egressgate.audit.periods import assess_recoveries
+from egressgate.audit.periods import assess_lifetime_cap, assess_recoveries
 from egressgate.audit.release_detail import ReleaseDetail, describe_release
 from egressgate.audit.report import AuditReport
 from egressgate.audit.report_builder import VerifiedRecords, build_report
@@ -220,6 +220,7 @@ class Auditor:
         assessment.merge(self._cross_check_findings)
         assessment.merge(assess_recoveries(self._records.site))
         assessment.merge(assess_recoveries(self._records.model))
+        assessment.merge(assess_lifetime_cap(self._records.site))
         assessment.merge(assess_conditions(self._records))
         if assessment.state == "ok" and not self._records.site.copies:
             assessment.lags.append(Finding("unavailable", "gate: the site log has no witnessed entry yet"))

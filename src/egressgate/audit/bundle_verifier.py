@@ -14,7 +14,7 @@ from egressgate.audit.conditions import assess_conditions
 from egressgate.audit.evidence import EVIDENCE_FORMAT, EVIDENCE_TYPE, ForkEvidence, verify_evidence
 from egressgate.audit.findings import Assessment, Coverage, Finding
 from egressgate.audit.history import create_site_history
-from egressgate.audit.periods import assess_recoveries
+from egressgate.audit.periods import assess_lifetime_cap, assess_recoveries
 from egressgate.audit.receipts import ReceiptIndex
 from egressgate.audit.report import AuditReport
 from egressgate.audit.report_builder import VerifiedRecords, build_report, summarize_findings
@@ -116,6 +116,7 @@ class _BundleVerifier:
         assessment.merge(assess_usage(site, model, verdict.coverage.is_site_log_current))
         assessment.merge(assess_recoveries(site))
         assessment.merge(assess_recoveries(model))
+        assessment.merge(assess_lifetime_cap(site))
         assessment.merge(assess_conditions(self._records))
         assessment.violations += forks
         return build_report(self._records, assessment, verdict.coverage, traffic=None)

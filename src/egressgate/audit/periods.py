@@ -163,6 +163,23 @@ def assess_recoveries(history: LogHistory[Copy]) -> Assessment:
     return assessment
 
 
+def assess_lifetime_cap(history: SiteHistory) -> Assessment:
+    """Check the earlier spend that the owner stated. Replay enforces the cap from there on."""
+    assessment = Assessment()
+    ledger = history.newest_copy.state if history.newest_copy else None
+    if ledger and (cap := ledger.lifetime_cap) and ledger.chain.roster.generation > 0:
+        rho, stated_rho = (
+            sum(row.rho_spent for row in list_periods(history)),
+            cap.earlier_rho + ledger.lifetime_rho,
+        )
+        if stated_rho < rho:
+            detail = (
+                f"the lifetime cap counts rho {stated_rho}, but the periods add up to {rho}; set it again"
+            )
+            assessment.warnings.append(Finding("lifetime-understated", detail))
+    return assessment
+
+
 def _list_overrides(log: LogCopy[State]) -> list[tuple[int, Roster, TreeHead]]:
     first_indexes = {state.chain.roster.epoch: index for index, state in reversed(log.snapshots.items())}
     rosters = log.state.chain.rosters

@@ -74,6 +74,8 @@ def _describe_action(action: commands.Action, state: SiteLedger) -> str:
             return "Resumed releases"
         case commands.Close():
             return "Closed the site"
+        case commands.SetLifetimeCap():
+            return f"Set the lifetime cap to epsilon {action.epsilon}, delta {action.delta}"
         case commands.ActivateFormat():
             return f"Activated entry format {action.format}"
 

@@ -96,6 +96,10 @@ class Lifetime(msgspec.Struct, frozen=True, kw_only=True):
     epsilon: float
     delta: float
     is_lower_bound: bool  # Entries were lost, and with them any change of the cap.
+    # The owner's lifetime cap, and what the ledger still permits under it. None without one.
+    cap_epsilon: float | None = None
+    cap_delta: float | None = None
+    rho_remaining: int | None = None
 
 
 class AuditReport(msgspec.Struct, frozen=True, kw_only=True):

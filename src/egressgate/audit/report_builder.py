@@ -192,6 +192,8 @@ def describe_budget(ledger: SiteLedger) -> Budget | None:
     if (schedule := ledger.get_schedule()) is None or ledger.period is None:
         return None
     rho_remaining = ledger.period.rho_cap - ledger.period.rho_spent
+    if (lifetime_rho := ledger.compute_remaining_lifetime_rho()) is not None:
+        rho_remaining = min(rho_remaining, lifetime_rho)
     rho_per_run = sum(charge.rho for charge in schedule.charges.values())
     bytes_remaining = max(0, schedule.payload_cap_bytes - ledger.period.payload_size_bytes)
     run_count = (
@@ -215,6 +217,14 @@ def _compute_lifetime(site: SiteHistory, periods: list[PeriodRow]) -> Lifetime |
         return None
     rho, delta = sum(period.rho_spent for period in periods), periods[-1].delta
     is_lower_bound = any(site.get_size(lost) < head.size for lost, head in find_final_heads(site).items())
+    ledger = site.newest_copy.state if site.newest_copy else SiteLedger()
+    cap = ledger.lifetime_cap
     return Lifetime(
-        rho=rho, epsilon=compute_epsilon(rho, repr(delta)), delta=delta, is_lower_bound=is_lower_bound
+        rho=rho,
+        epsilon=compute_epsilon(rho, repr(delta)),
+        delta=delta,
+        is_lower_bound=is_lower_bound,
+        cap_epsilon=float(cap.epsilon) if cap else None,
+        cap_delta=float(cap.delta) if cap else None,
+        rho_remaining=ledger.compute_remaining_lifetime_rho(),
     )

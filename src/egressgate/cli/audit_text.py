@@ -176,7 +176,10 @@ def _list_budget_answers(report: AuditReport) -> list[tuple[str, str]]:
             text += f"; enough for {at_most}{format_count(budget.remaining_run_count, 'more run')}{state}"
     bound = "at least " if lifetime.is_lower_bound else at_least
     loss = f"{bound}epsilon {format_epsilon(lifetime.epsilon)} at delta {lifetime.delta:g}"
-    return [("Budget", text), ("Lifetime", f"{loss}, over {format_count(len(report.periods), 'period')}")]
+    loss += f", over {format_count(len(report.periods), 'period')}"
+    if lifetime.cap_epsilon is not None:
+        loss += f"; capped at epsilon {lifetime.cap_epsilon:g}, delta {lifetime.cap_delta:g}"
+    return [("Budget", text), ("Lifetime", loss)]
 
 
 def _describe_models(report: AuditReport, releases: list[ReleaseRow], is_complete: bool) -> str:

@@ -1,9 +1,10 @@
 """`egressgate policy`: the owner's signed controls."""
 
 import datetime
+import sys
 import time
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Any
 
 import msgspec
 import typer
@@ -22,29 +23,40 @@ from egressgate.cli.common import (
     TimeoutOption,
     create_app,
     format_example,
-    format_table,
     print_progress,
     print_result,
     print_text,
 )
+from egressgate.cli.policy_text import format_effect, format_policy, format_stop_reply
 from egressgate.errors import ConflictError, InputError
-from egressgate.ledger.commands import SetBudget, Withdraw
+from egressgate.ledger.commands import Withdraw
+from egressgate.ledger.site_ledger import LOG_FORMAT
 from egressgate.owner import plan_text, signer
 from egressgate.owner.client import Owner
 from egressgate.owner.plan_file import read_plan_file
-from egressgate.owner.policy import Policy, build_approval, count_period_days
-from egressgate.privacy.accounting import compute_epsilon
+from egressgate.owner.policy import (
+    DEFAULT_BUDGET,
+    Policy,
+    build_approval,
+    build_budget,
+    build_lifetime_cap,
+    count_period_days,
+)
+from egressgate.owner.weakening import list_weakenings
 from egressgate.privacy.plan import DEFAULT_MAX_QUERY_COUNT
-from egressgate.provision.withdrawal import WithdrawalEffect, audit_withdrawal
+from egressgate.provision.formats import audit_earlier_rho, create_shard_verifier
+from egressgate.provision.withdrawal import audit_withdrawal
 from egressgate.transport.config import load_signing_key
 from egressgate.transport.messages.log import Acknowledgement
-from egressgate.transport.messages.stop import Stop, StopReply
+from egressgate.transport.messages.stop import StopReply
 from egressgate.transport.site_config import read_time_seconds
 
 app = create_app("Show and change a site's policy. Each change is signed by the owner, logged and witnessed.")
 
 _CONFIG = "--config acme/owner.toml"
 _DATE_FORMATS = ["%Y-%m-%d"]
+_ACTIVATION_TEXT = f"The log now has format {LOG_FORMAT}, which auditors of version 0.1.0 cannot read."
+_YesOption = Annotated[bool, typer.Option("--yes", help="Confirm a change that weakens the policy.")]
 
 
 @app.command("show", epilog=format_example(f"egressgate policy show {_CONFIG}"))
@@ -55,7 +67,7 @@ def show_policy(
 ) -> None:
     """Show the budget, the plan and the state of the gate."""
     policy = Owner(config, timeout_seconds).get_policy()
-    print_result(policy, _format_policy(policy), is_json)
+    print_result(policy, format_policy(policy), is_json)
 
 
 @app.command("set-budget", epilog=format_example(f"egressgate policy set-budget --epsilon 4 {_CONFIG}"))
@@ -67,12 +79,15 @@ def set_budget(
     runs_per_period: RunCountOption = None,
     lookback_days: Annotated[int | None, typer.Option(help="The greatest age of a new window.")] = None,
     payload_cap_bytes: Annotated[int | None, typer.Option(help="The most payload bytes in a period.")] = None,
+    lifetime_epsilon: Annotated[str | None, typer.Option(help="The budget of all periods together.")] = None,
+    is_confirmed: _YesOption = False,
     timeout_seconds: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
     is_json: JsonOption = False,
 ) -> None:
     """Change the given settings and keep the others. Spend is never reset, and a cap below it is refused.
 
     A change of --delta or --period takes effect, as a whole, when the next period opens.
+    The first --lifetime-epsilon activates format 2, as `policy activate-format` does.
     """
     changes = {
         "epsilon": epsilon,
@@ -82,12 +97,50 @@ def set_budget(
         "lookback_days": lookback_days,
         "payload_cap_bytes": payload_cap_bytes,
     }
-    if all(value is None for value in changes.values()):
+    has_changes = any(value is not None for value in changes.values())
+    if not has_changes and lifetime_epsilon is None:
         raise InputError("name at least one setting, such as --epsilon")
+    build_budget(DEFAULT_BUDGET, **changes)  # Invalid values are reported even if the gate is unreachable.
     owner = Owner(config, timeout_seconds).share_timeout()
-    acknowledgement = owner.set_budget(**changes)
-    is_deferred = owner.get_policy().next_budget is not None
-    _print_change(owner, acknowledgement, "The budget", is_json, is_deferred)
+    policy = owner.get_policy()
+    budget = build_budget(policy.next_budget or policy.budget or DEFAULT_BUDGET, **changes)
+    cap = None
+    if lifetime_epsilon is not None:
+        cap = build_lifetime_cap(
+            lifetime_epsilon, budget.delta, _find_earlier_rho(config, policy, timeout_seconds)
+        )
+    _confirm_change(owner, policy, is_confirmed, budget=budget if has_changes else None, lifetime_cap=cap)
+    # With an offline key, this command runs once for each signature, and must get past a cap that is logged.
+    if cap is not None and not (has_changes and cap == policy.lifetime_cap):
+        acknowledgement = owner.set_lifetime_cap(cap, create_shard_verifier(config))
+        if policy.log_format < LOG_FORMAT:
+            print_progress(_ACTIVATION_TEXT)
+        if not has_changes:
+            _print_change(owner, acknowledgement, "The lifetime cap", is_json)
+    if has_changes:
+        acknowledgement = owner.set_budget(**changes)
+        is_deferred = owner.get_policy().next_budget is not None
+        _print_change(owner, acknowledgement, "The budget", is_json, is_deferred)
+
+
+@app.command("activate-format", epilog=format_example(f"egressgate policy activate-format {_CONFIG}"))
+def activate_format(
+    config: ConfigOption,
+    timeout_seconds: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
+    is_json: JsonOption = False,
+) -> None:
+    """Move the log to the newest format. Upgrade its auditors first: older ones stop reading there.
+
+    It cannot be undone, and is refused while a gate replica or a member of the shard cannot read the format.
+    """
+    owner = Owner(config, timeout_seconds)
+    if (acknowledgement := owner.activate_format(create_shard_verifier(config))) is None:
+        result: dict[str, object] = {"site": owner.config.site, "index": None, "proof": None}
+        text = f"Format {LOG_FORMAT} is active already."
+    else:
+        result, text = _describe_change(owner, acknowledgement, "The activation")
+        text += f" {_ACTIVATION_TEXT}"
+    print_result(result | {"log_format": LOG_FORMAT}, text, is_json)
 
 
 @app.command("review-proposal", epilog=format_example(f"egressgate policy review-proposal {_CONFIG}"))
@@ -104,16 +157,20 @@ def review_proposal(
     day_count = count_period_days(budget, time_seconds, policy)
     explanation = plan_text.explain_plan(plan, budget, day_count)
     changes = plan_text.list_plan_changes(policy.plan, plan, budget, day_count) if policy.plan else []
+    weakenings = list_weakenings(policy, time_seconds, plan=plan)
     lines = [plan_text.format_explanation(explanation), ""]
     if explanation.plan_sha256 in (policy.plan_sha256, policy.next_plan_sha256):
         lines.append("This plan is already approved.")
     else:
         lines += [
             *changes,
+            *(f"Needs confirmation: {sentence}" for sentence in weakenings),
             "",
             f"To approve it: egressgate policy approve-plan --proposal {explanation.plan_sha256}",
         ]
-    print_result({"proposal": explanation, "changes": changes}, "\n".join(lines), is_json)
+    print_result(
+        {"proposal": explanation, "changes": changes, "weakenings": weakenings}, "\n".join(lines), is_json
+    )
 
 
 @app.command("approve-plan", epilog=format_example(f"egressgate policy approve-plan plan.toml {_CONFIG}"))
@@ -127,6 +184,7 @@ def approve_plan(
         str | None, typer.Option("--proposal", metavar="SHA256", help="The digest from review-proposal.")
     ] = None,
     max_query_count: MaxQueryCountOption = DEFAULT_MAX_QUERY_COUNT,
+    is_confirmed: _YesOption = False,
     timeout_seconds: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
     is_json: JsonOption = False,
 ) -> None:
@@ -138,6 +196,7 @@ def approve_plan(
     plan = read_plan_file(plan_file, max_query_count) if plan_file else owner.get_proposal()
     if proposal_sha256 not in (None, build_approval(plan)[0].plan_sha256):
         raise ConflictError(f"the vendor's newest proposal is not {proposal_sha256}; review it again")
+    _confirm_change(owner, owner.get_policy(), is_confirmed, plan=plan)
     acknowledgement = owner.approve_plan(plan)
     _print_change(
         owner, acknowledgement, "The plan", is_json, owner.get_policy().next_plan_sha256 is not None
@@ -158,7 +217,7 @@ def pause_releases(
     owner = Owner(config, timeout_seconds).share_timeout()
     # The stop is printed at once: the signature and the witnesses may take long, or fail.
     print_stop = print_progress if is_json else print_text
-    pause = owner.pause_releases(lambda stop: print_stop(_format_stop_reply(stop)))
+    pause = owner.pause_releases(lambda stop: print_stop(format_stop_reply(stop)))
     if pause.acknowledgement is not None:
         result, text = _describe_change(owner, pause.acknowledgement, "The pause")
     else:
@@ -216,7 +275,7 @@ def withdraw_releases(
     acknowledgement = owner.withdraw_releases(selection)
     effect = audit_withdrawal(config, selection, acknowledgement, deadline - time.monotonic())
     result, text = _describe_change(owner, acknowledgement, "The withdrawal")
-    print_result(result | msgspec.structs.asdict(effect), f"{text}\n{_format_effect(effect)}", is_json)
+    print_result(result | msgspec.structs.asdict(effect), f"{text}\n{format_effect(effect)}", is_json)
 
 
 @app.command("create-key", epilog=format_example("egressgate policy create-key owner.key --name acme/owner"))
@@ -246,6 +305,26 @@ def sign_statements(
     print_result({"signature_files": signature_files}, "\n".join(map(str, signature_files)), is_json)
 
 
+def _find_earlier_rho(config: Path, policy: Policy, timeout_seconds: float) -> int:
+    """Return the spend before this log. A gate that started a successor may have none of its predecessors."""
+    stated_rho = policy.lifetime_cap.earlier_rho if policy.lifetime_cap else 0
+    return max(stated_rho, audit_earlier_rho(config, timeout_seconds)) if policy.generation else stated_rho
+
+
+def _confirm_change(owner: Owner, policy: Policy, is_confirmed: bool, **changes: Any) -> None:
+    """Show how `changes` weaken `policy`, and raise unless the owner confirms that."""
+    if not (sentences := list_weakenings(policy, read_time_seconds(owner.config.clock_file), **changes)):
+        return
+    if not is_confirmed and not sys.stdin.isatty():
+        raise InputError(f"nothing was changed. {' '.join(sentences)} Confirm that with --yes")
+    print_progress("\n".join(sentences))
+    if not is_confirmed:
+        print_progress("Type yes to weaken the policy in this way:")
+        if sys.stdin.readline().strip().lower() not in ("y", "yes"):
+            raise InputError("nothing was changed, because the change was not confirmed")
+        owner.share_timeout()  # The wait for the answer does not count.
+
+
 def _print_change(
     owner: Owner, acknowledgement: Acknowledgement, subject: str, is_json: bool, is_deferred: bool = False
 ) -> None:
@@ -261,74 +340,3 @@ def _describe_change(
         text += " It takes effect when the next period opens; until then the present one applies."
     result = {"site": owner.config.site, "index": acknowledgement.index, "is_deferred": is_deferred}
     return result | {"proof": acknowledgement}, text
-
-
-def _format_effect(effect: WithdrawalEffect) -> str:
-    count = "an unknown number of" if effect.matched_count is None else effect.matched_count
-    lines = [f"It matches {count} logged releases. The gate refuses matching windows up to today (UTC)."]
-    if merged := effect.merged_releases:
-        rows = [(row.index, row.window, row.query, row.model_version) for row in merged]
-        lines.append(f"{len(merged)} of them are already merged, and stay in these model versions:")
-        lines.append(format_table(("Index", "Window", "Query", "Version"), rows))
-    if effect.unknown_reason is not None:
-        subject = "others" if merged else "any"
-        lines.append(f"Whether {subject} are already merged is unknown: {effect.unknown_reason}.")
-        lines.append("Run `egressgate audit` to find out.")
-    elif not merged:
-        lines.append("None of them is merged.")
-    return "\n".join(lines)
-
-
-def _format_stop_reply(reply: StopReply) -> str:
-    text = "Releases are stopped: a majority of the gate's replicas has stored that."
-    if not (releases := reply.undelivered_releases):
-        return f"{text} No committed release is waiting to leave."
-    count = f"{'Over ' * reply.has_more_releases}{len(releases)}"
-    table = format_table(
-        ("Index", "Window", "Query"), [(row.index, row.window, row.query) for row in releases]
-    )
-    return (
-        f"{text}\n{count} committed releases have no receipt yet, and will still leave. "
-        f"`egressgate policy withdraw` keeps them out of the model.\n{table}"
-    )
-
-
-def _format_stop(stop: Stop) -> str:
-    pause = "awaits the witnesses" if stop.pause else "is outstanding: run `egressgate policy pause`"
-    stopped_at = datetime.datetime.fromtimestamp(stop.time, datetime.UTC)
-    return f"stopped by {stop.requester} at {stopped_at:%Y-%m-%d %H:%M:%S} UTC; the signed pause {pause}"
-
-
-def _format_policy(policy: Policy) -> str:
-    state = "closed" if policy.is_closed else "paused" if policy.is_paused else "releasing"
-    rows = {
-        "Site": f"{policy.site} ({policy.origin}, roster {policy.roster_epoch})",
-        "State": policy.halt_reason or state,
-        "Budget": _format_budget(policy.budget) if policy.budget else "none",
-        "Plan": f"{len(policy.plan.queries)} queries, sha256:{policy.plan_sha256}" if policy.plan else "none",
-    }
-    if policy.stop is not None:
-        rows["Stop"] = _format_stop(policy.stop)
-    elif policy.is_stop_lost:
-        rows["Stop"] = "in the owner's archive, but NOT in force at the gate: run `egressgate policy pause`"
-    if (period := policy.period) is not None:
-        rows["Period"] = (
-            f"{period.start:%Y-%m-%d} until {period.end:%Y-%m-%d}; "
-            f"{period.rho_spent / period.rho_cap:.1%} spent "
-            f"(epsilon {compute_epsilon(period.rho_spent, period.delta):.3g} so far)"
-            + ("; forfeited by a recovery" if period.is_forfeited else "")
-        )
-    if policy.next_budget is not None:
-        rows["Next budget"] = _format_budget(policy.next_budget)
-    if policy.next_plan_sha256 is not None:
-        rows["Next plan"] = f"sha256:{policy.next_plan_sha256}"
-    return "\n".join(f"{label:12} {value}" for label, value in rows.items())
-
-
-def _format_budget(budget: SetBudget) -> str:
-    runs = f"{budget.runs_per_period} runs" if budget.runs_per_period else "one run a day"
-    cap = "" if budget.payload_cap_bytes is None else f"; at most {budget.payload_cap_bytes:,} payload bytes"
-    return (
-        f"epsilon {budget.epsilon} at delta {budget.delta} each {budget.period_length}, shared by {runs}; "
-        f"windows up to {budget.lookback_days} days old{cap}"
-    )

@@ -9,21 +9,26 @@ from egressgate.errors import ConflictError, InputError, NotLeaderError, Refused
 from egressgate.gate.periods import GateLog, update_time
 from egressgate.gate.stop import drop_pause, end_stop, get_held_pause, get_stop, hold_pause
 from egressgate.gate.withdrawals import find_command_index
-from egressgate.ledger.commands import Command, Pause, Resume, Withdraw
+from egressgate.ledger.commands import ActivateFormat, Command, Pause, Resume, Withdraw
 from egressgate.ledger.entries import CommandEntry
 from egressgate.ledger.statement import parse_statement
+from egressgate.signedlog.features import FeatureNegotiator
 from egressgate.signedlog.log import WAIT_TIMEOUT_SECONDS, refuse_invalid_entry
 from egressgate.transport.messages.log import Acknowledgement, Bootstrap
 
+FORMAT_2_FEATURE = "format-2"
+
 
 async def submit_command(
-    log: GateLog, bootstrap: Bootstrap, command_note: str, payload: bytes
+    log: GateLog, features: FeatureNegotiator, bootstrap: Bootstrap, command_note: str, payload: bytes
 ) -> Acknowledgement:
     """Log a command, unless it is logged already. It commits even while the clocks disagree."""
     await log.confirm_leadership()
     check_bootstrap(log, bootstrap)
     with refuse_invalid_entry():
         command = parse_statement(command_note, Command).body
+    if isinstance(command.action, ActivateFormat) and command.action.format > 1:
+        await features.require_feature(FORMAT_2_FEATURE)
     sequence = command.sequence
     if sequence >= log.store.state.next_sequence:
         if isinstance(command.action, Pause):
@@ -51,7 +56,7 @@ async def submit_command(
     return await log.acknowledge_leaf(index)
 
 
-async def submit_held_pauses(log: GateLog, bootstrap: Bootstrap) -> None:
+async def submit_held_pauses(log: GateLog, features: FeatureNegotiator, bootstrap: Bootstrap) -> None:
     """Log the signed pause of each stop, with no client to prompt it."""
     failure_count = 0
     while True:
@@ -65,7 +70,7 @@ async def submit_held_pauses(log: GateLog, bootstrap: Bootstrap) -> None:
         with contextlib.suppress(UnavailableError):
             try:
                 if get_held_pause(log) == pause_note:
-                    await submit_command(log, bootstrap, pause_note, b"")
+                    await submit_command(log, features, bootstrap, pause_note, b"")
             except (InputError, RefusedError):  # Its sequence number is used, or the owner's key has changed.
                 await drop_pause(log, pause_note)
 

@@ -191,7 +191,7 @@ def _admit_queries(
     refusals: dict[str, str] = {}
     for index, query in enumerate(queries):
         try:
-            (charges[query],), ledger.period = ledger.verify_admissions(request.window, [query], time_seconds)
+            charges[query] = ledger.charge_admission(request.window, query, time_seconds)
         except VerificationError as error:
             if error.check in _EXHAUSTION_CHECKS:
                 return charges, refusals | dict.fromkeys(queries[index:], str(error))

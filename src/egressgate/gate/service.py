@@ -8,7 +8,13 @@ import msgspec
 from egressgate.errors import InputError
 from egressgate.gate import recovery
 from egressgate.gate.access import check_client_certificate, get_roster_view
-from egressgate.gate.commands import check_bootstrap, submit_bootstrap, submit_command, submit_held_pauses
+from egressgate.gate.commands import (
+    FORMAT_2_FEATURE,
+    check_bootstrap,
+    submit_bootstrap,
+    submit_command,
+    submit_held_pauses,
+)
 from egressgate.gate.config import GateConfig
 from egressgate.gate.delivery import Deliverer
 from egressgate.gate.periods import GateLog
@@ -40,7 +46,7 @@ class GateService:
         self._bootstrap = settings.bootstrap
         self._sequencer = Sequencer(log, add_noise)
         self._deliverer = Deliverer(log)
-        self._features = FeatureNegotiator(log, [STOP_FEATURE])
+        self._features = FeatureNegotiator(log, [STOP_FEATURE, FORMAT_2_FEATURE])
         self._router = router = Router()
 
         site_roles, owner = ("releaser", "auditor", "owner"), ("owner",)
@@ -54,7 +60,9 @@ class GateService:
         )
         router.add_endpoint(
             gate.SUBMIT_COMMAND,
-            lambda message, _: submit_command(log, settings.bootstrap, message.command, message.payload),
+            lambda message, _: submit_command(
+                log, self._features, settings.bootstrap, message.command, message.payload
+            ),
             owner,
         )
         router.add_endpoint(STOP, self._stop_releases, owner)
@@ -72,7 +80,7 @@ class GateService:
             [
                 self._features.enable_features,
                 functools.partial(submit_bootstrap, self.log, self._bootstrap),
-                functools.partial(submit_held_pauses, self.log, self._bootstrap),
+                functools.partial(submit_held_pauses, self.log, self._features, self._bootstrap),
                 self._sequencer.sequence_forever,
                 self._deliverer.deliver_forever,
             ]

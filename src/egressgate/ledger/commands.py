@@ -67,7 +67,15 @@ class ActivateFormat(_Action, frozen=True, kw_only=True, tag="activate-format"):
     format: Annotated[int, msgspec.Meta(ge=1, le=2**31)]
 
 
-Action = SetBudget | ApprovePlan | Pause | Resume | Withdraw | Close | ActivateFormat
+class SetLifetimeCap(_Action, frozen=True, kw_only=True, tag="set-lifetime-cap"):
+    """Format 2. Replace the cap on the spend of all periods and generations together."""
+
+    epsilon: Decimal
+    delta: Decimal
+    earlier_rho: Count = 0  # The spend of predecessor logs, with each forfeited period counted in full.
+
+
+Action = SetBudget | ApprovePlan | Pause | Resume | Withdraw | Close | ActivateFormat | SetLifetimeCap
 
 
 class Command(Statement, frozen=True, kw_only=True):

@@ -10,10 +10,9 @@ from msgspec.structs import replace
 from egressgate.errors import FormatError, InputError, UpgradeNeededError, VerificationError
 from egressgate.ledger import commands
 from egressgate.ledger.canonical import encode_canonical
-from egressgate.ledger.commands import MAX_LOOKBACK_DAYS, Command, SetBudget
+from egressgate.ledger.commands import MAX_LOOKBACK_DAYS, Command, SetBudget, SetLifetimeCap
 from egressgate.ledger.entries import CommandEntry, PeriodEntry, ReleaseEntry
 from egressgate.ledger.log_state import (
-    ENTRY_FORMAT,
     Entry,
     Leaf,
     LogState,
@@ -25,6 +24,7 @@ from egressgate.privacy.accounting import compute_rho_cap
 from egressgate.privacy.plan import decode_plan
 from egressgate.tlog.note import parse_note
 
+LOG_FORMAT = 2  # The newest that an owner can activate. It adds the command `SetLifetimeCap`.
 MAX_LIFETIME_RHO = 2**64 - 1  # A snapshot's largest integer. 19 periods at the largest epsilon exceed it.
 _PRUNED_WINDOW_COUNT = 32  # Pruning copies every window, so it waits until about this many have expired.
 
@@ -36,6 +36,7 @@ class SiteLedger(LogState, kw_only=True):
     needs_format_activation = True
 
     next_sequence: int = 0
+    log_format: int = 1
     budget: SetBudget | None = None
     plan: bytes | None = None
     next_budget: SetBudget | None = None  # Takes effect at the next rollover.
@@ -44,6 +45,7 @@ class SiteLedger(LogState, kw_only=True):
     is_closed: bool = False
     period: Period | None = None
     lifetime_rho: int = 0  # Of this log alone, and saturating. A report computes the exact total.
+    lifetime_cap: SetLifetimeCap | None = None
     closed_through: datetime.date | None = None  # A predecessor log may have released these windows.
     # The released keys of the last MAX_LOOKBACK_DAYS: for each window's ordinal, a little-endian bit set
     # over `query_bits`. Duplicates are thus rejected without any index on disk.
@@ -62,6 +64,12 @@ class SiteLedger(LogState, kw_only=True):
             return None
         run_count = self.budget.runs_per_period or (self.period.end - self.period.start) // SECONDS_PER_DAY
         return compute_schedule(self.plan, self.period.rho_cap, run_count, self.budget.payload_cap_bytes)
+
+    def compute_remaining_lifetime_rho(self) -> int | None:
+        """Return what the lifetime cap still permits, or None without one."""
+        if (cap := self.lifetime_cap) is None:
+            return None
+        return max(0, compute_rho_cap(cap.epsilon, cap.delta) - cap.earlier_rho - self.lifetime_rho)
 
     def is_released(self, window: datetime.date, query: str) -> bool:
         bit = self.query_bits.get(query)
@@ -83,6 +91,12 @@ class SiteLedger(LogState, kw_only=True):
     def verify_admission(self, window: datetime.date, query: str, time_seconds: int) -> Charge:
         """Return the charge for a new release, or raise the first rule that forbids it."""
         return self.verify_admissions(window, [query], time_seconds)[0][0]
+
+    def charge_admission(self, window: datetime.date, query: str, time_seconds: int) -> Charge:
+        """Like `verify_admission`, but count the charge. It is for a copy that plans several releases."""
+        charges, period = self.verify_admissions(window, [query], time_seconds)
+        self._record_charges(charges, period)
+        return charges[0]
 
     def verify_admissions(
         self, window: datetime.date, queries: Sequence[str], time_seconds: int
@@ -113,7 +127,7 @@ class SiteLedger(LogState, kw_only=True):
         if (query := self._find_duplicate(window, queries)) is not None:
             raise VerificationError("duplicate-key", f"window {window} already has a release of {query}")
 
-        # 3. The open period has room for the charges and the payloads.
+        # 3. The open period and the lifetime cap have room for the charges and the payloads.
         if time_seconds >= period.end:
             raise VerificationError("period", "the budget period has ended, and the next one is not open")
         rho = size_bytes = 0
@@ -127,10 +141,25 @@ class SiteLedger(LogState, kw_only=True):
             raise VerificationError("budget", "a recovery counted this period's whole budget as spent")
         if rho > (remaining_rho := period.rho_cap - period.rho_spent):
             raise VerificationError("budget", f"the charge {rho} exceeds the remaining rho {remaining_rho}")
+        if (lifetime_rho := self.compute_remaining_lifetime_rho()) is not None and rho > lifetime_rho:
+            detail = f"the charge {rho} exceeds the remaining rho {lifetime_rho} of the lifetime cap"
+            raise VerificationError("budget", detail)
         if (size_bytes := period.payload_size_bytes + size_bytes) > schedule.payload_cap_bytes:
             detail = f"the period's {schedule.payload_cap_bytes} bytes are used"
             raise VerificationError("payload-cap", detail)
         return charges, replace(period, rho_spent=period.rho_spent + rho, payload_size_bytes=size_bytes)
+
+    def verify_lifetime_cap(self, cap: SetLifetimeCap) -> None:
+        """Raise unless `cap` covers the spend so far. A successor may start with its cap used up."""
+        rho_cap, rho_spent = _compute_cap(cap), cap.earlier_rho + self.lifetime_rho
+        if self.lifetime_cap is not None and cap.earlier_rho < self.lifetime_cap.earlier_rho:
+            raise VerificationError("earlier-spend", "earlier_rho is below that of the previous lifetime cap")
+        if self.period is not None and rho_cap < rho_spent:
+            raise VerificationError(
+                "cap-below-spend",
+                f"lifetime epsilon {cap.epsilon} gives a cap of {rho_cap}, below the spend {rho_spent} "
+                "of all periods (rho, in units of 1e-12)",
+            )
 
     def _find_duplicate(self, window: datetime.date, queries: Sequence[str]) -> str | None:
         """Return the first of `queries` that is released for `window`, or that repeats an earlier one."""
@@ -197,9 +226,12 @@ class SiteLedger(LogState, kw_only=True):
             ):
                 detail = f"entry {self.size} has the wrong rho, sigma or payload size"
                 raise VerificationError("charge", detail)
+        self._record_charges(charges, period)
+        self._record_keys(window, queries, time_seconds)
+
+    def _record_charges(self, charges: list[Charge], period: Period) -> None:
         self.period = period
         self.lifetime_rho = min(self.lifetime_rho + sum([charge.rho for charge in charges]), MAX_LIFETIME_RHO)
-        self._record_keys(window, queries, time_seconds)
 
     def _record_keys(self, window: datetime.date, queries: list[str], time_seconds: int) -> None:
         ordinal, query_bits = window.toordinal(), self.query_bits
@@ -266,16 +298,19 @@ class SiteLedger(LogState, kw_only=True):
                 self.is_paused = isinstance(action, commands.Pause)
             case commands.Close():
                 self.is_closed = True
-            case commands.ActivateFormat() if action.format > ENTRY_FORMAT:
-                raise UpgradeNeededError(f"upgrade needed: the owner activated format {action.format}")
+            case commands.ActivateFormat():
+                if action.format > LOG_FORMAT:
+                    raise UpgradeNeededError(f"upgrade needed: the owner activated format {action.format}")
+                self.log_format = max(self.log_format, action.format)
+            case SetLifetimeCap():
+                if self.log_format < 2:
+                    raise VerificationError("entry-format", "a lifetime cap needs the activation of format 2")
+                self.verify_lifetime_cap(action)
+                self.lifetime_cap = action
         self.next_sequence += 1
 
     def _set_budget(self, budget: SetBudget) -> None:
-        try:
-            rho_cap = compute_rho_cap(budget.epsilon, budget.delta)
-        except InputError as error:
-            raise FormatError(str(error)) from error
-        period = self.period
+        rho_cap, period = _compute_cap(budget), self.period
         if period is not None and self.budget is not None:
             has_same_delta = decimal.Decimal(budget.delta) == decimal.Decimal(period.delta)
             if not has_same_delta or budget.period_length != self.budget.period_length:
@@ -300,3 +335,10 @@ class SiteLedger(LogState, kw_only=True):
             self.next_plan = plan_bytes
         else:
             self.plan, self.next_plan = plan_bytes, None
+
+
+def _compute_cap(limit: SetBudget | SetLifetimeCap) -> int:
+    try:
+        return compute_rho_cap(limit.epsilon, limit.delta)
+    except InputError as error:
+        raise FormatError(str(error)) from error

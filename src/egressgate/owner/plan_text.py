@@ -11,7 +11,7 @@ from egressgate.privacy.accounting import compute_epsilon, compute_rho_cap, get_
 from egressgate.privacy.plan import Plan, Query, encode_plan
 
 # The most periods that overlap a calendar year.
-_YEARLY_PERIOD_COUNTS: dict[PeriodLength, int] = {"week": 54, "month": 12, "quarter": 4, "year": 1}
+YEARLY_PERIOD_COUNTS: dict[PeriodLength, int] = {"week": 54, "month": 12, "quarter": 4, "year": 1}
 # Below the first share, the updates have at least twice the noise that the whole budget would give them.
 _MIN_UPDATE_SHARE = 0.25
 _SUGGESTED_UPDATE_SHARE = 0.8
@@ -37,6 +37,7 @@ class PlanExplanation(msgspec.Struct, frozen=True, kw_only=True):
     runs_per_period: int
     run_size_bytes: int
     payload_cap_bytes: int
+    signal_size_bytes: int  # What a period's runs send, which bounds what any choice of rows can signal.
     yearly_period_count: int
     yearly_epsilon: float  # At the budget's delta, if every period's cap is spent.
     warnings: list[str]
@@ -61,7 +62,7 @@ def explain_plan(plan: Plan, budget: SetBudget, period_day_count: int) -> PlanEx
         )
         for query, charge in zip(plan.queries, schedule.charges.values(), strict=True)
     ]
-    period_count = _YEARLY_PERIOD_COUNTS[budget.period_length]
+    period_count = YEARLY_PERIOD_COUNTS[budget.period_length]
     return PlanExplanation(
         plan_sha256=schedule.plan_sha256,
         privacy_unit=plan.privacy_unit,
@@ -71,6 +72,7 @@ def explain_plan(plan: Plan, budget: SetBudget, period_day_count: int) -> PlanEx
         runs_per_period=run_count,
         run_size_bytes=plan.payload_size_bytes,
         payload_cap_bytes=schedule.payload_cap_bytes,
+        signal_size_bytes=min(schedule.payload_cap_bytes, run_count * plan.payload_size_bytes),
         yearly_period_count=period_count,
         yearly_epsilon=compute_epsilon(period_count * rho_cap, budget.delta),
         warnings=list_plan_warnings(plan),
@@ -127,6 +129,10 @@ def format_explanation(explanation: PlanExplanation) -> str:
             f"Each {budget.period_length} is limited to epsilon {budget.epsilon} at delta {budget.delta}.",
             f"For a {unit} that is present all year, the {explanation.yearly_period_count} periods add up to "
             f"epsilon {explanation.yearly_epsilon:.3g}.",
+            f"The noise hides one {unit}, not many. An agent that writes dishonest rows, such as invented "
+            f"units, could still signal up to {explanation.signal_size_bytes:,} bytes "
+            f"each {budget.period_length}.",
+            "The vendor sees this site's releases separately, not only a total over all sites.",
             *(f"Warning: {warning}" for warning in explanation.warnings),
         ]
     )

@@ -7,8 +7,8 @@ from typing import Any
 import msgspec
 
 from egressgate.errors import InputError
-from egressgate.ledger.canonical import compute_digest
-from egressgate.ledger.commands import ApprovePlan, SetBudget
+from egressgate.ledger.canonical import MAX_COUNT, compute_digest
+from egressgate.ledger.commands import ApprovePlan, SetBudget, SetLifetimeCap
 from egressgate.ledger.period import SECONDS_PER_DAY, compute_period_bounds
 from egressgate.privacy.accounting import compute_rho_cap
 from egressgate.privacy.plan import Plan, decode_plan, encode_plan
@@ -44,6 +44,10 @@ class Policy(msgspec.Struct, frozen=True, kw_only=True):
     # These two take effect when the next period opens.
     next_budget: SetBudget | None
     next_plan_sha256: str | None
+    log_format: int = 1
+    lifetime_cap: SetLifetimeCap | None = None
+    lifetime_rho_remaining: int | None = None
+    generation: int = 0
     stop: Stop | None = None  # Present until a signed pause is logged.
     is_stop_lost: bool = False  # The owner's archive has a stop, and the gate is releasing.
 
@@ -77,6 +81,15 @@ def build_budget(base: SetBudget = DEFAULT_BUDGET, **changes: Any) -> SetBudget:
         raise InputError(f"invalid budget: {error}") from error
 
 
+def build_lifetime_cap(epsilon: str, delta: str, earlier_rho: int = 0) -> SetLifetimeCap:
+    """Raise `InputError` for an invalid value."""
+    try:
+        budget = build_budget(epsilon=epsilon, delta=delta)
+    except InputError as error:
+        raise InputError(f"invalid lifetime cap: {error}") from error
+    return SetLifetimeCap(epsilon=budget.epsilon, delta=budget.delta, earlier_rho=min(earlier_rho, MAX_COUNT))
+
+
 def build_approval(plan: Plan) -> tuple[ApprovePlan, bytes]:
     """Return the action that approves `plan`, and its payload."""
     payload = encode_plan(plan)
@@ -106,6 +119,10 @@ def summarize_policy(reply: PolicyReply) -> Policy:
             rho_spent=period.rho_spent,
             is_forfeited=period.is_forfeited,
         ),
+        log_format=ledger.log_format,
+        lifetime_cap=ledger.lifetime_cap,
+        lifetime_rho_remaining=ledger.compute_remaining_lifetime_rho(),
+        generation=ledger.chain.roster.generation,
         next_budget=ledger.next_budget,
         next_plan_sha256=compute_digest(ledger.next_plan) if ledger.next_plan else None,
     )

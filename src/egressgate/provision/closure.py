@@ -9,8 +9,7 @@ from egressgate.audit.config import AuditorConfig
 from egressgate.audit.report import AuditReport
 from egressgate.errors import InputError, UnavailableError
 from egressgate.owner.client import DEFAULT_TIMEOUT_SECONDS, Owner
-from egressgate.provision.site import AUDITOR_CONFIG_FILE_NAME
-from egressgate.transport.config import load_config
+from egressgate.provision.owner_audit import load_auditor_config
 
 POLL_INTERVAL_SECONDS = 0.5
 
@@ -20,7 +19,7 @@ def close_site(
 ) -> AuditReport:
     """Close `site` and export its bundle. Repeating the call exports a newer bundle."""
     owner = Owner(owner_config_file, timeout_seconds)
-    auditor_config = load_config(owner_config_file.parent / AUDITOR_CONFIG_FILE_NAME, AuditorConfig)
+    auditor_config = load_auditor_config(owner_config_file)
     if site != owner.config.site:
         raise InputError(
             f"{owner_config_file} belongs to {owner.config.site}, not {site}; nothing was closed"

@@ -1,18 +1,14 @@
 """What a logged withdrawal matched. Only an audit can prove which releases a model version has merged."""
 
-import asyncio
 from pathlib import Path
 
 import msgspec
 
-from egressgate.audit.auditor import open_auditor
-from egressgate.audit.config import AuditorConfig
-from egressgate.audit.report import AuditReport, ReleaseRow
+from egressgate.audit.report import ReleaseRow
 from egressgate.errors import EgressGateError
 from egressgate.ledger.chain import verify_chain
 from egressgate.ledger.commands import Withdraw
-from egressgate.provision.site import AUDITOR_CONFIG_FILE_NAME
-from egressgate.transport.config import load_config
+from egressgate.provision.owner_audit import run_owner_audit
 from egressgate.transport.messages.log import Acknowledgement
 
 
@@ -25,12 +21,9 @@ class WithdrawalEffect(msgspec.Struct, frozen=True, kw_only=True):
 def audit_withdrawal(
     owner_config_file: Path, selection: Withdraw, acknowledgement: Acknowledgement, timeout_seconds: float
 ) -> WithdrawalEffect:
-    """Run the auditor whose settings are beside the owner's. Its failure does not undo the withdrawal."""
+    """A failure of the audit does not undo the withdrawal, so it is reported and not raised."""
     try:
-        config = load_config(owner_config_file.parent / AUDITOR_CONFIG_FILE_NAME, AuditorConfig)
-        report = asyncio.run(asyncio.wait_for(_run_audit(config), timeout_seconds))
-    except TimeoutError:
-        return WithdrawalEffect(unknown_reason="the audit did not finish within --timeout")
+        report = run_owner_audit(owner_config_file, timeout_seconds)
     except EgressGateError as error:
         return WithdrawalEffect(unknown_reason=str(error))
     position = (verify_chain(acknowledgement.roster_notes).roster.generation, acknowledgement.index)
@@ -44,8 +37,3 @@ def audit_withdrawal(
         merged_releases=[row for row in matches if row.model_version is not None],
         unknown_reason=None if report.state == "ok" else f"the audit's state is {report.state}",
     )
-
-
-async def _run_audit(config: AuditorConfig) -> AuditReport:
-    async with open_auditor(config) as auditor:
-        return await auditor.run_audit()

@@ -34,24 +34,18 @@ def advance_ledger(ledger: SiteLedger, time_seconds: int) -> SiteLedger:
 def estimate_charges(
     ledger: SiteLedger, queries: Iterable[Query], window: datetime.date, time_seconds: int
 ) -> list[Estimate]:
-    estimates = []
+    ledger, estimates = ledger.copy_state(), []
     for query in queries:
         if ledger.is_released(window, query.name):
             estimates.append(Estimate(query=query.name, status="duplicate"))
             continue
         try:
-            charge = ledger.verify_admission(window, query.name, time_seconds)
+            charge = ledger.charge_admission(window, query.name, time_seconds)
         except VerificationError as error:
             if error.check == "future-window":
                 raise InputError(error.detail) from None
             estimates.append(Estimate(query=query.name, status="refused", reason=str(error)))
             continue
-        if period := ledger.period:
-            payload_size_bytes = period.payload_size_bytes + charge.payload_size_bytes
-            period = replace(
-                period, rho_spent=period.rho_spent + charge.rho, payload_size_bytes=payload_size_bytes
-            )
-            ledger = replace(ledger, period=period)
         sigma = charge.grid_sigma * get_grid_step(query)
         estimates.append(Estimate(query=query.name, status="admissible", rho=charge.rho, sigma=sigma))
     return estimates

@@ -131,7 +131,7 @@ def test_log_of_another_owner_is_refused(site):
 
 def test_newer_format_needs_an_upgrade_and_is_no_violation(site):
     site.run_audit()
-    command = site.log.sign_command(ActivateFormat(format=2))
+    command = site.log.sign_command(ActivateFormat(format=3))
     publish_unchecked(site, CommandEntry(time=site.log.time_seconds, command=command).build_leaf())
     report = site.run_audit()
     assert (report.state, report.exit_code, report.violations, report.tree_size) == (

@@ -2,6 +2,7 @@
 
 import pytest
 
+from egressgate.ledger.commands import ActivateFormat, SetLifetimeCap
 from egressgate.ledger.period import SECONDS_PER_DAY
 from egressgate.ledger.roster import TreeHead
 from tests.support.audit_site import list_checks
@@ -62,3 +63,14 @@ def test_override_is_flagged_and_its_checkpoint_is_checked(site, root_size, chec
     site.log.append_roster(last_witnessed=TreeHead(8, site.log.tree.compute_root(root_size).hex()))
     report = site.run_nights().run_audit()
     assert (list_checks(report.violations), list_checks(report.warnings)) == (checks, ["roster-override"])
+
+
+@pytest.mark.parametrize(("missing_rho", "expected_checks"), [(0, []), (1, ["lifetime-understated"])])
+def test_lifetime_cap_of_a_successor_must_count_the_earlier_spend(site, missing_rho, expected_checks):
+    site.start_successor()
+    earlier_rho = site.log.ledger.period.rho_cap - missing_rho
+    site.log.append_command(ActivateFormat(format=2))
+    site.log.append_command(SetLifetimeCap(epsilon="20", delta="1e-6", earlier_rho=earlier_rho))
+    site.publish_checkpoint()
+    site.deliver_log()
+    assert sorted(list_checks(site.run_audit().warnings)) == [*expected_checks, "successor-log"]

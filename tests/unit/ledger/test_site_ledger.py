@@ -208,7 +208,7 @@ def test_only_the_owners_activation_of_a_newer_format_asks_for_an_upgrade():
     newer_release = Leaf(release.entry.replace(b'"format":1', b'"format":2'), release.payload)
     assert_rejected(log, newer_release, "entry-format")
     with pytest.raises(UpgradeNeededError):
-        log.append_leaf(build_command(log, commands.ActivateFormat(format=2)))
+        log.append_leaf(build_command(log, commands.ActivateFormat(format=3)))
 
 
 @settings(derandomize=True, max_examples=300, deadline=None)

@@ -12,7 +12,7 @@ import msgspec
 from egressgate.ledger.canonical import Count
 from egressgate.ledger.chain import RosterNotes
 from egressgate.ledger.log_state import Leaf
-from egressgate.transport.messages.log import MAX_BATCH_BYTES, MAX_ROSTER_CHAIN_BYTES, Message
+from egressgate.transport.messages.log import MAX_BATCH_BYTES, MAX_ROSTER_CHAIN_BYTES, Empty, Message
 from egressgate.transport.rpc import Endpoint
 
 # A log admits nothing while 16 MiB await the witnesses, and its entries average more than 128 bytes.
@@ -65,6 +65,12 @@ class Proposal(Message, frozen=True, kw_only=True):
     plan: bytes | None
 
 
+class LogFormat(Message, frozen=True, kw_only=True):
+    log_format: int  # The newest format of site logs that this member can replay.
+
+
+# Any key. Each member answers for itself; one of version 0.1.0 answers 404.
+READ_LOG_FORMAT = Endpoint("/v1/log-format", Empty, LogFormat)
 # Replica keys only. Leader only.
 DELIVER = Endpoint("/v1/deliver", Delivery, MirrorHead, MAX_BATCH_BYTES + MAX_ROSTER_CHAIN_BYTES)
 # Replica and auditor keys. Leader only, and linearizable. A replica whose chain lacks a successor log that

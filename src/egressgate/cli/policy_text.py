@@ -1,0 +1,90 @@
+"""The text output of `egressgate policy`."""
+
+import datetime
+
+from egressgate.cli.common import (
+    format_table,
+)
+from egressgate.ledger.commands import SetBudget
+from egressgate.owner.policy import (
+    Policy,
+)
+from egressgate.privacy.accounting import compute_epsilon, compute_rho_cap
+from egressgate.provision.withdrawal import WithdrawalEffect
+from egressgate.transport.messages.stop import Stop, StopReply
+
+
+def format_effect(effect: WithdrawalEffect) -> str:
+    count = "an unknown number of" if effect.matched_count is None else effect.matched_count
+    lines = [f"It matches {count} logged releases. The gate refuses matching windows up to today (UTC)."]
+    if merged := effect.merged_releases:
+        rows = [(row.index, row.window, row.query, row.model_version) for row in merged]
+        lines.append(f"{len(merged)} of them are already merged, and stay in these model versions:")
+        lines.append(format_table(("Index", "Window", "Query", "Version"), rows))
+    if effect.unknown_reason is not None:
+        subject = "others" if merged else "any"
+        lines.append(f"Whether {subject} are already merged is unknown: {effect.unknown_reason}.")
+        lines.append("Run `egressgate audit` to find out.")
+    elif not merged:
+        lines.append("None of them is merged.")
+    return "\n".join(lines)
+
+
+def format_stop_reply(reply: StopReply) -> str:
+    text = "Releases are stopped: a majority of the gate's replicas has stored that."
+    if not (releases := reply.undelivered_releases):
+        return f"{text} No committed release is waiting to leave."
+    count = f"{'Over ' * reply.has_more_releases}{len(releases)}"
+    table = format_table(
+        ("Index", "Window", "Query"), [(row.index, row.window, row.query) for row in releases]
+    )
+    return (
+        f"{text}\n{count} committed releases have no receipt yet, and will still leave. "
+        f"`egressgate policy withdraw` keeps them out of the model.\n{table}"
+    )
+
+
+def _format_stop(stop: Stop) -> str:
+    pause = "awaits the witnesses" if stop.pause else "is outstanding: run `egressgate policy pause`"
+    stopped_at = datetime.datetime.fromtimestamp(stop.time, datetime.UTC)
+    return f"stopped by {stop.requester} at {stopped_at:%Y-%m-%d %H:%M:%S} UTC; the signed pause {pause}"
+
+
+def format_policy(policy: Policy) -> str:
+    state = "closed" if policy.is_closed else "paused" if policy.is_paused else "releasing"
+    rows = {
+        "Site": f"{policy.site} ({policy.origin}, roster {policy.roster_epoch})",
+        "State": policy.halt_reason or state,
+        "Budget": _format_budget(policy.budget) if policy.budget else "none",
+        "Plan": f"{len(policy.plan.queries)} queries, sha256:{policy.plan_sha256}" if policy.plan else "none",
+    }
+    if policy.stop is not None:
+        rows["Stop"] = _format_stop(policy.stop)
+    elif policy.is_stop_lost:
+        rows["Stop"] = "in the owner's archive, but NOT in force at the gate: run `egressgate policy pause`"
+    if (period := policy.period) is not None:
+        rows["Period"] = (
+            f"{period.start:%Y-%m-%d} until {period.end:%Y-%m-%d}; "
+            f"{period.rho_spent / period.rho_cap:.1%} spent "
+            f"(epsilon {compute_epsilon(period.rho_spent, period.delta):.3g} so far)"
+            + ("; forfeited by a recovery" if period.is_forfeited else "")
+        )
+    if (cap := policy.lifetime_cap) is not None:
+        remaining_ratio = (policy.lifetime_rho_remaining or 0) / max(
+            1, compute_rho_cap(cap.epsilon, cap.delta)
+        )
+        rows["Lifetime"] = f"epsilon {cap.epsilon} at delta {cap.delta}; {1 - remaining_ratio:.1%} spent"
+    if policy.next_budget is not None:
+        rows["Next budget"] = _format_budget(policy.next_budget)
+    if policy.next_plan_sha256 is not None:
+        rows["Next plan"] = f"sha256:{policy.next_plan_sha256}"
+    return "\n".join(f"{label:12} {value}" for label, value in rows.items())
+
+
+def _format_budget(budget: SetBudget) -> str:
+    runs = f"{budget.runs_per_period} runs" if budget.runs_per_period else "one run a day"
+    cap = "" if budget.payload_cap_bytes is None else f"; at most {budget.payload_cap_bytes:,} payload bytes"
+    return (
+        f"epsilon {budget.epsilon} at delta {budget.delta} each {budget.period_length}, shared by {runs}; "
+        f"windows up to {budget.lookback_days} days old{cap}"
+    )

@@ -1,0 +1,77 @@
+"""The lifetime cap: its command, the activation of its format, and the spend that a successor inherits."""
+
+from collections.abc import Awaitable, Callable, Sequence
+
+from msgspec.structs import replace
+
+from egressgate.errors import RefusedError, VerificationError
+from egressgate.ledger.canonical import MAX_COUNT
+from egressgate.ledger.chain import RosterChain
+from egressgate.ledger.commands import Action, ActivateFormat, Command, SetBudget, SetLifetimeCap
+from egressgate.ledger.period import Period, compute_period_bounds
+from egressgate.ledger.site_ledger import LOG_FORMAT, SiteLedger
+from egressgate.owner.session import LogSession, fetch_current_ledger, submit_action
+from egressgate.owner.stop import fetch_command_base
+from egressgate.privacy.accounting import compute_rho_cap
+from egressgate.transport.messages.log import Acknowledgement
+
+# Raises unless the shard that the chain names can read LOG_FORMAT.
+VerifyShard = Callable[[RosterChain], Awaitable[None]]
+
+
+async def submit_activation(session: LogSession, verify_shard: VerifyShard) -> Acknowledgement | None:
+    """Activate the newest format. Return None if it is active already."""
+    ledger = await fetch_command_base(session)
+    if ledger.log_format >= LOG_FORMAT:
+        return None
+    await verify_shard(ledger.chain)
+    return await submit_action(session, ledger, ActivateFormat(format=LOG_FORMAT))
+
+
+async def submit_lifetime_cap(
+    session: LogSession, cap: SetLifetimeCap, verify_shard: VerifyShard
+) -> Acknowledgement:
+    ledger = await fetch_command_base(session)
+    try:  # An activation cannot be undone, so none is logged for a cap that would be refused.
+        ledger.verify_lifetime_cap(cap)
+    except VerificationError as error:
+        raise RefusedError(error.detail) from error
+    await submit_activation(session, verify_shard)
+    return await submit_action(session, await fetch_current_ledger(session), cap)
+
+
+def list_successor_actions(
+    ledger: SiteLedger, lost_commands: Sequence[Command], time_seconds: int
+) -> list[Action]:
+    """Return the commands that give a successor of `ledger` its format and its lifetime cap."""
+    lost_actions = [command.action for command in lost_commands]
+    formats = [ledger.log_format, *(each.format for each in lost_actions if isinstance(each, ActivateFormat))]
+    activations: list[Action] = [ActivateFormat(format=max(formats))] if max(formats) > 1 else []
+    caps = [each for each in (ledger.lifetime_cap, *lost_actions) if isinstance(each, SetLifetimeCap)]
+    if not caps:
+        return activations
+    if ledger.period is None:
+        # Nothing shows when the spending began. The caps themselves are then the only bound on it.
+        rho = max(compute_rho_cap(cap.epsilon, cap.delta) for cap in caps)
+    else:
+        own_actions = [each.action for each in lost_commands if each.origin == ledger.chain.roster.origin]
+        own_caps = [each for each in (ledger.lifetime_cap, *own_actions) if isinstance(each, SetLifetimeCap)]
+        budgets = [
+            each for each in (ledger.budget, ledger.next_budget, *lost_actions) if isinstance(each, SetBudget)
+        ]
+        rho = max((cap.earlier_rho for cap in own_caps), default=0) + ledger.lifetime_rho
+        rho += _compute_forfeited_rho(ledger.period, budgets, time_seconds)
+    earlier_rho = max(rho, *(cap.earlier_rho for cap in caps))
+    return [*activations, replace(caps[-1], earlier_rho=min(earlier_rho, MAX_COUNT))]
+
+
+def _compute_forfeited_rho(period: Period, budgets: Sequence[SetBudget], time_seconds: int) -> int:
+    """Return the most that lost entries can have spent, from `period` up to the one of `time_seconds`."""
+    rho_cap = max(compute_rho_cap(budget.epsilon, budget.delta) for budget in budgets)
+    rho = max(rho_cap, period.highest_rho_cap) - period.rho_spent
+    # Each budget may have opened the next period, so each boundary of any of their lengths begins one.
+    lengths, start_seconds = {budget.period_length for budget in budgets}, period.end
+    while start_seconds <= time_seconds:
+        rho += rho_cap
+        start_seconds = min(compute_period_bounds(start_seconds, length)[1] for length in lengths)
+    return rho

@@ -1,0 +1,128 @@
+"""The lifetime cap, the activation of its format, and the confirmation of a weaker policy."""
+
+import datetime
+import os
+import pty
+import subprocess
+import sys
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from egressgate.errors import RefusedError
+from egressgate.owner.client import Owner
+from egressgate.provision import formats
+from egressgate.transport.messages.log import Empty
+from egressgate.transport.rpc import Endpoint
+from tests.integration.test_recovery import lose_undelivered_entries
+from tests.support.cluster import START_TIME, RunningCluster, run_cli
+
+CreateCluster = Callable[..., RunningCluster]
+PLAN = """
+privacy_unit = "{}"
+query = [
+  {{ name = "tasks", kind = "count", clip_norm = 1.0 }},
+  {{ name = "u", kind = "vector_sum", column = "u", dimension = {}, denominator = "tasks", clip_norm = 1 }},
+]
+"""
+
+
+def run_policy(cluster: RunningCluster, *arguments: object, expected_exit_code: int = 0) -> Any:
+    return cluster.run_as("owner", "policy", *arguments, expected_exit_code=expected_exit_code)
+
+
+def release_after(cluster: RunningCluster, day_count: int, expected_exit_code: int = 0) -> Any:
+    cluster.set_clock(START_TIME + datetime.timedelta(days=day_count))
+    return cluster.run_release(-day_count, expected_exit_code=expected_exit_code)["releases"]
+
+
+def test_cap_holds_across_periods_and_audits_show_it(create_cluster: CreateCluster) -> None:
+    cluster = create_cluster(epsilon="8", runs_per_period=1)
+    cluster.run_release()
+    run_policy(cluster, "set-budget", "--lifetime-epsilon", 7, expected_exit_code=3)
+    assert run_policy(cluster, "show")["log_format"] == 1
+    run_policy(cluster, "set-budget", "--lifetime-epsilon", 11, "--lookback-days", 30)
+    assert run_policy(cluster, "activate-format")["index"] is None
+
+    releases = release_after(cluster, 90, expected_exit_code=3)
+    assert [each["status"] for each in releases] == ["delivered", "refused"]
+    assert "lifetime cap" in releases[1]["reason"]
+    assert cluster.run_as("operator", "model", "merge", "--label", "first")["release_count"] == 3
+    report = cluster.run_as("auditor", "audit")
+    assert report["lifetime"]["epsilon"] <= report["lifetime"]["cap_epsilon"] == 11
+    assert report["budget"]["rho_remaining"] == report["lifetime"]["rho_remaining"] < releases[0]["rho"]
+    assert (
+        "Lifetime     epsilon 11" in run_cli("policy", "show", "--config", cluster.get_config("owner")).stdout
+    )
+
+    run_policy(cluster, "set-budget", "--lifetime-epsilon", 13, expected_exit_code=2)
+    run_policy(cluster, "set-budget", "--lifetime-epsilon", 13, "--yes")
+    release_after(cluster, 90)
+
+
+@pytest.mark.parametrize("is_cap_first", [True, False], ids=["cap-then-recovery", "recovery-then-cap"])
+def test_successor_counts_the_forfeited_period(create_cluster: CreateCluster, is_cap_first: bool) -> None:
+    cluster = create_cluster(epsilon="8", runs_per_period=1)
+    if is_cap_first:
+        run_policy(cluster, "set-budget", "--lifetime-epsilon", 11)
+    cluster.kill_nodes(*cluster.list_members("shard-0"))
+    cluster.run_release(0, "--timeout", 2, expected_exit_code=75)
+    lose_undelivered_entries(cluster)
+    assert cluster.run_as("owner", "gate", "recover")["successor"] is not None
+    if not is_cap_first:
+        run_policy(cluster, "set-budget", "--lifetime-epsilon", 11)
+
+    assert [each["status"] for each in release_after(cluster, 90, 3)] == ["delivered", "refused"]
+    report, policy = cluster.run_as("auditor", "audit"), run_policy(cluster, "show")
+    assert policy["lifetime_cap"]["earlier_rho"] == report["periods"][0]["rho_cap"]
+    assert "lifetime-understated" not in [finding["check"] for finding in report["warnings"]]
+
+
+def test_activation_needs_every_shard_member_to_read_the_format(
+    cluster: RunningCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    owner_file, member = cluster.get_config("owner"), cluster.list_members("shard-0")[-1]
+    # The shard answers an unknown path exactly as version 0.1.0 answers the real one.
+    monkeypatch.setattr(formats, "READ_LOG_FORMAT", Endpoint("/v1/unknown", Empty, Empty))
+    with pytest.raises(RefusedError, match="cannot read format 2"):
+        Owner(owner_file).activate_format(formats.create_shard_verifier(owner_file))
+    cluster.kill_nodes(member)
+    run_policy(cluster, "activate-format", expected_exit_code=75)
+    assert run_policy(cluster, "show")["log_format"] == 1
+    cluster.start_nodes([member])
+    assert run_policy(cluster, "activate-format")["index"] == 4
+
+
+def test_weaker_policy_needs_confirmation(create_cluster: CreateCluster, tmp_path: Path) -> None:
+    cluster = create_cluster(epsilon="8")
+    (tmp_path / "large.toml").write_text(PLAN.format("contract_id", 100))
+    (tmp_path / "unit.toml").write_text(PLAN.format("task_id", 1))
+    before = run_policy(cluster, "show")
+    for arguments, expected_text in (
+        (("set-budget", "--epsilon", 9), "to epsilon 9 at"),
+        (("set-budget", "--period", "week"), "each week (epsilon 111 a year)"),
+        (("set-budget", "--runs-per-period", 1000), "byte cap rises"),
+        (("approve-plan", tmp_path / "large.toml"), "byte cap rises"),
+        (("approve-plan", tmp_path / "unit.toml"), "to 'task_id'"),
+    ):
+        message = run_policy(cluster, *arguments, expected_exit_code=2)["error"]["message"]
+        assert expected_text in message and "--yes" in message
+    assert run_policy(cluster, "show") == before
+
+    run_policy(cluster, "set-budget", "--payload-cap-bytes", 10**9, "--yes")
+    cluster.run_as("operator", "plan", "propose", tmp_path / "large.toml")
+    review = run_policy(cluster, "review-proposal")
+    assert review["proposal"]["signal_size_bytes"] == 90 * 808
+    assert [text.split(" from ")[0] for text in review["weakenings"]] == ["The planned runs grow"]
+    run_policy(cluster, "approve-plan", "--proposal", review["proposal"]["plan_sha256"], "--yes")
+
+    command = [sys.executable, "-m", "egressgate", "policy", "set-budget", "--epsilon", "9"]
+    for answer, expected_epsilon in ((b"no\n", "8"), (b"yes\n", "9")):
+        primary_fd, terminal_fd = pty.openpty()
+        os.write(primary_fd, answer)
+        subprocess.run([*command, "--config", cluster.get_config("owner")], stdin=terminal_fd, timeout=60)
+        os.close(primary_fd)
+        os.close(terminal_fd)
+        assert run_policy(cluster, "show")["budget"]["epsilon"] == expected_epsilon
