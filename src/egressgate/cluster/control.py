@@ -137,7 +137,7 @@ class Cluster:
         if halted_names := sorted(probe.find_halted_nodes(unready_nodes)):
             raise UnavailableError(
                 f"all nodes are running, but the log of {halted_names[0]} is halted, because most of its "
-                "replicas lost data; for a gate, run `egressgate gate recover`"
+                "replicas lost data; run `egressgate gate recover` or `egressgate model recover`"
             )
         return ready_names
 
