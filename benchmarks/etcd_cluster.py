@@ -12,8 +12,8 @@ from typing import Any
 from egressgate.cluster.ports import LOOPBACK_HOST, allocate_ports
 from egressgate.errors import UnavailableError
 from egressgate.transport.config import OutboundConfig
-from egressgate.transport.environment import HttpClient, Request
 from egressgate.transport.http_client import create_outbound_client
+from egressgate.transport.interfaces import HttpClient, Request
 
 MEMBER_COUNT = 3
 REQUEST_TIMEOUT_SECONDS = 0.5

@@ -20,9 +20,9 @@ from pathlib import Path
 import numpy as np
 
 from benchmarks.network_primitives import KEY, MESSAGE_BYTES, measure_network
+from egressgate.node.disk import open_disk
 from egressgate.privacy.accounting import compute_grid_sigma
 from egressgate.privacy.noise import add_noise
-from egressgate.transport.disk import open_disk
 
 Results = dict[str, dict[str, float]]
 

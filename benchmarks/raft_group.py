@@ -27,10 +27,10 @@ import msgspec
 from benchmarks.alternatives.raft_variants import delay_proposals, skip_grace_period
 from benchmarks.fleet_measurements import compute_percentile, read_cpu_seconds, read_memory_bytes
 from benchmarks.network_primitives import GROUP, create_group
+from egressgate.node.runner import run_node
 from egressgate.raft.node import RaftNode, RaftTiming
+from egressgate.storage.group_identity import GroupBinding
 from egressgate.transport.config import ReplicaConfig
-from egressgate.transport.group_identity import GroupBinding
-from egressgate.transport.runner import run_node
 
 DETECTORS = {
     "fast": (RaftTiming(heartbeat_seconds=0.05, election_timeout_seconds=0.25, grace_seconds=0.04), None),

@@ -23,20 +23,20 @@ import uvloop
 
 from benchmarks.fleet_measurements import list_children, read_cpu_seconds
 from benchmarks.workload import build_plan_toml
-from egressgate.aggregator.config import load_server_config
+from egressgate.api import shard, witness
 from egressgate.cluster.control import Cluster, NodeStatus
 from egressgate.cluster.local import ClusterOptions, start_cluster
 from egressgate.ledger.commands import Receipt
 from egressgate.ledger.roster import Mirror
 from egressgate.ledger.statement import parse_statement
+from egressgate.shard.config import ShardConfig
 from egressgate.tlog.keys import SigningKey, VerifierKey
 from egressgate.tlog.merkle import build_consistency_proof
 from egressgate.tlog.note import Note, parse_note, parse_signature_lines, verify_signatures
 from egressgate.tlog.witness_protocol import AddCheckpoint
 from egressgate.transport.config import load_config, load_signing_key
-from egressgate.transport.environment import HttpClient, Request, Response
 from egressgate.transport.http_client import create_outbound_client
-from egressgate.transport.messages import shard, witness
+from egressgate.transport.interfaces import HttpClient, Request, Response
 from egressgate.transport.rpc import MSGPACK_CONTENT_TYPE, Endpoint, call_endpoint
 from egressgate.transport.signed import Credentials, sign_request, verify_reply
 from egressgate.witness.config import WitnessConfig
@@ -182,7 +182,7 @@ async def measure_cases(cluster: Cluster, arguments: argparse.Namespace) -> None
     nodes = sorted(await asyncio.to_thread(cluster.get_status), key=lambda node: not node.is_leader)
     shard_nodes = [node for node in nodes if node.role == "aggregator"]
     witness_node = next(node for node in nodes if node.role == "witness")
-    shard_config = load_server_config(shard_nodes[0].config_file)
+    shard_config = load_config(shard_nodes[0].config_file, ShardConfig)
     shard_key = load_signing_key(shard_config.key_file).verifier
     witness_config = load_config(witness_node.config_file, WitnessConfig)
     witness_key = load_signing_key(witness_config.key_file).verifier

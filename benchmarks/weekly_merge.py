@@ -27,6 +27,7 @@ from egressgate.aggregator.inspection import fetch_model, recompute_version
 from egressgate.aggregator.mirror_heads import batch_by_shard
 from egressgate.aggregator.session import Session, run_operation
 from egressgate.aggregator.versions import merge_releases
+from egressgate.api import vendor
 from egressgate.audit.auditor import open_auditor
 from egressgate.audit.config import AuditorConfig
 from egressgate.cluster.control import Cluster
@@ -37,7 +38,6 @@ from egressgate.privacy.accounting import GRID_BOUND
 from egressgate.privacy.plan import encode_plan
 from egressgate.releaser.client import ReleaseClient
 from egressgate.transport.config import load_config
-from egressgate.transport.messages import vendor
 from egressgate.transport.rpc import GroupClient
 
 PLAN = workload.build_plan()

@@ -6,12 +6,12 @@ journal/raft-batching.md, journal/raft-failure-detection.md and journal/cold-ope
 
 import asyncio
 
+from egressgate.node.disk import LocalFile
 from egressgate.raft.core import RaftCore
 from egressgate.raft.driver import RaftDriver
 from egressgate.raft.follower import Followership
 from egressgate.raft.leader import Leadership
 from egressgate.raft.messages import Message
-from egressgate.transport.disk import LocalFile
 
 
 def delay_proposals(delay_seconds: float) -> None:

@@ -21,28 +21,23 @@ from typing import Any, Literal
 
 import msgspec
 
-from egressgate.aggregator import server as aggregator_server
 from egressgate.cluster.clock import create_node_clock
 from egressgate.cluster.processes import get_log_file
 from egressgate.cluster.topology import Node
 from egressgate.gate import server as gate_server
-from egressgate.transport.environment import (
-    Disk,
-    Environment,
-    File,
-    HttpClient,
-    PeerNetwork,
-    Response,
-    Service,
-)
-from egressgate.transport.runner import CreateService, run_node
+from egressgate.modellog import server as model_log_server
+from egressgate.node.environment import Environment, Service
+from egressgate.node.runner import CreateService, run_node
+from egressgate.shard import server as shard_server
+from egressgate.storage.interfaces import Disk, File
+from egressgate.transport.interfaces import HttpClient, PeerNetwork, Response
 from egressgate.witness import server as witness_server
 
 SERVERS = {
     "gate": (gate_server, gate_server.serve_gate),
     "witness": (witness_server, witness_server.serve_witness),
-    "aggregator": (aggregator_server, aggregator_server.serve_aggregator),
-    "model-log": (aggregator_server, aggregator_server.serve_aggregator),
+    "aggregator": (shard_server, shard_server.serve_shard),
+    "model-log": (model_log_server, model_log_server.serve_model_log),
 }
 
 

@@ -12,7 +12,7 @@ import pytest
 
 from egressgate.aggregator.session import Session, run_operation
 from egressgate.aggregator.versions import merge_releases
-from egressgate.transport.environment import HttpClient, Request, Response
+from egressgate.transport.interfaces import HttpClient, Request, Response
 from tests.faults.scenario import (
     GATE,
     MODEL_LOG,

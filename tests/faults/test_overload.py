@@ -4,11 +4,11 @@ import asyncio
 import contextlib
 from collections.abc import Callable
 
+from egressgate.api.gate import RELEASE, ReleaseReply, ReleaseRequest
 from egressgate.gate.sequencer import MAX_QUEUED_REQUEST_COUNT
 from egressgate.ledger.canonical import compute_digest
 from egressgate.privacy.plan import decode_plan
 from egressgate.transport.http_client import create_internal_client
-from egressgate.transport.messages.gate import RELEASE, ReleaseReply, ReleaseRequest
 from egressgate.transport.rpc import call_endpoint
 from tests.faults.scenario import GATE, OTHER_SITE, SUCCESS_TIMEOUT_SECONDS, Scenario, get_statuses
 from tests.history.proxy import ProxiedRequest

@@ -9,20 +9,20 @@ from contextlib import AsyncExitStack
 import msgspec
 import pytest
 
-from egressgate.aggregator.config import ModelLogConfig
+from egressgate.api import shard, witness
 from egressgate.audit.bundle_format import LeafRecord
 from egressgate.audit.config import AuditorConfig
 from egressgate.errors import VerificationError
 from egressgate.gate.config import GateConfig
 from egressgate.ledger.log_state import Leaf
+from egressgate.modellog.config import ModelLogConfig
 from egressgate.tlog.keys import KeyType, parse_verifier_key
 from egressgate.tlog.merkle import build_consistency_proof
 from egressgate.tlog.witness_protocol import AddCheckpoint
 from egressgate.transport.config import load_config, load_signing_keys
-from egressgate.transport.environment import Request
 from egressgate.transport.http_client import create_outbound_client
 from egressgate.transport.http_server import serve_http
-from egressgate.transport.messages import shard, witness
+from egressgate.transport.interfaces import Request
 from egressgate.transport.rpc import GroupClient
 from egressgate.transport.signed import Credentials
 from egressgate.transport.tls import create_server_context

@@ -6,13 +6,13 @@ from pathlib import Path
 
 import pytest
 
+from egressgate.api.gate import GET_ROSTER
+from egressgate.api.log import Empty
 from egressgate.errors import AuthorizationError, UnavailableError
 from egressgate.releaser.config import ReleaserConfig
 from egressgate.transport.config import TlsConfig, load_config
-from egressgate.transport.environment import HttpClient
 from egressgate.transport.http_client import create_internal_client
-from egressgate.transport.messages.gate import GET_ROSTER
-from egressgate.transport.messages.log import Empty
+from egressgate.transport.interfaces import HttpClient
 from egressgate.transport.rpc import call_endpoint
 from tests.support.cluster import RunningCluster, run_cli, wait_until
 

@@ -13,12 +13,14 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from egressgate.aggregator.config import ModelLogConfig, OperatorConfig, ShardConfig
+from egressgate import api
+from egressgate.aggregator.config import OperatorConfig
 from egressgate.audit.config import AuditorConfig
 from egressgate.ledger.chain import Trust
+from egressgate.modellog.config import ModelLogConfig
 from egressgate.owner.config import OwnerConfig
 from egressgate.releaser.config import ReleaserConfig
-from egressgate.transport import messages
+from egressgate.shard.config import ShardConfig
 from egressgate.transport.rpc import Endpoint
 from egressgate.witness.config import WitnessConfig
 from tests.support.cluster import run_cli, wait_until
@@ -90,8 +92,8 @@ def test_configuration_page_names_every_key():
 
 def test_http_page_names_every_endpoint_and_no_other():
     modules = [
-        importlib.import_module(f"{messages.__name__}.{module.name}")
-        for module in pkgutil.iter_modules(messages.__path__)
+        importlib.import_module(f"{api.__name__}.{module.name}")
+        for module in pkgutil.iter_modules(api.__path__)
     ]
     paths = {
         value.path for module in modules for value in vars(module).values() if isinstance(value, Endpoint)

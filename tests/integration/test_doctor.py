@@ -23,12 +23,12 @@ from egressgate.cluster.provisioning import SiteDefinition, provision_cluster
 from egressgate.cluster.runtime import generate_runtime_root
 from egressgate.errors import InputError
 from egressgate.gate.config import GateConfig
+from egressgate.node.logs import JsonFormatter
 from egressgate.owner.policy import DEFAULT_BUDGET
 from egressgate.provision.layout import Address, NodeSettings, SiteLayout, VendorLayout
 from egressgate.transport.certificates import issue_tls_files, load_authority, read_identity
 from egressgate.transport.config import TlsConfig, load_config, write_config
-from egressgate.transport.environment import PeerIdentity
-from egressgate.transport.logs import JsonFormatter
+from egressgate.transport.interfaces import PeerIdentity
 from tests.support.cluster import SITE, RunningCluster, run_cli, wait_until
 
 HOST = "127.0.0.1"

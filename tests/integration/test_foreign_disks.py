@@ -6,8 +6,8 @@ from pathlib import Path
 
 import pytest
 
-from egressgate.raft.entries import EMPTY_LOG_POSITION, EntryKind, create_entry
-from egressgate.transport.group_identity import IDENTITY_FILE_NAME
+from egressgate.storage.entries import EMPTY_LOG_POSITION, EntryKind, create_entry
+from egressgate.storage.group_identity import IDENTITY_FILE_NAME
 from tests.support.cluster import RunningCluster, run_cli
 
 

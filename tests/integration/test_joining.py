@@ -19,7 +19,7 @@ import pytest
 from egressgate.cluster.ports import allocate_ports
 from egressgate.cluster.runtime import generate_runtime_root
 from egressgate.transport.certificates import create_authority, issue_tls_files
-from egressgate.transport.environment import PeerIdentity
+from egressgate.transport.interfaces import PeerIdentity
 from tests.support import inspecting_proxy
 from tests.support.cluster import wait_until, write_outcomes
 

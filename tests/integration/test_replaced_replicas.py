@@ -8,17 +8,17 @@ from typing import Any, Literal
 
 import msgspec
 
+from egressgate.api import gate, model_log
+from egressgate.api.log import Bootstrap, RosterView
+from egressgate.api.replica_serials import SERIALS_FILE_NAME
 from egressgate.errors import NotFoundError, UnavailableError
 from egressgate.ledger.chain import RosterNotes
 from egressgate.owner.files import read_json_file
 from egressgate.privacy.payload import encode_grid_values
 from egressgate.releaser.client import ReleaseClient
 from egressgate.transport.config import TlsConfig, load_config
-from egressgate.transport.environment import Request, Response
 from egressgate.transport.http_server import serve_http
-from egressgate.transport.messages import gate, model_log
-from egressgate.transport.messages.log import Bootstrap, RosterView
-from egressgate.transport.replica_serials import SERIALS_FILE_NAME
+from egressgate.transport.interfaces import Request, Response
 from egressgate.transport.tls import create_server_context
 from tests.support.cluster import TODAY, RunningCluster, wait_until
 

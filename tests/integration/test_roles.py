@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from egressgate.aggregator.config import OperatorConfig
+from egressgate.api import gate, log, model_log, shard
 from egressgate.audit.config import AuditorConfig
 from egressgate.errors import AuthorizationError
 from egressgate.ledger.commands import Command, Pause, SetBudget
@@ -16,7 +17,6 @@ from egressgate.releaser.config import ReleaserConfig
 from egressgate.tlog.keys import parse_verifier_key
 from egressgate.transport.config import load_config, load_signing_key, load_signing_keys, write_config
 from egressgate.transport.http_client import create_internal_client, create_outbound_client
-from egressgate.transport.messages import gate, log, model_log, shard
 from egressgate.transport.rpc import GroupClient
 from egressgate.transport.signed import Credentials
 from tests.support.cluster import TODAY, run_cli

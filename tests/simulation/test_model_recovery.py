@@ -6,9 +6,9 @@ from typing import Any
 
 import pytest
 
+from egressgate.api import vendor
+from egressgate.api.log import CHANGE_ROSTER, RosterChange
 from egressgate.errors import RefusedError, UnavailableError
-from egressgate.transport.messages import vendor
-from egressgate.transport.messages.log import CHANGE_ROSTER, RosterChange
 from egressgate.transport.rpc import GroupClient
 from tests.simulation.runtime.disk import EMPTY_BACKUP
 from tests.simulation.runtime.host import Host

@@ -9,11 +9,11 @@ from pathlib import Path
 
 import pytest
 
+from egressgate.api.gate import READ_RECEIPTS, ReceiptsRequest
+from egressgate.api.log import CHANGE_ROSTER, RosterChange
 from egressgate.errors import ConflictError
 from egressgate.ledger.commands import Pause
-from egressgate.signedlog.journal import JOURNAL_FILE_NAME
-from egressgate.transport.messages.gate import READ_RECEIPTS, ReceiptsRequest
-from egressgate.transport.messages.log import CHANGE_ROSTER, RosterChange
+from egressgate.signedlog.send_journal import JOURNAL_FILE_NAME
 from tests.simulation.outcome import ViolationError
 from tests.simulation.runtime.host import World
 from tests.simulation.runtime.loop import run_simulation, wait_until

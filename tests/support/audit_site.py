@@ -11,6 +11,8 @@ from pathlib import Path
 
 import msgspec
 
+from egressgate.api import gate, model_log, shard, witness
+from egressgate.api.log import Leaves
 from egressgate.audit.auditor import Auditor
 from egressgate.audit.config import AuditorConfig
 from egressgate.audit.report import AuditReport
@@ -28,9 +30,7 @@ from egressgate.lineage.site_lineage import LineageItem
 from egressgate.lineage.usage import Exclusion, UsageRange, UsageRecord
 from egressgate.tlog.merkle import MemoryTree, build_inclusion_proof, hash_leaf
 from egressgate.transport.config import TlsConfig, write_config
-from egressgate.transport.environment import Request, Response
-from egressgate.transport.messages import gate, model_log, shard, witness
-from egressgate.transport.messages.log import Leaves
+from egressgate.transport.interfaces import Request, Response
 from egressgate.transport.rpc import Router
 from tests.support.site_log import SHARD_KEY, WITNESS_KEYS, SiteLogBuilder
 

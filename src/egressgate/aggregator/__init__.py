@@ -1,1 +1,1 @@
-"""The vendor's side: shards that mirror site logs, the model log, and the merge."""
+"""The vendor's operator: merging, inspection and fleet status."""

@@ -11,6 +11,7 @@ from msgspec.structs import asdict, replace
 
 from egressgate.aggregator.mirror_heads import HeadReader, SiteRead, batch_by_shard
 from egressgate.aggregator.session import Session
+from egressgate.api import vendor
 from egressgate.errors import InputError, UnavailableError
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.commands import PlanProposal
@@ -19,7 +20,6 @@ from egressgate.ledger.roster import Mirror
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.privacy.plan import Plan, encode_plan
 from egressgate.tlog.keys import SigningKey
-from egressgate.transport.messages import vendor
 from egressgate.transport.rpc import GroupClient
 
 

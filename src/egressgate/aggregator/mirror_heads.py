@@ -6,6 +6,7 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 
 from egressgate.aggregator.witness_reader import LogPosition, WitnessReader
+from egressgate.api import vendor
 from egressgate.errors import EgressGateError, UnavailableError, VerificationError
 from egressgate.ledger.chain import TrustAnchor, verify_chain
 from egressgate.ledger.log_state import Leaf
@@ -14,7 +15,6 @@ from egressgate.lineage.model_ledger import RosterHead
 from egressgate.lineage.releases import SiteReleases
 from egressgate.tlog.merkle import EMPTY_ROOT, Frontier
 from egressgate.tlog.note import parse_note
-from egressgate.transport.messages import vendor
 from egressgate.transport.rpc import GroupClient
 
 # A gate delivers its entries just after the witnesses cosign them, so a mirror is briefly behind every night.

@@ -8,14 +8,14 @@ from dataclasses import dataclass
 
 from egressgate.aggregator.mirror_heads import HeadReader, SiteRead, batch_by_shard
 from egressgate.aggregator.witness_reader import WitnessReader
+from egressgate.api import vendor
 from egressgate.errors import InputError, NotFoundError, UnavailableError, VerificationError
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.log_state import Leaf
 from egressgate.lineage.releases import read_site_releases
 from egressgate.privacy.plan import Plan, decode_plan
 from egressgate.tlog.merkle import Frontier
-from egressgate.transport.environment import HttpClient
-from egressgate.transport.messages import vendor
+from egressgate.transport.interfaces import HttpClient
 from egressgate.transport.rpc import GroupClient
 
 # While one batch is hashed here, the shard reads the next.

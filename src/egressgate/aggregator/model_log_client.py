@@ -5,6 +5,10 @@ from dataclasses import dataclass
 
 import msgspec
 
+from egressgate.api import model_log, vendor
+from egressgate.api.log import Empty, RosterView
+from egressgate.api.replica_serials import ReplicaSerials
+from egressgate.api.vouching import VouchedGroupClient
 from egressgate.errors import NotFoundError, VerificationError
 from egressgate.ledger.canonical import compute_digest, decode_canonical
 from egressgate.ledger.chain import TrustAnchor
@@ -16,12 +20,8 @@ from egressgate.lineage.model_ledger import (
     decode_version_payload,
 )
 from egressgate.lineage.site_lineage import SiteLineage
-from egressgate.transport.environment import HttpClient
-from egressgate.transport.messages import model_log, vendor
-from egressgate.transport.messages.log import Empty, RosterView
-from egressgate.transport.replica_serials import ReplicaSerials
+from egressgate.transport.interfaces import HttpClient
 from egressgate.transport.rpc import call_endpoint
-from egressgate.transport.vouching import VouchedGroupClient
 
 
 @dataclass(frozen=True, slots=True)

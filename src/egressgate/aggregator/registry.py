@@ -6,7 +6,7 @@ from egressgate.errors import InputError, VerificationError
 from egressgate.ledger.roster import Enrolment
 from egressgate.ledger.statement import parse_statement
 from egressgate.lineage.model_ledger import MAX_SLOT_COUNT
-from egressgate.transport.files import read_bounded_text
+from egressgate.storage.files import read_bounded_text
 
 ENROLMENT_SUFFIX = ".enrolment"
 

@@ -13,13 +13,13 @@ from egressgate.aggregator.config import OperatorConfig
 from egressgate.aggregator.model_log_client import History, ModelLogClient
 from egressgate.aggregator.registry import load_enrolments
 from egressgate.aggregator.witness_reader import WitnessReader
+from egressgate.api.replica_serials import ReplicaSerials, get_serials_file
 from egressgate.errors import UnavailableError
 from egressgate.ledger.chain import TrustAnchor
 from egressgate.ledger.roster import Enrolment
 from egressgate.transport.config import load_config
-from egressgate.transport.environment import HttpClient
 from egressgate.transport.http_client import create_internal_client, create_outbound_client
-from egressgate.transport.replica_serials import ReplicaSerials, get_serials_file
+from egressgate.transport.interfaces import HttpClient
 
 Result = TypeVar("Result")
 

@@ -5,13 +5,13 @@ import contextlib
 from collections.abc import Iterable
 from typing import NamedTuple
 
+from egressgate.api.witness import READ_KNOWN_CHECKPOINTS, KnownCheckpoints, LogQuery
 from egressgate.errors import EgressGateError, VerificationError
 from egressgate.ledger.chain import TrustAnchor, verify_chain
 from egressgate.ledger.roster import Enrolment
 from egressgate.tlog.checkpoint import parse_checkpoint
 from egressgate.tlog.note import parse_note
-from egressgate.transport.environment import HttpClient
-from egressgate.transport.messages.witness import READ_KNOWN_CHECKPOINTS, KnownCheckpoints, LogQuery
+from egressgate.transport.interfaces import HttpClient
 from egressgate.transport.rpc import call_endpoint
 
 # One witness may be faulty, or hold a checkpoint that never reached a quorum.

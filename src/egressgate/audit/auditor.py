@@ -15,6 +15,7 @@ from pathlib import Path
 
 import msgspec
 
+from egressgate.api.replica_serials import refuse_replaced_replicas
 from egressgate.audit.bundle_format import VerdictRecord
 from egressgate.audit.bundle_writer import write_bundle
 from egressgate.audit.conditions import assess_conditions
@@ -35,11 +36,10 @@ from egressgate.audit.witnesses import WitnessReports, read_witnesses
 from egressgate.errors import NotFoundError, UnavailableError, UpgradeNeededError, VerificationError
 from egressgate.ledger.chain import Trust
 from egressgate.lineage.manifest import Manifest
+from egressgate.storage.files import open_output_file
 from egressgate.transport.config import load_config, load_signing_key
-from egressgate.transport.environment import HttpClient
-from egressgate.transport.files import open_output_file
 from egressgate.transport.http_client import create_internal_client, create_outbound_client
-from egressgate.transport.replica_serials import refuse_replaced_replicas
+from egressgate.transport.interfaces import HttpClient
 from egressgate.transport.tls import ReloadableContext
 
 QUORUM_TIMEOUT_SECONDS = 10.0

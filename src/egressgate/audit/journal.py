@@ -8,6 +8,8 @@ import hashlib
 
 import msgspec
 
+from egressgate.api import shard, witness
+from egressgate.api.gate import JournalReply, SendRecord
 from egressgate.audit.findings import Finding
 from egressgate.audit.history import Position, SiteHistory
 from egressgate.audit.receipts import list_mirrors
@@ -16,8 +18,6 @@ from egressgate.errors import VerificationError
 from egressgate.ledger.chain import RosterChain
 from egressgate.tlog.checkpoint import Checkpoint
 from egressgate.tlog.note import parse_note
-from egressgate.transport.messages import shard, witness
-from egressgate.transport.messages.gate import JournalReply, SendRecord
 
 MAX_DEFERRED_COUNT = 256
 MAX_VIOLATION_COUNT = 20

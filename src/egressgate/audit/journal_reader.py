@@ -6,6 +6,7 @@ from contextlib import suppress
 
 import msgspec
 
+from egressgate.api.gate import READ_JOURNAL, JournalRequest
 from egressgate.audit.findings import Assessment, Finding
 from egressgate.audit.journal import MAX_DEFERRED_COUNT, JournalState, SendChecker, merge_ranges
 from egressgate.audit.peers import NODE_TIMEOUT_SECONDS, Peers, await_reply
@@ -14,7 +15,6 @@ from egressgate.audit.site_reader import SiteReader
 from egressgate.audit.store import AuditStore
 from egressgate.errors import UnavailableError, VerificationError
 from egressgate.ledger.chain import RosterChain
-from egressgate.transport.messages.gate import READ_JOURNAL, JournalRequest
 from egressgate.transport.rpc import call_endpoint
 
 MAX_PAGE_COUNT = 4096  # Of one journal in one audit; the next audit continues.

@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 
+from egressgate.api import model_log
 from egressgate.audit.findings import Assessment
 from egressgate.audit.history import SiteHistory
 from egressgate.audit.log_reader import LogReader
@@ -13,7 +14,6 @@ from egressgate.errors import UnavailableError
 from egressgate.ledger.chain import RosterNotes, TrustAnchor, verify_chain
 from egressgate.ledger.log_state import Leaf
 from egressgate.lineage.manifest import Manifest, verify_model
-from egressgate.transport.messages import model_log
 from egressgate.transport.rpc import GroupClient
 
 

@@ -17,7 +17,7 @@ from egressgate.errors import (
     VerificationError,
 )
 from egressgate.tlog.keys import SigningKey, parse_verifier_key
-from egressgate.transport.environment import HttpClient
+from egressgate.transport.interfaces import HttpClient
 from egressgate.transport.rpc import GroupClient
 from egressgate.transport.signed import Credentials
 

@@ -3,6 +3,9 @@
 import functools
 from collections.abc import Sequence
 
+from egressgate.api import gate, shard
+from egressgate.api.log import Empty, LeavesRequest
+from egressgate.api.stop import GET_STOP
 from egressgate.audit.evidence import read_checkpoint
 from egressgate.audit.findings import Assessment, Finding, View
 from egressgate.audit.history import SiteCopy, SiteHistory
@@ -14,9 +17,6 @@ from egressgate.audit.store import AuditStore
 from egressgate.errors import EgressGateError, InputError, NotFoundError, UnavailableError, VerificationError
 from egressgate.ledger.chain import RosterChain, verify_chain
 from egressgate.ledger.log_state import Leaf
-from egressgate.transport.messages import gate, shard
-from egressgate.transport.messages.log import Empty, LeavesRequest
-from egressgate.transport.messages.stop import GET_STOP
 from egressgate.transport.rpc import GroupClient
 
 

@@ -20,7 +20,7 @@ from egressgate.audit.findings import Finding, LogName
 from egressgate.errors import CorruptStateError, InputError, UnavailableError, UpgradeNeededError
 from egressgate.ledger.chain import Trust
 from egressgate.ledger.log_state import Leaf
-from egressgate.transport.files import create_directory, write_file
+from egressgate.storage.files import create_directory, write_file
 
 STORE_VERSION = 1
 BUSY_TIMEOUT_SECONDS = 60.0

@@ -4,6 +4,7 @@ import asyncio
 from dataclasses import dataclass
 from typing import Any
 
+from egressgate.api.witness import REPORT_LOG, LogQuery, LogReport
 from egressgate.audit.evidence import ForkError
 from egressgate.audit.findings import Assessment, Finding, View
 from egressgate.audit.follower import LogFollower
@@ -13,7 +14,6 @@ from egressgate.errors import UnavailableError, UpgradeNeededError, Verification
 from egressgate.ledger.chain import verify_chain
 from egressgate.ledger.roster import Roster, Witness
 from egressgate.tlog.keys import VerifierKey, parse_verifier_key
-from egressgate.transport.messages.witness import REPORT_LOG, LogQuery, LogReport
 from egressgate.transport.rpc import call_endpoint
 
 

@@ -1,8 +1,16 @@
 """`egressgate aggregator`."""
 
+from typing import Literal
+
+import msgspec
+
 from egressgate.cli.common import ConfigOption, create_app, format_example
 
 app = create_app("Run a replica of an aggregator shard or the model log.")
+
+
+class _ServerKind(msgspec.Struct):
+    kind: Literal["shard", "model-log"]
 
 
 @app.command(
@@ -10,6 +18,8 @@ app = create_app("Run a replica of an aggregator shard or the model log.")
 )
 def run_server(config: ConfigOption) -> None:
     """Run one replica until SIGTERM or SIGINT. The file's `kind` is "shard" or "model-log"."""
-    from egressgate.aggregator.server import serve_aggregator
+    from egressgate.modellog.server import serve_model_log
+    from egressgate.shard.server import serve_shard
+    from egressgate.transport.config import load_config
 
-    serve_aggregator(config)
+    (serve_shard if load_config(config, _ServerKind).kind == "shard" else serve_model_log)(config)

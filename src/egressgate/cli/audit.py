@@ -136,8 +136,8 @@ async def _watch_site(
     async with AsyncExitStack() as stack:
         if metrics_address is not None:
             # Imported on use: the server would lengthen the start of every audit.
+            from egressgate.node.monitoring import create_monitoring_router
             from egressgate.transport.http_server import serve_http
-            from egressgate.transport.monitoring import create_monitoring_router
 
             try:
                 host, _ = parse_address(metrics_address)

@@ -12,7 +12,7 @@ from egressgate.audit.report import AuditReport, ReleaseFilter
 from egressgate.cli.audit_text import format_report
 from egressgate.cli.common import print_json, print_text
 from egressgate.errors import InputError
-from egressgate.transport.files import open_output_file
+from egressgate.storage.files import open_output_file
 
 
 def _create_date_option(name: str, help_text: str) -> typer.models.OptionInfo:

@@ -43,7 +43,7 @@ def run_demo(
     is_json: JsonOption = False,
 ) -> None:
     """Train a model on a local cluster from private releases alone, kill a leader, and audit one site."""
-    from egressgate.demo import tour
+    from egressgate.demo import scenario
 
     if directory is not None and directory.exists() and any(directory.iterdir()):
         raise InputError(
@@ -52,19 +52,19 @@ def run_demo(
     print_progress(
         f"Starting {site_count} sites of 3 gate replicas, 4 witnesses, a shard and the model log..."
     )
-    with _run_cluster(directory, tour.build_cluster_options(site_count)) as cluster:
+    with _run_cluster(directory, scenario.build_cluster_options(site_count)) as cluster:
         print_progress(
             f"{len(cluster.nodes)} processes are ready. "
-            f"Each site may spend epsilon {tour.EPSILON} this quarter, in {tour.RUN_COUNT} runs."
+            f"Each site may spend epsilon {scenario.EPSILON} this quarter, in {scenario.RUN_COUNT} runs."
         )
-        result = asyncio.run(tour.run_tour(cluster, print_progress))
+        result = asyncio.run(scenario.run_tour(cluster, print_progress))
     rows = zip(result.accuracy, result.accuracy_without_noise, strict=True)
     sections = [
         f"\nThe audit of {result.audit.site}, from public keys alone:",
         format_report(result.audit, ReleaseFilter(), has_all_rows=False),
         "Held-out accuracy:",
         format_table(
-            ("VERSION", f"EPSILON {tour.EPSILON}", "WITHOUT NOISE"),
+            ("VERSION", f"EPSILON {scenario.EPSILON}", "WITHOUT NOISE"),
             [(version, f"{noised:.1%}", f"{exact:.1%}") for version, (noised, exact) in enumerate(rows, 1)],
         ),
     ]

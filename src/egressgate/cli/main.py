@@ -19,7 +19,7 @@ from egressgate.cli.common import (
     print_text,
 )
 from egressgate.errors import EgressGateError, InputError, VerificationError
-from egressgate.transport.imports import import_frozen_module
+from egressgate.node.imports import import_frozen_module
 from egressgate.transport.redaction import redact_credentials
 
 INTERNAL_ERROR_EXIT_CODE = 70  # EX_SOFTWARE. Python's default, 1, would read as a failed verification.

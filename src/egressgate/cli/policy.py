@@ -9,6 +9,8 @@ from typing import Annotated, Any
 import msgspec
 import typer
 
+from egressgate.api.log import Acknowledgement
+from egressgate.api.stop import StopReply
 from egressgate.cli.budget_options import (
     DeltaOption,
     EpsilonOption,
@@ -47,8 +49,6 @@ from egressgate.privacy.plan import DEFAULT_MAX_QUERY_COUNT
 from egressgate.provision.formats import audit_earlier_rho, create_shard_verifier
 from egressgate.provision.withdrawal import audit_withdrawal
 from egressgate.transport.config import load_signing_key
-from egressgate.transport.messages.log import Acknowledgement
-from egressgate.transport.messages.stop import StopReply
 from egressgate.transport.site_config import read_time_seconds
 
 app = create_app("Show and change a site's policy. Each change is signed by the owner, logged and witnessed.")

@@ -12,7 +12,7 @@ from egressgate.provision import renewal, vendor
 from egressgate.provision.enrolment import EnrolmentRequest
 from egressgate.provision.layout import VendorLayout
 from egressgate.provision.organisation import Organisation
-from egressgate.transport.files import write_file
+from egressgate.storage.files import write_file
 
 app = create_app(
     "Set up the vendor's services and enrol sites. A node at HOST:PORT also uses the next 2 ports."

@@ -15,7 +15,7 @@ from collections.abc import Callable, Collection
 from pathlib import Path
 
 from egressgate.errors import InputError
-from egressgate.transport.files import write_file
+from egressgate.storage.files import write_file
 from egressgate.transport.site_config import read_clock_offset
 
 MIN_YEAR, MAX_YEAR = 1971, 8999  # Within the range of a log's timestamps.

@@ -7,8 +7,8 @@ all are recorded, reaps them without restarting any, and exits after the last on
 import codecs
 import contextlib
 import gc
-import importlib
 import os
+import pkgutil
 import ssl
 import sys
 import traceback
@@ -26,11 +26,11 @@ from egressgate.transport.certificates import create_authority
 Server = Callable[[Path, Callable[[], float]], None]
 
 _VENDOR_NICE_VALUE = -19
-_PACKAGES: dict[Role, str] = {
-    "gate": "gate",
-    "witness": "witness",
-    "aggregator": "aggregator",
-    "model-log": "aggregator",
+_SERVERS: dict[Role, str] = {
+    "gate": "egressgate.gate.server:serve_gate",
+    "witness": "egressgate.witness.server:serve_witness",
+    "aggregator": "egressgate.shard.server:serve_shard",
+    "model-log": "egressgate.modellog.server:serve_model_log",
 }
 
 
@@ -55,8 +55,7 @@ def launch_nodes(directory: Path, names: list[str]) -> None:
 
 def _import_server(role: Role) -> Server:
     """Import only the roles that are started, so that restarting a witness does not load numpy."""
-    package = _PACKAGES[role]
-    server: Server = getattr(importlib.import_module(f"egressgate.{package}.server"), f"serve_{package}")
+    server: Server = pkgutil.resolve_name(_SERVERS[role])
     return server
 
 

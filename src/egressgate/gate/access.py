@@ -1,10 +1,10 @@
 """What a replica tells clients about the roster, and how it enforces the roster on their certificates."""
 
+from egressgate.api.log import RosterView
 from egressgate.errors import AuthorizationError, UnavailableError
 from egressgate.gate.periods import GateLog
 from egressgate.ledger.revocation import compute_minimum_serials
-from egressgate.transport.environment import Request
-from egressgate.transport.messages.log import RosterView
+from egressgate.transport.interfaces import Request
 
 
 async def get_roster_view(log: GateLog) -> RosterView:

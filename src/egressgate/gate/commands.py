@@ -5,6 +5,7 @@ import contextlib
 
 import msgspec
 
+from egressgate.api.log import Acknowledgement, Bootstrap
 from egressgate.errors import ConflictError, InputError, NotLeaderError, RefusedError, UnavailableError
 from egressgate.gate.periods import GateLog, update_time
 from egressgate.gate.stop import drop_pause, end_stop, get_held_pause, get_stop, hold_pause
@@ -14,7 +15,6 @@ from egressgate.ledger.entries import CommandEntry
 from egressgate.ledger.statement import parse_statement
 from egressgate.signedlog.features import FeatureNegotiator
 from egressgate.signedlog.log import WAIT_TIMEOUT_SECONDS, refuse_invalid_entry
-from egressgate.transport.messages.log import Acknowledgement, Bootstrap
 
 FORMAT_2_FEATURE = "format-2"
 

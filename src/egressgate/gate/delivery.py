@@ -3,14 +3,14 @@
 import asyncio
 import logging
 
+from egressgate.api.log import MAX_BATCH_BYTES
+from egressgate.api.shard import MirrorHead
 from egressgate.errors import EgressGateError, NotLeaderError, UnavailableError, VerificationError
 from egressgate.gate.periods import GateLog
 from egressgate.ledger.log_state import Leaf
 from egressgate.signedlog.receipts import commit_receipt
 from egressgate.signedlog.records import StoreCheckpoint
 from egressgate.tlog.merkle import read_frontier
-from egressgate.transport.messages.log import MAX_BATCH_BYTES
-from egressgate.transport.messages.shard import MirrorHead
 
 logger = logging.getLogger(__name__)
 

@@ -2,6 +2,8 @@
 
 import re
 
+from egressgate.api import gate
+from egressgate.api.log import Leaves, LeavesRequest
 from egressgate.errors import FormatError, NotFoundError
 from egressgate.gate.periods import GateLog
 from egressgate.tlog.tiles import (
@@ -11,9 +13,7 @@ from egressgate.tlog.tiles import (
     is_tile_available,
     parse_tile_path,
 )
-from egressgate.transport.environment import Request, Response
-from egressgate.transport.messages import gate
-from egressgate.transport.messages.log import Leaves, LeavesRequest
+from egressgate.transport.interfaces import Request, Response
 from egressgate.transport.rpc import Router
 
 READER_ROLES = ("auditor", "owner")

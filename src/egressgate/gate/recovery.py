@@ -1,5 +1,7 @@
 """Brings back a log that halted because most of its replicas lost acknowledged entries."""
 
+from egressgate.api.gate import RecoveryReply
+from egressgate.api.log import Acknowledgement, Bootstrap
 from egressgate.errors import ConflictError, RefusedError, UnavailableError
 from egressgate.gate.periods import GateLog
 from egressgate.ledger.chain import verify_chain
@@ -12,8 +14,6 @@ from egressgate.signedlog.log import WAIT_TIMEOUT_SECONDS, refuse_invalid_entry
 from egressgate.signedlog.refill import inspect_mirror, recheck_log, refill_log, select_chain
 from egressgate.signedlog.rollback_check import MIRROR_SOURCE, Rollback, describe_difference
 from egressgate.tlog.merkle import EMPTY_ROOT
-from egressgate.transport.messages.gate import RecoveryReply
-from egressgate.transport.messages.log import Acknowledgement, Bootstrap
 
 
 async def recover_log(log: GateLog) -> RecoveryReply:

@@ -6,12 +6,12 @@ from dataclasses import dataclass
 
 import msgspec
 
+from egressgate.api.gate import ReleaseOutcome, ReleaseReply, ReleaseRequest
 from egressgate.gate.delivery import Deliverer, get_deliverable_size
 from egressgate.gate.periods import GateLog
 from egressgate.gate.sequencer import Sequencer
 from egressgate.ledger.entries import ReleaseEntry, format_plan_key, format_release_key
 from egressgate.tlog.merkle import build_inclusion_proof
-from egressgate.transport.messages.gate import ReleaseOutcome, ReleaseReply, ReleaseRequest
 
 _RELEASE_DECODER = msgspec.json.Decoder(ReleaseEntry)
 

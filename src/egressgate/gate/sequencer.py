@@ -6,6 +6,7 @@ import functools
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
+from egressgate.api.gate import ReleaseRequest
 from egressgate.errors import (
     ConflictError,
     EgressGateError,
@@ -23,7 +24,6 @@ from egressgate.ledger.schedule import Charge, Schedule
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.privacy.plan import VALUE_SIZE_BYTES
 from egressgate.signedlog.draft import Draft
-from egressgate.transport.messages.gate import ReleaseRequest
 
 AddNoise = Callable[[Sequence[tuple[bytes, int]]], list[bytes]]
 

@@ -7,9 +7,9 @@ from pathlib import Path
 
 from egressgate.gate.config import GateConfig
 from egressgate.gate.service import create_service
+from egressgate.node.runner import run_node
 from egressgate.signedlog.identity import create_log_binding
 from egressgate.transport.config import load_config
-from egressgate.transport.runner import run_node
 
 
 def serve_gate(config_path: Path, get_time_seconds: Callable[[], float] = time.time) -> None:

@@ -5,6 +5,10 @@ from collections.abc import Mapping
 
 import msgspec
 
+from egressgate.api import gate
+from egressgate.api.log import CHANGE_ROSTER, Empty
+from egressgate.api.shard import Proposal
+from egressgate.api.stop import GET_STOP, STOP, StopReply
 from egressgate.errors import InputError
 from egressgate.gate import recovery
 from egressgate.gate.access import check_client_certificate, get_roster_view
@@ -23,14 +27,11 @@ from egressgate.gate.release import run_release
 from egressgate.gate.sequencer import AddNoise, Sequencer
 from egressgate.gate.stop import STOP_FEATURE, get_stop, read_stop_state, stop_releases
 from egressgate.ledger.site_ledger import SiteLedger
+from egressgate.node.environment import Environment
 from egressgate.privacy import noise
 from egressgate.signedlog.features import FeatureNegotiator
 from egressgate.signedlog.replica import ReplicaSettings, load_settings
-from egressgate.transport.environment import Environment, PeerNetwork, Request, Response
-from egressgate.transport.messages import gate
-from egressgate.transport.messages.log import CHANGE_ROSTER, Empty
-from egressgate.transport.messages.shard import Proposal
-from egressgate.transport.messages.stop import GET_STOP, STOP, StopReply
+from egressgate.transport.interfaces import PeerNetwork, Request, Response
 from egressgate.transport.rpc import Router, parse_overdue_member
 
 

@@ -14,6 +14,13 @@ from collections.abc import Iterator
 
 import msgspec
 
+from egressgate.api.stop import (
+    MAX_LISTED_RELEASE_COUNT,
+    Stop,
+    StopReply,
+    StopState,
+    UndeliveredRelease,
+)
 from egressgate.errors import ConflictError, RefusedError
 from egressgate.gate.periods import GateLog
 from egressgate.ledger.commands import Command
@@ -23,13 +30,6 @@ from egressgate.ledger.statement import parse_statement
 from egressgate.signedlog.features import FeatureNegotiator
 from egressgate.signedlog.log import refuse_invalid_entry
 from egressgate.signedlog.records import STOP_SETTING, StoreSetting
-from egressgate.transport.messages.stop import (
-    MAX_LISTED_RELEASE_COUNT,
-    Stop,
-    StopReply,
-    StopState,
-    UndeliveredRelease,
-)
 
 STOP_FEATURE = "stop"
 STOP_REFUSAL = "paused: the owner stopped releases"

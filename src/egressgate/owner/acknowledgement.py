@@ -1,5 +1,6 @@
 """Verification that a log acknowledged one of its owner's statements."""
 
+from egressgate.api.log import Acknowledgement
 from egressgate.errors import VerificationError
 from egressgate.ledger.chain import verify_chain
 from egressgate.ledger.entries import CommandEntry
@@ -8,7 +9,6 @@ from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.owner.archive import Archive
 from egressgate.tlog.merkle import hash_leaf, verify_inclusion
 from egressgate.tlog.note import parse_note
-from egressgate.transport.messages.log import Acknowledgement
 
 
 def verify_acknowledgement(acknowledgement: Acknowledgement, archive: Archive, statement_note: str) -> None:

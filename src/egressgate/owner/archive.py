@@ -10,12 +10,12 @@ from typing import Literal
 
 import msgspec
 
+from egressgate.api.log import Acknowledgement
 from egressgate.ledger.chain import RosterChain, RosterNotes, TrustAnchor, verify_chain
 from egressgate.ledger.commands import Command
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.ledger.statement import parse_statement
 from egressgate.owner.files import read_json_file, write_json_file
-from egressgate.transport.messages.log import Acknowledgement
 
 _STOP_FILE_NAME = "stop.json"
 

@@ -2,12 +2,12 @@
 
 from collections.abc import Sequence
 
+from egressgate.api.log import Bootstrap
 from egressgate.ledger.chain import RosterNotes, verify_chain
 from egressgate.ledger.commands import Action, Command
 from egressgate.ledger.roster import Roster
 from egressgate.owner.archive import Archive, CommandCopy
 from egressgate.owner.signer import Signer
-from egressgate.transport.messages.log import Bootstrap
 
 
 def sign_bootstrap(

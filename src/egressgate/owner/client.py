@@ -10,6 +10,9 @@ from typing import Any, Self, TypeVar
 
 import msgspec
 
+from egressgate.api.log import Acknowledgement
+from egressgate.api.replica_serials import refuse_replaced_replicas
+from egressgate.api.stop import StopReply
 from egressgate.errors import EgressGateError, InputError, NotFoundError, RefusedError, UnavailableError
 from egressgate.ledger.chain import Trust
 from egressgate.ledger.commands import Close, SetLifetimeCap, Withdraw
@@ -38,9 +41,6 @@ from egressgate.owner.stop import (
 from egressgate.privacy.plan import Plan
 from egressgate.transport.config import TlsConfig, load_config
 from egressgate.transport.http_client import create_internal_client
-from egressgate.transport.messages.log import Acknowledgement
-from egressgate.transport.messages.stop import StopReply
-from egressgate.transport.replica_serials import refuse_replaced_replicas
 from egressgate.transport.rpc import GroupClient
 from egressgate.transport.site_config import read_time_seconds
 

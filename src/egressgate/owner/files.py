@@ -10,7 +10,7 @@ from typing import TypeVar
 import msgspec
 
 from egressgate.errors import InputError, UnavailableError, UpgradeNeededError
-from egressgate.transport.files import write_file
+from egressgate.storage.files import write_file
 
 Value = TypeVar("Value")
 

@@ -4,6 +4,7 @@ from collections.abc import Awaitable, Callable, Sequence
 
 from msgspec.structs import replace
 
+from egressgate.api.log import Acknowledgement
 from egressgate.errors import RefusedError, VerificationError
 from egressgate.ledger.canonical import MAX_COUNT
 from egressgate.ledger.chain import RosterChain
@@ -13,7 +14,6 @@ from egressgate.ledger.site_ledger import LOG_FORMAT, SiteLedger
 from egressgate.owner.session import LogSession, fetch_current_ledger, submit_action
 from egressgate.owner.stop import fetch_command_base
 from egressgate.privacy.accounting import compute_rho_cap
-from egressgate.transport.messages.log import Acknowledgement
 
 # Raises unless the shard that the chain names can read LOG_FORMAT.
 VerifyShard = Callable[[RosterChain], Awaitable[None]]

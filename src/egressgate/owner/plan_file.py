@@ -4,7 +4,7 @@ from pathlib import Path
 
 from egressgate.errors import InputError
 from egressgate.privacy.plan import DEFAULT_MAX_QUERY_COUNT, MAX_PLAN_SIZE_BYTES, Plan, parse_plan_toml
-from egressgate.transport.files import read_bounded_file
+from egressgate.storage.files import read_bounded_file
 
 
 def read_plan_file(path: Path, max_query_count: int = DEFAULT_MAX_QUERY_COUNT) -> Plan:

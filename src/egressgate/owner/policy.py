@@ -6,14 +6,14 @@ from typing import Any
 
 import msgspec
 
+from egressgate.api.gate import PolicyReply
+from egressgate.api.stop import Stop
 from egressgate.errors import InputError
 from egressgate.ledger.canonical import MAX_COUNT, compute_digest
 from egressgate.ledger.commands import ApprovePlan, SetBudget, SetLifetimeCap
 from egressgate.ledger.period import SECONDS_PER_DAY, compute_period_bounds
 from egressgate.privacy.accounting import compute_rho_cap
 from egressgate.privacy.plan import Plan, decode_plan, encode_plan
-from egressgate.transport.messages.gate import PolicyReply
-from egressgate.transport.messages.stop import Stop
 
 DEFAULT_BUDGET = SetBudget(epsilon="8", delta="1e-6")
 

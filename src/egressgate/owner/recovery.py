@@ -6,6 +6,8 @@ from collections.abc import Sequence
 
 import msgspec
 
+from egressgate.api import gate
+from egressgate.api.log import Empty
 from egressgate.ledger import commands
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.commands import Action, SetBudget
@@ -20,8 +22,6 @@ from egressgate.owner.policy import build_approval, summarize_policy
 from egressgate.owner.session import LogSession, fetch_policy, submit_action
 from egressgate.privacy.plan import decode_plan
 from egressgate.tlog.keys import parse_verifier_key
-from egressgate.transport.messages import gate
-from egressgate.transport.messages.log import Empty
 
 PERIOD_POLL_INTERVAL_SECONDS = 0.05
 

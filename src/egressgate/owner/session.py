@@ -6,6 +6,8 @@ from dataclasses import dataclass
 
 import msgspec
 
+from egressgate.api import gate
+from egressgate.api.log import CHANGE_ROSTER, Acknowledgement, Empty, RosterChange
 from egressgate.errors import (
     ConflictError,
     RefusedError,
@@ -20,8 +22,6 @@ from egressgate.owner.acknowledgement import verify_acknowledgement
 from egressgate.owner.archive import Archive, CommandCopy
 from egressgate.owner.signer import Signer
 from egressgate.privacy.plan import Plan, decode_plan
-from egressgate.transport.messages import gate
-from egressgate.transport.messages.log import CHANGE_ROSTER, Acknowledgement, Empty, RosterChange
 from egressgate.transport.rpc import Endpoint, GroupClient, Message, Reply
 
 

@@ -11,10 +11,10 @@ from egressgate.ledger.commands import Command
 from egressgate.ledger.roster import Roster
 from egressgate.ledger.statement import Statement, parse_statement, parse_statement_text
 from egressgate.owner.files import read_text_file
+from egressgate.storage.files import write_file
 from egressgate.tlog.keys import KeyType, SigningKey, generate_signing_key
 from egressgate.tlog.note import Note, parse_signature_lines, sign_text
 from egressgate.transport.config import load_signing_key
-from egressgate.transport.files import write_file
 
 SIGNATURE_SUFFIX = ".sig"
 UNSIGNED_DIRECTORY_NAME = "unsigned"

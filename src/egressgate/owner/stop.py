@@ -4,6 +4,8 @@ import contextlib
 
 import msgspec
 
+from egressgate.api.log import Acknowledgement, Empty
+from egressgate.api.stop import GET_STOP, STOP, Stop, StopReply
 from egressgate.errors import (
     ConflictError,
     NotFoundError,
@@ -20,8 +22,6 @@ from egressgate.owner.session import (
     submit_action,
     submit_note,
 )
-from egressgate.transport.messages.log import Acknowledgement, Empty
-from egressgate.transport.messages.stop import GET_STOP, STOP, Stop, StopReply
 
 # After each attempt of this length to log the pause, the gate is asked whether it reaches its witnesses.
 PAUSE_ATTEMPT_TIMEOUT_SECONDS = 3.0

@@ -8,6 +8,9 @@ from urllib.parse import urlsplit
 
 import msgspec
 
+from egressgate.api import gate
+from egressgate.api.log import Bootstrap, Empty
+from egressgate.api.replica_serials import refuse_replaced_replicas
 from egressgate.audit.config import AuditorConfig
 from egressgate.errors import EgressGateError
 from egressgate.gate.config import GateConfig
@@ -20,12 +23,9 @@ from egressgate.provision.probes import PROBE_TIMEOUT_SECONDS, Check
 from egressgate.provision.site import AUDITOR_CONFIG_FILE_NAME, RELEASER_CONFIG_FILE_NAME, load_site_record
 from egressgate.releaser.config import ReleaserConfig
 from egressgate.transport.config import NodeConfig, OutboundConfig, TlsConfig, load_config, parse_address
-from egressgate.transport.environment import HttpClient
 from egressgate.transport.http_client import create_internal_client
-from egressgate.transport.messages import gate
-from egressgate.transport.messages.log import Bootstrap, Empty
+from egressgate.transport.interfaces import HttpClient
 from egressgate.transport.redaction import redact_url
-from egressgate.transport.replica_serials import refuse_replaced_replicas
 from egressgate.transport.rpc import call_endpoint
 from egressgate.transport.site_config import SiteClientConfig
 from egressgate.witness.config import WitnessConfig

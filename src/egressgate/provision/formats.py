@@ -9,6 +9,8 @@ import random
 from http import HTTPStatus
 from pathlib import Path
 
+from egressgate.api.log import Empty
+from egressgate.api.shard import READ_LOG_FORMAT
 from egressgate.errors import RefusedError, UnavailableError
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.site_ledger import LOG_FORMAT
@@ -16,10 +18,8 @@ from egressgate.owner.lifetime import VerifyShard
 from egressgate.provision.owner_audit import load_auditor_config, run_owner_audit
 from egressgate.tlog.keys import parse_verifier_key
 from egressgate.transport.config import load_signing_key
-from egressgate.transport.environment import HttpClient, Request, Response
 from egressgate.transport.http_client import create_outbound_client
-from egressgate.transport.messages.log import Empty
-from egressgate.transport.messages.shard import READ_LOG_FORMAT
+from egressgate.transport.interfaces import HttpClient, Request, Response
 from egressgate.transport.rpc import call_endpoint
 from egressgate.transport.signed import Credentials
 

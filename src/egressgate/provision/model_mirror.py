@@ -7,6 +7,9 @@ from msgspec.structs import replace
 
 from egressgate.aggregator.config import OperatorConfig
 from egressgate.aggregator.session import DEFAULT_TIMEOUT_SECONDS, Session, run_operation
+from egressgate.api import vendor
+from egressgate.api.log import Empty
+from egressgate.api.model_log import READ_MODEL_HEAD, ModelHeadRequest
 from egressgate.errors import InputError, NotFoundError, UpgradeNeededError
 from egressgate.ledger.chain import RosterChain, verify_chain
 from egressgate.ledger.roster import Mirror
@@ -15,9 +18,6 @@ from egressgate.provision.organisation import Organisation
 from egressgate.provision.roster_changes import RosterEditor
 from egressgate.provision.vendor import VENDOR_FILE_NAME, load_vendor_key, load_vendor_record
 from egressgate.transport.config import load_config
-from egressgate.transport.messages import vendor
-from egressgate.transport.messages.log import Empty
-from egressgate.transport.messages.model_log import READ_MODEL_HEAD, ModelHeadRequest
 from egressgate.transport.rpc import GroupClient, call_endpoint
 
 FEATURES_TIMEOUT_SECONDS = 5.0

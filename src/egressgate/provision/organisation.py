@@ -10,11 +10,13 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from egressgate.aggregator.config import ModelLogConfig
+from egressgate.api.log import Bootstrap
+from egressgate.api.replica_serials import ReplicaSerials, get_serials_file
 from egressgate.errors import InputError
 from egressgate.gate.config import GateConfig
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.roster import Replica, Roster, Witness
+from egressgate.modellog.config import ModelLogConfig
 from egressgate.owner.files import MAX_INPUT_FILE_BYTES, write_json_file
 from egressgate.owner.signer import Signer, create_key_file
 from egressgate.provision.layout import (
@@ -24,13 +26,11 @@ from egressgate.provision.layout import (
     SiteLayout,
     VendorLayout,
 )
+from egressgate.storage.files import create_directory, read_bounded_file, write_file
 from egressgate.tlog.keys import KeyType
 from egressgate.transport import certificates
 from egressgate.transport.config import OutboundConfig, TlsConfig, load_signing_key, write_config
-from egressgate.transport.environment import PeerIdentity
-from egressgate.transport.files import create_directory, read_bounded_file, write_file
-from egressgate.transport.messages.log import Bootstrap
-from egressgate.transport.replica_serials import ReplicaSerials, get_serials_file
+from egressgate.transport.interfaces import PeerIdentity
 from egressgate.witness.config import WitnessConfig
 
 BOOTSTRAP_FILE_NAME = "bootstrap.json"

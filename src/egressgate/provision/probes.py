@@ -14,11 +14,12 @@ import msgspec
 
 from egressgate.errors import EgressGateError, NotFoundError
 from egressgate.ledger.roster import CLOCK_TOLERANCE_SECONDS
-from egressgate.transport import certificates, disk
+from egressgate.node import disk
+from egressgate.transport import certificates
 from egressgate.transport.config import NodeConfig, OutboundConfig, TlsConfig, parse_address
-from egressgate.transport.environment import HttpClient, Request, Response
 from egressgate.transport.error_body import decode_error
 from egressgate.transport.http_client import create_outbound_client
+from egressgate.transport.interfaces import HttpClient, Request, Response
 from egressgate.transport.tls import create_client_context
 
 PROBE_TIMEOUT_SECONDS = 5.0

@@ -3,8 +3,8 @@
 from pathlib import Path
 
 from egressgate.provision.organisation import OUTBOUND_CA_FILE_NAME, Organisation
+from egressgate.storage.files import read_bounded_file, write_file
 from egressgate.transport import certificates
-from egressgate.transport.files import read_bounded_file, write_file
 
 
 def renew_certificates(organisation: Organisation) -> list[Path]:

@@ -16,6 +16,10 @@ import msgspec
 from msgspec.structs import replace
 
 from egressgate.aggregator.config import OperatorConfig
+from egressgate.api.gate import GET_ROSTER
+from egressgate.api.log import Empty
+from egressgate.api.model_log import READ_MODEL_HEAD, ModelHeadRequest
+from egressgate.api.vouching import VOTE_LIFETIME_SECONDS
 from egressgate.errors import (
     ConflictError,
     InputError,
@@ -34,6 +38,7 @@ from egressgate.ledger.revocation import (
     list_auditor_keys,
 )
 from egressgate.ledger.roster import Roster, TreeHead, Witness
+from egressgate.node.disk import lock_directory
 from egressgate.owner.archive import Archive
 from egressgate.owner.client import DEFAULT_TIMEOUT_SECONDS, LogClient, Owner
 from egressgate.owner.files import read_json_file, write_json_file
@@ -44,17 +49,12 @@ from egressgate.provision.layout import DATA_DIRECTORY_NAME, NodeLayout
 from egressgate.provision.organisation import Organisation, compute_witness_threshold, ensure_key_file
 from egressgate.provision.site import AUDITOR_KEY_PATH, load_site_record
 from egressgate.provision.vendor import VENDOR_FILE_NAME, load_vendor_record
+from egressgate.storage.files import write_file
 from egressgate.tlog.checkpoint import parse_checkpoint
 from egressgate.tlog.keys import parse_verifier_key
 from egressgate.tlog.note import parse_note
 from egressgate.transport.config import load_config, load_signing_key
-from egressgate.transport.disk import lock_directory
-from egressgate.transport.files import write_file
-from egressgate.transport.messages.gate import GET_ROSTER
-from egressgate.transport.messages.log import Empty
-from egressgate.transport.messages.model_log import READ_MODEL_HEAD, ModelHeadRequest
 from egressgate.transport.rpc import call_endpoint
-from egressgate.transport.vouching import VOTE_LIFETIME_SECONDS
 
 # A group that lacks a quorum may need its replacement replica to regain one, so a change does not wait longer
 # than this for the log's chain before it falls back on the owner's copy.

@@ -8,8 +8,9 @@ from typing import Literal
 
 import msgspec
 
-from egressgate.aggregator.config import OperatorConfig, ShardConfig
+from egressgate.aggregator.config import OperatorConfig
 from egressgate.aggregator.registry import get_enrolment_path, load_enrolments
+from egressgate.api.log import Bootstrap
 from egressgate.errors import ConflictError, InputError, NotFoundError
 from egressgate.ledger.chain import TrustAnchor
 from egressgate.ledger.roster import Enrolment, Mirror, Witness
@@ -20,10 +21,10 @@ from egressgate.owner.signer import create_key_file, write_key_file
 from egressgate.provision.enrolment import EnrolmentRequest, EnrolmentResponse
 from egressgate.provision.layout import MODEL_LOG_NAME, Address, VendorLayout
 from egressgate.provision.organisation import Organisation, build_first_roster
+from egressgate.shard.config import ShardConfig
+from egressgate.storage.files import read_bounded_text, write_file
 from egressgate.tlog.keys import KeyType, SigningKey, generate_signing_key
 from egressgate.transport.config import load_config, load_signing_key, write_config
-from egressgate.transport.files import read_bounded_text, write_file
-from egressgate.transport.messages.log import Bootstrap
 
 VENDOR_FILE_NAME = "vendor.json"
 OPERATOR_CONFIG_FILE_NAME = "operator.toml"

@@ -4,12 +4,12 @@ from pathlib import Path
 
 import msgspec
 
+from egressgate.api.log import Acknowledgement
 from egressgate.audit.report import ReleaseRow
 from egressgate.errors import EgressGateError
 from egressgate.ledger.chain import verify_chain
 from egressgate.ledger.commands import Withdraw
 from egressgate.provision.owner_audit import run_owner_audit
-from egressgate.transport.messages.log import Acknowledgement
 
 
 class WithdrawalEffect(msgspec.Struct, frozen=True, kw_only=True):

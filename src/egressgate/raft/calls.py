@@ -5,9 +5,9 @@ import logging
 from collections.abc import Awaitable, Callable
 
 from egressgate.errors import EgressGateError, InputError, UnavailableError
-from egressgate.raft.entries import HEADER_SIZE_BYTES, MAX_DATA_SIZE_BYTES
 from egressgate.raft.messages import CallKind, CallReply, CallRequest, CommitNotice, encode_frame
-from egressgate.transport.environment import PeerNetwork
+from egressgate.storage.entries import HEADER_SIZE_BYTES, MAX_DATA_SIZE_BYTES
+from egressgate.transport.interfaces import PeerNetwork
 
 CallHandler = Callable[[int, bytes], Awaitable[bytes]]
 MAX_CALL_COUNT = 1024  # In each direction.

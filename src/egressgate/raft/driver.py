@@ -6,11 +6,9 @@ from collections.abc import Callable
 from typing import TypeVarTuple
 
 from egressgate.errors import FormatError, UnavailableError, UpgradeNeededError
+from egressgate.node.environment import Environment
 from egressgate.raft.calls import CallChannel
 from egressgate.raft.core import RaftCore
-from egressgate.raft.derived_state import CORRUPTION_ERRORS, DerivedState
-from egressgate.raft.entries import DamagedEntryError
-from egressgate.raft.log_window import LogWindow
 from egressgate.raft.messages import (
     MAX_NUMBER,
     AppendRequest,
@@ -24,7 +22,10 @@ from egressgate.raft.replica import Replica, Write
 from egressgate.raft.requests import PendingRequests
 from egressgate.raft.storage import RaftStorage
 from egressgate.raft.timing import RaftTiming
-from egressgate.transport.environment import Environment, PeerNetwork
+from egressgate.storage.derived_state import CORRUPTION_ERRORS, DerivedState
+from egressgate.storage.entries import DamagedEntryError
+from egressgate.storage.log_window import LogWindow
+from egressgate.transport.interfaces import PeerNetwork
 
 # Event loops round timers to a millisecond, in either direction.
 TIMER_RESOLUTION_SECONDS = 0.002

@@ -1,9 +1,9 @@
 """Following one leader: log matching, acknowledgements and the commit index."""
 
 from egressgate.errors import FormatError, VerificationError
-from egressgate.raft.entries import Entry, decode_entry
 from egressgate.raft.messages import AppendReply, AppendRequest
 from egressgate.raft.replica import Replica
+from egressgate.storage.entries import Entry, decode_entry
 
 
 class Followership:

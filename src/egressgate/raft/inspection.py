@@ -4,9 +4,9 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from egressgate.errors import FormatError
-from egressgate.raft.entries import HEADER_SIZE_BYTES, EntryKind, decode_entry, parse_encoded_size_bytes
 from egressgate.raft.storage import ENTRY_FILE_NAME, INDEX_FILE_NAME
-from egressgate.transport.group_identity import IDENTITY_FILE_NAME
+from egressgate.storage.entries import HEADER_SIZE_BYTES, EntryKind, decode_entry, parse_encoded_size_bytes
+from egressgate.storage.group_identity import IDENTITY_FILE_NAME
 
 
 def iterate_stored_records(directory: Path) -> Iterator[bytes]:

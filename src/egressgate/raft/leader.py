@@ -4,7 +4,6 @@ import struct
 from collections import deque
 from dataclasses import dataclass, field
 
-from egressgate.raft.entries import MAX_BATCH_SIZE_BYTES, EntryKind, create_entry
 from egressgate.raft.messages import (
     NO_INCARNATION,
     AppendReply,
@@ -16,6 +15,7 @@ from egressgate.raft.messages import (
 from egressgate.raft.quorum import QuorumLevel, find_quorum_level
 from egressgate.raft.replica import Replica
 from egressgate.raft.timing import RaftTiming
+from egressgate.storage.entries import MAX_BATCH_SIZE_BYTES, EntryKind, create_entry
 
 # Unacknowledged data per follower. This also bounds the follower's memory while it catches up.
 MAX_IN_FLIGHT_SIZE_BYTES = 4 << 20

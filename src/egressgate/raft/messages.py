@@ -6,7 +6,7 @@ from typing import Annotated
 import msgspec
 
 from egressgate.errors import FormatError, UpgradeNeededError
-from egressgate.raft.entries import HEADER_SIZE_BYTES, MAX_BATCH_ENTRY_COUNT, MAX_DATA_SIZE_BYTES
+from egressgate.storage.entries import HEADER_SIZE_BYTES, MAX_BATCH_ENTRY_COUNT, MAX_DATA_SIZE_BYTES
 
 FRAME_VERSION = 1
 MAX_NUMBER = 2**62

@@ -5,16 +5,17 @@ import contextlib
 from collections.abc import Awaitable, Callable
 
 from egressgate.errors import CorruptStateError, NotLeaderError, UnavailableError
+from egressgate.node.environment import Environment
 from egressgate.raft.calls import CallChannel, CallHandler
-from egressgate.raft.derived_state import DerivedState, StateMachine
 from egressgate.raft.driver import RaftDriver
-from egressgate.raft.entries import DamagedEntryError, EntryKind
 from egressgate.raft.leader import Leadership
 from egressgate.raft.messages import MAX_NUMBER, CallKind, CommitNotice
 from egressgate.raft.requests import PendingRequests
 from egressgate.raft.storage import RaftStorage
 from egressgate.raft.timing import RaftTiming
-from egressgate.transport.environment import Environment, PeerNetwork
+from egressgate.storage.derived_state import DerivedState, StateMachine
+from egressgate.storage.entries import DamagedEntryError, EntryKind
+from egressgate.transport.interfaces import PeerNetwork
 
 __all__ = ["RaftNode", "RaftTiming", "StateMachine"]
 

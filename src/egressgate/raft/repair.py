@@ -8,10 +8,10 @@ import struct
 
 from egressgate.errors import FormatError, UnavailableError
 from egressgate.raft.calls import CallChannel
-from egressgate.raft.entries import DamagedEntryError, LogPosition, decode_entry
-from egressgate.raft.log_file import LogFile
 from egressgate.raft.messages import CallKind
 from egressgate.raft.replica import Replica
+from egressgate.storage.entries import DamagedEntryError, LogPosition, decode_entry
+from egressgate.storage.log_file import LogFile
 
 REPAIR_TIMEOUT_SECONDS = 5.0
 _REQUEST = struct.Struct(">Q32s")

@@ -5,9 +5,9 @@ from typing import NamedTuple
 
 import msgspec
 
-from egressgate.raft.entries import Entry
-from egressgate.raft.log_window import LogWindow
 from egressgate.raft.messages import NO_INCARNATION, Message
+from egressgate.storage.entries import Entry
+from egressgate.storage.log_window import LogWindow
 
 NO_MEMBER = -1
 

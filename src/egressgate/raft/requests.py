@@ -6,8 +6,8 @@ from collections.abc import Callable
 
 from egressgate.errors import InputError, NotLeaderError, UnavailableError
 from egressgate.raft.core import RaftCore
-from egressgate.raft.entries import MAX_DATA_SIZE_BYTES, EntryKind
 from egressgate.raft.leader import Leadership
+from egressgate.storage.entries import MAX_DATA_SIZE_BYTES, EntryKind
 
 MAX_PROPOSAL_COUNT = 8192
 MAX_PROPOSAL_SIZE_BYTES = 256 << 20

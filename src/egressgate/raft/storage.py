@@ -10,12 +10,12 @@ import msgspec
 from msgspec.structs import astuple
 
 from egressgate.errors import CorruptStateError, UpgradeNeededError
-from egressgate.raft.entries import DamagedEntryError
-from egressgate.raft.log_file import LogFile
 from egressgate.raft.replica import Vote, Write
-from egressgate.raft.sealed import seal, unseal
 from egressgate.raft.vote_file import STORAGE_VERSION, VoteFile
-from egressgate.transport.environment import Disk
+from egressgate.storage.entries import DamagedEntryError
+from egressgate.storage.interfaces import Disk
+from egressgate.storage.log_file import LogFile
+from egressgate.storage.sealed import seal, unseal
 
 VOTE_FILE_NAME = "raft.vote"
 ENTRY_FILE_NAME = "raft.log"

@@ -9,10 +9,10 @@ import struct
 from typing import NamedTuple
 
 from egressgate.errors import CorruptStateError, UpgradeNeededError
-from egressgate.raft.entries import DIGEST_SIZE_BYTES
 from egressgate.raft.replica import Vote
-from egressgate.raft.sealed import CHECKSUM_SIZE_BYTES, seal, unseal
-from egressgate.transport.environment import File
+from egressgate.storage.entries import DIGEST_SIZE_BYTES
+from egressgate.storage.interfaces import File
+from egressgate.storage.sealed import CHECKSUM_SIZE_BYTES, seal, unseal
 
 STORAGE_VERSION = 1
 SLOT_SIZE_BYTES = 4096

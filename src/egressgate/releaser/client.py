@@ -11,6 +11,10 @@ from typing import Literal, Self
 
 import msgspec
 
+from egressgate.api.gate import GET_PLAN, GET_POLICY, GET_ROSTER, RELEASE, ReleaseRequest
+from egressgate.api.log import Empty, RosterView
+from egressgate.api.replica_serials import ReplicaSerials, get_serials_file
+from egressgate.api.vouching import VouchedGroupClient
 from egressgate.errors import (
     ConflictError,
     InputError,
@@ -32,15 +36,11 @@ from egressgate.releaser.reports import DryRunReport, Release, ReleaseReport
 from egressgate.releaser.totals import compute_totals_in_thread
 from egressgate.releaser.verification import verify_reply
 from egressgate.transport.config import load_config
-from egressgate.transport.environment import HttpClient
 from egressgate.transport.http_client import create_internal_client
-from egressgate.transport.messages.gate import GET_PLAN, GET_POLICY, GET_ROSTER, RELEASE, ReleaseRequest
-from egressgate.transport.messages.log import Empty, RosterView
-from egressgate.transport.replica_serials import ReplicaSerials, get_serials_file
+from egressgate.transport.interfaces import HttpClient
 from egressgate.transport.retry_schedule import FIRST_ATTEMPT_TIMEOUT_SECONDS
 from egressgate.transport.rpc import call_endpoint
 from egressgate.transport.site_config import read_time_seconds
-from egressgate.transport.vouching import VouchedGroupClient
 
 DEFAULT_TIMEOUT_SECONDS = 60.0
 _MAX_PLAN_ATTEMPT_COUNT = 3

@@ -2,8 +2,8 @@
 
 import sys
 
-from egressgate.transport.core_dumps import disable_core_dumps
-from egressgate.transport.imports import import_frozen_module
+from egressgate.node.core_dumps import disable_core_dumps
+from egressgate.node.imports import import_frozen_module
 
 
 def prepare_process() -> None:

@@ -9,9 +9,9 @@ from typing import Literal, get_args
 from prometheus_client.core import CounterMetricFamily, Metric
 from prometheus_client.registry import Collector
 
+from egressgate.node.monitoring import METRIC_PREFIX
 from egressgate.releaser.causes import Cause
 from egressgate.releaser.results import Diagnostics, RowStatus
-from egressgate.transport.monitoring import METRIC_PREFIX
 
 # Why a due day is not released: it cannot be read, the budget or the policy forbids it, or it has no marker.
 DayState = Literal["held_back", "waiting", "incomplete"]

@@ -8,14 +8,14 @@ from functools import partial
 from pathlib import Path
 
 from egressgate.errors import InputError
+from egressgate.node.logs import configure_logging
+from egressgate.node.monitoring import create_monitoring_router
 from egressgate.releaser.client import ReleaseClient
 from egressgate.releaser.config import ReleaserConfig, ScheduleConfig
 from egressgate.releaser.scheduler import Scheduler
 from egressgate.transport.certificates import load_certificates
 from egressgate.transport.config import load_config
 from egressgate.transport.http_server import serve_http
-from egressgate.transport.logs import configure_logging
-from egressgate.transport.monitoring import create_monitoring_router
 from egressgate.transport.site_config import read_time_seconds
 
 logger = logging.getLogger(__name__)

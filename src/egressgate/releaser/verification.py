@@ -1,5 +1,6 @@
 """Verifies the gate's reply, so that a status of logged or delivered rests on proofs and not on its word."""
 
+from egressgate.api.gate import ReleaseOutcome, ReleaseReply, ReleaseRequest
 from egressgate.errors import VerificationError
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.chain import RosterChain, TrustAnchor, verify_chain
@@ -14,7 +15,6 @@ from egressgate.releaser.reports import Release
 from egressgate.tlog.checkpoint import Checkpoint
 from egressgate.tlog.merkle import hash_leaf, verify_inclusion
 from egressgate.tlog.note import parse_note
-from egressgate.transport.messages.gate import ReleaseOutcome, ReleaseReply, ReleaseRequest
 
 
 def verify_reply(

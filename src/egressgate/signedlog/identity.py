@@ -14,7 +14,7 @@ from egressgate.raft.inspection import discard_anonymous_log, iterate_stored_rec
 from egressgate.signedlog.config import SignedLogConfig
 from egressgate.signedlog.records import AppendLeaves, StoreCheckpoint, decode_record
 from egressgate.signedlog.replica import load_settings
-from egressgate.transport.group_identity import GroupBinding, GroupIdentity
+from egressgate.storage.group_identity import GroupBinding, GroupIdentity
 
 
 def create_log_binding(role: str, config: SignedLogConfig) -> GroupBinding:

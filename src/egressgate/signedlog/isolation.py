@@ -1,7 +1,7 @@
 """Gives up leadership when this replica cannot reach the outside, because another replica may be able to."""
 
+from egressgate.node.waiting import ChangeSignal
 from egressgate.raft.node import RaftNode
-from egressgate.signedlog.waiting import ChangeSignal
 
 MIN_TRANSFER_DELAY_SECONDS = 5.0
 MAX_TRANSFER_DELAY_SECONDS = 600.0

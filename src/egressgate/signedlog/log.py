@@ -5,6 +5,7 @@ import contextlib
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterator, Sequence
 from typing import Any, Generic
 
+from egressgate.api.log import Acknowledgement
 from egressgate.errors import (
     AuthorizationError,
     ConflictError,
@@ -18,14 +19,14 @@ from egressgate.errors import (
 from egressgate.ledger.log_state import RosterEntry, build_genesis_leaf
 from egressgate.ledger.roster import Roster, TreeHead
 from egressgate.ledger.statement import parse_statement
+from egressgate.node.environment import Environment
 from egressgate.signedlog.draft import Draft, State
 from egressgate.signedlog.mirror_check import MirrorCheck
 from egressgate.signedlog.publisher import Publisher
 from egressgate.signedlog.replica import Replica, ReplicaSettings
 from egressgate.signedlog.rollback_check import describe_recovery
 from egressgate.tlog.merkle import build_inclusion_proof
-from egressgate.transport.environment import Environment, PeerNetwork
-from egressgate.transport.messages.log import Acknowledgement
+from egressgate.transport.interfaces import PeerNetwork
 
 Duty = Callable[[], Coroutine[Any, Any, None]]
 

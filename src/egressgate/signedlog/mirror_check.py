@@ -6,6 +6,7 @@ The mirror holds all that has left. A log that goes on from an older state would
 import contextlib
 from typing import Any
 
+from egressgate.api.shard import MirrorHead
 from egressgate.errors import ConflictError, UnavailableError, VerificationError
 from egressgate.ledger.chain import RosterChain, verify_chain
 from egressgate.ledger.log_state import GenesisEntry, Leaf, LogState, RosterEntry
@@ -16,7 +17,6 @@ from egressgate.signedlog.store import LogStore
 from egressgate.tlog.checkpoint import Checkpoint
 from egressgate.tlog.merkle import compute_root
 from egressgate.tlog.note import parse_note
-from egressgate.transport.messages.shard import MirrorHead
 
 _MAX_SEARCHED_PAGE_COUNT = 4096
 

@@ -10,22 +10,23 @@ import hashlib
 from collections.abc import Callable, Iterator
 from typing import Any, TypeVar
 
+from egressgate.api import shard, witness
+from egressgate.api.gate import SendRecord
 from egressgate.errors import AuthorizationError, UnavailableError, VerificationError
 from egressgate.ledger.chain import RosterChain, verify_chain
 from egressgate.ledger.log_state import Leaf, verify_payload_digest
 from egressgate.ledger.roster import Mirror, Witness
-from egressgate.signedlog.journal import SendJournal
+from egressgate.node.environment import Environment
 from egressgate.signedlog.keyring import Keyring
 from egressgate.signedlog.records import StoreCheckpoint
-from egressgate.signedlog.tables import ReportDamage
+from egressgate.signedlog.send_journal import SendJournal
+from egressgate.storage.tables import ReportDamage
 from egressgate.tlog.checkpoint import Checkpoint
 from egressgate.tlog.keys import parse_verifier_key
 from egressgate.tlog.merkle import Frontier, hash_leaf
 from egressgate.tlog.note import Note, parse_note
 from egressgate.tlog.witness_protocol import AddCheckpoint
-from egressgate.transport.environment import Environment, Request, Response
-from egressgate.transport.messages import shard, witness
-from egressgate.transport.messages.gate import SendRecord
+from egressgate.transport.interfaces import Request, Response
 from egressgate.transport.rpc import Endpoint, GroupClient, Reply, call_endpoint
 from egressgate.transport.signed import Credentials
 

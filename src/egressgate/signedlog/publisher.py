@@ -8,12 +8,12 @@ from typing import Generic
 from egressgate.errors import NotLeaderError, UnavailableError
 from egressgate.ledger.log_state import HandoverEntry, LogState
 from egressgate.ledger.roster import CLOCK_TOLERANCE_SECONDS
+from egressgate.node.waiting import Spawn
 from egressgate.signedlog.draft import Draft, State
 from egressgate.signedlog.log_clock import LogClock
 from egressgate.signedlog.records import StoreCheckpoint
 from egressgate.signedlog.replica import Replica
 from egressgate.signedlog.rollback_check import Report, Rollback, collect_reports, find_rollback
-from egressgate.signedlog.waiting import Spawn
 from egressgate.signedlog.witness_signing import WitnessClient
 
 logger = logging.getLogger(__name__)

@@ -5,7 +5,7 @@ import random
 from collections.abc import Awaitable, Callable, Hashable, Sequence
 from typing import Generic, TypeVar
 
-from egressgate.signedlog.waiting import RequestSet, Spawn
+from egressgate.node.waiting import RequestSet, Spawn
 
 Peer = TypeVar("Peer", bound=Hashable)
 

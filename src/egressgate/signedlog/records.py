@@ -5,7 +5,7 @@ from collections.abc import Callable
 import msgspec
 
 from egressgate.ledger.log_state import Leaf
-from egressgate.signedlog.replication import create_record_decoder
+from egressgate.storage.records import create_record_decoder
 
 # While this setting has a value, the log rejects the leaves of clients' attempts, which are releases.
 STOP_SETTING = "stop/1"

@@ -3,6 +3,7 @@
 import contextlib
 from typing import Any
 
+from egressgate.api.shard import MirrorPage
 from egressgate.errors import UnavailableError, VerificationError
 from egressgate.ledger.chain import MAX_EPOCH_COUNT, RosterChain
 from egressgate.ledger.log_state import LogState
@@ -12,7 +13,6 @@ from egressgate.signedlog.receipts import commit_receipt
 from egressgate.signedlog.records import StoreCheckpoint
 from egressgate.signedlog.rollback_check import Rollback, find_own_checkpoint
 from egressgate.tlog.note import parse_note
-from egressgate.transport.messages.shard import MirrorPage
 
 
 async def refill_log(log: SignedLog[Any]) -> int:

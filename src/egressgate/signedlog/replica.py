@@ -6,8 +6,12 @@ from typing import Generic
 
 import msgspec
 
+from egressgate.api.log import Bootstrap
 from egressgate.errors import CorruptStateError, InputError, NotLeaderError
+from egressgate.node.environment import Environment
+from egressgate.node.waiting import ChangeSignal
 from egressgate.raft.node import RaftNode, RaftTiming
+from egressgate.raft.proposals import propose_record, schedule_rebuild
 from egressgate.signedlog.config import DEFAULT_RECHECK_INTERVAL_SECONDS, SignedLogConfig
 from egressgate.signedlog.draft import Draft, State
 from egressgate.signedlog.isolation import IsolationMonitor
@@ -15,14 +19,11 @@ from egressgate.signedlog.keyring import Keyring
 from egressgate.signedlog.outbound import Outbound
 from egressgate.signedlog.records import AppendLeaves, Record
 from egressgate.signedlog.replica_signing import ReplicaSigner
-from egressgate.signedlog.replication import propose_record, schedule_rebuild
 from egressgate.signedlog.store import LogStore
-from egressgate.signedlog.waiting import ChangeSignal
+from egressgate.storage.files import MAX_SETTINGS_FILE_SIZE_BYTES, read_bounded_file
 from egressgate.tlog.keys import SigningKey
 from egressgate.transport.config import load_signing_keys
-from egressgate.transport.environment import Environment, PeerNetwork
-from egressgate.transport.files import MAX_SETTINGS_FILE_SIZE_BYTES, read_bounded_file
-from egressgate.transport.messages.log import Bootstrap
+from egressgate.transport.interfaces import PeerNetwork
 
 _MIN_BACKOFF_SECONDS = 0.02
 # The backoff doubles up to 1 s. An outage that lasts for this many failures is long, and gets the maximum.

@@ -8,11 +8,12 @@ import msgspec
 
 from egressgate.errors import UnavailableError, UpgradeNeededError
 from egressgate.ledger.log_state import LogState
+from egressgate.node.environment import Environment
+from egressgate.node.waiting import Spawn
 from egressgate.raft.node import RaftNode
 from egressgate.signedlog.keyring import Keyring
 from egressgate.signedlog.quorum_client import QuorumClient
 from egressgate.signedlog.store import LogStore
-from egressgate.signedlog.waiting import Spawn
 from egressgate.tlog.keys import VerifierKey
 from egressgate.tlog.note import (
     Note,
@@ -23,7 +24,6 @@ from egressgate.tlog.note import (
     sign_text,
     verify_signatures,
 )
-from egressgate.transport.environment import Environment
 
 COSIGN_TIMEOUT_SECONDS = 3.0
 

@@ -14,9 +14,9 @@ from typing import Any
 from egressgate.errors import UnavailableError, VerificationError
 from egressgate.ledger.chain import RosterChain, verify_chain
 from egressgate.ledger.roster import Witness
+from egressgate.node.waiting import RequestSet, Spawn
 from egressgate.signedlog.outbound import Outbound
 from egressgate.signedlog.store import LogStore
-from egressgate.signedlog.waiting import RequestSet, Spawn
 from egressgate.signedlog.witness_signing import list_active_witnesses, read_conflict_size
 from egressgate.tlog.checkpoint import Checkpoint, parse_checkpoint
 from egressgate.tlog.keys import VerifierKey, parse_verifier_key

@@ -8,6 +8,7 @@ from typing import Generic
 import msgspec
 from msgspec.structs import replace
 
+from egressgate.api.log import PAGE_SIZE_BYTES
 from egressgate.errors import CorruptStateError, NotFoundError, VerificationError
 from egressgate.ledger.log_state import Leaf, format_roster_key
 from egressgate.signedlog.draft import Draft, State
@@ -19,11 +20,10 @@ from egressgate.signedlog.records import (
     StoreSetting,
     decode_record,
 )
-from egressgate.signedlog.tables import ReportDamage, Table
+from egressgate.storage.tables import ReportDamage, Table
 from egressgate.tlog.checkpoint import Checkpoint
 from egressgate.tlog.encoding import HASH_SIZE_BYTES
 from egressgate.tlog.merkle import SubtreeReader, compute_root
-from egressgate.transport.messages.log import PAGE_SIZE_BYTES
 
 _CACHED_SUBTREE_COUNT = 512
 _PAGE_ROW_COUNT = 2048

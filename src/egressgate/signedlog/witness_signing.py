@@ -9,15 +9,15 @@ from typing import Any
 from egressgate.errors import UnavailableError
 from egressgate.ledger.log_state import LogState
 from egressgate.ledger.roster import Witness
+from egressgate.node.waiting import RequestSet, Spawn
 from egressgate.signedlog.outbound import Outbound
 from egressgate.signedlog.quorum_client import QuorumClient
 from egressgate.signedlog.store import LogStore
-from egressgate.signedlog.waiting import RequestSet, Spawn
 from egressgate.tlog.keys import parse_verifier_key
 from egressgate.tlog.merkle import build_consistency_proof
 from egressgate.tlog.note import Note, parse_note, parse_signature_lines, select_signatures, verify_signatures
 from egressgate.tlog.witness_protocol import SIZE_CONTENT_TYPE, parse_size_conflict
-from egressgate.transport.environment import Response
+from egressgate.transport.interfaces import Response
 
 # One attempt to learn that the roster is missing, one to learn the size, and one spare for a lost reply.
 _MAX_ATTEMPT_COUNT = 4

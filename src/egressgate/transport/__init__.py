@@ -1,1 +1,1 @@
-"""Identities, TLS, HTTP, frames, wire messages, and the I/O interfaces that nodes run on."""
+"""TLS, certificates, HTTP, peer links, RPC and configuration loading."""

@@ -16,9 +16,9 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from egressgate.errors import AuthorizationError, InputError
+from egressgate.storage.files import read_bounded_file, write_file
 from egressgate.transport.config import TlsConfig
-from egressgate.transport.environment import PeerIdentity
-from egressgate.transport.files import read_bounded_file, write_file
+from egressgate.transport.interfaces import PeerIdentity
 from egressgate.transport.tls import parse_identity
 
 AUTHORITY_VALIDITY_DAYS = 3650

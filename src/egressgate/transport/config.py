@@ -13,8 +13,8 @@ import tomli_w
 
 from egressgate.errors import FormatError, InputError
 from egressgate.privacy.bounded_toml import parse_toml
+from egressgate.storage.files import read_bounded_text, write_file
 from egressgate.tlog.keys import SigningKey, parse_signing_key
-from egressgate.transport.files import read_bounded_text, write_file
 
 ConfigType = TypeVar("ConfigType", bound=msgspec.Struct)
 

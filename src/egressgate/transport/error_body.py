@@ -6,7 +6,7 @@ import traceback
 import msgspec
 
 from egressgate import errors
-from egressgate.transport.environment import Response
+from egressgate.transport.interfaces import Response
 
 JSON_CONTENT_TYPE = "application/json"
 MAX_MESSAGE_CHARACTERS = 2000

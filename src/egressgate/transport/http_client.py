@@ -18,8 +18,8 @@ from httptools import HttpResponseParser
 
 from egressgate.errors import AuthorizationError, EgressGateError, FormatError, InputError, UnavailableError
 from egressgate.transport.config import OutboundConfig, TlsConfig
-from egressgate.transport.environment import CheckServer, Request, Response
 from egressgate.transport.http_message import MessageReader, encode_message
+from egressgate.transport.interfaces import CheckServer, Request, Response
 from egressgate.transport.redaction import redact_url
 from egressgate.transport.sockets import HTTP_KEEPALIVE_INTERVAL_SECONDS, enable_keepalive
 from egressgate.transport.tls import (

@@ -20,9 +20,9 @@ from wsgiref.handlers import format_date_time
 from httptools import HttpRequestParser
 
 from egressgate.errors import EgressGateError, FormatError, UnavailableError
-from egressgate.transport.environment import PeerIdentity, Request, Response
 from egressgate.transport.error_body import encode_error, encode_exception
 from egressgate.transport.http_message import MessageReader, encode_message
+from egressgate.transport.interfaces import PeerIdentity, Request, Response
 from egressgate.transport.rpc import check_request_size
 from egressgate.transport.sockets import HTTP_KEEPALIVE_INTERVAL_SECONDS, create_listener, enable_keepalive
 from egressgate.transport.tls import get_peer_identity

@@ -22,9 +22,9 @@ from egressgate.errors import (
     UnavailableError,
 )
 from egressgate.tlog.keys import SigningKey, VerifierKey
-from egressgate.transport.environment import HttpClient, PreverifyClaims, Request, Response, Worker
 from egressgate.transport.error_body import JSON_CONTENT_TYPE, decode_error, encode_exception
 from egressgate.transport.fair_share import SMALL_BODY_BYTES, FairShare
+from egressgate.transport.interfaces import HttpClient, PreverifyClaims, Request, Response, Worker
 from egressgate.transport.retry_schedule import (
     FIRST_ATTEMPT_TIMEOUT_SECONDS,
     HEDGE_DELAY_SECONDS,

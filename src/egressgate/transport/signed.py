@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from egressgate.errors import AuthorizationError, UnavailableError, UpgradeNeededError, VerificationError
 from egressgate.tlog.keys import SigningKey, VerifierKey, parse_verifier_key
-from egressgate.transport.environment import PreverifyClaims, Request, Response, Worker
+from egressgate.transport.interfaces import PreverifyClaims, Request, Response, Worker
 
 SIGNER_HEADER = "egressgate-signer"
 NONCE_HEADER = "egressgate-nonce"

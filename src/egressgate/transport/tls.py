@@ -8,9 +8,9 @@ from pathlib import Path
 from typing import Any, Self
 
 from egressgate.errors import InputError
+from egressgate.storage.files import MAX_SETTINGS_FILE_SIZE_BYTES
 from egressgate.transport.config import KeyExchangeGroup, OutboundConfig, TlsConfig
-from egressgate.transport.environment import PeerIdentity
-from egressgate.transport.files import MAX_SETTINGS_FILE_SIZE_BYTES
+from egressgate.transport.interfaces import PeerIdentity
 
 HANDSHAKE_TIMEOUT_SECONDS = 10.0
 

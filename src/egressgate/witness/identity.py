@@ -3,9 +3,9 @@
 import functools
 from pathlib import Path
 
+from egressgate.storage.group_identity import GroupBinding, GroupIdentity
 from egressgate.tlog.keys import VerifierKey
 from egressgate.tlog.note import NoteSignature, parse_note
-from egressgate.transport.group_identity import GroupBinding, GroupIdentity
 from egressgate.witness.store import LogRecord, read_stored_records
 
 

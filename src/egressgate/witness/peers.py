@@ -3,9 +3,9 @@
 import asyncio
 from collections.abc import Sequence
 
+from egressgate.api.witness import READ_KNOWN_CHECKPOINTS, KnownCheckpoints, LogQuery
 from egressgate.errors import EgressGateError, UnavailableError
-from egressgate.transport.environment import HttpClient
-from egressgate.transport.messages.witness import READ_KNOWN_CHECKPOINTS, KnownCheckpoints, LogQuery
+from egressgate.transport.interfaces import HttpClient
 from egressgate.transport.rpc import call_endpoint
 
 REQUEST_TIMEOUT_SECONDS = 5.0

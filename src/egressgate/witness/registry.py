@@ -6,15 +6,15 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from egressgate.api.witness import KnownCheckpoints
 from egressgate.errors import AuthorizationError, EgressGateError, UnavailableError, VerificationError
 from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
 from egressgate.ledger.roster import Enrolment
 from egressgate.ledger.unverified import parse_unverified_enrolment
+from egressgate.node.environment import Environment
 from egressgate.tlog.keys import SigningKey
 from egressgate.tlog.note import NoteSignature, cosign_text, parse_note
 from egressgate.tlog.witness_protocol import hash_origin
-from egressgate.transport.environment import Environment
-from egressgate.transport.messages.witness import KnownCheckpoints
 from egressgate.witness import rules
 from egressgate.witness.config import WitnessConfig
 from egressgate.witness.peers import fetch_known_checkpoints

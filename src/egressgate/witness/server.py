@@ -4,8 +4,8 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
+from egressgate.node.runner import run_node
 from egressgate.transport.config import load_config, load_signing_key
-from egressgate.transport.runner import run_node
 from egressgate.witness.config import WitnessConfig
 from egressgate.witness.identity import create_witness_binding
 from egressgate.witness.service import WitnessService

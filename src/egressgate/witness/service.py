@@ -1,4 +1,4 @@
-"""The witness's endpoints: C2SP tlog-witness, and the additions in `transport.messages.witness`."""
+"""The witness's endpoints: C2SP tlog-witness, and the additions in `api.witness`."""
 
 import asyncio
 import logging
@@ -8,8 +8,11 @@ from collections.abc import Mapping
 import msgspec
 from msgspec.structs import replace
 
+from egressgate.api import witness as messages
+from egressgate.api.log import Empty
 from egressgate.errors import AuthorizationError, FormatError, InputError, NotFoundError, VerificationError
 from egressgate.ledger.chain import RosterChain
+from egressgate.node.environment import Environment
 from egressgate.tlog.checkpoint import Checkpoint, parse_checkpoint
 from egressgate.tlog.encoding import parse_decimal
 from egressgate.tlog.keys import KeyType, SigningKey, VerifierKey
@@ -21,11 +24,9 @@ from egressgate.tlog.witness_protocol import (
     AddCheckpoint,
     parse_add_checkpoint,
 )
-from egressgate.transport.environment import Environment, Request, Response
 from egressgate.transport.error_body import JSON_CONTENT_TYPE, encode_error
 from egressgate.transport.fair_share import FairShare
-from egressgate.transport.messages import witness as messages
-from egressgate.transport.messages.log import Empty
+from egressgate.transport.interfaces import Request, Response
 from egressgate.transport.rpc import Router
 from egressgate.witness import rules
 from egressgate.witness.config import WitnessConfig

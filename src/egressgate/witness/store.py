@@ -19,7 +19,8 @@ import msgspec
 
 from egressgate.errors import UnavailableError, UpgradeNeededError
 from egressgate.ledger.chain import RosterNotes
-from egressgate.transport.environment import Environment, File
+from egressgate.node.environment import Environment
+from egressgate.storage.interfaces import File
 
 STATE_FILE_NAME = "witness.jsonl"
 SNAPSHOT_FILE_NAME = "witness.jsonl.new"

@@ -9,13 +9,13 @@ from typing import NamedTuple
 
 from egressgate.errors import VerificationError
 from egressgate.raft.core import RaftCore
-from egressgate.raft.entries import EntryKind
 from egressgate.raft.leader import Leadership
-from egressgate.raft.log_window import LogWindow
 from egressgate.raft.messages import Message
 from egressgate.raft.replica import Replica
 from egressgate.raft.storage import RaftStorage
 from egressgate.raft.timing import RaftTiming
+from egressgate.storage.entries import EntryKind
+from egressgate.storage.log_window import LogWindow
 from tests.simulation.outcome import ViolationError
 from tests.simulation.runtime.disk import Backup, Drive
 

@@ -4,9 +4,10 @@ import sqlite3
 from collections.abc import Awaitable
 from typing import TypeVar
 
+from egressgate.node.environment import Environment
 from egressgate.raft.node import RaftNode, RaftTiming
-from egressgate.raft.sealed import seal, unseal
-from egressgate.transport.environment import Environment, PeerNetwork
+from egressgate.storage.sealed import seal, unseal
+from egressgate.transport.interfaces import PeerNetwork
 from tests.simulation.runtime.host import Host, World
 from tests.simulation.runtime.loop import wait_until
 

@@ -4,12 +4,12 @@ from msgspec.structs import replace
 
 from egressgate.raft import leader, quorum
 from egressgate.raft.core import RaftCore
-from egressgate.raft.entries import EntryKind
 from egressgate.raft.leader import Leadership
 from egressgate.raft.messages import NO_INCARNATION, VoteReply
 from egressgate.raft.quorum import QuorumLevel, count_votes, find_quorum_level
 from egressgate.raft.replica import NO_MEMBER
 from egressgate.raft.storage import RaftStorage
+from egressgate.storage.entries import EntryKind
 from tests.simulation.mutation_registry import MutationRegistry
 
 MUTATIONS = MutationRegistry()

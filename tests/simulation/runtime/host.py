@@ -7,7 +7,8 @@ import sys
 from collections.abc import Callable, Sequence
 from typing import Generic, Protocol, TypeVar
 
-from egressgate.transport.environment import Environment, PeerIdentity
+from egressgate.node.environment import Environment
+from egressgate.transport.interfaces import PeerIdentity
 from tests.simulation.runtime.disk import Backup, Drive
 from tests.simulation.runtime.loop import CURRENT_PROCESS, Process
 from tests.simulation.runtime.network import FakeHttpClient, FakePeerNetwork, Network

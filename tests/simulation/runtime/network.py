@@ -10,8 +10,9 @@ from dataclasses import dataclass
 import msgspec
 
 from egressgate.errors import EgressGateError, InputError, UnavailableError
-from egressgate.transport.environment import PeerIdentity, PeerReceiver, Request, Response, Service
+from egressgate.node.environment import Service
 from egressgate.transport.error_body import encode_error
+from egressgate.transport.interfaces import PeerIdentity, PeerReceiver, Request, Response
 from tests.simulation.runtime.loop import Process
 
 

@@ -14,6 +14,9 @@ from msgspec.structs import replace
 from egressgate.aggregator.results import VersionResult
 from egressgate.aggregator.session import Session
 from egressgate.aggregator.versions import merge_releases
+from egressgate.api import gate
+from egressgate.api.log import CHANGE_ROSTER, Empty, RosterChange
+from egressgate.api.stop import STOP
 from egressgate.audit.auditor import Auditor
 from egressgate.audit.config import AuditorConfig
 from egressgate.audit.report import AuditReport
@@ -25,11 +28,8 @@ from egressgate.privacy.payload import encode_grid_values
 from egressgate.releaser.client import ReleaseClient
 from egressgate.releaser.config import ReleaserConfig
 from egressgate.releaser.reports import ReleaseReport
-from egressgate.transport.environment import PeerIdentity
-from egressgate.transport.files import write_file
-from egressgate.transport.messages import gate
-from egressgate.transport.messages.log import CHANGE_ROSTER, Empty, RosterChange
-from egressgate.transport.messages.stop import STOP
+from egressgate.storage.files import write_file
+from egressgate.transport.interfaces import PeerIdentity
 from egressgate.transport.rpc import GroupClient, call_endpoint
 from tests.simulation.outcome import ViolationError
 from tests.simulation.runtime.loop import get_loop_seconds

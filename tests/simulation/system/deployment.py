@@ -6,20 +6,20 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from egressgate.aggregator.model_log_service import ModelLogService
-from egressgate.aggregator.shard_replica import ShardSettings
-from egressgate.aggregator.shard_service import ShardService
+from egressgate.api.log import Bootstrap
 from egressgate.gate.service import GateService
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.chain import Trust, verify_chain
 from egressgate.ledger.commands import ApprovePlan, Command, SetBudget
 from egressgate.ledger.roster import Enrolment, Mirror, Replica, Roster, Witness
+from egressgate.modellog.service import ModelLogService
 from egressgate.privacy.payload import decode_grid_values, encode_grid_values
 from egressgate.privacy.plan import encode_plan, parse_plan_toml
+from egressgate.shard.replica import ShardSettings
+from egressgate.shard.service import ShardService
 from egressgate.signedlog.replica import ReplicaSettings
 from egressgate.tlog.keys import KeyType
 from egressgate.transport.config import TlsConfig
-from egressgate.transport.messages.log import Bootstrap
 from egressgate.witness.config import WitnessConfig
 from egressgate.witness.service import WitnessService
 from tests.simulation.nemesis import FaultDomain

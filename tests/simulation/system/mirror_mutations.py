@@ -1,6 +1,6 @@
 """Defects in the use of the mirror. The first needs the restore simulator."""
 
-from egressgate.aggregator.model_log_mirror import ModelLog
+from egressgate.modellog.mirror import ModelLog
 from egressgate.signedlog import mirror_check
 from egressgate.signedlog.replica import Replica
 from tests.simulation.mutation_registry import MutationRegistry

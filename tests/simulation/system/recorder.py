@@ -8,9 +8,9 @@ from typing import NamedTuple
 
 import msgspec
 
+from egressgate.api.vendor import SUBMIT_VERSION
 from egressgate.raft.storage import ENTRY_FILE_NAME
-from egressgate.transport.environment import Request, Response
-from egressgate.transport.messages.vendor import SUBMIT_VERSION
+from egressgate.transport.interfaces import Request, Response
 from tests.simulation.outcome import ViolationError
 from tests.simulation.runtime.host import Host
 from tests.simulation.system.deployment import Deployment

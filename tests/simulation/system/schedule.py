@@ -9,10 +9,10 @@ from collections.abc import Awaitable, Callable, Iterator
 import msgspec
 
 from egressgate.aggregator.inspection import recompute_version
+from egressgate.api import gate, vendor
+from egressgate.api.log import Empty, LeavesRequest
 from egressgate.errors import UnavailableError
 from egressgate.ledger.log_state import Leaf
-from egressgate.transport.messages import gate, vendor
-from egressgate.transport.messages.log import Empty, LeavesRequest
 from egressgate.transport.rpc import GroupClient
 from tests.simulation.nemesis import Nemesis
 from tests.simulation.outcome import RunSummary, ViolationError

@@ -3,12 +3,13 @@
 import asyncio
 
 from egressgate.errors import VerificationError
+from egressgate.node.environment import Environment
 from egressgate.tlog.checkpoint import parse_checkpoint
 from egressgate.tlog.keys import SigningKey
 from egressgate.tlog.merkle import EMPTY_ROOT, verify_consistency
 from egressgate.tlog.note import cosign_text, parse_note
 from egressgate.tlog.witness_protocol import MAX_ADD_CHECKPOINT_BYTES, SIZE_CONTENT_TYPE, parse_add_checkpoint
-from egressgate.transport.environment import Environment, Request, Response
+from egressgate.transport.interfaces import Request, Response
 
 
 class StandardWitness:

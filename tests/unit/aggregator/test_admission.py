@@ -9,14 +9,14 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
+from egressgate.api import model_log, shard, witness
 from egressgate.errors import AuthorizationError, EgressGateError, FormatError, InputError, UnavailableError
 from egressgate.ledger.chain import verify_chain
 from egressgate.ledger.roster import Replica
 from egressgate.tlog.keys import KeyType, SigningKey
 from egressgate.transport import fair_share
-from egressgate.transport.environment import Request, Response
 from egressgate.transport.error_body import decode_error
-from egressgate.transport.messages import model_log, shard, witness
+from egressgate.transport.interfaces import Request, Response
 from egressgate.transport.rpc import Endpoint
 from egressgate.transport.signed import Credentials, sign_request
 from tests.simulation.runtime.host import Host

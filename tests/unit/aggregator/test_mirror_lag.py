@@ -8,9 +8,9 @@ import pytest
 from egressgate.aggregator.fleet import fetch_fleet_status
 from egressgate.aggregator.inspection import list_versions
 from egressgate.aggregator.versions import merge_releases
+from egressgate.api import witness
 from egressgate.errors import UnavailableError
 from egressgate.ledger.commands import Withdraw
-from egressgate.transport.messages import witness
 from tests.support.site_log import START_DATE
 from tests.unit.aggregator.vendor import SimulatedVendor, append_update, simulate_vendor, start_successor
 

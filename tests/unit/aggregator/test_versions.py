@@ -5,9 +5,9 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from egressgate.aggregator import shard_operator
 from egressgate.aggregator.inspection import describe_version, fetch_model, list_versions, recompute_version
 from egressgate.aggregator.versions import initialize_model, merge_releases, revert_model
+from egressgate.api import vendor as messages
 from egressgate.errors import (
     AuthorizationError,
     ConflictError,
@@ -24,7 +24,7 @@ from egressgate.lineage.model_file import decode_model, encode_model
 from egressgate.lineage.recipe import Recipe
 from egressgate.lineage.usage import Exclusion
 from egressgate.privacy.plan import parse_plan_toml
-from egressgate.transport.messages import vendor as messages
+from egressgate.shard import operator_endpoints
 from tests.support.site_log import PLAN_TOML, START_DATE, derive_key
 from tests.unit.aggregator.vendor import append_update, run_scenario, simulate_vendor, start_successor
 
@@ -167,7 +167,7 @@ async def test_restored_shard_never_moves_a_cursor_back(vendor):
 
 
 def test_ranges_larger_than_a_page_are_read_whole(monkeypatch):
-    monkeypatch.setattr(shard_operator, "PAGE_SIZE_BYTES", 1)
+    monkeypatch.setattr(operator_endpoints, "PAGE_SIZE_BYTES", 1)
 
     async def merge_pages(vendor):
         for age_days in range(3):

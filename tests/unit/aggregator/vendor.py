@@ -8,22 +8,22 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from egressgate.aggregator.model_log_service import ModelLogService
 from egressgate.aggregator.session import Session
-from egressgate.aggregator.shard_replica import ShardSettings
-from egressgate.aggregator.shard_service import ShardService
+from egressgate.api import model_log, shard, witness
+from egressgate.api.log import Bootstrap
 from egressgate.ledger.chain import verify_chain
 from egressgate.ledger.roster import Mirror, TreeHead
 from egressgate.lineage.site_lineage import SiteLineage, VersionUsage
+from egressgate.modellog.service import ModelLogService
 from egressgate.privacy.accounting import GRID_BOUND
+from egressgate.shard.replica import ShardSettings
+from egressgate.shard.service import ShardService
 from egressgate.signedlog.replica import ReplicaSettings
 from egressgate.tlog.keys import SigningKey, parse_verifier_key
 from egressgate.tlog.merkle import build_consistency_proof
 from egressgate.tlog.witness_protocol import AddCheckpoint, parse_size_conflict
 from egressgate.transport.config import TlsConfig
-from egressgate.transport.environment import PeerIdentity, Request
-from egressgate.transport.messages import model_log, shard, witness
-from egressgate.transport.messages.log import Bootstrap
+from egressgate.transport.interfaces import PeerIdentity, Request
 from egressgate.transport.rpc import GroupClient, call_endpoint
 from egressgate.transport.signed import Credentials
 from egressgate.witness.config import WitnessConfig

@@ -3,10 +3,10 @@
 import msgspec
 import pytest
 
+from egressgate.api.shard import MirrorRequest
+from egressgate.api.witness import AddRoster, LogQuery
 from egressgate.ledger.roster import Witness
 from egressgate.tlog.keys import KeyType
-from egressgate.transport.messages.shard import MirrorRequest
-from egressgate.transport.messages.witness import AddRoster, LogQuery
 from tests.support.audit_site import GATE_URLS, SHARD_URL, WITNESS_URLS, list_checks
 from tests.support.site_log import derive_key
 

@@ -8,17 +8,17 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from egressgate.aggregator.shard_replica import ShardSettings
-from egressgate.aggregator.shard_service import ShardService
+from egressgate.api import gate
+from egressgate.api.log import Bootstrap, Empty
 from egressgate.gate.service import GateService
 from egressgate.ledger.commands import Action, Command
 from egressgate.ledger.roster import Enrolment, Mirror
+from egressgate.shard.replica import ShardSettings
+from egressgate.shard.service import ShardService
 from egressgate.signedlog.replica import ReplicaSettings
 from egressgate.tlog.keys import SigningKey
 from egressgate.transport.config import TlsConfig
-from egressgate.transport.environment import PeerIdentity
-from egressgate.transport.messages import gate
-from egressgate.transport.messages.log import Bootstrap, Empty
+from egressgate.transport.interfaces import PeerIdentity
 from egressgate.transport.rpc import GroupClient, call_endpoint
 from egressgate.witness.config import WitnessConfig
 from egressgate.witness.service import WitnessService

@@ -4,10 +4,10 @@ import asyncio
 
 import pytest
 
+from egressgate.api import gate
 from egressgate.raft.node import MAX_SUCCESSOR_WAIT_SECONDS
-from egressgate.transport.environment import PeerIdentity, Request
 from egressgate.transport.error_body import decode_error
-from egressgate.transport.messages import gate
+from egressgate.transport.interfaces import PeerIdentity, Request
 from egressgate.transport.rpc import OVERDUE_MEMBER_HEADER, GroupClient
 from tests.simulation.runtime.loop import get_loop_seconds, run_simulation, wait_until
 from tests.unit.gate.site import SimulatedSite

@@ -7,14 +7,14 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
+from egressgate.api import gate, shard
+from egressgate.api.log import CHANGE_ROSTER, Empty, RosterChange
+from egressgate.api.witness import ADD_ROSTER, AddRoster
 from egressgate.ledger.roster import Replica
 from egressgate.tlog.checkpoint import Checkpoint
 from egressgate.tlog.keys import KeyType
 from egressgate.tlog.note import Note, cosign_text, sign_text
-from egressgate.transport.environment import Request
-from egressgate.transport.messages import gate, shard
-from egressgate.transport.messages.log import CHANGE_ROSTER, Empty, RosterChange
-from egressgate.transport.messages.witness import ADD_ROSTER, AddRoster
+from egressgate.transport.interfaces import Request
 from egressgate.transport.rpc import Router, call_endpoint
 from tests.simulation.runtime.disk import EMPTY_BACKUP
 from tests.simulation.runtime.host import Host

@@ -6,11 +6,11 @@ import collections
 import pytest
 from msgspec.structs import replace
 
+from egressgate.api import gate
 from egressgate.signedlog.quorum_client import HEDGE_DELAY_SECONDS
 from egressgate.signedlog.witness_signing import SKIPPED_WITNESS_DELAY_SECONDS
 from egressgate.tlog.note import parse_note, parse_signature_lines
-from egressgate.transport.environment import Response
-from egressgate.transport.messages import gate
+from egressgate.transport.interfaces import Response
 from tests.simulation.runtime.loop import get_loop_seconds
 from tests.unit.gate.site import list_statuses, simulate_site
 

@@ -2,7 +2,7 @@
 
 import asyncio
 
-from egressgate.transport.messages import gate
+from egressgate.api import gate
 from tests.simulation.runtime.loop import wait_until
 from tests.unit.gate.site import list_statuses, simulate_site
 

@@ -5,15 +5,15 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
+from egressgate.api import gate
+from egressgate.api.log import CHANGE_ROSTER, Bootstrap, Empty, RosterChange
+from egressgate.api.witness import ADD_ROSTER, REPORT_LOG, AddRoster, LogReport
 from egressgate.errors import RefusedError, UnavailableError
 from egressgate.ledger.commands import Command, SetBudget
 from egressgate.ledger.roster import Replica, Witness
 from egressgate.tlog.checkpoint import Checkpoint
 from egressgate.tlog.keys import KeyType
 from egressgate.tlog.note import Note, cosign_text, sign_text
-from egressgate.transport.messages import gate
-from egressgate.transport.messages.log import CHANGE_ROSTER, Bootstrap, Empty, RosterChange
-from egressgate.transport.messages.witness import ADD_ROSTER, REPORT_LOG, AddRoster, LogReport
 from egressgate.transport.rpc import Router, call_endpoint
 from tests.simulation.runtime.loop import wait_until
 from tests.support.site_log import derive_key

@@ -4,14 +4,14 @@ import asyncio
 
 import pytest
 
+from egressgate.api import gate
 from egressgate.errors import ConflictError, InputError, UnavailableError
 from egressgate.gate.sequencer import MAX_QUEUED_REQUEST_COUNT
 from egressgate.ledger import commands
 from egressgate.ledger.period import SECONDS_PER_DAY
 from egressgate.tlog.merkle import hash_leaf, verify_inclusion
 from egressgate.tlog.note import NoteSignature, parse_note
-from egressgate.transport.environment import PeerIdentity
-from egressgate.transport.messages import gate
+from egressgate.transport.interfaces import PeerIdentity
 from egressgate.transport.rpc import call_endpoint
 from tests.simulation.runtime.loop import wait_until
 from tests.support.site_log import PLAN_TOML

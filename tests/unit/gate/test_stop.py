@@ -4,6 +4,9 @@ import asyncio
 
 import pytest
 
+from egressgate.api import gate
+from egressgate.api.log import Empty
+from egressgate.api.stop import GET_STOP, STOP, Stop, StopReply
 from egressgate.errors import (
     AuthorizationError,
     ConflictError,
@@ -15,10 +18,7 @@ from egressgate.ledger.commands import Action, Close, Command, Pause, Resume, Wi
 from egressgate.signedlog import features, store
 from egressgate.signedlog.draft import Draft
 from egressgate.signedlog.records import AppendLeaves, StoreCheckpoint, StoreReceipt
-from egressgate.signedlog.replication import create_record_decoder
-from egressgate.transport.messages import gate
-from egressgate.transport.messages.log import Empty
-from egressgate.transport.messages.stop import GET_STOP, STOP, Stop, StopReply
+from egressgate.storage.records import create_record_decoder
 from tests.simulation.runtime.loop import run_simulation, wait_until
 from tests.unit.gate.site import SimulatedSite, list_statuses, simulate_site
 

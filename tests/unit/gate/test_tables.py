@@ -4,7 +4,7 @@ import sqlite3
 from contextlib import closing
 
 from egressgate.errors import CorruptStateError
-from egressgate.signedlog.tables import Table
+from egressgate.storage.tables import Table
 
 PAGE_SIZE_BYTES = 512
 VALUES = {f"release/2027-02-{day:02}": day for day in range(1, 9)}

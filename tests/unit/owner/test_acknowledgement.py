@@ -3,12 +3,12 @@
 import pytest
 from msgspec.structs import replace
 
+from egressgate.api.log import Acknowledgement
 from egressgate.errors import VerificationError
 from egressgate.ledger.commands import Pause, Resume
 from egressgate.owner.acknowledgement import verify_acknowledgement
 from egressgate.owner.archive import Archive
 from egressgate.tlog.merkle import build_inclusion_proof
-from egressgate.transport.messages.log import Acknowledgement
 from tests.support.site_log import SiteLogBuilder
 
 

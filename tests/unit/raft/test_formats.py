@@ -7,8 +7,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from egressgate.errors import CorruptStateError, FormatError, UpgradeNeededError, VerificationError
-from egressgate.raft import entries, vote_file
-from egressgate.raft.entries import EMPTY_LOG_POSITION, EntryKind, create_entry, decode_entry
+from egressgate.raft import vote_file
 from egressgate.raft.messages import (
     CallKind,
     CallReply,
@@ -18,8 +17,10 @@ from egressgate.raft.messages import (
     encode_frame,
 )
 from egressgate.raft.replica import Vote, Write
-from egressgate.raft.sealed import seal, unseal
 from egressgate.raft.storage import ENTRY_FILE_NAME, INDEX_FILE_NAME, RaftStorage
+from egressgate.storage import entries
+from egressgate.storage.entries import EMPTY_LOG_POSITION, EntryKind, create_entry, decode_entry
+from egressgate.storage.sealed import seal, unseal
 from tests.simulation.raft.core_simulator import PendingSync, advance_coroutine
 from tests.simulation.raft.group import RaftGroup
 from tests.simulation.raft.scripted_schedules import commit_as_stale_leader, create_simulator

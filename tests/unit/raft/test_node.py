@@ -5,9 +5,9 @@ import asyncio
 import pytest
 
 from egressgate.errors import InputError, NotLeaderError, RefusedError, UnavailableError
-from egressgate.raft.entries import MAX_DATA_SIZE_BYTES
 from egressgate.raft.messages import decode_frame
 from egressgate.raft.requests import MAX_PROPOSAL_COUNT
+from egressgate.storage.entries import MAX_DATA_SIZE_BYTES
 from tests.simulation.raft.group import RaftGroup
 from tests.simulation.runtime.loop import get_loop_seconds, wait_until
 

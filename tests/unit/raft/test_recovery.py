@@ -5,8 +5,8 @@ import asyncio
 import pytest
 
 from egressgate.errors import CorruptStateError, NotLeaderError
-from egressgate.raft.derived_state import DATABASE_NAME
 from egressgate.raft.storage import ENTRY_FILE_NAME, INDEX_FILE_NAME, VOTE_FILE_NAME
+from egressgate.storage.derived_state import DATABASE_NAME
 from tests.simulation.raft.group import RaftGroup, RecordList
 from tests.simulation.runtime.disk import EMPTY_BACKUP
 from tests.simulation.runtime.loop import wait_until

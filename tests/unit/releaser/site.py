@@ -5,12 +5,12 @@ from pathlib import Path
 
 import msgspec
 
+from egressgate.api.gate import RELEASE, ReleaseReply
 from egressgate.ledger.chain import Trust
 from egressgate.releaser.client import ReleaseClient
 from egressgate.releaser.config import ReleaserConfig
 from egressgate.transport.config import TlsConfig
-from egressgate.transport.environment import PeerIdentity, Request, Response
-from egressgate.transport.messages.gate import RELEASE, ReleaseReply
+from egressgate.transport.interfaces import PeerIdentity, Request, Response
 from tests.simulation.runtime.loop import run_simulation
 from tests.unit.gate.site import SimulatedSite
 

@@ -7,11 +7,11 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
+from egressgate.api.gate import ReleaseReply
 from egressgate.errors import InputError, UnavailableError, VerificationError
 from egressgate.ledger.commands import Pause, Receipt
 from egressgate.ledger.statement import parse_statement
 from egressgate.tlog.note import Note, parse_note
-from egressgate.transport.messages.gate import ReleaseReply
 from tests.support.site_log import SHARD_KEY, START_DATE, VENDOR_KEY, SiteLogBuilder
 from tests.unit.releaser.site import CSV, ClientSite, run_scenario
 

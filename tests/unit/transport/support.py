@@ -8,10 +8,10 @@ from pathlib import Path
 
 import msgspec
 
+from egressgate.storage.group_identity import GroupIdentity
 from egressgate.transport.certificates import create_authority, issue_tls_files
 from egressgate.transport.config import ReplicaConfig, TlsConfig
-from egressgate.transport.environment import PeerIdentity, Request
-from egressgate.transport.group_identity import GroupIdentity
+from egressgate.transport.interfaces import PeerIdentity, Request
 from egressgate.transport.rpc import Endpoint
 
 WAIT_TIMEOUT_SECONDS = 60

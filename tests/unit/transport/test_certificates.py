@@ -8,7 +8,7 @@ from egressgate.transport.certificates import (
     read_identity,
     write_authority,
 )
-from egressgate.transport.environment import PeerIdentity
+from egressgate.transport.interfaces import PeerIdentity
 from egressgate.transport.tls import create_server_context, parse_identity
 
 

@@ -7,8 +7,8 @@ from pathlib import Path
 import pytest
 
 from egressgate.errors import InputError
-from egressgate.transport import disk as disk_module
-from egressgate.transport.disk import find_file_system_type, open_disk
+from egressgate.node import disk as disk_module
+from egressgate.node.disk import find_file_system_type, open_disk
 
 
 @pytest.fixture

@@ -6,8 +6,8 @@ import msgspec
 import pytest
 
 from egressgate.errors import AuthorizationError, NotLeaderError, RefusedError, UnavailableError
-from egressgate.transport.environment import Response
 from egressgate.transport.error_body import encode_error
+from egressgate.transport.interfaces import Response
 from egressgate.transport.retry_schedule import (
     FAST_RETRY_COUNT,
     FIRST_ATTEMPT_TIMEOUT_SECONDS,

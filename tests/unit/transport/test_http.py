@@ -11,9 +11,9 @@ from msgspec import structs
 from egressgate.errors import AuthorizationError, InputError, UnavailableError
 from egressgate.transport import http_client
 from egressgate.transport.config import OutboundConfig
-from egressgate.transport.environment import Request, Response
 from egressgate.transport.http_client import create_internal_client, create_outbound_client
 from egressgate.transport.http_server import ServerLimits, serve_http
+from egressgate.transport.interfaces import Request, Response
 from egressgate.transport.rpc import Router, call_endpoint
 from egressgate.transport.sockets import HTTP_KEEPALIVE_INTERVAL_SECONDS
 from egressgate.transport.tls import create_client_context, create_outbound_context, create_server_context

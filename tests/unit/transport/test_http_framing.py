@@ -12,9 +12,9 @@ from hypothesis import strategies as st
 
 from egressgate.errors import AuthorizationError, UnavailableError
 from egressgate.transport.config import OutboundConfig
-from egressgate.transport.environment import Request, Response
 from egressgate.transport.http_client import create_outbound_client
 from egressgate.transport.http_server import ServerLimits, serve_http
+from egressgate.transport.interfaces import Request, Response
 from egressgate.transport.rpc import Router
 from egressgate.transport.tls import create_server_context
 from tests.unit.transport.support import WAIT_TIMEOUT_SECONDS, wait_until

@@ -11,8 +11,8 @@ from msgspec.structs import replace
 
 from egressgate import errors
 from egressgate.tlog.keys import KeyType, generate_signing_key
-from egressgate.transport.environment import PeerIdentity, Request, Response
 from egressgate.transport.error_body import encode_error
+from egressgate.transport.interfaces import PeerIdentity, Request, Response
 from egressgate.transport.rpc import Endpoint, Router, call_endpoint
 from egressgate.transport.signed import NONCE_HEADER, SIGNATURE_HEADER, Credentials, sign_request
 from tests.unit.transport.support import ECHO, Text, echo_text

@@ -12,13 +12,13 @@ import pytest
 import uvloop
 
 from egressgate.errors import UnavailableError
+from egressgate.node.runner import run_node
+from egressgate.storage.group_identity import GroupBinding
 from egressgate.transport.certificates import issue_tls_files
 from egressgate.transport.config import OutboundConfig, parse_address
-from egressgate.transport.environment import PeerIdentity, Request
-from egressgate.transport.group_identity import GroupBinding
 from egressgate.transport.http_client import create_internal_client, create_outbound_client
+from egressgate.transport.interfaces import PeerIdentity, Request
 from egressgate.transport.rpc import GroupClient, Router, call_endpoint
-from egressgate.transport.runner import run_node
 from egressgate.transport.tls import create_client_context, get_peer_identity
 from tests.unit.transport.support import ECHO, GROUP, WAIT_TIMEOUT_SECONDS, Organisation, Text, wait_until
 

@@ -4,7 +4,7 @@ import weakref
 
 import pytest
 
-from egressgate.transport.thread_pool import ThreadPool
+from egressgate.node.thread_pool import ThreadPool
 
 TIMEOUT_SECONDS = 30
 

@@ -14,10 +14,10 @@ import uvloop
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from egressgate.node import verifier_pool
+from egressgate.node.verifier_pool import MIN_BURST_REQUEST_COUNT, VerifierPool
+from egressgate.node.verifier_process import encode_batch, verify_batches
 from egressgate.tlog.ed25519 import select_uncached_claims
-from egressgate.transport import verifier_pool
-from egressgate.transport.verifier_pool import MIN_BURST_REQUEST_COUNT, VerifierPool
-from egressgate.transport.verifier_process import encode_batch, verify_batches
 from tests.support.site_log import derive_key
 
 KEY = derive_key("pool")

@@ -12,6 +12,11 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from egressgate.api import replica_serials
+from egressgate.api.gate import GET_ROSTER
+from egressgate.api.log import Empty, RosterView
+from egressgate.api.replica_serials import ReplicaSerials
+from egressgate.api.vouching import VOTE_LIFETIME_SECONDS, VouchedGroupClient
 from egressgate.errors import (
     AuthorizationError,
     EgressGateError,
@@ -23,14 +28,9 @@ from egressgate.errors import (
     VerificationError,
 )
 from egressgate.ledger.chain import RosterNotes, verify_chain
-from egressgate.transport import replica_serials
-from egressgate.transport.environment import HttpClient, PeerIdentity, Request, Response
 from egressgate.transport.error_body import encode_error
-from egressgate.transport.messages.gate import GET_ROSTER
-from egressgate.transport.messages.log import Empty, RosterView
-from egressgate.transport.replica_serials import ReplicaSerials
+from egressgate.transport.interfaces import HttpClient, PeerIdentity, Request, Response
 from egressgate.transport.rpc import Endpoint, call_endpoint
-from egressgate.transport.vouching import VOTE_LIFETIME_SECONDS, VouchedGroupClient
 from tests.simulation.runtime.loop import get_loop_seconds, run_simulation
 from tests.support.site_log import SiteLogBuilder
 

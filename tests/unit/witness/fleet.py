@@ -10,15 +10,16 @@ from typing import Any
 
 import msgspec
 
+from egressgate.api import witness as messages
 from egressgate.errors import UnavailableError
 from egressgate.ledger.chain import verify_chain
+from egressgate.node.environment import Environment
 from egressgate.tlog.checkpoint import Checkpoint
 from egressgate.tlog.merkle import MemoryTree, build_consistency_proof, hash_leaf
 from egressgate.tlog.note import Note, cosign_text, sign_text
 from egressgate.tlog.witness_protocol import AddCheckpoint, hash_origin
 from egressgate.transport.config import TlsConfig
-from egressgate.transport.environment import Environment, Request, Response
-from egressgate.transport.messages import witness as messages
+from egressgate.transport.interfaces import Request, Response
 from egressgate.transport.rpc import call_endpoint
 from egressgate.transport.signed import Credentials
 from egressgate.witness.config import WitnessConfig

@@ -2,9 +2,9 @@ import asyncio
 
 import pytest
 
+from egressgate.api.witness import KnownCheckpoints
 from egressgate.errors import UnavailableError
 from egressgate.ledger.roster import TreeHead
-from egressgate.transport.messages.witness import KnownCheckpoints
 from egressgate.witness.store import STATE_FILE_NAME
 from tests.unit.witness.fleet import SHARD_URL, WITNESS_URLS, Fleet, SubmittingLog, with_fleet
 

@@ -4,13 +4,13 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from egressgate.api.witness import READ_KNOWN_CHECKPOINTS, LogQuery
 from egressgate.errors import AuthorizationError, VerificationError
 from egressgate.ledger.chain import verify_chain
 from egressgate.ledger.roster import Replica, TreeHead
 from egressgate.tlog.keys import KeyType, generate_signing_key
 from egressgate.tlog.note import NoteSignature, parse_note, parse_signature_lines, verify_signatures
 from egressgate.tlog.witness_protocol import SIZE_CONTENT_TYPE, AddCheckpoint
-from egressgate.transport.messages.witness import READ_KNOWN_CHECKPOINTS, LogQuery
 from egressgate.transport.rpc import call_endpoint
 from egressgate.witness.rules import MAX_CONFLICT_COUNT
 from egressgate.witness.store import Conflict

@@ -1,0 +1,1 @@
+"""The endpoints and messages of each service."""

@@ -1,0 +1,115 @@
+"""Authorises a site's signed request before its body is decoded, and holds the site to its share."""
+
+import functools
+from collections.abc import Awaitable, Callable, Hashable
+from typing import Annotated, Any
+
+import msgspec
+from msgspec.structs import replace
+
+from egressgate.api.log import MAX_ROSTER_CHAIN_BYTES
+from egressgate.errors import AuthorizationError, InputError, UnavailableError, VerificationError
+from egressgate.ledger.chain import MAX_EPOCH_COUNT, RosterNotes
+from egressgate.ledger.unverified import parse_unverified_enrolment
+from egressgate.tlog.keys import VerifierKey
+from egressgate.transport.fair_share import SMALL_BODY_BYTES, FairShare
+from egressgate.transport.interfaces import Request, Response, Worker
+from egressgate.transport.rpc import Endpoint, Handler, check_request_size, decode_body, has_json_body
+from egressgate.transport.signed import LARGE_BODY_BYTES
+
+MAX_KNOWN_SIGNER_COUNT = 2**17
+_UNAUTHORIZED_CLIENT = "unauthorized"
+_ABSENT_FIELD = msgspec.Raw()
+
+
+class _SiteClaim(msgspec.Struct):
+    roster_notes: Annotated[RosterNotes, msgspec.Meta(min_length=1, max_length=MAX_EPOCH_COUNT)]
+
+
+class SiteAdmission:
+    """The `admission` of `Router.add_signed`, for endpoints whose message has the field `roster_notes`.
+
+    `require_service` raises unless this node answers now. `authorize_signer` returns the site of a chain,
+    or raises unless the signer is one of its keys. The handler must make that check too.
+    """
+
+    def __init__(
+        self,
+        vendor_key: str,
+        require_service: Callable[[], Awaitable[None]],
+        authorize_signer: Callable[[RosterNotes, VerifierKey], Hashable],
+        run_in_worker: Worker,
+    ) -> None:
+        self.run_in_worker = run_in_worker
+        self._vendor_key = vendor_key
+        self._require_service = require_service
+        self._authorize_signer = authorize_signer
+        self._share = FairShare()
+        self._sites: dict[VerifierKey, Hashable] = {}  # By each signer whose last request was authorised.
+
+    async def serve_request(
+        self, endpoint: Endpoint[Any, Any], request: Request, signer: VerifierKey, handler: Handler
+    ) -> Response:
+        """A site has one share for each endpoint, so that its auditor's reads never delay its deliveries."""
+        size_bytes = len(request.body)
+        if (site := self._sites.get(signer)) is not None:
+            await self._share.wait_for_turn((site, endpoint.path), size_bytes)
+        # A known signer has paid for the decoding of a small body, so the handler's own check suffices.
+        if site is None or size_bytes > SMALL_BODY_BYTES:
+            site, request = await self._admit_request(endpoint, request, signer)
+        try:
+            response = await handler(request)
+        except (InputError, VerificationError):
+            self._sites.pop(signer, None)  # A revoked key must not use its former site's share.
+            raise
+        self._share.charge_client((site, endpoint.path), len(response.body))
+        return response
+
+    async def _admit_request(
+        self, endpoint: Endpoint[Any, Any], request: Request, signer: VerifierKey
+    ) -> tuple[Hashable, Request]:
+        await self._require_service()
+        size_bytes, is_known = len(request.body), signer in self._sites
+        is_large = size_bytes > LARGE_BODY_BYTES
+        if is_large and not is_known and self._share.get_debt_seconds(_UNAUTHORIZED_CLIENT) > 0:
+            raise UnavailableError("unknown signers have exceeded their share of large requests; retry later")
+        try:
+            site, request = self._authorize_request(endpoint, request, signer)
+            if not is_known:
+                await self._share.wait_for_turn((site, endpoint.path), size_bytes)
+        except Exception:
+            self._sites.pop(signer, None)
+            if is_large:  # Keys are free to create, so all that fail share one account.
+                self._share.charge_client(_UNAUTHORIZED_CLIENT, size_bytes)
+            raise
+        self._sites[signer] = site
+        if len(self._sites) > MAX_KNOWN_SIGNER_COUNT:
+            del self._sites[next(iter(self._sites))]
+        return site, request
+
+    def _authorize_request(
+        self, endpoint: Endpoint[Any, Any], request: Request, signer: VerifierKey
+    ) -> tuple[Hashable, Request]:
+        """Return the site, and the request with each field once: a repeated one would evade its bound."""
+        is_json = has_json_body(request)
+        if is_json:  # The JSON decoder checks the length of an array only after it has built the array.
+            check_request_size(len(request.body), MAX_ROSTER_CHAIN_BYTES)
+        encode = msgspec.json.encode if is_json else msgspec.msgpack.encode
+        message_type: type = endpoint.request_type
+        fields = decode_body(request.body, _define_raw_struct(message_type), is_json=is_json)
+        check_request_size(len(fields.roster_notes), MAX_ROSTER_CHAIN_BYTES)
+        claim = encode({"roster_notes": fields.roster_notes or ()})
+        roster_notes = decode_body(claim, _SiteClaim, is_json=is_json).roster_notes
+        # Anyone can sign a long chain under another vendor's key, and verifying it would fill the cache.
+        if signer not in self._sites:
+            enrolment = parse_unverified_enrolment(roster_notes[0])
+            if enrolment.vendor_key != self._vendor_key:
+                raise AuthorizationError(f"the vendor of this service did not enrol {enrolment.site}")
+        return self._authorize_signer(roster_notes, signer), replace(request, body=encode(fields))
+
+
+@functools.cache
+def _define_raw_struct(message_type: type[msgspec.Struct]) -> Any:
+    """Return a struct with the fields of `message_type`, whose values stay slices of the body."""
+    fields = [(name, msgspec.Raw, _ABSENT_FIELD) for name in message_type.__struct_encode_fields__]
+    return msgspec.defstruct(message_type.__name__, fields, forbid_unknown_fields=True, omit_defaults=True)

@@ -1,0 +1,169 @@
+"""The gate's endpoints. They are inside the site, and need a client certificate with the stated role.
+
+A verified replica also serves C2SP tlog-tiles to the auditor and owner roles: `GET /checkpoint` and
+`GET /tile/...` for the newest generation, and the same below `/logs/<generation>/`.
+"""
+
+import datetime
+from typing import Annotated, Literal
+
+import msgspec
+
+from egressgate.api.log import (
+    MAX_ROSTER_CHAIN_BYTES,
+    Acknowledgement,
+    Bootstrap,
+    Empty,
+    Leaves,
+    LeavesRequest,
+    Message,
+    RosterView,
+)
+from egressgate.api.shard import Proposal
+from egressgate.ledger.canonical import Count, Digest, Name
+from egressgate.ledger.chain import RosterNotes
+from egressgate.ledger.entries import ModelVersion
+from egressgate.ledger.roster import TreeHead
+from egressgate.ledger.site_ledger import SiteLedger
+from egressgate.transport.rpc import Endpoint
+
+MAX_RELEASE_REQUEST_BYTES = 9 * 2**20  # The largest plan has 8 MiB of totals.
+MAX_WAIT_SECONDS = 10.0
+
+
+class PlanReply(Message, frozen=True, kw_only=True):
+    plan: bytes | None  # The approved plan, in its canonical encoding.
+
+
+class PolicyReply(Message, frozen=True, kw_only=True):
+    """The committed state. It is not a proof; `egressgate audit` derives the same from witnessed entries."""
+
+    ledger: SiteLedger
+    last_witnessed: TreeHead | None
+    halt_reason: str | None
+
+
+class ReleaseRequest(Message, frozen=True, kw_only=True):
+    window: datetime.date
+    plan_sha256: Digest  # Of the plan that the totals were computed for; ConflictError if it was replaced.
+    totals: dict[Name, bytes]  # Exact clipped totals, in the payload format. Never logged or stored.
+    # Random for each run, and the same in its retries. It sets `is_duplicate` and never leaves the site.
+    attempt_id: Annotated[bytes, msgspec.Meta(min_length=16, max_length=16)]
+    base_version: ModelVersion | None = None
+    wait_for: Literal["logged", "delivered"] = "delivered"
+    # After this time the gate replies with the statuses reached so far. Send the request again to wait on.
+    wait_seconds: Annotated[float, msgspec.Meta(ge=0, le=MAX_WAIT_SECONDS)] = MAX_WAIT_SECONDS
+
+    def __repr__(self) -> str:
+        return f"ReleaseRequest(window={self.window}, queries={list(self.totals)})"
+
+
+class ReleaseOutcome(Message, frozen=True, kw_only=True):
+    """`index`, `entry`, `payload` and `proof` are present only for the statuses logged and delivered."""
+
+    query: str
+    status: Literal["delivered", "logged", "pending", "refused"]
+    is_duplicate: bool = False
+    index: int | None = None
+    entry: bytes | None = None
+    payload: bytes | None = None
+    proof: list[bytes] | None = None
+    reason: str | None = None
+
+
+class ReleaseReply(Message, frozen=True, kw_only=True):
+    outcomes: list[ReleaseOutcome]  # In plan order.
+    checkpoint: bytes | None  # Every proof leads to it.
+    roster_notes: RosterNotes  # The chain up to the roster in force at `checkpoint`.
+    receipt: str | None  # The shard's newest `Receipt`; it covers every delivered outcome.
+    earlier_plans: list[bytes]  # The plans that duplicates name, where they differ from the request's.
+
+
+class CommandRequest(Message, frozen=True, kw_only=True):
+    command: str  # An owner-signed `Command`.
+    payload: bytes = b""
+
+
+class HeadRequest(Message, frozen=True, kw_only=True):
+    # If true, only the leader answers, and the reply reflects everything acknowledged before the request.
+    # If false, any verified replica answers from its own state, even without a quorum.
+    is_linearizable: bool
+
+
+class LogHead(Message, frozen=True, kw_only=True):
+    generation: int
+    checkpoint: bytes  # The newest witnessed checkpoint.
+    delivered_size: int  # The size in the newest stored receipt.
+
+
+class HeadReply(Message, frozen=True, kw_only=True):
+    heads: list[LogHead]  # For each generation that has a witnessed checkpoint here, the oldest first.
+    halt_reason: str | None  # Known to the leader only.
+
+
+class ReceiptsRequest(Message, frozen=True, kw_only=True):
+    generation: Count
+    after_size: Count
+
+
+class Receipts(Message, frozen=True, kw_only=True):
+    receipts: list[str]  # One page, by increasing size.
+
+
+class SendRecord(msgspec.Struct, frozen=True, array_like=True):
+    """One request that a replica was about to send across the boundary."""
+
+    sequence: int  # From 0 in each replica's journal. A record lost to damage leaves a gap.
+    time: int
+    url: str  # The peer's base URL and the path.
+    size_bytes: int  # Of the body.
+    sha256: bytes  # Of the body.
+    generation: int
+    # A request that carries a checkpoint has its size and root.
+    tree_size: int | None = None
+    root: bytes | None = None
+    # A delivery also has these. Its body is the msgpack encoding of `Delivery(roster_notes=chain[:epoch + 1],
+    # generation=generation, start=start, leaves=log[start:tree_size], checkpoint=checkpoint)`.
+    start: int | None = None
+    epoch: int | None = None
+    checkpoint: bytes | None = None
+
+
+class JournalRequest(Message, frozen=True, kw_only=True):
+    offset: Count  # 0, or the `next_offset` of an earlier reply with the same `journal_id`.
+
+
+class JournalReply(Message, frozen=True, kw_only=True):
+    journal_id: str  # Random for each journal file, so that a replaced disk is recognised.
+    records: list[SendRecord]  # One page; empty at the end.
+    next_offset: int  # Below the requested offset if the journal has shrunk.
+
+
+class RecoveryReply(Message, frozen=True, kw_only=True):
+    refilled_count: int  # Leaves copied from the mirror.
+    # None if the log is complete again. Otherwise a successor log is needed, which names this checkpoint.
+    last_witnessed: TreeHead | None
+    roster_notes: RosterNotes  # The longest chain that the gate or any witness holds.
+
+
+# Roles releaser, auditor and owner. Any verified replica, for itself.
+GET_ROSTER = Endpoint("/v1/roster", Empty, RosterView)
+# Roles releaser, auditor and owner. Leader only.
+GET_PLAN = Endpoint("/v1/plan", Empty, PlanReply)
+GET_POLICY = Endpoint("/v1/policy", Empty, PolicyReply)
+# Role releaser. Leader only. InputError for a future window or malformed totals; nothing is then charged.
+RELEASE = Endpoint("/v1/release", ReleaseRequest, ReleaseReply, MAX_RELEASE_REQUEST_BYTES)
+# Role owner. Leader only. Idempotent. ConflictError for a used sequence number, RefusedError by the ledger.
+SUBMIT_COMMAND = Endpoint("/v1/command", CommandRequest, Acknowledgement, 2**19)
+# Role owner. Leader only. Asks the shard for the vendor's newest plan proposal.
+GET_PROPOSAL = Endpoint("/v1/proposal", Empty, Proposal)
+# Role owner. Leader only. Refills a halted log from its mirror; it changes nothing in a healthy log.
+RECOVER = Endpoint("/v1/recover", Empty, RecoveryReply)
+# Role owner. Leader only. Idempotent. The chain's last link starts the successor of a halted log.
+START_SUCCESSOR = Endpoint("/v1/successor", Bootstrap, Acknowledgement, MAX_ROSTER_CHAIN_BYTES + 2**20)
+# Roles auditor and owner. Any verified replica, up to its newest witnessed checkpoint.
+READ_HEAD = Endpoint("/v1/head", HeadRequest, HeadReply)
+READ_LEAVES = Endpoint("/v1/leaves", LeavesRequest, Leaves)
+READ_RECEIPTS = Endpoint("/v1/receipts", ReceiptsRequest, Receipts)
+# Roles auditor and owner. Each replica serves its own journal.
+READ_JOURNAL = Endpoint("/v1/journal", JournalRequest, JournalReply)

@@ -1,0 +1,51 @@
+"""The endpoints that the model log offers to sites.
+
+A site polls `READ_MODEL_HEAD`. Its other requests are signed by an auditor key or a replica key: the audience
+is the model log's origin, and the reply key is the log key of the newest roster in `ModelHead.roster_notes`.
+"""
+
+from egressgate.api.log import MAX_ROSTER_CHAIN_BYTES, Message
+from egressgate.ledger.canonical import Count
+from egressgate.ledger.chain import RosterNotes
+from egressgate.ledger.entries import ModelVersion
+from egressgate.lineage.site_lineage import LineageItem
+from egressgate.transport.rpc import Endpoint
+
+
+class ModelHeadRequest(Message, frozen=True, kw_only=True):
+    origin: str  # Of the model log. Its random suffix is the capability to read the checkpoint.
+    known_size: Count = 0
+    # If true, only the leader answers, and the reply reflects every version acknowledged before the request.
+    # If false, any verified replica answers from its own state, even without a quorum.
+    is_linearizable: bool = False
+
+
+class ModelHead(Message, frozen=True, kw_only=True):
+    checkpoint: bytes  # The newest witnessed checkpoint.
+    roster_notes: RosterNotes  # The model log's chain; empty if the checkpoint's size is `known_size`.
+
+
+class LineageRequest(Message, frozen=True, kw_only=True):
+    roster_notes: RosterNotes  # The site's own chain. It names the slot.
+    start: Count
+    end: Count  # At most the size of a checkpoint from `READ_MODEL_HEAD`.
+
+
+class LineagePage(Message, frozen=True, kw_only=True):
+    items: list[LineageItem]  # From `start`; at least one, and fewer than requested if the page is full.
+
+
+class ModelRequest(Message, frozen=True, kw_only=True):
+    roster_notes: RosterNotes
+    version: ModelVersion
+
+
+class Model(Message, frozen=True, kw_only=True):
+    model: bytes  # A safetensors file. Check it with `lineage.manifest.verify_model`.
+
+
+# Unsigned, because the caller verifies the contents.
+READ_MODEL_HEAD = Endpoint("/v1/model-head", ModelHeadRequest, ModelHead)
+# Any verified replica. One that lacks the entry answers UnavailableError, so the client tries another.
+READ_LINEAGE = Endpoint("/v1/lineage", LineageRequest, LineagePage, MAX_ROSTER_CHAIN_BYTES)
+READ_MODEL = Endpoint("/v1/model", ModelRequest, Model, MAX_ROSTER_CHAIN_BYTES)

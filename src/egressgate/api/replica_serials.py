@@ -1,0 +1,137 @@
+"""Keeps a client's requests from a replaced replica, whose certificate is still valid under the authority.
+
+A roster states the lowest certificate serial of each member. Serials never decrease, so a client combines all
+that it has seen by taking the maximum, and checks each connection before a request is written to it.
+"""
+
+import logging
+from collections.abc import Callable, Sequence
+from itertools import zip_longest
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from egressgate.errors import InputError, UnavailableError, UpgradeNeededError
+from egressgate.ledger.chain import RosterChain
+from egressgate.ledger.roster import Roster
+from egressgate.storage.files import write_file
+from egressgate.transport.config import TlsConfig
+from egressgate.transport.interfaces import CheckServer, HttpClient, PeerIdentity, Request, Response
+
+SERIALS_FILE_NAME = "replica-serials.json"
+
+logger = logging.getLogger(__name__)
+
+# What could not be written to each file. `releaser serve` has a new client for each attempt.
+_unstored_serials: dict[Path, tuple[int, ...]] = {}
+
+
+class _FileHeader(msgspec.Struct, frozen=True, kw_only=True):
+    format: int
+
+
+class _SerialsFile(msgspec.Struct, frozen=True, kw_only=True):
+    format: Literal[1] = 1
+    minimum_serials: tuple[int, ...]  # By member ID.
+
+
+def get_serials_file(tls: TlsConfig) -> Path:
+    """The file is beside the authority's certificate, because it limits what that authority has issued."""
+    return tls.ca_file.with_name(SERIALS_FILE_NAME)
+
+
+def parse_member_id(identity: PeerIdentity | None) -> int | None:
+    """Return the member ID that ends a replica's name. Members can share a host name, but not this ID."""
+    suffix = "" if identity is None else identity.name.rpartition("-")[2]
+    return int(suffix) if suffix.isdecimal() else None
+
+
+class ReplicaSerials:
+    """The highest minimum serials that a client has seen. With `path`, they outlast the process."""
+
+    def __init__(self, path: Path | None = None) -> None:
+        self._path = path
+        self._minimum_serials: tuple[int, ...] = ()
+        if path is not None:
+            self._minimum_serials = _select_highest(_read_serials(path), _unstored_serials.get(path, ()))
+
+    def add_roster(self, roster: Roster) -> None:
+        """Raise the minimums to those of `roster`, which the caller has verified."""
+        serials = _select_highest(self._minimum_serials, [replica.serial for replica in roster.replicas])
+        has_revocation = sum(serials) > sum(self._minimum_serials)
+        self._minimum_serials = serials
+        if has_revocation and self._path is not None:
+            self._write_serials(self._path)
+
+    def is_current(self, identity: PeerIdentity) -> bool:
+        member_id = parse_member_id(identity)
+        if member_id is None:
+            return False
+        return member_id >= len(self._minimum_serials) or identity.serial >= self._minimum_serials[member_id]
+
+    def check_server(self, identity: PeerIdentity | None) -> None:
+        """Raise `UnavailableError` unless `identity` is current: another member may serve the request."""
+        if identity is None or parse_member_id(identity) is None:
+            raise UnavailableError("the server's certificate does not name a replica")
+        if not self.is_current(identity):
+            raise UnavailableError(
+                f"the server is a replaced replica: {identity.name}, serial {identity.serial}"
+            )
+
+    def _write_serials(self, path: Path) -> None:
+        try:
+            # Another process may have stored higher serials since this one read the file.
+            self._minimum_serials = _select_highest(self._minimum_serials, _read_serials(path))
+            write_file(path, msgspec.json.encode(_SerialsFile(minimum_serials=self._minimum_serials)) + b"\n")
+        except OSError as error:
+            # A read-only directory must not stop releases.
+            _unstored_serials[path] = _select_highest(self._minimum_serials, _unstored_serials.get(path, ()))
+            logger.warning(
+                "cannot store a replica's replacement in %s: %s; copy that file from the administrator's "
+                "directory",
+                path,
+                error.strerror,
+            )
+
+
+class ServerCheckingClient:
+    """An `HttpClient` that applies `check_server` to the connection of every request."""
+
+    def __init__(self, http: HttpClient, check_server: CheckServer) -> None:
+        self._http = http
+        self._check_server = check_server
+
+    async def send_request(self, base_url: str, request: Request, timeout_seconds: float) -> Response:
+        request = msgspec.structs.replace(request, check_server=self._check_server)
+        return await self._http.send_request(base_url, request, timeout_seconds)
+
+
+def refuse_replaced_replicas(http: HttpClient, get_chain: Callable[[], RosterChain | None]) -> HttpClient:
+    """Wrap `http` for a client that keeps its own verified roster chain."""
+    serials = ReplicaSerials()
+
+    def check_server(identity: PeerIdentity | None) -> None:
+        if (chain := get_chain()) is not None:
+            serials.add_roster(chain.roster)
+        serials.check_server(identity)
+
+    return ServerCheckingClient(http, check_server)
+
+
+def _select_highest(first: Sequence[int], second: Sequence[int]) -> tuple[int, ...]:
+    return tuple(map(max, zip_longest(first, second, fillvalue=0)))
+
+
+def _read_serials(path: Path) -> tuple[int, ...]:
+    try:
+        data = path.read_bytes()
+        if (file_format := msgspec.json.decode(data, type=_FileHeader).format) > 1:
+            raise UpgradeNeededError(f"upgrade needed: {path} has format {file_format}")
+        return msgspec.json.decode(data, type=_SerialsFile).minimum_serials
+    except FileNotFoundError:
+        return ()
+    except (OSError, msgspec.DecodeError) as error:
+        raise InputError(
+            f"cannot read {path}: {error}; copy it again from the administrator's directory"
+        ) from error

@@ -1,0 +1,80 @@
+"""The endpoints that an aggregator shard offers to its sites, and to the model log, which it mirrors too.
+
+All are signed: the audience is `Mirror.shard` and the reply key is `Mirror.key`. The shard verifies
+`roster_notes`, checks that its own vendor enrolled the site on this shard, selects the longer of that chain
+and the one that it stores, and authorizes the signer against the result.
+"""
+
+from typing import Annotated
+
+import msgspec
+
+from egressgate.api.log import MAX_BATCH_BYTES, MAX_ROSTER_CHAIN_BYTES, Empty, Message
+from egressgate.ledger.canonical import Count
+from egressgate.ledger.chain import RosterNotes
+from egressgate.ledger.log_state import Leaf
+from egressgate.transport.rpc import Endpoint
+
+# A log admits nothing while 16 MiB await the witnesses, and its entries average more than 128 bytes.
+MAX_DELIVERY_LEAF_COUNT = 2**17
+# No valid entry is shorter. The bound keeps the work on a delivery proportional to its size.
+MIN_ENTRY_BYTES = 64
+
+
+class MirrorRequest(Message, frozen=True, kw_only=True):
+    roster_notes: RosterNotes
+    generation: Count
+
+
+class MirrorHead(Message, frozen=True, kw_only=True):
+    size: int
+    checkpoint: bytes | None  # None if `size` is 0.
+    receipt: str | None  # The signed `Receipt` for `size`, the same bytes each time.
+
+
+class Delivery(MirrorRequest, frozen=True, kw_only=True):
+    """The leaves from `start` up to a witnessed checkpoint.
+
+    The shard stores them only if `start` is its size. Either way it replies with its committed head, from
+    which the gate continues.
+    """
+
+    start: Count
+    leaves: Annotated[list[Leaf], msgspec.Meta(max_length=MAX_DELIVERY_LEAF_COUNT)]
+    checkpoint: bytes
+
+    def __post_init__(self) -> None:
+        if any(len(leaf.entry) < MIN_ENTRY_BYTES for leaf in self.leaves):
+            raise ValueError(f"an entry has fewer than {MIN_ENTRY_BYTES} bytes")
+
+
+class MirrorReadRequest(MirrorRequest, frozen=True, kw_only=True):
+    start: Count
+
+
+class MirrorPage(Message, frozen=True, kw_only=True):
+    """The leaves from `start` up to a witnessed checkpoint; all fields are empty at the mirror's end."""
+
+    leaves: list[Leaf]
+    checkpoint: bytes | None
+    receipts: list[str]  # Each receipt with a size above `start`, up to the checkpoint's.
+
+
+class Proposal(Message, frozen=True, kw_only=True):
+    proposal: str | None  # A vendor-signed `PlanProposal`.
+    plan: bytes | None
+
+
+class LogFormat(Message, frozen=True, kw_only=True):
+    log_format: int  # The newest format of site logs that this member can replay.
+
+
+# Any key. Each member answers for itself; one of version 0.1.0 answers 404.
+READ_LOG_FORMAT = Endpoint("/v1/log-format", Empty, LogFormat)
+# Replica keys only. Leader only.
+DELIVER = Endpoint("/v1/deliver", Delivery, MirrorHead, MAX_BATCH_BYTES + MAX_ROSTER_CHAIN_BYTES)
+# Replica and auditor keys. Leader only, and linearizable. A replica whose chain lacks a successor log that
+# the shard holds gets ConflictError instead of the head of a generation that has ended.
+READ_MIRROR_HEAD = Endpoint("/v1/mirror-head", MirrorRequest, MirrorHead, MAX_ROSTER_CHAIN_BYTES)
+READ_MIRROR = Endpoint("/v1/mirror", MirrorReadRequest, MirrorPage, MAX_ROSTER_CHAIN_BYTES)
+READ_PROPOSAL = Endpoint("/v1/proposal", MirrorRequest, Proposal, MAX_ROSTER_CHAIN_BYTES)

@@ -1,0 +1,41 @@
+"""The gate's endpoints for a stop: a pause that needs a replica majority, and no signature or witness."""
+
+import datetime
+
+from egressgate.api.log import Empty, Message
+from egressgate.transport.rpc import Endpoint
+
+MAX_LISTED_RELEASE_COUNT = 4096
+
+
+class Stop(Message, frozen=True, kw_only=True):
+    """It refuses new releases until a signed pause that was submitted after it is in the log."""
+
+    time: int  # By the leader's wall clock.
+    requester: str  # The name in the owner's certificate.
+    pause: str | None = None  # The signed command, which the gate logs by itself as soon as it can.
+
+
+class StopState(Message, frozen=True, kw_only=True):
+    stop: Stop | None
+    delay_reason: str | None  # Why the leader cannot get an entry witnessed now.
+
+
+class UndeliveredRelease(Message, frozen=True, kw_only=True):
+    generation: int
+    index: int
+    window: datetime.date
+    query: str
+
+
+class StopReply(Message, frozen=True, kw_only=True):
+    stop: Stop
+    # The committed releases that have no receipt. They are charged, and will still leave.
+    undelivered_releases: list[UndeliveredRelease]
+    has_more_releases: bool  # The list ends at MAX_LISTED_RELEASE_COUNT.
+
+
+# Role owner. Leader only. UpgradeNeededError until every replica has once reported that it supports a stop.
+STOP = Endpoint("/v1/stop", Empty, StopReply)
+# Roles auditor and owner. Leader only.
+GET_STOP = Endpoint("/v1/stop-state", Empty, StopState)

@@ -1,0 +1,149 @@
+"""The endpoints inside the vendor. They need a client certificate with the role operator.
+
+Except for `READ_VERSION` and `READ_FEATURES`, only the leader answers, and its reply reflects every earlier
+acknowledgement.
+"""
+
+import datetime
+from typing import Annotated, Literal
+
+import msgspec
+
+from egressgate.api.log import (
+    MAX_BATCH_BYTES,
+    MAX_ROSTER_CHAIN_BYTES,
+    Acknowledgement,
+    Empty,
+    Message,
+)
+from egressgate.ledger.canonical import Count, Digest
+from egressgate.ledger.chain import RosterNotes
+from egressgate.ledger.entries import ModelVersion
+from egressgate.ledger.log_state import Leaf
+from egressgate.lineage.site_lineage import LineageItem
+from egressgate.privacy.plan import MAX_PLAN_SIZE_BYTES
+from egressgate.transport.rpc import Endpoint
+
+OPERATOR_ROLES = ("operator",)
+MAX_BATCH_SITE_COUNT = 32
+MODEL_MIRROR_FEATURE = "model-mirror"
+
+Origins = Annotated[list[str], msgspec.Meta(max_length=MAX_BATCH_SITE_COUNT)]  # Each is `Enrolment.origin`.
+SiteState = Literal["delivered", "partial", "missing", "paused", "out-of-budget", "closed", "not-joined"]
+
+
+class SitesRequest(Message, frozen=True, kw_only=True):
+    origins: Origins
+
+
+class MirroredLog(Message, frozen=True, kw_only=True):
+    origin: str  # `Enrolment.origin`.
+    roster_notes: RosterNotes  # The chain up to the roster in force at `checkpoint`.
+    checkpoint: bytes
+
+
+class MirroredLogs(Message, frozen=True, kw_only=True):
+    logs: list[MirroredLog]  # Each generation that has a leaf.
+
+
+class LeafRange(Message, frozen=True, kw_only=True):
+    origin: str  # `Enrolment.origin`.
+    generation: Count
+    start: Count
+    end: Count
+
+
+class RangesRequest(Message, frozen=True, kw_only=True):
+    ranges: list[LeafRange]
+
+
+class RangesPage(Message, frozen=True, kw_only=True):
+    # The leaves of the first ranges. The last list may be incomplete because the page is full. A list is
+    # empty if the mirror ends before its range does.
+    leaves: list[list[Leaf]]
+
+
+class PlanRequest(Message, frozen=True, kw_only=True):
+    plan_sha256: Digest
+
+
+class StoredPlan(Message, frozen=True, kw_only=True):
+    plan: bytes
+
+
+class StatusRequest(Message, frozen=True, kw_only=True):
+    origins: Origins
+    window: datetime.date
+
+
+class Conflict(Message, frozen=True, kw_only=True):
+    """Two witnessed checkpoints of one log that the shard could not reconcile."""
+
+    refused_checkpoint: str
+    mirror_checkpoint: str
+
+
+class SiteStatus(Message, frozen=True, kw_only=True):
+    state: SiteState
+    delivered_count: int = 0  # Releases of the window.
+    query_count: int = 0  # In the approved plan.
+    plan_sha256: str | None = None
+    rho_remaining: int | None = None
+    last_delivery_time: int | None = None
+    conflicts: list[Conflict] = msgspec.field(default_factory=list)
+
+
+class StatusReply(Message, frozen=True, kw_only=True):
+    sites: list[SiteStatus]  # In the order of `origins`.
+
+
+class ProposalRequest(Message, frozen=True, kw_only=True):
+    proposal: str  # A vendor-signed `PlanProposal`.
+    plan: bytes
+
+
+class Features(Message, frozen=True, kw_only=True):
+    names: tuple[str, ...]  # What this member's program can store.
+
+
+class VersionList(Message, frozen=True, kw_only=True):
+    checkpoint: bytes
+    items: list[LineageItem]  # Every entry up to `checkpoint`, without usage records.
+    release_counts: list[int]  # From version 1.
+
+
+class RecoveryRequest(Message, frozen=True, kw_only=True):
+    roster_notes: RosterNotes  # The operator's copy of the model log's chain; empty if it has none.
+
+
+class RecoveryResult(Message, frozen=True, kw_only=True):
+    refilled_count: int  # Entries copied back from the mirror.
+    version_count: int
+    has_mirror: bool
+
+
+class VersionRequest(Message, frozen=True, kw_only=True):
+    version: ModelVersion
+
+
+class EncodedVersion(Message, frozen=True, kw_only=True):
+    payload: bytes  # A `VersionPayload`.
+
+
+# A shard.
+READ_MIRRORED_LOGS = Endpoint("/v1/mirrored-logs", SitesRequest, MirroredLogs)
+READ_RANGES = Endpoint("/v1/ranges", RangesRequest, RangesPage, 2**20)
+READ_PLAN = Endpoint("/v1/stored-plan", PlanRequest, StoredPlan)
+READ_STATUS = Endpoint("/v1/site-status", StatusRequest, StatusReply)
+READ_FEATURES = Endpoint("/v1/features", Empty, Features)
+# Idempotent. ConflictError if the shard holds a proposal with a later time.
+PUBLISH_PROPOSAL = Endpoint("/v1/publish-proposal", ProposalRequest, Empty, 2 * MAX_PLAN_SIZE_BYTES)
+
+# The model log.
+LIST_VERSIONS = Endpoint("/v1/versions", Empty, VersionList)
+READ_VERSION = Endpoint("/v1/version", VersionRequest, EncodedVersion)
+# Idempotent. RefusedError if the log is still halted after it has adopted all that the mirror holds.
+RECOVER_MODEL_LOG = Endpoint("/v1/recover", RecoveryRequest, RecoveryResult, MAX_ROSTER_CHAIN_BYTES)
+# If a version has the label already, it is acknowledged instead. Otherwise ConflictError unless the payload
+# is the next version.
+SUBMIT_VERSION = Endpoint("/v1/submit-version", EncodedVersion, Acknowledgement, MAX_BATCH_BYTES)

@@ -1,0 +1,47 @@
+"""What an egressgate witness offers beyond C2SP tlog-witness.
+
+A log sends `POST /add-checkpoint` with its roster epoch in `ROSTER_EPOCH_HEADER`. A witness answers 404 for
+an unknown origin and 403 if its own chain is older; the log then calls `ADD_ROSTER` and tries again.
+A witness keeps one chain for each site, and cosigns only that chain's newest generation, whether or not the
+newest roster lists it. The note may hold other witnesses' cosignatures, which is how a witness learns that a
+checkpoint reached its quorum.
+"""
+
+from typing import Annotated
+
+import msgspec
+
+from egressgate.api.log import MAX_ROSTER_CHAIN_BYTES, Empty, Message
+from egressgate.ledger.chain import MAX_EPOCH_COUNT, RosterNotes
+from egressgate.transport.rpc import Endpoint
+
+ADD_CHECKPOINT_PATH = "/add-checkpoint"
+ROSTER_EPOCH_HEADER = "egressgate-roster-epoch"
+
+
+class AddRoster(Message, frozen=True, kw_only=True):
+    roster_notes: Annotated[RosterNotes, msgspec.Meta(max_length=MAX_EPOCH_COUNT)]
+
+
+class LogQuery(Message, frozen=True, kw_only=True):
+    origin: str  # Of any generation. Its random suffix is the capability to read the checkpoint.
+
+
+class LogReport(Message, frozen=True, kw_only=True):
+    roster_notes: RosterNotes  # The site's longest known chain, later generations included; empty if unknown.
+    checkpoint: bytes | None  # The newest checkpoint held for the origin, with the log's signatures.
+
+
+class KnownCheckpoints(Message, frozen=True, kw_only=True):
+    roster_notes: RosterNotes
+    checkpoints: list[bytes]  # The newest cosigned note and the newest quorum-witnessed note, where held.
+
+
+# Needs no request signature, because the owner signed the chain. Idempotent, and durable before the reply.
+ADD_ROSTER = Endpoint("/v1/add-roster", AddRoster, Empty, MAX_ROSTER_CHAIN_BYTES)
+# Signed by any key; the audience is the name of the witness's key, which signs the reply. It reports only
+# durable state, and a witness without its marker first catches up on the log.
+REPORT_LOG = Endpoint("/v1/report", LogQuery, LogReport)
+# Unsigned, for a witness that is catching up. Every witness and every shard replica answers from whatever
+# it holds, verified or not, because the caller verifies the contents.
+READ_KNOWN_CHECKPOINTS = Endpoint("/v1/known-checkpoints", LogQuery, KnownCheckpoints)

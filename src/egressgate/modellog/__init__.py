@@ -1,0 +1,1 @@
+"""The model log: the vendor's signed, witnessed log of model versions."""

@@ -1,0 +1,222 @@
+"""A replica of the model log as a service. A site is served only the records at its own slot."""
+
+import functools
+from collections.abc import Mapping
+from dataclasses import dataclass
+
+from egressgate.api import model_log, vendor
+from egressgate.api.admission import SiteAdmission
+from egressgate.api.log import CHANGE_ROSTER, Acknowledgement, Empty
+from egressgate.errors import AuthorizationError, ConflictError, NotFoundError, UnavailableError
+from egressgate.ledger.canonical import encode_canonical
+from egressgate.ledger.chain import RosterNotes, verify_chain
+from egressgate.lineage.manifest import decode_manifest
+from egressgate.lineage.model_ledger import (
+    LoggedVersion,
+    UsageTree,
+    build_version_leaf,
+    decode_version_payload,
+)
+from egressgate.lineage.site_lineage import LineageItem
+from egressgate.modellog.mirror import GENERATION, ModelLog
+from egressgate.node.environment import Environment
+from egressgate.signedlog.log import refuse_invalid_entry
+from egressgate.signedlog.records import StoreCheckpoint
+from egressgate.signedlog.replica import ReplicaSettings
+from egressgate.tlog.keys import VerifierKey
+from egressgate.transport.interfaces import PeerNetwork, Request, Response
+from egressgate.transport.rpc import Router
+
+_LINEAGE_PAGE_COUNT = 16
+_CACHED_TREE_COUNT = 32
+
+
+@dataclass(frozen=True, slots=True)
+class _Routes:
+    log_key: str | None  # Signs the replies to sites. None until `key_directory` has its private half.
+    router: Router
+
+
+class ModelLogService:
+    def __init__(self, settings: ReplicaSettings, environment: Environment, peers: PeerNetwork) -> None:
+        self.log = ModelLog(settings, environment, peers)
+        self._first_chain = verify_chain(settings.bootstrap.roster_notes)
+        self._admission = SiteAdmission(
+            self._first_chain.enrolment.vendor_key,
+            self._require_service,
+            self._authorize_site,
+            environment.run_in_worker,
+        )
+        self._routes = self._build_routes(self._first_chain.roster.log_key)
+        self._get_usage_tree = functools.lru_cache(_CACHED_TREE_COUNT)(self._build_usage_tree)
+
+    async def run(self) -> None:
+        await self.log.run([self.log.refill_mirror_forever])
+
+    def get_max_request_bytes(self, request: Request) -> int:
+        return self._get_router().get_max_request_bytes(request)
+
+    async def handle_request(self, request: Request) -> Response:
+        return await self._get_router().handle_request(request)
+
+    async def prepare_shutdown(self) -> None:
+        await self.log.node.transfer_leadership()
+
+    def is_ready(self) -> bool:
+        return self.log.is_ready()
+
+    def collect_metrics(self) -> Mapping[str, float]:
+        versions = self.log.store.state.versions
+        return self.log.collect_metrics() | {
+            "model_log_has_mirror": float(self.log.has_mirror),
+            "model_log_mirror_size": self.log.mirror_size,
+            "model_version": len(versions),
+            "model_version_timestamp_seconds": versions[-1].entry.time if versions else 0,
+        }
+
+    def _get_router(self) -> Router:
+        if (checkpoint := self.log.store.head.checkpoint) is not None:
+            log_key = self.log.store.state.chain.rosters[checkpoint.epoch].log_key
+            if log_key != self._routes.log_key:
+                self._routes = self._build_routes(log_key)
+        return self._routes.router
+
+    def _build_routes(self, log_key: str) -> _Routes:
+        router, roles = Router(), vendor.OPERATOR_ROLES
+        router.add_endpoint(vendor.LIST_VERSIONS, self._list_versions, roles)
+        router.add_endpoint(vendor.READ_VERSION, self._read_version, roles)
+        router.add_endpoint(vendor.SUBMIT_VERSION, self._submit_version, roles)
+        router.add_endpoint(vendor.RECOVER_MODEL_LOG, self._recover_log, roles)
+        router.add_endpoint(CHANGE_ROSTER, lambda message, _: self.log.change_roster(message.roster), roles)
+        router.add_endpoint(model_log.READ_MODEL_HEAD, self._read_head, None)
+        if (reply_key := self.log.keyring.find_key(log_key)) is not None:
+            options = (self._first_chain.anchor.origin, reply_key, None, self._admission)
+            router.add_signed(model_log.READ_LINEAGE, self._read_lineage, *options)
+            router.add_signed(model_log.READ_MODEL, self._read_model, *options)
+        return _Routes(log_key if reply_key else None, router)
+
+    async def _submit_version(self, request: vendor.EncodedVersion, _: Request) -> Acknowledgement:
+        manifest = decode_manifest(decode_version_payload(request.payload).manifest)
+        async with self.log.open_draft() as draft:
+            if (earlier := draft.state.find_label(manifest.label)) is not None:
+                index = earlier.index
+            elif manifest.version != len(draft.state.versions) + 1:
+                raise ConflictError(
+                    f"the next version is {len(draft.state.versions) + 1}, not {manifest.version}"
+                )
+            else:
+                with refuse_invalid_entry():
+                    index = draft.state.size
+                    draft.add_leaves([build_version_leaf(request.payload, draft.time_seconds)])
+        return await self.log.acknowledge_leaf(index)
+
+    async def _recover_log(self, request: vendor.RecoveryRequest, _: Request) -> vendor.RecoveryResult:
+        return vendor.RecoveryResult(
+            refilled_count=await self.log.recover_log(request.roster_notes),
+            version_count=len(self.log.store.state.versions),
+            has_mirror=self.log.has_mirror,
+        )
+
+    async def _list_versions(self, request: Empty, _: Request) -> vendor.VersionList:
+        await self.log.confirm_leadership()
+        if self.log.halt_reason is not None:
+            raise UnavailableError(self.log.halt_reason)
+        # A version whose client crashed may be committed but not witnessed yet. The next one follows it.
+        if versions := self.log.store.state.versions:
+            await self.log.acknowledge_leaf(versions[-1].index)
+        checkpoint = self._get_checkpoint()
+        versions_by_index = self._index_versions(checkpoint)
+        return vendor.VersionList(
+            checkpoint=checkpoint.note,
+            items=[
+                self._build_item(index, versions_by_index.get(index), None)
+                for index in range(checkpoint.size)
+            ],
+            release_counts=[version.release_count for version in versions_by_index.values()],
+        )
+
+    async def _read_version(self, request: vendor.VersionRequest, _: Request) -> vendor.EncodedVersion:
+        return vendor.EncodedVersion(payload=self._read_payload(self._find_version(request.version).index))
+
+    async def _read_head(self, request: model_log.ModelHeadRequest, _: Request) -> model_log.ModelHead:
+        if request.origin != self._first_chain.anchor.origin:
+            raise NotFoundError("this service holds no model log with that origin")
+        if request.is_linearizable:
+            await self.log.confirm_leadership()
+        checkpoint = self._get_checkpoint()
+        link_count = 0 if checkpoint.size == request.known_size else checkpoint.epoch + 1
+        return model_log.ModelHead(
+            checkpoint=checkpoint.note, roster_notes=self.log.store.state.roster_notes[:link_count]
+        )
+
+    async def _read_lineage(
+        self, request: model_log.LineageRequest, signer: VerifierKey
+    ) -> model_log.LineagePage:
+        checkpoint = self._get_checkpoint()
+        slot = self._authorize_site(request.roster_notes, signer)
+        if request.start >= checkpoint.size:
+            raise UnavailableError(f"this replica has {checkpoint.size} witnessed entries")
+        versions = self._index_versions(checkpoint)
+        indexes = range(request.start, min(request.end, checkpoint.size, request.start + _LINEAGE_PAGE_COUNT))
+        return model_log.LineagePage(
+            items=[self._build_item(index, versions.get(index), slot) for index in indexes]
+        )
+
+    async def _read_model(self, request: model_log.ModelRequest, signer: VerifierKey) -> model_log.Model:
+        self.log.check_serving()
+        self._authorize_site(request.roster_notes, signer)
+        payload = self._read_payload(self._find_version(request.version).index)
+        return model_log.Model(model=decode_version_payload(payload).model)
+
+    async def _require_service(self) -> None:
+        self.log.check_serving()
+
+    def _authorize_site(self, roster_notes: RosterNotes, signer: VerifierKey) -> int:
+        """Return the slot of the site whose current auditor or replica is `signer`."""
+        chain = verify_chain(roster_notes)
+        enrolment = chain.enrolment
+        if enrolment.vendor_key != self._first_chain.enrolment.vendor_key or enrolment.slot is None:
+            raise AuthorizationError(f"the vendor of this model log did not enrol {enrolment.site}")
+        chain.authorize_reader(signer)
+        usage = next((usage for usage in self.log.store.state.sites if usage.slot == enrolment.slot), None)
+        if usage is not None and usage.origin != enrolment.origin:
+            raise AuthorizationError(f"slot {enrolment.slot} does not belong to {enrolment.site}")
+        head = usage.roster_head if usage else None
+        if head is not None and verify_chain(roster_notes[: head.epoch + 1]).head_sha256 != head.sha256:
+            raise AuthorizationError(f"the roster chain of {enrolment.site} lacks epoch {head.epoch}")
+        return enrolment.slot
+
+    def _get_checkpoint(self) -> StoreCheckpoint:
+        self.log.check_serving()
+        if (checkpoint := self.log.store.head.checkpoint) is None:
+            raise UnavailableError(self.log.halt_reason or "the model log has no witnessed checkpoint yet")
+        return checkpoint
+
+    def _index_versions(self, checkpoint: StoreCheckpoint) -> dict[int, LoggedVersion]:
+        return {item.index: item for item in self.log.store.state.versions if item.index < checkpoint.size}
+
+    def _find_version(self, version: int) -> LoggedVersion:
+        if version == 0:
+            raise NotFoundError("versions count from 1")
+        versions = list(self._index_versions(self._get_checkpoint()).values())
+        if version > len(versions):
+            raise UnavailableError(f"this replica has {len(versions)} witnessed versions")
+        return versions[version - 1]
+
+    def _build_item(self, index: int, version: LoggedVersion | None, slot: int | None) -> LineageItem:
+        if version is None:
+            return LineageItem(entry=self.log.store.read_leaf(GENERATION, index)[0].entry)
+        entry, manifest = encode_canonical(version.entry), encode_canonical(version.manifest)
+        if slot is None or slot >= version.manifest.usage_size:
+            return LineageItem(entry=entry, manifest=manifest)
+        tree = self._get_usage_tree(index, version.manifest.version)
+        return LineageItem(
+            entry=entry, manifest=manifest, record=tree.records[slot], proof=tree.build_proof(slot)
+        )
+
+    def _build_usage_tree(self, index: int, version: int) -> UsageTree:
+        payload = decode_version_payload(self._read_payload(index))
+        return UsageTree(version, payload.salt_seed, payload.sites)
+
+    def _read_payload(self, index: int) -> bytes:
+        return self.log.store.read_leaf(GENERATION, index)[0].payload

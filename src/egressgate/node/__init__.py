@@ -1,0 +1,1 @@
+"""What a process runs on: the environment, disks, the runner, logging and monitoring."""

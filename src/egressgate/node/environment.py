@@ -1,0 +1,53 @@
+"""The I/O interfaces that every node runs on.
+
+Node logic reaches clocks, disks, sockets and randomness only through an `Environment`, and timers only
+through the running asyncio loop. Production passes real implementations. The simulator passes fake ones and
+a virtual-time loop, so both run the same node code.
+"""
+
+import random
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+from typing import Protocol
+
+from egressgate.storage.interfaces import Disk
+from egressgate.transport.interfaces import (
+    HttpClient,
+    PreverifyClaims,
+    Request,
+    Response,
+    Worker,
+)
+
+
+@dataclass(frozen=True, slots=True)
+class Environment:
+    """Everything outside a node's own memory."""
+
+    get_time_seconds: Callable[[], float]  # POSIX time. It may be wrong, and it may jump.
+    random: random.Random  # For identifiers, nonces and jitter; never for noise.
+    disk: Disk
+    http: HttpClient  # For connections that leave the organisation.
+    run_in_worker: Worker
+    # May verify claims on other cores and cache the valid ones. It checks nothing: the caller still must.
+    preverify_claims: PreverifyClaims
+
+
+class Service(Protocol):
+    """A node, as the process runner and the simulator drive it."""
+
+    async def run(self) -> None:
+        """Open stored state and run until cancelled. An exception is fatal to the process."""
+
+    def get_max_request_bytes(self, request: Request) -> int:
+        """Return the body limit for `request`, whose body is unread, or raise the error that refuses it."""
+
+    async def handle_request(self, request: Request) -> Response: ...
+
+    async def prepare_shutdown(self) -> None:
+        """Transfer leadership, if any, before a graceful stop."""
+
+    def is_ready(self) -> bool: ...
+
+    def collect_metrics(self) -> Mapping[str, float]:
+        """Return current values by Prometheus name, without the `egressgate_` prefix."""

@@ -1,0 +1,204 @@
+"""Runs one `Service` as a process: real sockets, disks, clocks and signals.
+
+Importing this module starts no thread and creates no random state, so a parent may preload it and fork.
+"""
+
+import asyncio
+import logging
+import os
+import random
+import resource
+import signal
+import time
+from collections.abc import Callable, Mapping
+from contextlib import AsyncExitStack
+from functools import partial
+from typing import Any
+
+import uvloop
+
+from egressgate.errors import EgressGateError, InputError
+from egressgate.node.core_dumps import disable_core_dumps
+from egressgate.node.disk import open_disk
+from egressgate.node.environment import Environment, Service
+from egressgate.node.logs import configure_logging
+from egressgate.node.monitoring import create_monitoring_router
+from egressgate.node.thread_pool import ThreadPool
+from egressgate.node.verifier_pool import VerifierPool
+from egressgate.storage.group_identity import GroupBinding, bind_data_directory
+from egressgate.transport.certificates import load_certificates
+from egressgate.transport.config import NodeConfig, ReplicaConfig
+from egressgate.transport.http_client import create_outbound_client
+from egressgate.transport.http_server import serve_http
+from egressgate.transport.interfaces import PeerNetwork
+from egressgate.transport.peer_network import TlsPeerNetwork
+from egressgate.transport.tls import ReloadableContext, create_server_context
+
+SHUTDOWN_TIMEOUT_SECONDS = 5.0
+MAX_WORKER_COUNT = min(32, (os.cpu_count() or 1) + 4)  # As in `ThreadPoolExecutor`.
+
+CreateService = Callable[[Environment, PeerNetwork | None], Service]
+
+logger = logging.getLogger(__name__)
+
+
+def run_node(
+    config: NodeConfig,
+    create_service: CreateService,
+    *,
+    binding: GroupBinding,
+    require_client_certificate: bool,
+    get_time_seconds: Callable[[], float] = time.time,
+) -> None:
+    """Serve until SIGTERM or SIGINT, then return. SIGHUP reloads the certificates.
+
+    Raises `InputError` if the node cannot start, and `SystemExit` with a non-zero code if the service fails.
+    """
+    configure_logging(config.name)
+    disable_core_dumps()
+    _, max_open_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (max_open_files, max_open_files))
+    exit_code = uvloop.run(
+        _serve_node(config, create_service, binding, require_client_certificate, get_time_seconds)
+    )
+    if exit_code != 0:
+        raise SystemExit(exit_code)
+
+
+class _NodeState:
+    """The certificates and metric sources of the running node."""
+
+    def __init__(self, config: NodeConfig) -> None:
+        self.contexts: list[ReloadableContext] = []
+        self.metric_sources: list[Callable[[], Mapping[str, float]]] = []
+        self.connection_closers: list[Callable[[], None]] = []
+        self._config = config
+        self._authorities = set(load_certificates(config.tls.ca_file))
+        self._expiry_time_seconds = self._read_expiry_time_seconds()
+        self._has_reload_failed = False
+
+    def reload_certificates(self) -> None:
+        try:
+            for context in self.contexts:
+                context.reload_files()
+            self._expiry_time_seconds = self._read_expiry_time_seconds()
+            self._update_authorities()
+        except InputError as error:
+            self._has_reload_failed = True
+            logger.error("certificate reload failed: %s", error)
+        else:
+            self._has_reload_failed = False
+            logger.info("reloaded certificates")
+
+    def collect_metrics(self) -> dict[str, float]:
+        metrics = {
+            "certificate_expiry_timestamp_seconds": self._expiry_time_seconds,
+            "certificate_reload_failed": float(self._has_reload_failed),
+        }
+        for collect_metrics in self.metric_sources:
+            metrics.update(collect_metrics())
+        return metrics
+
+    def _update_authorities(self) -> None:
+        """If an authority was removed, close the connections, because any of them may rely on it."""
+        authorities = set(load_certificates(self._config.tls.ca_file))
+        if self._authorities - authorities:
+            for close_connections in self.connection_closers:
+                close_connections()
+        self._authorities = authorities
+
+    def _read_expiry_time_seconds(self) -> float:
+        return load_certificates(self._config.tls.certificate_file)[0].not_valid_after_utc.timestamp()
+
+
+async def _serve_node(
+    config: NodeConfig,
+    create_service: CreateService,
+    binding: GroupBinding,
+    require_client_certificate: bool,
+    get_time_seconds: Callable[[], float],
+) -> int:
+    loop = asyncio.get_running_loop()
+    loop.set_exception_handler(_log_loop_exception)
+    state = _NodeState(config)
+    is_stopping = asyncio.Event()
+    loop.add_signal_handler(signal.SIGTERM, is_stopping.set)
+    loop.add_signal_handler(signal.SIGINT, is_stopping.set)
+    loop.add_signal_handler(signal.SIGHUP, state.reload_certificates)
+    context = ReloadableContext(
+        partial(create_server_context, config.tls, require_client_certificate=require_client_certificate)
+    )
+    # Resources close in reverse order: requests drain while the service and its links still run.
+    async with AsyncExitStack() as stack:
+        workers = ThreadPool("worker", MAX_WORKER_COUNT)
+        stack.callback(workers.close_pool)
+        disk = stack.enter_context(open_disk(config.data_directory, config.runtime_directory))
+        bind_data_directory(config.data_directory, binding)
+        http = await stack.enter_async_context(create_outbound_client(config.outbound))
+        network = TlsPeerNetwork(config, binding.identity) if isinstance(config, ReplicaConfig) else None
+        verifiers = VerifierPool()
+        stack.push_async_callback(verifiers.close_processes)
+        state.metric_sources.append(verifiers.collect_metrics)
+        environment = Environment(
+            get_time_seconds, random.SystemRandom(), disk, http, workers.run_job, verifiers.preverify_claims
+        )
+        service = create_service(environment, network)
+        state.contexts += [context, http.context]
+        state.metric_sources += [service.collect_metrics, lambda: {"ready": float(service.is_ready())}]
+
+        tasks = [loop.create_task(service.run())]
+        stack.push_async_callback(_cancel_tasks, tasks)
+        await asyncio.sleep(0)  # The service opens its stored state before any frame or request arrives.
+        if network is not None:
+            await stack.enter_async_context(network.serve_links())
+            tasks.append(loop.create_task(network.wait_for_failure()))
+            state.contexts += [network.server_context, network.client_context]
+            state.metric_sources.append(network.collect_metrics)
+            state.connection_closers.append(network.close_links)
+        server = await stack.enter_async_context(serve_http(config.listen, service, context))
+        state.metric_sources.append(server.collect_metrics)
+        state.connection_closers.append(server.retire_connections)
+        if config.metrics_listen is not None:
+            router = create_monitoring_router(
+                lambda: service.is_ready() and not is_stopping.is_set(), state.collect_metrics
+            )
+            await stack.enter_async_context(serve_http(config.metrics_listen, router, context=None))
+        logger.info("listening on %s", config.listen)
+
+        tasks.append(loop.create_task(_stop_when_signalled(service, is_stopping)))
+        await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        return _report_exit(tasks)
+
+
+async def _stop_when_signalled(service: Service, is_stopping: asyncio.Event) -> None:
+    await is_stopping.wait()
+    logger.info("stopping")
+    try:
+        async with asyncio.timeout(SHUTDOWN_TIMEOUT_SECONDS):
+            await service.prepare_shutdown()
+    except TimeoutError:
+        logger.warning("shutdown preparation did not finish within %g s", SHUTDOWN_TIMEOUT_SECONDS)
+
+
+def _report_exit(tasks: list[asyncio.Task[None]]) -> int:
+    """Return the exit code. The last task is the only one that may finish."""
+    for task in tasks:
+        if not task.done():
+            continue
+        error = None if task.cancelled() else task.exception()
+        if error is None and task is tasks[-1]:
+            return 0
+        logger.critical("the service failed", exc_info=error)
+        return error.exit_code if isinstance(error, EgressGateError) else 1
+    raise RuntimeError("no task has finished")
+
+
+async def _cancel_tasks(tasks: list[asyncio.Task[None]]) -> None:
+    for task in tasks:
+        task.cancel()
+    await asyncio.wait(tasks, timeout=SHUTDOWN_TIMEOUT_SECONDS)
+
+
+def _log_loop_exception(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+    # The default handler also logs the repr of the task, which includes its exception's text or its result.
+    logger.error("%s", context["message"], exc_info=context.get("exception"))

@@ -1,0 +1,1 @@
+"""An aggregator shard: the vendor's replicated mirrors of site logs."""

@@ -1,0 +1,16 @@
+"""Configuration of a shard replica."""
+
+from pathlib import Path
+from typing import Literal
+
+from egressgate.ledger.canonical import Name
+from egressgate.transport.config import ReplicaConfig
+
+
+class ShardConfig(ReplicaConfig, frozen=True, kw_only=True):
+    """A replica of a shard. Its certificate has the role `shard`."""
+
+    kind: Literal["shard"] = "shard"
+    shard: Name  # `Mirror.shard`.
+    key_file: Path  # The signing key of `Mirror.key`, the same on every replica of the shard.
+    vendor_key: str  # The verifier key that signs enrolments and plan proposals.

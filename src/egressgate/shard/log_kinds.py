@@ -1,0 +1,58 @@
+"""The two kinds of log that a shard mirrors. They differ only in how leaves and signers are validated.
+
+| | A site's log | The model log |
+| --- | --- | --- |
+| Leaves | Obey the site ledger | Match their payload digests; a version is otherwise opaque |
+| Checkpoint | Witnessed, under the roster in force at its size | A replica majority of the newest roster |
+| Readers | Its replicas and auditors | Its replicas |
+
+The model log is mirrored before it is witnessed, so that no witness holds a version that the mirror lacks.
+"""
+
+from egressgate.api.shard import MirrorRequest
+from egressgate.errors import ConflictError, VerificationError
+from egressgate.ledger.chain import RosterChain, verify_chain
+from egressgate.ledger.log_state import Entry, LogState
+from egressgate.ledger.site_ledger import SiteLedger
+from egressgate.lineage.manifest import VersionEntry
+from egressgate.tlog.keys import VerifierKey
+from egressgate.tlog.note import Note
+
+
+class ModelLogCopy(LogState, kw_only=True):
+    """It decodes no version's payload, so a new merge algorithm needs no upgrade of the shard."""
+
+    entry_types = LogState.entry_types | VersionEntry
+
+    def _apply_entry(self, entry: Entry, payload: bytes) -> None:
+        """`apply_run` has checked the payload's digest, and the model log has checked the rest."""
+
+
+MirroredLedger = SiteLedger | ModelLogCopy
+
+
+def authorize_reader(chain: RosterChain, signer: VerifierKey) -> None:
+    """A version describes every site, so no auditor key may read the model log's copy."""
+    if chain.enrolment.is_model_log:
+        chain.authorize_replica(signer)
+    else:
+        chain.authorize_reader(signer)
+
+
+def refuse_ended_generation(chain: RosterChain, request: MirrorRequest, signer: VerifierKey) -> None:
+    """Tell a replica that asks for a head that it has lost a successor log, which `chain` has.
+
+    Its log may still be a prefix of its own generation's mirror, so no head would show the loss.
+    """
+    known_generation = verify_chain(request.roster_notes).roster.generation
+    is_replica = signer in chain.roster.list_replica_keys()
+    if is_replica and request.generation <= known_generation < chain.roster.generation:
+        raise ConflictError(f"the mirror holds generation {chain.roster.generation}, which the log lacks")
+
+
+def verify_delivered_checkpoint(chain: RosterChain, ledger: MirroredLedger, note: Note) -> None:
+    """Check that `note` is the checkpoint of `ledger`. `chain` is the longest one known for its log."""
+    if isinstance(ledger, SiteLedger):
+        ledger.verify_checkpoint_note(note)
+    elif chain.roster.verify_replica_signatures(note) != ledger.build_checkpoint():
+        raise VerificationError("checkpoint-root", f"the checkpoint is not that of {ledger.size} entries")

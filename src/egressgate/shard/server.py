@@ -1,0 +1,38 @@
+"""A replica of a shard as a process."""
+
+import functools
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from egressgate.errors import InputError
+from egressgate.node.environment import Environment, Service
+from egressgate.node.runner import run_node
+from egressgate.shard.config import ShardConfig
+from egressgate.shard.identity import create_shard_binding
+from egressgate.shard.replica import ShardSettings
+from egressgate.shard.service import ShardService
+from egressgate.transport.config import load_config, load_signing_key
+from egressgate.transport.interfaces import PeerNetwork
+
+
+def serve_shard(config_path: Path, get_time_seconds: Callable[[], float] = time.time) -> None:
+    """Serve until SIGTERM or SIGINT. Sites sign their requests; only the operator presents a certificate."""
+    config = load_config(config_path, ShardConfig)
+    run_node(
+        config,
+        functools.partial(_create_service, config),
+        binding=create_shard_binding(config.shard, config.vendor_key),
+        require_client_certificate=False,
+        get_time_seconds=get_time_seconds,
+    )
+
+
+def _create_service(config: ShardConfig, environment: Environment, peers: PeerNetwork | None) -> Service:
+    if peers is None:
+        raise InputError("a replica of a shard needs peer_addresses")
+    key = load_signing_key(config.key_file)
+    settings = ShardSettings(
+        config.member_id, len(config.peer_addresses), config.shard, key, config.vendor_key
+    )
+    return ShardService(settings, environment, peers)

@@ -1,0 +1,41 @@
+"""A shard replica as a service."""
+
+from collections.abc import Mapping
+
+from egressgate.node.environment import Environment
+from egressgate.shard.operator_endpoints import OperatorEndpoints
+from egressgate.shard.replica import ShardReplica, ShardSettings
+from egressgate.shard.site_endpoints import SiteEndpoints
+from egressgate.transport.interfaces import PeerNetwork, Request, Response
+from egressgate.transport.rpc import Router
+
+
+class ShardService:
+    def __init__(self, settings: ShardSettings, environment: Environment, peers: PeerNetwork) -> None:
+        self.replica = ShardReplica(settings, environment, peers)
+        self._router = Router()
+        SiteEndpoints(self.replica).add_routes(self._router)
+        OperatorEndpoints(self.replica).add_routes(self._router)
+
+    async def run(self) -> None:
+        await self.replica.node.run()
+
+    def get_max_request_bytes(self, request: Request) -> int:
+        return self._router.get_max_request_bytes(request)
+
+    async def handle_request(self, request: Request) -> Response:
+        return await self._router.handle_request(request)
+
+    async def prepare_shutdown(self) -> None:
+        await self.replica.node.transfer_leadership()
+
+    def is_ready(self) -> bool:
+        return self.replica.node.is_verified and self.replica.node.leader_id is not None
+
+    def collect_metrics(self) -> Mapping[str, float]:
+        totals = self.replica.store.totals
+        return self.replica.node.collect_metrics() | {
+            "shard_logs": totals.log_count,
+            "shard_leaves_total": totals.leaf_count,
+            "shard_conflicts_total": totals.conflict_count,
+        }

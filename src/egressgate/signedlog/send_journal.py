@@ -1,0 +1,66 @@
+"""The send journal: a replica's own record of each request that it sends across the boundary.
+
+The file is text. Its first line is `egressgate-send-journal/v1 <journal ID> <CRC-32>`. Each later line is a
+CRC-32 in hexadecimal, a space, and a JSON `SendRecord`. A damaged line is skipped, which leaves a gap in the
+sequence.
+"""
+
+import random
+import re
+import zlib
+
+import msgspec
+
+from egressgate.api.gate import JournalReply, SendRecord
+from egressgate.api.log import PAGE_SIZE_BYTES
+from egressgate.errors import UpgradeNeededError
+from egressgate.storage.interfaces import Disk
+
+JOURNAL_FILE_NAME = "send-journal"
+_HEADER_PATTERN = re.compile(rb"(egressgate-send-journal/v([0-9]+) ([0-9a-f]{32})) ([0-9a-f]{8})\n")
+_EDGE_SIZE_BYTES = 16 * 1024  # More than the longest line, so that opening reads a bounded amount.
+
+
+class SendJournal:
+    def __init__(self, disk: Disk, random_source: random.Random) -> None:
+        self._file = disk.open_file(JOURNAL_FILE_NAME)
+        if self._file.get_size_bytes() == 0:
+            text = b"egressgate-send-journal/v1 %s" % random_source.randbytes(16).hex().encode()
+            self._file.append(b"%s %08x\n" % (text, zlib.crc32(text)))
+        header = _HEADER_PATTERN.match(self._file.read(0, _EDGE_SIZE_BYTES))
+        if header and zlib.crc32(header[1]) != int(header[4], 16):
+            header = None
+        if header and header[2] != b"1":
+            raise UpgradeNeededError(f"upgrade needed: the send journal has format {header[2].decode()}")
+        self._journal_id = header[3].decode() if header else "damaged"
+        tail = self._file.read(max(0, self._file.get_size_bytes() - _EDGE_SIZE_BYTES), _EDGE_SIZE_BYTES)
+        if not tail.endswith(b"\n"):
+            self._file.append(b"\n")
+        records = _parse_lines(tail)
+        self.next_sequence = records[-1].sequence + 1 if records else 0
+
+    def append_record(self, record: SendRecord) -> None:
+        body = msgspec.json.encode(record)
+        self._file.append(b"%08x %s\n" % (zlib.crc32(body), body))
+        self.next_sequence = record.sequence + 1
+
+    async def sync_records(self) -> None:
+        await self._file.sync()
+
+    def read_page(self, offset: int) -> JournalReply:
+        offset = min(offset, self._file.get_size_bytes())
+        data = self._file.read(offset, PAGE_SIZE_BYTES)
+        size_bytes = data.rfind(b"\n") + 1 or len(data)
+        return JournalReply(
+            journal_id=self._journal_id,
+            records=_parse_lines(data[:size_bytes]),
+            next_offset=offset + size_bytes,
+        )
+
+
+def _parse_lines(data: bytes) -> list[SendRecord]:
+    return [
+        msgspec.json.decode(line[9:], type=SendRecord)
+        for line in data.split(b"\n")
+        if line[9:] and line[:9] == b"%08x " % zlib.crc32(line[9:])
+    ]

@@ -1,0 +1,47 @@
+"""The files and the data directory of a node, as production and the simulator implement them."""
+
+import sqlite3
+from typing import Protocol
+
+
+class File(Protocol):
+    """A file in the data directory. A write survives power loss only after `sync` returns."""
+
+    def get_size_bytes(self) -> int: ...
+
+    def read(self, offset: int, size_bytes: int) -> bytes:
+        """Return up to `size_bytes` bytes; fewer at the end of the file."""
+
+    def append(self, data: bytes) -> None: ...
+
+    def overwrite(self, offset: int, data: bytes) -> None:
+        """Replace bytes in place. `offset + len(data)` must not exceed the size of the file."""
+
+    def truncate(self, size_bytes: int) -> None: ...
+
+    async def sync(self) -> None:
+        """Make all earlier writes durable. After an `OSError` the contents are unknown: stop the node."""
+
+    def close(self) -> None: ...
+
+
+class Disk(Protocol):
+    """One node's data directory, and its marker in the runtime directory, which a reboot erases."""
+
+    def open_file(self, name: str) -> File:
+        """Open `name`, durably creating it if it is absent."""
+
+    def replace_file(self, source_name: str, target_name: str) -> None:
+        """Atomically and durably rename the synced file `source_name` to `target_name`."""
+
+    def open_database(self, name: str) -> sqlite3.Connection:
+        """Open a database for derived state. Power loss may drop its latest transactions, each as a whole."""
+
+    def delete_database(self, name: str) -> None: ...
+
+    def read_marker(self) -> bytes | None: ...
+
+    def write_marker(self, marker: bytes) -> None:
+        """Replace the marker atomically with respect to a process crash."""
+
+    def delete_marker(self) -> None: ...

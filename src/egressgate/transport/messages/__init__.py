@@ -1,1 +1,0 @@
-"""The wire messages and endpoints of each service. `docs/protocol.md` describes them."""

@@ -1,0 +1,334 @@
+"""`PeerNetwork` on persistent mutual TLS connections.
+
+A member dials every peer to which it has no link, so a restarted member reconnects at once, whatever its
+peers' backoff. When both ends dial together the pair has two links; each end sends on its newest. The kernel
+detects dead links, so an idle link costs the process nothing.
+
+Both ends offer two ALPN protocols: one derived from their group identity, then `OTHER_GROUP_PROTOCOL`.
+The handshake selects the second only if the identities differ. With release 0.1.0 it selects none.
+"""
+
+import asyncio
+import logging
+import random
+import socket
+import ssl
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+from dataclasses import dataclass, field
+from functools import partial
+from typing import cast
+
+from egressgate.errors import AuthorizationError, EgressGateError, FormatError, InputError, UpgradeNeededError
+from egressgate.storage.group_identity import GroupIdentity
+from egressgate.transport.certificates import read_identity
+from egressgate.transport.config import ReplicaConfig, parse_address
+from egressgate.transport.frame_parser import FrameParser, encode_frame
+from egressgate.transport.interfaces import PeerIdentity, PeerReceiver
+from egressgate.transport.sockets import create_listener, enable_keepalive
+from egressgate.transport.tls import (
+    HANDSHAKE_TIMEOUT_SECONDS,
+    ReloadableContext,
+    create_client_context,
+    create_server_context,
+    get_peer_identity,
+)
+
+# Each end's first frame. It tells the dialler that its certificate was accepted, which TLS 1.3 does not.
+HELLO_FRAME = b"egressgate-peer/v1"
+OTHER_GROUP_PROTOCOL = "egressgate-other-group"
+MAX_WRITE_BUFFER_BYTES = 32 << 20  # A frame of any valid size is accepted while less than this is queued.
+CONNECT_TIMEOUT_SECONDS = 1.0
+MIN_RECONNECT_DELAY_SECONDS = 0.05
+MAX_RECONNECT_DELAY_SECONDS = 1.0
+# TCP doubles its retransmission delay, so a link that outlived a longer partition would stay silent after it.
+UNACKNOWLEDGED_TIMEOUT_MILLISECONDS = 3000
+KEEPALIVE_INTERVAL_SECONDS = 5
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass(slots=True)
+class _Peer:
+    links: list["_Link"] = field(default_factory=list)  # Oldest first; at most one in each direction.
+    is_disconnected: asyncio.Event = field(default_factory=asyncio.Event)
+    minimum_serial: int = 0
+    is_in_other_group: bool = False  # As of its last handshake.
+
+
+class _Link(asyncio.Protocol):
+    """One connection. `dialled_member_id` is None if the other end dialled."""
+
+    transport: asyncio.Transport
+    member_id: int
+    serial: int
+
+    def __init__(self, network: "TlsPeerNetwork", dialled_member_id: int | None) -> None:
+        self.dialled_member_id = dialled_member_id
+        self.is_established = False
+        self.is_setup_finished = asyncio.Event()
+        self._network = network
+        self._parser = FrameParser()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self.transport = cast(asyncio.Transport, transport)
+        try:
+            self.member_id, self.serial = self._network.authorize_link(self, get_peer_identity(transport))
+            tcp_socket = transport.get_extra_info("socket")
+            enable_keepalive(tcp_socket, KEEPALIVE_INTERVAL_SECONDS)
+            tcp_socket.setsockopt(
+                socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_MILLISECONDS
+            )
+        except (AuthorizationError, OSError) as error:
+            self._reject_link(error)
+            return
+        protocol = transport.get_extra_info("ssl_object").selected_alpn_protocol()
+        if not self._network.admit_group(self.member_id, protocol):
+            self.close()
+            return
+        self.transport.write(encode_frame(HELLO_FRAME))
+        asyncio.get_running_loop().call_later(HANDSHAKE_TIMEOUT_SECONDS, self._close_unless_established)
+
+    def data_received(self, data: bytes) -> None:
+        if not self.is_established and self.is_setup_finished.is_set():
+            return
+        try:
+            frames = self._parser.parse_frames(data)
+            if frames and not self.is_established:
+                self._establish_link(frames.pop(0))
+        except (FormatError, UpgradeNeededError, AuthorizationError) as error:
+            self._reject_link(error)
+            return
+        for frame in frames:
+            if self.is_established:  # The previous frame may have revoked this link's certificate.
+                self._network.deliver_frame(self.member_id, frame)
+
+    def eof_received(self) -> None:
+        self.close()
+
+    def connection_lost(self, error: Exception | None) -> None:
+        self._remove_link()
+
+    def close(self) -> None:
+        self.transport.abort()
+        self._remove_link()
+
+    def _establish_link(self, first_frame: bytes) -> None:
+        if first_frame != HELLO_FRAME:
+            raise UpgradeNeededError(f"member {self.member_id} does not use {HELLO_FRAME.decode()}")
+        self._network.add_link(self)
+        self.is_established = True
+        self.is_setup_finished.set()
+
+    def _remove_link(self) -> None:
+        self.is_setup_finished.set()
+        if self.is_established:
+            self.is_established = False
+            self._network.remove_link(self)
+
+    def _reject_link(self, error: EgressGateError | OSError) -> None:
+        logger.warning("closed a peer link: %s", error)
+        self.close()
+
+    def _close_unless_established(self) -> None:
+        if not self.is_setup_finished.is_set():
+            self.close()
+
+
+def _offer_group(context: ssl.SSLContext, group: GroupIdentity) -> ssl.SSLContext:
+    context.set_alpn_protocols([f"egressgate-group/{group.compute_digest()}", OTHER_GROUP_PROTOCOL])
+    return context
+
+
+class TlsPeerNetwork:
+    """The links of one member. Its peers must have the role of its own certificate."""
+
+    def __init__(self, config: ReplicaConfig, group: GroupIdentity) -> None:
+        identity = read_identity(config.tls.certificate_file)
+        expected_name = config.peer_names[config.member_id]
+        if identity is None or identity.name != expected_name:
+            raise InputError(
+                f"{config.tls.certificate_file} has the identity {identity}, "
+                f"but peer_names[{config.member_id}] is {expected_name!r}"
+            )
+        self.server_context = ReloadableContext(
+            lambda: _offer_group(create_server_context(config.tls, require_client_certificate=True), group)
+        )
+        self.client_context = ReloadableContext(
+            lambda: _offer_group(create_client_context(config.tls, check_hostname=False), group)
+        )
+        self._group = group
+        self._config = config
+        self._role = identity.role
+        self._peers = {index: _Peer() for index in range(len(config.peer_names)) if index != config.member_id}
+        self._receiver: PeerReceiver | None = None
+        self._is_serving = False
+        self._dropped_frame_count = 0
+        self._failure: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+
+    def set_receiver(self, receiver: PeerReceiver) -> None:
+        self._receiver = receiver
+
+    def send_frame(self, member_id: int, frame: bytes) -> None:
+        links = self._peers[member_id].links
+        transport = links[-1].transport if links else None
+        if (
+            transport is None
+            or transport.is_closing()
+            or transport.get_write_buffer_size() > MAX_WRITE_BUFFER_BYTES
+        ):
+            self._dropped_frame_count += 1
+        else:
+            transport.write(encode_frame(frame))
+
+    def set_minimum_serial(self, member_id: int, serial: int) -> None:
+        if member_id == self._config.member_id:
+            return
+        peer = self._peers[member_id]
+        peer.minimum_serial = max(peer.minimum_serial, serial)
+        for link in [link for link in peer.links if link.serial < serial]:
+            link.close()
+
+    def collect_metrics(self) -> dict[str, float]:
+        return {
+            "peers_connected": sum(bool(peer.links) for peer in self._peers.values()),
+            "peers_configured": len(self._peers),
+            "peers_in_other_group": sum(peer.is_in_other_group for peer in self._peers.values()),
+            "peer_frames_dropped_total": self._dropped_frame_count,
+        }
+
+    @asynccontextmanager
+    async def serve_links(self) -> AsyncIterator[None]:
+        """Listen for peers and dial them, for the duration of the context."""
+        listener = await create_listener(
+            self._config.peer_listen, partial(_Link, self, None), self.server_context
+        )
+        self._is_serving = True
+        tasks = [asyncio.create_task(self._maintain_link(member_id)) for member_id in self._peers]
+        try:
+            yield
+        finally:
+            self._is_serving = False
+            listener.close()
+            for task in tasks:
+                task.cancel()
+            self.close_links()
+
+    def close_links(self) -> None:
+        for link in [link for peer in self._peers.values() for link in peer.links]:
+            link.close()
+
+    async def wait_for_failure(self) -> None:
+        """Raise the first exception of the receiver. Its state is then unknown, so the node must stop."""
+        await self._failure
+
+    def authorize_link(self, link: _Link, identity: PeerIdentity | None) -> tuple[int, int]:
+        """Return the member ID and serial of the peer that has `identity`."""
+        for member_id in self._peers:
+            is_expected = link.dialled_member_id in (None, member_id)
+            name = self._config.peer_names[member_id]
+            if identity is not None and is_expected and (identity.role, identity.name) == (self._role, name):
+                self._check_serial(member_id, identity.serial)
+                return member_id, identity.serial
+        raise AuthorizationError(f"the certificate identity {identity} is not the expected member")
+
+    def admit_group(self, member_id: int, protocol: str | None) -> bool:
+        """Return whether the ALPN `protocol` admits a link. A refusal is logged once, not at each attempt."""
+        peer, is_in_other_group = self._peers[member_id], protocol == OTHER_GROUP_PROTOCOL
+        if is_in_other_group and not peer.is_in_other_group:
+            logger.error(
+                "refusing links with member %d, which is not configured as %s. Correct the configuration of "
+                "the member whose peers_in_other_group metric counts all its peers; change no other member",
+                member_id,
+                self._group,
+            )
+        peer.is_in_other_group = is_in_other_group
+        return not is_in_other_group
+
+    def add_link(self, link: _Link) -> None:
+        self._check_serial(link.member_id, link.serial)
+        if not self._is_serving:
+            raise AuthorizationError("this member is stopping")
+        peer = self._peers[link.member_id]
+        superseded_links = [
+            other for other in peer.links if other.dialled_member_id == link.dialled_member_id
+        ]
+        peer.links.append(link)
+        peer.is_disconnected.clear()
+        for other in superseded_links:
+            other.close()
+
+    def remove_link(self, link: _Link) -> None:
+        peer = self._peers[link.member_id]
+        peer.links.remove(link)
+        if not peer.links:
+            peer.is_disconnected.set()
+            # Deferred, because the receiver may be the caller, through set_minimum_serial.
+            asyncio.get_running_loop().call_soon(self._report_disconnect, link.member_id)
+
+    def deliver_frame(self, member_id: int, frame: bytes) -> None:
+        try:
+            if self._receiver is not None:
+                self._receiver.receive_frame(member_id, frame)
+        except Exception as error:
+            self._record_failure(error)
+
+    def _report_disconnect(self, member_id: int) -> None:
+        try:
+            if self._receiver is not None and self._is_serving:
+                logger.info("lost the link to member %d", member_id)
+                self._receiver.handle_disconnect(member_id)
+        except Exception as error:
+            self._record_failure(error)
+
+    def _record_failure(self, error: Exception) -> None:
+        self._receiver = None
+        if not self._failure.done():
+            self._failure.set_exception(error)
+
+    def _check_serial(self, member_id: int, serial: int) -> None:
+        minimum_serial = self._peers[member_id].minimum_serial
+        if serial < minimum_serial:
+            raise AuthorizationError(
+                f"member {member_id} has serial {serial}; the minimum is {minimum_serial}"
+            )
+
+    async def _maintain_link(self, member_id: int) -> None:
+        peer = self._peers[member_id]
+        delay_seconds = MIN_RECONNECT_DELAY_SECONDS
+        last_error_text = ""
+        while True:
+            if not peer.links:
+                try:
+                    await self._dial_member(member_id)
+                except OSError as error:
+                    if repr(error) != last_error_text:
+                        last_error_text = repr(error)
+                        logger.info("cannot connect to member %d: %s", member_id, last_error_text)
+            if peer.links:
+                await peer.is_disconnected.wait()
+                delay_seconds, last_error_text = MIN_RECONNECT_DELAY_SECONDS, ""
+            await asyncio.sleep(delay_seconds * random.uniform(0.5, 1))
+            delay_seconds = min(delay_seconds * 2, MAX_RECONNECT_DELAY_SECONDS)
+
+    async def _dial_member(self, member_id: int) -> None:
+        loop = asyncio.get_running_loop()
+        host, port = parse_address(self._config.peer_addresses[member_id])
+        family, _, _, _, address = random.choice(await loop.getaddrinfo(host, port, type=socket.SOCK_STREAM))
+        tcp_socket = socket.socket(family, socket.SOCK_STREAM)
+        try:
+            tcp_socket.setblocking(False)
+            # Shorter than the handshake timeout, so that a healed partition is not found by SYN backoff.
+            async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
+                await loop.sock_connect(tcp_socket, address)
+        except BaseException:
+            tcp_socket.close()
+            raise
+        _, link = await loop.create_connection(
+            partial(_Link, self, member_id),
+            sock=tcp_socket,
+            ssl=self.client_context,
+            server_hostname="",
+            ssl_handshake_timeout=HANDSHAKE_TIMEOUT_SECONDS,
+        )
+        await link.is_setup_finished.wait()

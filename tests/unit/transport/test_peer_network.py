@@ -1,0 +1,256 @@
+import asyncio
+import ctypes
+import socket
+import struct
+from contextlib import AsyncExitStack, suppress
+from itertools import pairwise
+
+import pytest
+import uvloop
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from msgspec.structs import replace
+
+from egressgate.errors import FormatError, InputError
+from egressgate.transport.config import ReplicaConfig, parse_address
+from egressgate.transport.frame_parser import MAX_FRAME_BYTES, FrameParser, encode_frame
+from egressgate.transport.peer_network import HELLO_FRAME, MAX_WRITE_BUFFER_BYTES, TlsPeerNetwork
+from egressgate.transport.tls import create_client_context, create_server_context
+from tests.unit.transport.support import GROUP, Organisation, wait_until
+
+
+def parse_in_chunks(stream, offsets):
+    parser = FrameParser()
+    boundaries = [0, *sorted(offset % (len(stream) + 1) for offset in offsets), len(stream)]
+    return [frame for start, end in pairwise(boundaries) for frame in parser.parse_frames(stream[start:end])]
+
+
+@settings(derandomize=True, max_examples=300)
+@given(st.lists(st.binary(max_size=40)), st.lists(st.integers(0, 1000)))
+def test_frames_are_independent_of_chunking(frames, offsets):
+    assert parse_in_chunks(b"".join(map(encode_frame, frames)), offsets) == frames
+
+
+@settings(derandomize=True, max_examples=500)
+@given(st.lists(st.sampled_from([0, 0, 0, 0, 1, 2, 5, 255])).map(bytes), st.lists(st.integers(0, 1000)))
+def test_arbitrary_stream_yields_its_own_prefix_or_format_error(stream, offsets):
+    try:
+        expected = parse_in_chunks(stream, [])
+    except FormatError:
+        with pytest.raises(FormatError):
+            parse_in_chunks(stream, offsets)
+    else:
+        assert stream.startswith(b"".join(map(encode_frame, expected)))
+        assert parse_in_chunks(stream, offsets) == expected
+
+
+def test_oversized_frame_is_refused_on_its_header():
+    assert FrameParser().parse_frames(MAX_FRAME_BYTES.to_bytes(4)) == []
+    with pytest.raises(FormatError):
+        FrameParser().parse_frames((MAX_FRAME_BYTES + 1).to_bytes(4))
+
+
+class Member:
+    """A peer network that records what it receives."""
+
+    def __init__(self, config, group=GROUP):
+        self.network = TlsPeerNetwork(config, group)
+        self.network.set_receiver(self)
+        self.frames = []
+        self.disconnected_ids = []
+        self._stack = AsyncExitStack()
+
+    async def __aenter__(self):
+        await self._stack.enter_async_context(self.network.serve_links())
+        return self
+
+    async def __aexit__(self, *exception):
+        await self._stack.aclose()
+
+    def receive_frame(self, member_id, frame):
+        self.frames.append((member_id, frame))
+
+    def handle_disconnect(self, member_id):
+        self.disconnected_ids.append(member_id)
+
+    def count_peers(self):
+        return self.network.collect_metrics()["peers_connected"]
+
+
+@pytest.fixture
+def configs(organisation, runtime_directory):
+    return organisation.create_group(runtime_directory)
+
+
+async def open_link(config, tls, data):
+    context = create_client_context(tls, check_hostname=False)
+    reader, writer = await asyncio.open_connection(*parse_address(config.peer_listen), ssl=context)
+    writer.write(data)
+    return reader, writer
+
+
+async def wait_for_close(reader, writer):
+    with suppress(OSError):
+        await asyncio.wait_for(reader.read(), 60)
+    writer.transport.abort()
+
+
+def test_members_exchange_frames_from_empty_to_the_maximum_size(configs):
+    async def run():
+        async with Member(configs[0]) as first, Member(configs[1]) as second, Member(configs[2]) as third:
+            await wait_until(lambda: first.count_peers() == second.count_peers() == third.count_peers() == 2)
+            largest = bytes(range(256)) * (MAX_FRAME_BYTES // 256)
+            first.network.send_frame(1, b"")
+            third.network.send_frame(0, b"vote")
+            second.network.send_frame(2, largest)
+            await wait_until(lambda: first.frames and second.frames and third.frames)
+            assert (first.frames, second.frames) == ([(2, b"vote")], [(0, b"")])
+            assert third.frames == [(1, largest)]
+
+    uvloop.run(run())
+
+
+def test_member_of_another_group_gets_no_link(configs: list[ReplicaConfig]) -> None:
+    async def run() -> None:
+        foreign = Member(configs[2], replace(GROUP, name="vendor/site/4567"))
+        async with Member(configs[0]) as first, Member(configs[1]) as second, foreign:
+
+            def list_counts(metric: str) -> list[float]:
+                return [member.network.collect_metrics()[metric] for member in (first, second, foreign)]
+
+            await wait_until(lambda: list_counts("peers_in_other_group") == [1, 1, 2])
+            await wait_until(lambda: list_counts("peers_connected") == [1, 1, 0])
+
+    uvloop.run(run())
+
+
+@pytest.mark.parametrize("is_released_dialling", [False, True])
+def test_member_links_with_a_peer_that_states_no_group(
+    configs: list[ReplicaConfig], is_released_dialling: bool
+) -> None:
+    """Release 0.1.0 offers no ALPN protocol, and requires exactly this first frame."""
+    hello = encode_frame(b"egressgate-peer/v1")
+
+    async def run() -> None:
+        links: asyncio.Queue[tuple[asyncio.StreamReader, asyncio.StreamWriter]] = asyncio.Queue()
+        async with Member(configs[0]) as member, AsyncExitStack() as stack:
+            if is_released_dialling:
+                links.put_nowait(await open_link(configs[0], configs[1].tls, b""))
+            else:
+                context = create_server_context(configs[1].tls, require_client_certificate=True)
+                server = await asyncio.start_server(
+                    lambda *link: links.put_nowait(link), *parse_address(configs[1].peer_listen), ssl=context
+                )
+                stack.callback(server.close)
+            reader, writer = await links.get()
+            stack.callback(writer.transport.abort)
+            writer.write(hello + encode_frame(b"vote"))
+            assert await reader.readexactly(len(hello)) == hello
+            await wait_until(lambda: member.frames == [(1, b"vote")])
+
+    uvloop.run(run())
+
+
+def test_disconnect_is_reported_and_restarted_member_reconnects(configs):
+    async def run():
+        async with Member(configs[0]) as first:
+            for restart_count in range(1, 4):
+                async with Member(configs[1]) as second:
+                    await wait_until(lambda member=second: first.count_peers() and member.count_peers())
+                    first.network.send_frame(1, b"append")
+                    await wait_until(lambda member=second: member.frames)
+                await wait_until(lambda count=restart_count: first.disconnected_ids == [1] * count)
+            first.network.send_frame(1, b"dropped")
+            assert first.network.collect_metrics()["peer_frames_dropped_total"] == 1
+
+    uvloop.run(run())
+
+
+@pytest.mark.parametrize("fault", ["role", "name", "own-name", "serial", "authority", "version", "size"])
+def test_invalid_link_delivers_nothing(configs, organisation, tmp_path, fault):
+    foreign_tls = Organisation(tmp_path / "other").issue_server("gate-1")
+    tls = {
+        "role": organisation.issue_server("gate-1", role="releaser", serial=1),
+        "name": organisation.issue_server("gate-9", serial=1),
+        "own-name": organisation.issue_server("gate-0", serial=1),
+        "serial": configs[1].tls,
+        "authority": replace(foreign_tls, ca_file=configs[0].tls.ca_file),
+    }.get(fault) or organisation.issue_server("gate-1", serial=1)
+    hello = {"version": encode_frame(b"egressgate-peer/v2"), "size": b"\xff" * 4}.get(fault)
+
+    async def run():
+        async with Member(configs[0]) as member:
+            member.network.set_minimum_serial(1, 1)
+            data = (hello or encode_frame(HELLO_FRAME)) + encode_frame(b"append")
+            await wait_for_close(*await open_link(configs[0], tls, data))
+            assert (member.frames, member.disconnected_ids, member.count_peers()) == ([], [], 0)
+
+    uvloop.run(run())
+
+
+def test_revocation_closes_the_link_and_admits_the_replacement(configs, organisation):
+    async def run():
+        async with Member(configs[0]) as first:
+            async with Member(configs[1]):
+                await wait_until(first.count_peers)
+                first.network.set_minimum_serial(1, 1)
+                assert first.count_peers() == 0
+            async with Member(replace(configs[1], tls=organisation.issue_server("gate-1", serial=1))):
+                await wait_until(first.count_peers)
+
+    uvloop.run(run())
+
+
+def test_peer_that_stops_reading_causes_drops_and_then_a_disconnect(configs):
+    async def run():
+        async with Member(configs[0]) as member:
+            _, writer = await open_link(configs[0], configs[1].tls, encode_frame(HELLO_FRAME))
+            writer.transport.pause_reading()
+            await wait_until(member.count_peers)
+            frame_count = 2 * MAX_WRITE_BUFFER_BYTES >> 20
+            for _ in range(frame_count):
+                member.network.send_frame(1, bytes(1 << 20))
+            assert member.network.collect_metrics()["peer_frames_dropped_total"] > 0
+            await wait_until(lambda: member.disconnected_ids == [1])
+            writer.transport.abort()
+
+    uvloop.run(run())
+
+
+def drop_incoming_packets(tcp_socket):
+    """Attach the socket filter "return 0", so that the kernel sends neither an ACK nor a reset."""
+    so_attach_filter = 26
+    instruction = ctypes.create_string_buffer(struct.pack("HBBI", 0x06, 0, 0, 0))
+    tcp_socket.setsockopt(
+        socket.SOL_SOCKET, so_attach_filter, struct.pack("HP", 1, ctypes.addressof(instruction))
+    )
+
+
+def test_silent_partition_is_reported_as_a_disconnect(configs):
+    async def run():
+        async with Member(configs[0]) as member:
+            _, writer = await open_link(configs[0], configs[1].tls, encode_frame(HELLO_FRAME))
+            await wait_until(member.count_peers)
+            drop_incoming_packets(writer.get_extra_info("socket"))
+            member.network.send_frame(1, b"heartbeat")
+            await wait_until(lambda: member.disconnected_ids == [1])
+            writer.transport.abort()
+
+    uvloop.run(run())
+
+
+def test_receiver_exception_is_raised_by_wait_for_failure(configs):
+    async def run():
+        async with Member(configs[0]) as first, Member(configs[1]) as second:
+            first.frames = None
+            await wait_until(second.count_peers)
+            second.network.send_frame(0, b"append")
+            with pytest.raises(AttributeError):
+                await asyncio.wait_for(first.network.wait_for_failure(), 60)
+
+    uvloop.run(run())
+
+
+def test_certificate_of_another_member_is_refused_at_start(configs):
+    with pytest.raises(InputError, match=r"peer_names\[0\]"):
+        TlsPeerNetwork(replace(configs[0], tls=configs[1].tls), GROUP)
