@@ -1,6 +1,7 @@
 """A restored gate whose witnesses cannot expose it, or can only claim a size."""
 
 import asyncio
+import functools
 from collections.abc import Sequence
 from typing import Any
 
@@ -18,7 +19,8 @@ from egressgate.transport.interfaces import Request
 from egressgate.transport.rpc import Router, call_endpoint
 from tests.simulation.runtime.disk import EMPTY_BACKUP
 from tests.simulation.runtime.host import Host
-from tests.simulation.runtime.loop import wait_until
+from tests.simulation.runtime.loop import run_simulation, wait_until
+from tests.simulation.system.standard_witness import StandardWitness
 from tests.support.site_log import SHARD_KEY, derive_key
 from tests.unit.gate.site import SimulatedSite, list_statuses, simulate_site
 from tests.unit.gate.test_recovery import sign_successor
@@ -248,3 +250,32 @@ async def test_standard_witnesses_that_hold_more_halt_the_log(site: SimulatedSit
         host.start_process()
     assert (await site.call_gate("owner", gate.RECOVER, Empty())).last_witnessed is None
     assert [each.payload for each in await site.release_window()] == [each.payload for each in original]
+
+
+def test_standard_witnesses_halt_an_emptied_log_whose_mirror_is_down() -> None:
+    def create_witness(key: Any, heads: dict[str, tuple[int, bytes]], environment: Any, _: object) -> Any:
+        return StandardWitness(key, heads, environment)
+
+    async def run_scenario() -> None:
+        site = SimulatedSite()
+        roster = site.keys.ledger.chain.roster
+        roster = replace(
+            roster, witnesses=tuple(replace(each, is_standard=True) for each in roster.witnesses)
+        )
+        site.bootstrap = replace(site.bootstrap, roster_notes=(roster.sign_note(site.keys.owner_key),))
+        site.witnesses = [
+            Host(site.world, host.name, functools.partial(create_witness, key, {}))
+            for host, key in zip(site.witnesses, site.keys.witness_keys, strict=True)
+        ]
+        await site.start_hosts()
+        original = await site.release_window()
+        for host in site.shards:
+            host.kill_process()
+        await site.restore_gates([EMPTY_BACKUP] * 3)
+        assert "standard witnesses report a size of" in str(get_halt_reason(site))
+        for host in site.shards:
+            host.start_process()
+        assert (await site.call_gate("owner", gate.RECOVER, Empty())).refilled_count == 5
+        assert [each.payload for each in await site.release_window()] == [each.payload for each in original]
+
+    run_simulation(run_scenario())
