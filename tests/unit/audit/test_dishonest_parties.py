@@ -173,10 +173,10 @@ def test_entries_that_a_gate_announces_and_does_not_serve_stay_unread(site):
     site.log_night()
     del site.gate[0].leaves[8:]
     site.witnesses = [earlier] * 4
-    assert site.run_audit().unread_entry_count == 2
-    site.gate[0] = earlier
-    report = site.run_audit()
-    assert (report.exit_code, report.unread_entry_count) == (75, 2)
+    for view in (site.gate[0], earlier):
+        site.gate[0] = view
+        report = site.run_audit()
+        assert (report.exit_code, report.unread_entry_count, report.tree_size) == (75, 2, 8)
 
 
 def test_hidden_successor_log_is_unread(site):

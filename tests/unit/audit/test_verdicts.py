@@ -1,5 +1,6 @@
 """Proven, incomplete or violated: what each loss of a source does to the verdict."""
 
+import asyncio
 import itertools
 import sqlite3
 from contextlib import closing
@@ -13,6 +14,7 @@ from tests.support.audit_site import (
     GATE_URLS,
     MODEL_URL,
     SHARD_URL,
+    TIMEOUT_SECONDS,
     WITNESS_URLS,
     FakeSite,
     LogView,
@@ -56,6 +58,21 @@ def test_witness_that_holds_more_is_incomplete_until_the_entries_are_read(
     site.has_quorum = True
     report = site.run_audit()
     assert (report.verdict, report.warnings, report.unread_entry_count) == ("proven", [], 0)
+
+
+def test_one_auditor_stays_incomplete_while_entries_are_unread_and_then_recovers(site: FakeSite) -> None:
+    witness_unserved_night(site)
+    site.has_quorum = False
+
+    async def list_states() -> list[str]:
+        with site.open_auditor() as auditor:
+            states = [(await auditor.run_audit(TIMEOUT_SECONDS)).state, (await auditor.poll()).state]
+            site.has_quorum = True
+            states.append((await auditor.run_audit(TIMEOUT_SECONDS)).state)
+            site.publish_checkpoint()
+            return [*states, (await auditor.run_audit(TIMEOUT_SECONDS)).state]
+
+    assert asyncio.run(list_states()) == ["lagging", "lagging", "lagging", "ok"]
 
 
 def test_no_loss_of_sources_erases_a_size_that_was_proven(site: FakeSite) -> None:
