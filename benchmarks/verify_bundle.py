@@ -25,8 +25,8 @@ from pathlib import Path
 import msgspec
 from nacl.signing import SigningKey
 
-from egressgate.audit.bundle_format import LeafRecord
 from egressgate.audit.bundle_verifier import verify_file
+from egressgate.audit.bundles.records import LeafRecord
 from egressgate.ledger.chain import Trust
 from egressgate.ledger.period import SECONDS_PER_DAY
 from egressgate.transport.config import load_config

@@ -12,7 +12,7 @@ from typing import Any
 from egressgate.aggregator.inspection import recompute_version
 from egressgate.aggregator.results import VersionResult
 from egressgate.aggregator.session import run_operation
-from egressgate.audit.report import AuditReport
+from egressgate.audit.reports.report import AuditReport
 from egressgate.cluster.local import ClusterOptions, provision_local_cluster
 from egressgate.cluster.ports import LOOPBACK_HOST, allocate_ports
 from egressgate.releaser.reports import ReleaseReport

@@ -15,8 +15,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from egressgate.audit.journal_reader import JournalReader
-from egressgate.audit.model_reader import ModelReader
+from egressgate.audit.sources.journal_reader import JournalReader
+from egressgate.audit.sources.model_reader import ModelReader
 from egressgate.cli.main import run_command
 from egressgate.ledger.chain import Trust
 from egressgate.provision.roster_changes import RosterEditor

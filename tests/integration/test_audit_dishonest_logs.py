@@ -10,7 +10,7 @@ import msgspec
 import pytest
 
 from egressgate.api import shard, witness
-from egressgate.audit.bundle_format import LeafRecord
+from egressgate.audit.bundles.records import LeafRecord
 from egressgate.audit.config import AuditorConfig
 from egressgate.errors import VerificationError
 from egressgate.gate.config import GateConfig

@@ -19,7 +19,7 @@ from egressgate.aggregator.session import open_session
 from egressgate.aggregator.versions import merge_releases
 from egressgate.audit.auditor import Auditor, open_auditor
 from egressgate.audit.config import AuditorConfig
-from egressgate.audit.report import AuditReport
+from egressgate.audit.reports.report import AuditReport
 from egressgate.errors import UnavailableError
 from egressgate.releaser.client import ReleaseClient, WaitFor
 from egressgate.releaser.reports import Release, ReleaseReport

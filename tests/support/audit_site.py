@@ -15,7 +15,7 @@ from egressgate.api import gate, model_log, shard, witness
 from egressgate.api.log import Leaves
 from egressgate.audit.auditor import Auditor
 from egressgate.audit.config import AuditorConfig
-from egressgate.audit.report import AuditReport
+from egressgate.audit.reports.report import AuditReport
 from egressgate.errors import AuthorizationError, NotLeaderError, UnavailableError
 from egressgate.ledger.canonical import compute_digest, encode_canonical
 from egressgate.ledger.chain import RosterNotes, Trust

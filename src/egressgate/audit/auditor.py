@@ -16,23 +16,23 @@ from pathlib import Path
 import msgspec
 
 from egressgate.api.replica_serials import refuse_replaced_replicas
-from egressgate.audit.bundle_format import VerdictRecord
-from egressgate.audit.bundle_writer import write_bundle
-from egressgate.audit.conditions import assess_conditions
+from egressgate.audit.bundles.records import VerdictRecord
+from egressgate.audit.bundles.writer import write_bundle
+from egressgate.audit.checks.log_copy import create_site_history
+from egressgate.audit.checks.periods import assess_lifetime_cap, assess_recoveries
+from egressgate.audit.checks.usage import assess_usage, find_merged_position, list_versions
 from egressgate.audit.config import AuditorConfig
 from egressgate.audit.findings import Assessment, AuditState, Coverage, Finding
-from egressgate.audit.history import create_site_history
-from egressgate.audit.journal_reader import JournalReader
-from egressgate.audit.model_reader import ModelReader
-from egressgate.audit.peers import Peers
-from egressgate.audit.periods import assess_lifetime_cap, assess_recoveries
-from egressgate.audit.release_detail import ReleaseDetail, describe_release
-from egressgate.audit.report import AuditReport
-from egressgate.audit.report_builder import VerifiedRecords, build_report
-from egressgate.audit.site_reader import SiteReader
+from egressgate.audit.reports.builder import VerifiedRecords, build_report
+from egressgate.audit.reports.release_detail import ReleaseDetail, describe_release
+from egressgate.audit.reports.report import AuditReport
+from egressgate.audit.reports.warnings import assess_conditions
+from egressgate.audit.sources.journal_reader import JournalReader
+from egressgate.audit.sources.model_reader import ModelReader
+from egressgate.audit.sources.peers import Peers
+from egressgate.audit.sources.site_reader import SiteReader
+from egressgate.audit.sources.witness_reader import WitnessReports, read_witnesses
 from egressgate.audit.store import AuditStore
-from egressgate.audit.usage import assess_usage, find_merged_position, list_versions
-from egressgate.audit.witnesses import WitnessReports, read_witnesses
 from egressgate.errors import NotFoundError, UnavailableError, UpgradeNeededError, VerificationError
 from egressgate.ledger.chain import Trust
 from egressgate.lineage.manifest import Manifest

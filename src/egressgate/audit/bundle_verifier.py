@@ -8,17 +8,22 @@ from typing import Any, BinaryIO
 
 import msgspec
 
-from egressgate.audit import bundle_format as records
-from egressgate.audit.bundle_writer import build_seal
-from egressgate.audit.conditions import assess_conditions
-from egressgate.audit.evidence import EVIDENCE_FORMAT, EVIDENCE_TYPE, ForkEvidence, verify_evidence
+from egressgate.audit.bundles import records
+from egressgate.audit.bundles.writer import build_seal
+from egressgate.audit.checks.fork_evidence import (
+    EVIDENCE_FORMAT,
+    EVIDENCE_TYPE,
+    ForkEvidence,
+    verify_evidence,
+)
+from egressgate.audit.checks.log_copy import create_site_history
+from egressgate.audit.checks.periods import assess_lifetime_cap, assess_recoveries
+from egressgate.audit.checks.receipts import ReceiptIndex
+from egressgate.audit.checks.usage import assess_usage, convert_to_leaf, create_model_history
 from egressgate.audit.findings import Assessment, Coverage, Finding
-from egressgate.audit.history import create_site_history
-from egressgate.audit.periods import assess_lifetime_cap, assess_recoveries
-from egressgate.audit.receipts import ReceiptIndex
-from egressgate.audit.report import AuditReport
-from egressgate.audit.report_builder import VerifiedRecords, build_report, summarize_findings
-from egressgate.audit.usage import assess_usage, convert_to_leaf, create_model_history
+from egressgate.audit.reports.builder import VerifiedRecords, build_report, summarize_findings
+from egressgate.audit.reports.report import AuditReport
+from egressgate.audit.reports.warnings import assess_conditions
 from egressgate.errors import FormatError, InputError, UpgradeNeededError, VerificationError
 from egressgate.ledger.canonical import decode_canonical
 from egressgate.ledger.chain import Trust

@@ -15,7 +15,7 @@ from typing import Any, Literal
 
 import msgspec
 
-from egressgate.audit.evidence import ForkEvidence, describe_fork, read_checkpoint
+from egressgate.audit.checks.fork_evidence import ForkEvidence, describe_fork, read_checkpoint
 from egressgate.audit.findings import Finding, LogName
 from egressgate.errors import CorruptStateError, InputError, UnavailableError, UpgradeNeededError
 from egressgate.ledger.chain import Trust

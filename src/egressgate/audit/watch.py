@@ -6,7 +6,7 @@ from collections.abc import Callable
 
 from egressgate.audit.auditor import Auditor, AuditStatus
 from egressgate.audit.findings import AuditState
-from egressgate.audit.report import AuditReport
+from egressgate.audit.reports.report import AuditReport
 
 
 class Watcher:

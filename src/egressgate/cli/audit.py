@@ -12,10 +12,10 @@ import typer
 
 from egressgate.audit.auditor import Auditor, open_auditor
 from egressgate.audit.config import AuditorConfig
-from egressgate.audit.release_detail import ReleaseDetail
-from egressgate.audit.report import AuditReport
+from egressgate.audit.reports.formatting import format_time
+from egressgate.audit.reports.release_detail import ReleaseDetail
+from egressgate.audit.reports.report import AuditReport
 from egressgate.audit.watch import Watcher
-from egressgate.audit.wording import format_time
 from egressgate.cli import audit_options as options
 from egressgate.cli.audit_text import format_release, format_verdict
 from egressgate.cli.audit_timeout import AuditTimeoutOption, compute_request_timeout, run_limited_audit

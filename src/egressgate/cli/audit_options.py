@@ -7,8 +7,8 @@ from typing import Annotated
 
 import typer
 
-from egressgate.audit.csv_report import render_csv
-from egressgate.audit.report import AuditReport, ReleaseFilter
+from egressgate.audit.reports.csv_report import render_csv
+from egressgate.audit.reports.report import AuditReport, ReleaseFilter
 from egressgate.cli.audit_text import format_report
 from egressgate.cli.common import print_json, print_text
 from egressgate.errors import InputError
@@ -71,7 +71,7 @@ class ReportOutput:
     def write_files(self, report: AuditReport) -> None:
         if self.html_file is not None:
             # Imported on use: the template engine would lengthen the start of every audit.
-            from egressgate.audit.html_report import render_html
+            from egressgate.audit.reports.html_report import render_html
 
             write_output_file(self.html_file, render_html(report, self.selection).encode())
         if self.csv_file is not None:

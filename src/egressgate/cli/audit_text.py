@@ -1,10 +1,10 @@
 """Audit reports as terminal text."""
 
-from egressgate.audit import wording
-from egressgate.audit.periods import PeriodRow
-from egressgate.audit.release_detail import ReleaseDetail
-from egressgate.audit.report import AuditReport, ReleaseFilter, ReleaseRow
-from egressgate.audit.wording import format_count, format_epsilon, format_size, format_time
+from egressgate.audit.checks.periods import PeriodRow
+from egressgate.audit.reports import formatting
+from egressgate.audit.reports.formatting import format_count, format_epsilon, format_size, format_time
+from egressgate.audit.reports.release_detail import ReleaseDetail
+from egressgate.audit.reports.report import AuditReport, ReleaseFilter, ReleaseRow
 from egressgate.cli.common import escape_text, format_table
 
 SUMMARY_ROW_COUNT = 8
@@ -12,7 +12,7 @@ SUMMARY_VALUE_COUNT = 16
 
 
 def format_verdict(report: AuditReport) -> str:
-    headline, sentence = wording.describe_verdict(report)
+    headline, sentence = formatting.describe_verdict(report)
     lines = [f"{headline.upper()}. {sentence}"]
     if report.site is not None:
         size = format_count(report.tree_size, "log entry", "log entries")
@@ -34,7 +34,7 @@ def format_report(report: AuditReport, selection: ReleaseFilter, has_all_rows: b
     releases, conditions = selection.filter_report(report).releases, selection.describe_selection()
     version = selection.model_version
     is_complete = report.is_site_log_current and (version is None or report.get_version(version) is not None)
-    origin = wording.describe_supplied_weights(report, version)
+    origin = formatting.describe_supplied_weights(report, version)
     if version is not None and report.get_version(version) is None:
         origin = f"version {version} is not in the verified model log"
     answers = [
@@ -59,8 +59,8 @@ def format_report(report: AuditReport, selection: ReleaseFilter, has_all_rows: b
                     row.query,
                     row.size_bytes,
                     format_time(row.logged_at),
-                    wording.DELIVERY_DESCRIPTIONS[row.delivery],
-                    wording.describe_usage(row),
+                    formatting.DELIVERY_DESCRIPTIONS[row.delivery],
+                    formatting.describe_usage(row),
                 )
                 for row in rows
             ),
@@ -96,15 +96,15 @@ def format_release(detail: ReleaseDetail, has_all_values: bool) -> str:
     labels = [f"{label}=" for label in query.categories or ()] or [""] * len(values)
     suffix = f", ... (--all lists all {len(detail.values):,})" if len(values) < len(detail.values) else ""
     payload = detail.payload[: 8 * len(values)].hex(" ", 8) + (" ..." if suffix else "")
-    usage = wording.describe_usage(row)
+    usage = formatting.describe_usage(row)
     if row.model_version is not None:
-        usage = f"merged by {usage}; inherited by {wording.format_versions(detail.inherited_by)}"
+        usage = f"merged by {usage}; inherited by {formatting.format_versions(detail.inherited_by)}"
     if detail.exclusion_description is not None:
         usage += f" ({detail.exclusion_description})"
     if detail.possibly_inherited_by:
-        heirs = wording.format_versions(detail.possibly_inherited_by)
+        heirs = formatting.format_versions(detail.possibly_inherited_by)
         usage += f"; possibly inherited by {heirs}, through supplied weights of unknown origin"
-    delivery = wording.DELIVERY_DESCRIPTIONS[row.delivery]
+    delivery = formatting.DELIVERY_DESCRIPTIONS[row.delivery]
     source = f" of column {query.column}" if query.column else ""
     condition = "".join(f", {column} in {list(accepted)}" for column, accepted in query.where.items())
     fields = [
@@ -145,7 +145,7 @@ def _describe_releases(releases: list[ReleaseRow], is_complete: bool, is_selecti
     size = format_size(sum(row.size_bytes for row in delivered))
     text = f"{'' if is_complete else 'at least '}{format_count(len(delivered), 'release')} delivered"
     text += f", of {queries}, {size} of noised values" if delivered else ""
-    return "; ".join([text, *wording.list_undelivered_counts(releases)])
+    return "; ".join([text, *formatting.list_undelivered_counts(releases)])
 
 
 def _describe_times(releases: list[ReleaseRow], is_complete: bool) -> str:
@@ -165,7 +165,7 @@ def _list_budget_answers(report: AuditReport) -> list[tuple[str, str]]:
         return [("Budget", "no period is open, so nothing can be released" if is_known else "unknown")]
     period, budget, lifetime = report.periods[-1], report.budget, report.lifetime
     at_least, at_most = ("", "") if report.is_site_log_current else ("at least ", "at most ")
-    text = f"{at_least}{period.used_ratio:.1%} used of epsilon {wording.describe_cap(period)}"
+    text = f"{at_least}{period.used_ratio:.1%} used of epsilon {formatting.describe_cap(period)}"
     text += f", {period.start} to {period.last_date}"
     if budget is not None:
         state = "; the site is closed" if budget.is_closed else "; releases are paused" * budget.is_paused
@@ -187,10 +187,10 @@ def _describe_models(report: AuditReport, releases: list[ReleaseRow], is_complet
     parts = []
     if versions := set(merged):
         heirs = {heir for row in report.versions if row.version in versions for heir in row.inherited_by}
-        parts.append(f"{len(merged):,} merged by version {wording.format_versions(sorted(versions))}")
+        parts.append(f"{len(merged):,} merged by version {formatting.format_versions(sorted(versions))}")
         if heirs - versions:
-            parts.append(f"also inherited by {wording.format_versions(sorted(heirs - versions))}")
-    parts += wording.list_unmerged_counts(releases)
+            parts.append(f"also inherited by {formatting.format_versions(sorted(heirs - versions))}")
+    parts += formatting.list_unmerged_counts(releases)
     if any(row.usage == "not-merged" for row in releases):
         parts.append(f"as of {format_time(report.model_witnessed_at)} UTC")
     return "; ".join(parts) or ("none" if is_complete else "unknown")

@@ -8,7 +8,7 @@ from typing import Annotated
 import typer
 
 from egressgate.audit.auditor import QUORUM_TIMEOUT_SECONDS, Auditor
-from egressgate.audit.report import AuditReport
+from egressgate.audit.reports.report import AuditReport
 from egressgate.cli.common import check_timeout
 from egressgate.errors import UnavailableError
 

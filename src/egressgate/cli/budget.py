@@ -7,7 +7,7 @@ import typer
 
 from egressgate.audit.auditor import open_auditor
 from egressgate.audit.config import AuditorConfig
-from egressgate.audit.report import AuditReport
+from egressgate.audit.reports.report import AuditReport
 from egressgate.cli.audit_text import format_budget
 from egressgate.cli.audit_timeout import AuditTimeoutOption, run_limited_audit
 from egressgate.cli.common import ConfigOption, JsonOption, create_app, format_example, print_result

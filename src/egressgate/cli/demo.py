@@ -12,7 +12,7 @@ from typing import Annotated
 
 import typer
 
-from egressgate.audit.report import ReleaseFilter
+from egressgate.audit.reports.report import ReleaseFilter
 from egressgate.cli.audit_text import format_report
 from egressgate.cli.common import (
     SIGNAL_EXIT_CODE_BASE,

@@ -8,7 +8,7 @@ import typer
 
 from egressgate.audit.auditor import open_auditor
 from egressgate.audit.config import AuditorConfig
-from egressgate.audit.wording import format_size
+from egressgate.audit.reports.formatting import format_size
 from egressgate.cli.audit_options import write_output_file
 from egressgate.cli.audit_timeout import AuditTimeoutOption, limit_duration
 from egressgate.cli.common import ConfigOption, JsonOption, print_progress, print_result

@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from egressgate.aggregator.session import run_operation
-from egressgate.audit.csv_report import escape_cell
+from egressgate.audit.reports.csv_report import escape_cell
 from egressgate.cli.audit_options import write_output_file
 from egressgate.cli.common import (
     DEFAULT_TIMEOUT_SECONDS,

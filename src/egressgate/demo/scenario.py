@@ -13,7 +13,7 @@ from egressgate.aggregator.session import Session, open_session
 from egressgate.aggregator.versions import merge_releases
 from egressgate.audit.auditor import Auditor, open_auditor
 from egressgate.audit.config import AuditorConfig
-from egressgate.audit.report import AuditReport
+from egressgate.audit.reports.report import AuditReport
 from egressgate.cluster.control import Cluster
 from egressgate.cluster.local import ClusterOptions
 from egressgate.demo import task

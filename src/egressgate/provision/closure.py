@@ -6,7 +6,7 @@ from pathlib import Path
 
 from egressgate.audit.auditor import open_auditor
 from egressgate.audit.config import AuditorConfig
-from egressgate.audit.report import AuditReport
+from egressgate.audit.reports.report import AuditReport
 from egressgate.errors import InputError, UnavailableError
 from egressgate.owner.client import DEFAULT_TIMEOUT_SECONDS, Owner
 from egressgate.provision.owner_audit import load_auditor_config

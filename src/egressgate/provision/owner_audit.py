@@ -5,7 +5,7 @@ from pathlib import Path
 
 from egressgate.audit.auditor import open_auditor
 from egressgate.audit.config import AuditorConfig
-from egressgate.audit.report import AuditReport
+from egressgate.audit.reports.report import AuditReport
 from egressgate.errors import UnavailableError
 from egressgate.provision.site import AUDITOR_CONFIG_FILE_NAME
 from egressgate.transport.config import load_config

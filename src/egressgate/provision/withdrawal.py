@@ -5,7 +5,7 @@ from pathlib import Path
 import msgspec
 
 from egressgate.api.log import Acknowledgement
-from egressgate.audit.report import ReleaseRow
+from egressgate.audit.reports.report import ReleaseRow
 from egressgate.errors import EgressGateError
 from egressgate.ledger.chain import verify_chain
 from egressgate.ledger.commands import Withdraw

@@ -19,7 +19,7 @@ from egressgate.api.log import CHANGE_ROSTER, Empty, RosterChange
 from egressgate.api.stop import STOP
 from egressgate.audit.auditor import Auditor
 from egressgate.audit.config import AuditorConfig
-from egressgate.audit.report import AuditReport
+from egressgate.audit.reports.report import AuditReport
 from egressgate.errors import ConflictError, InputError, RefusedError, UnavailableError, UpgradeNeededError
 from egressgate.ledger.commands import Action, Command, Pause, Resume, Withdraw
 from egressgate.ledger.period import convert_to_date

@@ -10,7 +10,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from egressgate.audit.report import ReleaseFilter
+from egressgate.audit.reports.report import ReleaseFilter
 from egressgate.errors import (
     CorruptStateError,
     InputError,

@@ -9,8 +9,8 @@ import random
 import msgspec
 import pytest
 
-from egressgate.audit.bundle_format import HeaderRecord, Seal, SealRecord, encode_record
 from egressgate.audit.bundle_verifier import verify_file
+from egressgate.audit.bundles.records import HeaderRecord, Seal, SealRecord, encode_record
 from egressgate.errors import InputError, UpgradeNeededError
 from egressgate.ledger.statement import parse_statement
 from egressgate.lineage.usage import Exclusion

@@ -7,12 +7,12 @@ import shutil
 import msgspec
 import pytest
 
-from egressgate.audit.csv_report import render_csv
 from egressgate.audit.findings import Assessment, Finding
-from egressgate.audit.html_report import render_html
-from egressgate.audit.report import ReleaseFilter
-from egressgate.audit.report_builder import summarize_findings
-from egressgate.audit.wording import format_versions
+from egressgate.audit.reports.builder import summarize_findings
+from egressgate.audit.reports.csv_report import render_csv
+from egressgate.audit.reports.formatting import format_versions
+from egressgate.audit.reports.html_report import render_html
+from egressgate.audit.reports.report import ReleaseFilter
 from egressgate.cli.audit_text import format_report
 from tests.support.audit_browser import open_browser
 from tests.support.audit_site import FakeSite

@@ -6,8 +6,8 @@ from typing import Any
 
 import pytest
 
-from egressgate.audit.html_report import render_html
-from egressgate.audit.report import AuditReport, ReleaseFilter
+from egressgate.audit.reports.html_report import render_html
+from egressgate.audit.reports.report import AuditReport, ReleaseFilter
 from egressgate.cli.audit_text import format_budget, format_report
 from egressgate.ledger.commands import Close, SetBudget, Withdraw
 from egressgate.ledger.period import SECONDS_PER_DAY

@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 
-from egressgate.audit.history import SiteHistory
+from egressgate.audit.checks.log_copy import SiteHistory
 from egressgate.errors import VerificationError
 from egressgate.ledger.commands import Receipt
 from egressgate.ledger.roster import Enrolment, Mirror

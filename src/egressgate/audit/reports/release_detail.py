@@ -2,8 +2,8 @@
 
 import msgspec
 
-from egressgate.audit.report import AuditReport, ReleaseRow
-from egressgate.audit.report_builder import VerifiedRecords
+from egressgate.audit.reports.builder import VerifiedRecords
+from egressgate.audit.reports.report import AuditReport, ReleaseRow
 from egressgate.audit.store import AuditStore
 from egressgate.errors import NotFoundError, VerificationError
 from egressgate.ledger.entries import ReleaseEntry

@@ -2,8 +2,8 @@
 
 from msgspec.structs import replace
 
-from egressgate.audit.history import SiteHistory
-from egressgate.audit.report import PolicyChange, convert_to_datetime
+from egressgate.audit.checks.log_copy import SiteHistory
+from egressgate.audit.reports.report import PolicyChange, convert_to_datetime
 from egressgate.ledger import commands
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.entries import CommandEntry

@@ -4,9 +4,9 @@ from typing import Self
 
 import msgspec
 
+from egressgate.audit.checks.log_copy import LogCopy, LogHistory, Position, SiteHistory
+from egressgate.audit.checks.periods import find_final_heads
 from egressgate.audit.findings import Assessment, Finding
-from egressgate.audit.history import LogCopy, LogHistory, Position, SiteHistory
-from egressgate.audit.periods import find_final_heads
 from egressgate.errors import FormatError, VerificationError
 from egressgate.ledger.chain import TrustAnchor
 from egressgate.ledger.entries import CommandEntry, ReleaseEntry

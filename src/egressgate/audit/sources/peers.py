@@ -6,7 +6,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass, field
 from typing import TypeVar
 
-from egressgate.audit.evidence import ForkError
+from egressgate.audit.checks.fork_evidence import ForkError
 from egressgate.audit.findings import Assessment, Finding
 from egressgate.audit.store import AuditStore, StoreUnavailableError
 from egressgate.errors import (

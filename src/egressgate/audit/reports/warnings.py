@@ -1,11 +1,11 @@
 """Warnings about a site whose records verify, but whose releases are stuck, refused or still usable."""
 
+from egressgate.audit.checks.log_copy import SiteCopy
+from egressgate.audit.checks.usage import find_pending_releases
 from egressgate.audit.findings import Assessment, Finding
-from egressgate.audit.history import SiteCopy
-from egressgate.audit.report import convert_to_datetime
-from egressgate.audit.report_builder import VerifiedRecords, describe_budget
-from egressgate.audit.usage import find_pending_releases
-from egressgate.audit.wording import format_count, format_size, format_time
+from egressgate.audit.reports.builder import VerifiedRecords, describe_budget
+from egressgate.audit.reports.formatting import format_count, format_size, format_time
+from egressgate.audit.reports.report import convert_to_datetime
 from egressgate.ledger.entries import ReleaseEntry
 from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
 

@@ -3,9 +3,9 @@
 import collections
 import datetime
 
+from egressgate.audit.checks.periods import PeriodRow
 from egressgate.audit.findings import AuditState
-from egressgate.audit.periods import PeriodRow
-from egressgate.audit.report import AuditReport, Delivery, ReleaseRow, Usage
+from egressgate.audit.reports.report import AuditReport, Delivery, ReleaseRow, Usage
 
 _VERDICTS: dict[AuditState, tuple[str, str]] = {
     "ok": ("Verified", "Every release is logged, witnessed and within the approved budget."),

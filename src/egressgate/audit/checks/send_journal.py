@@ -10,9 +10,9 @@ import msgspec
 
 from egressgate.api import shard, witness
 from egressgate.api.gate import JournalReply, SendRecord
+from egressgate.audit.checks.log_copy import Position, SiteHistory
+from egressgate.audit.checks.receipts import list_mirrors
 from egressgate.audit.findings import Finding
-from egressgate.audit.history import Position, SiteHistory
-from egressgate.audit.receipts import list_mirrors
 from egressgate.audit.store import AuditStore
 from egressgate.errors import VerificationError
 from egressgate.ledger.chain import RosterChain

@@ -4,7 +4,7 @@ from typing import Self
 
 import msgspec
 
-from egressgate.audit.evidence import ForkEvidence
+from egressgate.audit.checks.fork_evidence import ForkEvidence
 from egressgate.audit.findings import Assessment, Coverage, Finding
 from egressgate.ledger.canonical import Count, Digest
 from egressgate.ledger.statement import Statement

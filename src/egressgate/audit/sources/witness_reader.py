@@ -5,10 +5,10 @@ from dataclasses import dataclass
 from typing import Any
 
 from egressgate.api.witness import REPORT_LOG, LogQuery, LogReport
-from egressgate.audit.evidence import ForkError
+from egressgate.audit.checks.fork_evidence import ForkError
 from egressgate.audit.findings import Assessment, Finding, View
-from egressgate.audit.follower import LogFollower
-from egressgate.audit.peers import NODE_TIMEOUT_SECONDS, Peers, await_reply, record_failure
+from egressgate.audit.sources.follower import LogFollower
+from egressgate.audit.sources.peers import NODE_TIMEOUT_SECONDS, Peers, await_reply, record_failure
 from egressgate.audit.store import AuditStore
 from egressgate.errors import UnavailableError, UpgradeNeededError, VerificationError
 from egressgate.ledger.chain import verify_chain

@@ -3,13 +3,13 @@
 from collections.abc import Sequence
 
 from egressgate.api import model_log
+from egressgate.audit.checks.log_copy import SiteHistory
+from egressgate.audit.checks.usage import ModelCopy, convert_to_leaf, create_model_history
 from egressgate.audit.findings import Assessment
-from egressgate.audit.history import SiteHistory
-from egressgate.audit.log_reader import LogReader
-from egressgate.audit.peers import Peers, await_reply
+from egressgate.audit.sources.log_reader import LogReader
+from egressgate.audit.sources.peers import Peers, await_reply
+from egressgate.audit.sources.witness_reader import read_witnesses
 from egressgate.audit.store import AuditStore
-from egressgate.audit.usage import ModelCopy, convert_to_leaf, create_model_history
-from egressgate.audit.witnesses import read_witnesses
 from egressgate.errors import UnavailableError
 from egressgate.ledger.chain import RosterNotes, TrustAnchor, verify_chain
 from egressgate.ledger.log_state import Leaf

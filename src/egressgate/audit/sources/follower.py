@@ -6,8 +6,13 @@ from typing import Generic, Literal
 
 import msgspec
 
-from egressgate.audit.evidence import ForkError, build_evidence, read_checkpoint, verify_log_signatures
-from egressgate.audit.history import Copy, LogHistory, Position
+from egressgate.audit.checks.fork_evidence import (
+    ForkError,
+    build_evidence,
+    read_checkpoint,
+    verify_log_signatures,
+)
+from egressgate.audit.checks.log_copy import Copy, LogHistory, Position
 from egressgate.audit.store import AuditStore, RecordKind, StoreUnavailableError
 from egressgate.errors import UnavailableError, VerificationError
 from egressgate.ledger.chain import RosterNotes, verify_chain

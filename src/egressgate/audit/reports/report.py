@@ -6,9 +6,9 @@ from typing import Literal
 
 import msgspec
 
+from egressgate.audit.checks.log_copy import Position
+from egressgate.audit.checks.periods import PeriodRow
 from egressgate.audit.findings import AuditState, Finding, Verdict, View
-from egressgate.audit.history import Position
-from egressgate.audit.periods import PeriodRow
 from egressgate.lineage.usage import ExclusionReason
 
 _MAX_TIME_SECONDS = 253_402_300_799  # The end of the year 9999.

@@ -4,12 +4,12 @@ import asyncio
 from abc import ABC, abstractmethod
 from typing import ClassVar, Generic, Literal, TypeVar
 
+from egressgate.audit.checks.log_copy import Copy, LogHistory, Position
 from egressgate.audit.findings import Assessment, Finding, View
-from egressgate.audit.follower import LogFollower
-from egressgate.audit.history import Copy, LogHistory, Position
-from egressgate.audit.peers import NODE_TIMEOUT_SECONDS, Peers, record_failure
+from egressgate.audit.sources.follower import LogFollower
+from egressgate.audit.sources.peers import NODE_TIMEOUT_SECONDS, Peers, record_failure
+from egressgate.audit.sources.witness_reader import WitnessReports, compare_witnesses
 from egressgate.audit.store import AuditStore
-from egressgate.audit.witnesses import WitnessReports, compare_witnesses
 from egressgate.errors import UnavailableError
 
 Head = TypeVar("Head")

@@ -7,11 +7,11 @@ from contextlib import suppress
 import msgspec
 
 from egressgate.api.gate import READ_JOURNAL, JournalRequest
+from egressgate.audit.checks.send_journal import MAX_DEFERRED_COUNT, JournalState, SendChecker, merge_ranges
 from egressgate.audit.findings import Assessment, Finding
-from egressgate.audit.journal import MAX_DEFERRED_COUNT, JournalState, SendChecker, merge_ranges
-from egressgate.audit.peers import NODE_TIMEOUT_SECONDS, Peers, await_reply
-from egressgate.audit.report import Traffic
-from egressgate.audit.site_reader import SiteReader
+from egressgate.audit.reports.report import Traffic
+from egressgate.audit.sources.peers import NODE_TIMEOUT_SECONDS, Peers, await_reply
+from egressgate.audit.sources.site_reader import SiteReader
 from egressgate.audit.store import AuditStore
 from egressgate.errors import UnavailableError, VerificationError
 from egressgate.ledger.chain import RosterChain

@@ -6,8 +6,8 @@ import operator
 
 import msgspec
 
+from egressgate.audit.checks.log_copy import Copy, LogCopy, LogHistory, SiteCopy, SiteHistory, State
 from egressgate.audit.findings import Assessment, Finding
-from egressgate.audit.history import Copy, LogCopy, LogHistory, SiteCopy, SiteHistory, State
 from egressgate.ledger.period import Period, compute_period_bounds, convert_to_date
 from egressgate.ledger.roster import Roster, TreeHead
 from egressgate.privacy.accounting import compute_epsilon, compute_rho_cap

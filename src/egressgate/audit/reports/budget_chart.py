@@ -5,8 +5,8 @@ import datetime
 import math
 from dataclasses import dataclass
 
-from egressgate.audit.periods import PeriodRow
-from egressgate.audit.report import AuditReport
+from egressgate.audit.checks.periods import PeriodRow
+from egressgate.audit.reports.report import AuditReport
 
 WIDTH, HEIGHT = 1000, 250
 LEFT, RIGHT, TOP, BOTTOM = 46, 992, 26, 222

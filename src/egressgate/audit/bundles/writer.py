@@ -7,12 +7,12 @@ from typing import BinaryIO
 
 import msgspec
 
-from egressgate.audit import bundle_format as records
-from egressgate.audit.evidence import ForkEvidence
+from egressgate.audit.bundles import records
+from egressgate.audit.checks.fork_evidence import ForkEvidence
+from egressgate.audit.checks.log_copy import SiteCopy
+from egressgate.audit.checks.usage import convert_to_item
 from egressgate.audit.findings import LogName
-from egressgate.audit.history import SiteCopy
-from egressgate.audit.report_builder import VerifiedRecords
-from egressgate.audit.usage import convert_to_item
+from egressgate.audit.reports.builder import VerifiedRecords
 from egressgate.errors import InputError
 from egressgate.ledger.log_state import Leaf
 from egressgate.tlog.keys import SigningKey

@@ -6,13 +6,13 @@ from collections.abc import Sequence
 from egressgate.api import gate, shard
 from egressgate.api.log import Empty, LeavesRequest
 from egressgate.api.stop import GET_STOP
-from egressgate.audit.evidence import read_checkpoint
+from egressgate.audit.checks.fork_evidence import read_checkpoint
+from egressgate.audit.checks.log_copy import SiteCopy, SiteHistory
+from egressgate.audit.checks.receipts import ReceiptIndex
 from egressgate.audit.findings import Assessment, Finding, View
-from egressgate.audit.history import SiteCopy, SiteHistory
-from egressgate.audit.log_reader import LogReader
-from egressgate.audit.peers import Peers, await_reply, record_failure
-from egressgate.audit.receipts import ReceiptIndex
-from egressgate.audit.report import convert_to_datetime
+from egressgate.audit.reports.report import convert_to_datetime
+from egressgate.audit.sources.log_reader import LogReader
+from egressgate.audit.sources.peers import Peers, await_reply, record_failure
 from egressgate.audit.store import AuditStore
 from egressgate.errors import EgressGateError, InputError, NotFoundError, UnavailableError, VerificationError
 from egressgate.ledger.chain import RosterChain, verify_chain

@@ -5,7 +5,7 @@ import io
 
 import msgspec
 
-from egressgate.audit.report import AuditReport, ReleaseRow
+from egressgate.audit.reports.report import AuditReport, ReleaseRow
 
 _FORMULA_PREFIXES = ("=", "+", "-", "@")
 # Scripts may read columns by position, so a new column goes last.

@@ -5,12 +5,18 @@ from dataclasses import dataclass
 
 import msgspec
 
+from egressgate.audit.checks.log_copy import SiteCopy, SiteHistory
+from egressgate.audit.checks.periods import PeriodRow, find_final_heads, list_periods
+from egressgate.audit.checks.receipts import ReceiptIndex
+from egressgate.audit.checks.usage import (
+    ModelHistory,
+    find_pending_releases,
+    is_range_verified,
+    list_versions,
+)
 from egressgate.audit.findings import Assessment, AuditState, Coverage, Verdict
-from egressgate.audit.history import SiteCopy, SiteHistory
-from egressgate.audit.periods import PeriodRow, find_final_heads, list_periods
-from egressgate.audit.policy_changes import list_policy_changes
-from egressgate.audit.receipts import ReceiptIndex
-from egressgate.audit.report import (
+from egressgate.audit.reports.policy_changes import list_policy_changes
+from egressgate.audit.reports.report import (
     AuditReport,
     Budget,
     Lifetime,
@@ -20,7 +26,6 @@ from egressgate.audit.report import (
     WitnessRow,
     convert_to_datetime,
 )
-from egressgate.audit.usage import ModelHistory, find_pending_releases, is_range_verified, list_versions
 from egressgate.errors import UnavailableError, UpgradeNeededError, VerificationError
 from egressgate.ledger.entries import ReleaseEntry
 from egressgate.ledger.site_ledger import SiteLedger

@@ -6,14 +6,14 @@ from importlib import resources
 
 import jinja2
 
-from egressgate.audit import wording
-from egressgate.audit.budget_chart import build_budget_chart
-from egressgate.audit.report import AuditReport, ReleaseFilter
+from egressgate.audit.reports import formatting
+from egressgate.audit.reports.budget_chart import build_budget_chart
+from egressgate.audit.reports.report import AuditReport, ReleaseFilter
 
 
 def render_html(report: AuditReport, selection: ReleaseFilter) -> str:
     """Return the page. `selection` applies to the release table only."""
-    directory = resources.files("egressgate.audit") / "templates"
+    directory = resources.files("egressgate.audit.reports") / "templates"
     template, style, script = (
         (directory / name).read_text("utf-8") for name in ("report.html", "report.css", "report.js")
     )
@@ -22,25 +22,25 @@ def render_html(report: AuditReport, selection: ReleaseFilter) -> str:
     )
     environment.policies["json.dumps_kwargs"] = {"separators": (",", ":")}
     environment.filters |= {
-        "time": wording.format_time,
-        "size": wording.format_size,
-        "epsilon": wording.format_epsilon,
-        "versions": wording.format_versions,
-        "counted": wording.format_count,
-        "cap": wording.describe_cap,
+        "time": formatting.format_time,
+        "size": formatting.format_size,
+        "epsilon": formatting.format_epsilon,
+        "versions": formatting.format_versions,
+        "counted": formatting.format_count,
+        "cap": formatting.describe_cap,
     }
     rows = [
         (
             f"{row.generation}/{row.index}" if report.generation else str(row.index),
             str(row.window),
             row.query,
-            wording.format_time(row.logged_at),
-            wording.format_time(row.delivered_at)
+            formatting.format_time(row.logged_at),
+            formatting.format_time(row.delivered_at)
             if row.delivered_at
-            else wording.DELIVERY_DESCRIPTIONS[row.delivery],
+            else formatting.DELIVERY_DESCRIPTIONS[row.delivery],
             f"{row.size_bytes:,}",
             f"{row.rho / 1e12:.3g}",
-            wording.describe_usage(row),
+            formatting.describe_usage(row),
             row.payload_sha256,
         )
         for row in reversed(selection.filter_report(report).releases)
@@ -48,15 +48,15 @@ def render_html(report: AuditReport, selection: ReleaseFilter) -> str:
     delivered = [row for row in report.releases if row.delivery == "delivered"]
     return environment.from_string(template).render(
         report=report,
-        verdict=wording.describe_verdict(report),
+        verdict=formatting.describe_verdict(report),
         chart=build_budget_chart(report),
         selection=selection.describe_selection(),
         rows=rows,
         delivered=delivered,
-        undelivered_counts=wording.list_undelivered_counts(report.releases),
-        unmerged_counts=wording.list_unmerged_counts(report.releases),
+        undelivered_counts=formatting.list_undelivered_counts(report.releases),
+        unmerged_counts=formatting.list_unmerged_counts(report.releases),
         origins={
-            row.version: wording.describe_supplied_weights(report, row.version)
+            row.version: formatting.describe_supplied_weights(report, row.version)
             for row in report.versions
             if row.supplied_in_version == row.version
         },

@@ -1,0 +1,1 @@
+"""Replays the logs, and checks receipts, usage records, periods and send journals against them."""

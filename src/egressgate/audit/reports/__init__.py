@@ -1,0 +1,1 @@
+"""Derives reports from verified records, and renders them as HTML and CSV."""
