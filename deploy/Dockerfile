@@ -3,8 +3,10 @@ FROM python:3.11-bookworm AS build
 WORKDIR /source
 COPY pyproject.toml setup.py requirements.lock README.md LICENSE ./
 COPY src src
+# pip checks no hash while it installs a directory, so it may choose only among files that it has checked.
 RUN python -m venv /opt/egressgate \
-    && /opt/egressgate/bin/pip install --no-cache-dir --constraint requirements.lock .
+    && /opt/egressgate/bin/pip download --require-hashes --requirement requirements.lock --dest wheels \
+    && /opt/egressgate/bin/pip install --no-index --find-links wheels .
 
 FROM python:3.11-slim-bookworm
 COPY --from=build /opt/egressgate /opt/egressgate

@@ -100,7 +100,17 @@ def test_every_imported_distribution_is_a_declared_dependency():
         distributions[module][0].lower().replace("_", "-")
         for module in modules - sys.stdlib_module_names - {"egressgate"}
     }
-    requirements = tomllib.loads((REPOSITORY / "pyproject.toml").read_text())["project"]["dependencies"]
-    assert imported and imported <= {
-        re.match(r"[\w-]+", requirement)[0].lower() for requirement in requirements
-    }
+    assert imported and imported <= list_declared_distributions("pkcs11")
+
+
+def list_declared_distributions(*extras: str) -> set[str]:
+    project = tomllib.loads((REPOSITORY / "pyproject.toml").read_text())["project"]
+    groups = [project["dependencies"], *(project["optional-dependencies"][extra] for extra in extras)]
+    return {re.split(r"[^\w-]", requirement)[0].lower() for group in groups for requirement in group}
+
+
+def test_lock_file_has_only_pinned_and_hashed_requirements_and_covers_every_extra() -> None:
+    lines = (REPOSITORY / "requirements.lock").read_text().replace("\\\n", "").splitlines()
+    for line in lines:
+        assert re.fullmatch(r"[\w-]+==[\w.]+( ; [^:]+?)?( +--hash=sha256:[0-9a-f]{64})+", line), line[:80]
+    assert list_declared_distributions("pkcs11", "dev") <= {line.partition("==")[0] for line in lines}
