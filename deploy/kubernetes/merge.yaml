@@ -25,6 +25,17 @@ spec:
             runAsGroup: 10001
             fsGroup: 10001
             seccompProfile: {type: RuntimeDefault}
+          initContainers:
+            - name: extract-registry
+              image: ${IMAGE}
+              command: [tar, --extract, --gzip, --file, /archive/registry.tar.gz, --directory, /vendor]
+              securityContext:
+                allowPrivilegeEscalation: false
+                readOnlyRootFilesystem: true
+                capabilities: {drop: [ALL]}
+              volumeMounts:
+                - {name: archive, mountPath: /archive, readOnly: true}
+                - {name: registry, mountPath: /vendor}
           containers:
             - name: egressgate
               image: ${IMAGE}
@@ -42,8 +53,9 @@ spec:
                 - {name: config, mountPath: /vendor/operator.toml, subPath: operator.toml}
                 - {name: config, mountPath: /vendor/operator/outbound-ca.pem, subPath: outbound-ca.pem}
                 - {name: tls, mountPath: /vendor/operator/tls}
-                - {name: registry, mountPath: /vendor/registry}
+                - {name: registry, mountPath: /vendor/registry, subPath: registry, readOnly: true}
           volumes:
             - {name: config, secret: {secretName: operator-config, defaultMode: 288}}  # 0440
             - {name: tls, secret: {secretName: operator-tls, defaultMode: 288}}
-            - {name: registry, configMap: {name: registry}}
+            - {name: archive, persistentVolumeClaim: {claimName: registry, readOnly: true}}  # registry.yaml
+            - {name: registry, emptyDir: {sizeLimit: 1Gi}}

@@ -1,4 +1,5 @@
-# The releaser. Its schedule.directory must be /outcomes, which is the existing claim `outcomes`.
+# The releaser. Its schedule.directory must be /outcomes, which is the existing claim `outcomes`, and its
+# schedule.metrics_listen must be 0.0.0.0:7402.
 apiVersion: apps/v1
 kind: Deployment
 metadata:
@@ -23,6 +24,8 @@ spec:
         - name: egressgate
           image: ${IMAGE}
           args: [releaser, serve, --config, /site/releaser.toml]
+          ports:
+            - {name: metrics, containerPort: 7402}
           resources:
             requests: {cpu: "1", memory: 2Gi}
           securityContext:
@@ -39,7 +42,8 @@ spec:
         - {name: tls, secret: {secretName: releaser-tls, defaultMode: 288}}
         - {name: outcomes, persistentVolumeClaim: {claimName: outcomes, readOnly: true}}
 ---
-# The only pod that reads rows reaches nothing but the gate and the cluster's DNS.
+# The only pod that reads rows reaches nothing but the gate and the cluster's DNS. Its metrics count
+# rows without noise, so only the site's monitoring may connect.
 apiVersion: networking.k8s.io/v1
 kind: NetworkPolicy
 metadata:
@@ -48,6 +52,11 @@ spec:
   podSelector:
     matchLabels: {egressgate/role: releaser}
   policyTypes: [Ingress, Egress]
+  ingress:
+    - ports: [{port: 7402}]
+      from:
+        - namespaceSelector:
+            matchLabels: {kubernetes.io/metadata.name: monitoring}
   egress:
     - ports: [{port: 7400}]
       to:
