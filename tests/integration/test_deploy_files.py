@@ -19,6 +19,7 @@ from egressgate.audit.config import AuditorConfig
 from egressgate.ledger.chain import Trust
 from egressgate.modellog.config import ModelLogConfig
 from egressgate.owner.config import OwnerConfig
+from egressgate.owner.token_key import TokenKeyConfig
 from egressgate.releaser.config import ReleaserConfig
 from egressgate.shard.config import ShardConfig
 from egressgate.transport.rpc import Endpoint
@@ -84,6 +85,7 @@ def test_configuration_page_names_every_key():
         AuditorConfig,
         OwnerConfig,
         OperatorConfig,
+        TokenKeyConfig,
     )
     keys = {key for struct_type in (*types, Trust) for key in list_keys(struct_type)}
     documented = re.findall(r"`\[*([a-z_]+)\]*`", (REPOSITORY / "docs/configuration.md").read_text())

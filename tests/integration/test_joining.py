@@ -22,6 +22,7 @@ from egressgate.transport.certificates import create_authority, issue_tls_files
 from egressgate.transport.interfaces import PeerIdentity
 from tests.support import inspecting_proxy
 from tests.support.cluster import wait_until, write_outcomes
+from tests.support.soft_hsm import SoftToken
 
 MANUAL = Path(__file__).parents[2] / "docs" / "operations.md"
 PLAN = 'privacy_unit = "contract_id"\n[[query]]\nname = "tasks"\nkind = "count"\nclip_norm = 1\n'
@@ -118,6 +119,25 @@ def follow_manual(vendor: Party, site: Party, start_proxy=lambda: None) -> None:
 def test_site_joins_by_following_the_manual(tmp_path):
     with contextlib.ExitStack() as stack:
         follow_manual(Party(tmp_path / "vendor", stack), Party(tmp_path / "site", stack))
+
+
+def test_vendor_and_site_are_created_with_keys_that_are_already_in_a_token(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    token = SoftToken(tmp_path / "hsm", monkeypatch)
+    vendor_key, model_log_key, owner_key = (
+        str(token.create_linked_key(label, name=label)) for label in ("vendor", "model-log", "acme")
+    )
+    with contextlib.ExitStack() as stack:
+        vendor_arguments = ("--vendor-key", vendor_key, "--owner-key", model_log_key)
+        vendor = Party(tmp_path / "vendor", stack, init_arguments=vendor_arguments)
+        follow_manual(vendor, Party(tmp_path / "site", stack, init_arguments=("--owner-key", owner_key)))
+        successor_key = token.create_linked_key("successor")
+        vendor.run_command(
+            f"egressgate roster rotate-key owner --new-key {successor_key} --config vendor/operator.toml"
+        )
+    for directory in ("vendor/vendor/enrolment", "vendor/vendor/owner/keys", "site/acme/owner/keys"):
+        assert [path.suffix for path in (tmp_path / directory).iterdir()] == [".pkcs11"]
 
 
 @pytest.fixture

@@ -19,7 +19,7 @@ from egressgate.ledger.entries import ReleaseEntry
 from egressgate.ledger.roster import Mirror
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.privacy.plan import Plan, encode_plan
-from egressgate.tlog.keys import SigningKey
+from egressgate.tlog.keys import MessageSigner
 from egressgate.transport.rpc import GroupClient
 
 
@@ -101,7 +101,7 @@ async def _fetch_base_versions(
 
 
 async def propose_plan(
-    session: Session, shards: Sequence[Mirror], plan: Plan, vendor_key: SigningKey, time_seconds: int
+    session: Session, shards: Sequence[Mirror], plan: Plan, vendor_key: MessageSigner, time_seconds: int
 ) -> PlanProposal:
     """Publish `plan` on every shard, in place of any earlier proposal. It waits there for each owner."""
     if not shards:

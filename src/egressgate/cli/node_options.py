@@ -7,6 +7,7 @@ from typing import Annotated
 import typer
 
 from egressgate.owner.files import read_text_file
+from egressgate.owner.token_key import TOKEN_KEY_SUFFIX, TokenKey, load_token_key
 from egressgate.provision.layout import Address, NodeSettings
 from egressgate.transport.certificates import load_certificates
 
@@ -32,6 +33,11 @@ OutboundCaOption = Annotated[
 def parse_addresses(texts: Sequence[str]) -> tuple[Address, ...]:
     """Parse HOST:PORT values, each of which may be a comma-separated list."""
     return tuple(Address.parse_text(part.strip()) for text in texts for part in text.split(","))
+
+
+def parse_owner_key(text: str | None) -> str | TokenKey | None:
+    """Load a `*.pkcs11` file. Other text is a verifier key, which ends in base64 and so has no suffix."""
+    return load_token_key(Path(text)) if text and text.endswith(TOKEN_KEY_SUFFIX) else text
 
 
 def build_settings(

@@ -27,8 +27,9 @@ from egressgate.errors import InputError
 from egressgate.owner.plan_file import read_plan_file
 from egressgate.owner.plan_text import compute_budget_shares, list_plan_warnings
 from egressgate.owner.policy import build_budget, count_period_days
+from egressgate.owner.token_key import load_message_signer
 from egressgate.privacy.plan import DEFAULT_MAX_QUERY_COUNT
-from egressgate.transport.config import load_config, load_signing_key
+from egressgate.transport.config import load_config
 from egressgate.transport.site_config import read_time_seconds
 
 if TYPE_CHECKING:
@@ -127,7 +128,7 @@ def publish_proposal(
     plan = read_plan_file(plan_file, max_query_count)
     operator = load_config(config, OperatorConfig)
     key, time_seconds = (
-        load_signing_key(operator.vendor_key_file),
+        load_message_signer(operator.vendor_key_file),
         int(read_time_seconds(operator.clock_file)),
     )
     proposal = run_operation(

@@ -44,11 +44,11 @@ from egressgate.owner.policy import (
     build_lifetime_cap,
     count_period_days,
 )
+from egressgate.owner.token_key import TokenConfig, link_token_key, load_message_signer
 from egressgate.owner.weakening import list_weakenings
 from egressgate.privacy.plan import DEFAULT_MAX_QUERY_COUNT
 from egressgate.provision.formats import audit_earlier_rho, create_shard_verifier
 from egressgate.provision.withdrawal import audit_withdrawal
-from egressgate.transport.config import load_signing_key
 from egressgate.transport.site_config import read_time_seconds
 
 app = create_app("Show and change a site's policy. Each change is signed by the owner, logged and witnessed.")
@@ -289,14 +289,41 @@ def create_key(
     print_result({"key": key}, key, is_json)
 
 
+@app.command(
+    "link-key",
+    epilog=format_example(
+        "egressgate policy link-key owner.pkcs11 --name acme/owner \\",
+        "  --module /usr/lib/softhsm/libsofthsm2.so --token acme --label owner",
+    ),
+)
+def link_key(
+    key_file: Annotated[Path, typer.Argument(metavar="FILE.pkcs11")],
+    module_file: Annotated[Path, typer.Option("--module", metavar="FILE", help="The PKCS#11 library.")],
+    token_label: Annotated[str, typer.Option("--token", metavar="LABEL", help="The token's label.")],
+    key_label: Annotated[str, typer.Option("--label", metavar="LABEL", help="The key pair's label.")],
+    name: Annotated[str, typer.Option(help="Shown as the signer in audits.")] = "owner",
+    pin_file: Annotated[
+        Path | None,
+        typer.Option(metavar="FILE", help="Holds the PIN. Without it, commands ask on the terminal."),
+    ] = None,
+    is_json: JsonOption = False,
+) -> None:
+    """Write a file that refers to an Ed25519 key in a PKCS#11 token, and print the key's public half."""
+    token = TokenConfig(
+        module_file=module_file, token_label=token_label, key_label=key_label, pin_file=pin_file
+    )
+    key = link_token_key(key_file, name, token)
+    print_result({"key": key}, key, is_json)
+
+
 @app.command("sign", epilog=format_example("egressgate policy sign command-5f1c.txt --key owner.key"))
 def sign_statements(
     statement_files: Annotated[list[Path], typer.Argument(metavar="STATEMENT...")],
-    key_file: Annotated[Path, typer.Option("--key", metavar="FILE", help="The owner's key.")],
+    key_file: Annotated[Path, typer.Option("--key", metavar="FILE", help="A key file or a .pkcs11 file.")],
     is_json: JsonOption = False,
 ) -> None:
     """Write a detached signature beside each statement, and show what was signed. It uses no network."""
-    key = load_signing_key(key_file)
+    key = load_message_signer(key_file)
     statements = [signer.read_unsigned_statement(file) for file in statement_files]
     signature_files = []
     for statement, file in zip(statements, statement_files, strict=True):

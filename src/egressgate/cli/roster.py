@@ -17,6 +17,7 @@ from egressgate.cli.common import (
     format_table,
     print_result,
 )
+from egressgate.cli.node_options import parse_owner_key
 from egressgate.errors import NotFoundError
 from egressgate.ledger.chain import RosterNotes
 from egressgate.ledger.revocation import ClientRole, compute_minimum_serials, list_auditor_keys
@@ -97,7 +98,8 @@ def rotate_key(
     config: ConfigOption,
     member_id: Annotated[int | None, typer.Option("--member", help="Which replica.")] = None,
     new_owner_key: Annotated[
-        str | None, typer.Option("--new-key", metavar="KEY", help="A new offline key for the owner.")
+        str | None,
+        typer.Option("--new-key", metavar="KEY", help="For the owner: an offline key, or a .pkcs11 file."),
     ] = None,
     is_prepare_only: PrepareOption = False,
     timeout_seconds: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
@@ -106,7 +108,9 @@ def rotate_key(
     """Replace one key and revoke the old one. No node needs a restart."""
     editor = RosterEditor(config, timeout_seconds)
     _print_change(
-        editor.rotate_key(kind, member_id, new_owner_key, is_prepare_only=is_prepare_only), "", is_json
+        editor.rotate_key(kind, member_id, parse_owner_key(new_owner_key), is_prepare_only=is_prepare_only),
+        "",
+        is_json,
     )
 
 

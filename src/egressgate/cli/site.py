@@ -47,7 +47,10 @@ def initialize_site(
         typer.Option(metavar="HOST:PORT", help="The site's own witness; nothing leaves without it."),
     ] = None,
     owner_key: Annotated[
-        str | None, typer.Option(metavar="KEY", help="An offline key, as `policy create-key` prints it.")
+        str | None,
+        typer.Option(
+            metavar="KEY", help="A .pkcs11 file, or an offline key as `policy create-key` prints it."
+        ),
     ] = None,
     listen_host: options.ListenHostOption = None,
     metrics_host: options.MetricsHostOption = options.DEFAULT_SETTINGS.metrics_host,
@@ -64,7 +67,7 @@ def initialize_site(
         settings=options.build_settings(listen_host, metrics_host, runtime_root, proxy_url, ca_file),
     )
     request, request_file = (
-        site.initialize_site(directory, layout, owner_key),
+        site.initialize_site(directory, layout, options.parse_owner_key(owner_key)),
         directory / site.REQUEST_FILE_NAME,
     )
     text = (

@@ -8,6 +8,7 @@ import typer
 from egressgate.cli import node_options as options
 from egressgate.cli.common import ConfigOption, JsonOption, create_app, format_example, print_result
 from egressgate.owner.files import read_json_file
+from egressgate.owner.token_key import load_token_key
 from egressgate.provision import renewal, vendor
 from egressgate.provision.enrolment import EnrolmentRequest
 from egressgate.provision.layout import VendorLayout
@@ -40,6 +41,12 @@ def initialize_vendor(
         list[str], typer.Option("--shard", metavar=_ADDRESSES, help="3 or 5; repeat for more shards.")
     ],
     model_log: Annotated[list[str], typer.Option("--model-log", metavar=_ADDRESSES, help="3 or 5.")],
+    vendor_key_file: Annotated[
+        Path | None, typer.Option("--vendor-key", metavar="FILE.pkcs11", help="Enrol with a key in a token.")
+    ] = None,
+    owner_key_file: Annotated[
+        Path | None, typer.Option("--owner-key", metavar="FILE.pkcs11", help="The model log's, in a token.")
+    ] = None,
     listen_host: options.ListenHostOption = None,
     metrics_host: options.MetricsHostOption = options.DEFAULT_SETTINGS.metrics_host,
     runtime_root: options.RuntimeRootOption = options.DEFAULT_SETTINGS.runtime_root,
@@ -55,7 +62,12 @@ def initialize_vendor(
         model_log=options.parse_addresses(model_log),
         settings=options.build_settings(listen_host, metrics_host, runtime_root, proxy_url, ca_file),
     )
-    vendor_key = vendor.initialize_vendor(directory, layout).vendor_key
+    vendor_key = vendor.initialize_vendor(
+        directory,
+        layout,
+        enrolment_token_key=load_token_key(vendor_key_file) if vendor_key_file else None,
+        owner_token_key=load_token_key(owner_key_file) if owner_key_file else None,
+    ).vendor_key
     nodes = {node.name: directory / node.directory_name for node in layout.list_nodes()}
     text = f"Created {len(nodes)} node directories in {directory}.\nPublish the vendor key: {vendor_key}"
     print_result({"vendor_key": vendor_key, "nodes": nodes}, text, is_json)

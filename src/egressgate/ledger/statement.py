@@ -8,7 +8,7 @@ import msgspec
 
 from egressgate.errors import FormatError, UpgradeNeededError, VerificationError
 from egressgate.ledger.canonical import compute_digest, decode_canonical, encode_canonical
-from egressgate.tlog.keys import KeyType, SigningKey, parse_verifier_key
+from egressgate.tlog.keys import KeyType, MessageSigner, parse_verifier_key
 from egressgate.tlog.note import Note, parse_note, sign_text, verify_signatures
 
 STATEMENT_VERSION = 1
@@ -24,7 +24,7 @@ class Statement(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
         """Return the exact bytes that a signer signs."""
         return b"egressgate/%s/v%d\n%s\n" % (self.kind.encode(), STATEMENT_VERSION, encode_canonical(self))
 
-    def sign_note(self, key: SigningKey) -> str:
+    def sign_note(self, key: MessageSigner) -> str:
         """Return the statement as a signed note."""
         text = self.encode_text()
         return Note(text, (sign_text(text, key),)).encode().decode()

@@ -1,4 +1,4 @@
-"""Signing of the owner's statements, with a key file or with detached signatures from an offline machine."""
+"""Signing of the owner's statements, with a key file, a PKCS#11 token or detached signatures."""
 
 import os
 from collections.abc import Sequence
@@ -11,10 +11,10 @@ from egressgate.ledger.commands import Command
 from egressgate.ledger.roster import Roster
 from egressgate.ledger.statement import Statement, parse_statement, parse_statement_text
 from egressgate.owner.files import read_text_file
+from egressgate.owner.token_key import TOKEN_KEY_SUFFIX, TokenKey, load_message_signer
 from egressgate.storage.files import write_file
-from egressgate.tlog.keys import KeyType, SigningKey, generate_signing_key
+from egressgate.tlog.keys import KeyType, MessageSigner, SigningKey, generate_signing_key
 from egressgate.tlog.note import Note, parse_signature_lines, sign_text
-from egressgate.transport.config import load_signing_key
 
 SIGNATURE_SUFFIX = ".sig"
 UNSIGNED_DIRECTORY_NAME = "unsigned"
@@ -41,9 +41,8 @@ class Signer:
 
     def sign_statements(self, statements: Sequence[Statement], owner_key: str) -> list[str]:
         """Return each statement as a note signed by the verifier key `owner_key`."""
-        for key in map(load_signing_key, sorted(self.key_directory.glob("*.key"))):
-            if key.verifier.encode() == owner_key:
-                return [statement.sign_note(key) for statement in statements]
+        if (key := self.find_key(owner_key)) is not None:
+            return [statement.sign_note(key) for statement in statements]
         files = [self._write_unsigned_statement(statement) for statement in statements]
         if unsigned_files := [file for file in files if not file.with_suffix(SIGNATURE_SUFFIX).exists()]:
             raise SignatureNeededError(owner_key, unsigned_files)
@@ -52,12 +51,28 @@ class Signer:
             for statement, file in zip(statements, files, strict=True)
         ]
 
+    def find_key(self, owner_key: str) -> MessageSigner | None:
+        keys = map(load_message_signer, list_key_files(self.key_directory))
+        return next((key for key in keys if key.verifier.encode() == owner_key), None)
+
+    def register_key(self, key: str | TokenKey) -> str:
+        """Return the verifier key of an offline key, or of a token's key, which then signs commands."""
+        if isinstance(key, str):
+            return key
+        key.write_reference(self.key_directory / f"owner-{key.verifier.key_id.hex()}{TOKEN_KEY_SUFFIX}")
+        return key.config.verifier_key
+
     def _write_unsigned_statement(self, statement: Statement) -> Path:
         text = statement.encode_text()
         name = f"{statement.kind}-{compute_digest(text)[:16]}.txt"
         file = self.archive_directory / UNSIGNED_DIRECTORY_NAME / name
         write_file(file, text)
         return file
+
+
+def list_key_files(directory: Path) -> list[Path]:
+    """Return references to tokens first, so that a key that was imported into a token signs there."""
+    return [*sorted(directory.glob(f"*{TOKEN_KEY_SUFFIX}")), *sorted(directory.glob("*.key"))]
 
 
 def _attach_signature(statement: Statement, signature_file: Path, owner_key: str) -> str:
@@ -83,7 +98,7 @@ def read_unsigned_statement(statement_file: Path) -> Command | Roster:
         raise InputError(f"{statement_file} is not a command or a roster: {error.detail}") from error
 
 
-def write_detached_signature(statement: Statement, statement_file: Path, key: SigningKey) -> Path:
+def write_detached_signature(statement: Statement, statement_file: Path, key: MessageSigner) -> Path:
     if key.verifier.key_type != KeyType.ED25519:
         raise InputError(f"{key.verifier.name} is a cosignature key, not an owner's key")
     signature_file = statement_file.with_suffix(SIGNATURE_SUFFIX)

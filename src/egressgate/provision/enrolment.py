@@ -8,6 +8,7 @@ from egressgate.errors import FormatError, InputError, VerificationError
 from egressgate.ledger.chain import TrustAnchor
 from egressgate.ledger.roster import Enrolment, Url, Witness
 from egressgate.ledger.statement import Statement, parse_statement
+from egressgate.owner.token_key import TokenKey
 from egressgate.provision.layout import check_site_name
 from egressgate.tlog.keys import KeyType, parse_verifier_key
 
@@ -44,6 +45,14 @@ def verify_response(response_note: str, vendor_key: str) -> tuple[EnrolmentRespo
         return response, parse_statement(response.enrolment, Enrolment).verify_signer(vendor_key)
     except VerificationError as error:
         raise InputError(f"the file is not an enrolment response signed by {vendor_key}: {error}") from error
+
+
+def check_owner_key(description: str, key: str | TokenKey) -> None:
+    """Check the format of an offline key, or that a token's key signs."""
+    if isinstance(key, TokenKey):
+        key.check_signing()
+    else:
+        check_note_key(description, key)
 
 
 def check_note_key(description: str, key: str) -> None:

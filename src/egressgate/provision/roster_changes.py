@@ -44,7 +44,9 @@ from egressgate.owner.client import DEFAULT_TIMEOUT_SECONDS, LogClient, Owner
 from egressgate.owner.files import read_json_file, write_json_file
 from egressgate.owner.recovery import build_next_roster
 from egressgate.owner.session import LogSession, fetch_policy
-from egressgate.provision.enrolment import check_note_key
+from egressgate.owner.signer import list_key_files
+from egressgate.owner.token_key import TokenKey, load_message_signer
+from egressgate.provision.enrolment import check_owner_key
 from egressgate.provision.layout import DATA_DIRECTORY_NAME, NodeLayout
 from egressgate.provision.organisation import Organisation, compute_witness_threshold, ensure_key_file
 from egressgate.provision.site import AUDITOR_KEY_PATH, load_site_record
@@ -146,11 +148,11 @@ class RosterEditor:
         self,
         kind: KeyKind,
         member_id: int | None = None,
-        new_owner_key: str | None = None,
+        new_owner_key: str | TokenKey | None = None,
         *,
         is_prepare_only: bool = False,
     ) -> RosterResult:
-        """Replace one key. `member_id` selects the replica, and `new_owner_key` names an offline key."""
+        """Replace one key. `member_id` selects the replica, and `new_owner_key` is offline or in a token."""
         if (member_id is not None and kind != "replica") or (new_owner_key is not None and kind != "owner"):
             raise InputError("a member ID applies only to a replica key, and a new key only to the owner's")
         if kind == "auditor" and self._is_model_log:
@@ -158,7 +160,8 @@ class RosterEditor:
         if kind == "replica":
             self.get_member(member_id)
         if new_owner_key is not None:
-            check_note_key("the new owner key", new_owner_key)
+            check_owner_key("the new owner key", new_owner_key)
+            new_owner_key = self.organisation.signer.register_key(new_owner_key)
         arguments = [str(value) for value in (kind, member_id, new_owner_key) if value is not None]
         return self._change_roster(
             f"rotate-key {' '.join(arguments)}",
@@ -272,6 +275,9 @@ class RosterEditor:
                 key = ensure_key_file(key_file, f"{organisation.layout.name}/auditor")
                 return build_next_roster(chain, auditor_keys=(key,))
             case "owner":
+                current_key = organisation.signer.find_key(chain.roster.owner_key)
+                if new_owner_key is None and isinstance(current_key, TokenKey):
+                    raise InputError("the owner's key is in a token, so name its successor with --new-key")
                 return build_next_roster(
                     chain, owner_key=new_owner_key or organisation.ensure_owner_key(epoch)
                 )
@@ -286,8 +292,8 @@ class RosterEditor:
         retired_keys = set().union(*map(_list_public_keys, chain.rosters)) - _list_public_keys(chain.roster)
         directories = [organisation.get_key_directory(node) for node in organisation.layout.list_replicas()]
         for directory in (*directories, organisation.log_directory, organisation.signer.key_directory):
-            for key_file in directory.glob("*.key"):
-                if load_signing_key(key_file).verifier.public_key in retired_keys:
+            for key_file in list_key_files(directory):
+                if load_message_signer(key_file).verifier.public_key in retired_keys:
                     key_file.unlink()
         organisation.write_policy_file(chain)
         organisation.write_replica_serials(chain)

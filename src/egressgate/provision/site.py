@@ -16,11 +16,12 @@ from egressgate.owner.config import OwnerConfig
 from egressgate.owner.files import read_json_file, write_json_file
 from egressgate.owner.policy import build_approval
 from egressgate.owner.signer import create_key_file
+from egressgate.owner.token_key import TokenKey
 from egressgate.privacy.plan import Plan
 from egressgate.provision.enrolment import (
     EnrolmentRequest,
     EnrolmentResponse,
-    check_note_key,
+    check_owner_key,
     verify_response,
 )
 from egressgate.provision.layout import SiteLayout
@@ -52,16 +53,18 @@ def load_site_record(directory: Path) -> SiteRecord:
     return read_json_file(directory / SITE_FILE_NAME, SiteRecord)
 
 
-def initialize_site(directory: Path, layout: SiteLayout, owner_key: str | None = None) -> EnrolmentRequest:
-    """Create the site's authority, keys and certificates. Pass `owner_key` if that key is kept offline."""
+def initialize_site(
+    directory: Path, layout: SiteLayout, owner_key: str | TokenKey | None = None
+) -> EnrolmentRequest:
+    """Create the site's authority, keys and certificates. `owner_key` is a key offline or in a token."""
     if owner_key is not None:
-        check_note_key("owner_key", owner_key)
+        check_owner_key("owner_key", owner_key)
     site = Organisation(directory, layout)
     site.create_directory()
     witness_node = layout.get_witness()
     record = SiteRecord(
         layout=layout,
-        owner_key=owner_key or site.ensure_owner_key(epoch=0),
+        owner_key=site.signer.register_key(owner_key) if owner_key else site.ensure_owner_key(epoch=0),
         auditor_key=create_key_file(directory / AUDITOR_KEY_PATH, f"{layout.name}/auditor"),
         replicas=tuple(site.create_replica(node, epoch=0, serial=0) for node in layout.list_replicas()),
         witness=site.create_witness(witness_node, is_mandatory=True) if witness_node else None,

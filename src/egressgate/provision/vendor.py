@@ -18,13 +18,14 @@ from egressgate.lineage.model_ledger import MAX_SLOT_COUNT
 from egressgate.owner.archive import Archive
 from egressgate.owner.files import hold_lock, read_json_file, write_json_file
 from egressgate.owner.signer import create_key_file, write_key_file
+from egressgate.owner.token_key import TOKEN_KEY_SUFFIX, TokenKey, load_message_signer
 from egressgate.provision.enrolment import EnrolmentRequest, EnrolmentResponse
 from egressgate.provision.layout import MODEL_LOG_NAME, Address, VendorLayout
 from egressgate.provision.organisation import Organisation, build_first_roster
 from egressgate.shard.config import ShardConfig
 from egressgate.storage.files import read_bounded_text, write_file
-from egressgate.tlog.keys import KeyType, SigningKey, generate_signing_key
-from egressgate.transport.config import load_config, load_signing_key, write_config
+from egressgate.tlog.keys import KeyType, MessageSigner, generate_signing_key
+from egressgate.transport.config import load_config, write_config
 
 VENDOR_FILE_NAME = "vendor.json"
 OPERATOR_CONFIG_FILE_NAME = "operator.toml"
@@ -41,22 +42,40 @@ def load_vendor_record(directory: Path) -> VendorRecord:
     return read_json_file(directory / VENDOR_FILE_NAME, VendorRecord)
 
 
-def load_vendor_key(config: OperatorConfig) -> SigningKey:
-    key = load_signing_key(config.vendor_key_file)
+def load_vendor_key(config: OperatorConfig) -> MessageSigner:
+    key = load_message_signer(config.vendor_key_file)
     if key.verifier.encode() != config.vendor_key:
         raise InputError(f"{config.vendor_key_file} is not the key of vendor_key {config.vendor_key}")
     return key
 
 
 def initialize_vendor(
-    directory: Path, layout: VendorLayout, clock_file: Path | None = None
+    directory: Path,
+    layout: VendorLayout,
+    clock_file: Path | None = None,
+    *,
+    enrolment_token_key: TokenKey | None = None,
+    owner_token_key: TokenKey | None = None,
 ) -> OperatorConfig:
-    """Create the vendor's authority and keys, a directory for each of its nodes, and `operator.toml`."""
+    """Create the vendor's authority and keys, a directory for each of its nodes, and `operator.toml`.
+
+    A key in a token takes the place of a generated vendor key, or of the model log's owner key.
+    """
+    for token_key in filter(None, (enrolment_token_key, owner_token_key)):
+        token_key.check_signing()
     vendor = Organisation(directory, layout)
     vendor.create_directory()
     vendor.store_outbound_authorities()
     vendor_key_file = directory / "enrolment" / "vendor.key"
-    vendor_key = create_key_file(vendor_key_file, layout.name)
+    if enrolment_token_key is None:
+        vendor_key = create_key_file(vendor_key_file, layout.name)
+    else:
+        vendor_key_file = vendor_key_file.with_suffix(TOKEN_KEY_SUFFIX)
+        enrolment_token_key.write_reference(vendor_key_file)
+        vendor_key = enrolment_token_key.verifier.encode()
+    owner_key = (
+        vendor.signer.register_key(owner_token_key) if owner_token_key else vendor.ensure_owner_key(epoch=0)
+    )
     witness_groups = tuple(
         _create_witness_group(vendor, layout, index, vendor_key)
         for index in range(len(layout.witness_groups))
@@ -65,7 +84,7 @@ def initialize_vendor(
     config = OperatorConfig(
         tls=vendor.get_tls_config("operator"),
         outbound=vendor.create_outbound_config("operator"),
-        model_log=_create_model_log(vendor, witness_groups[0], shards[0], vendor_key_file),
+        model_log=_create_model_log(vendor, witness_groups[0], shards[0], vendor_key_file, owner_key),
         model_log_urls=tuple(address.url for address in layout.model_log),
         shards=shards,
         other_witness_urls=tuple(witness.url for group in witness_groups[1:] for witness in group) or None,
@@ -188,12 +207,10 @@ def _create_shard(vendor: Organisation, layout: VendorLayout, shard_index: int, 
 
 
 def _create_model_log(
-    vendor: Organisation, witnesses: Sequence[Witness], mirror: Mirror, vendor_key_file: Path
+    vendor: Organisation, witnesses: Sequence[Witness], mirror: Mirror, vendor_key_file: Path, owner_key: str
 ) -> TrustAnchor:
-    key = load_signing_key(vendor_key_file)
-    anchor = TrustAnchor(
-        _generate_origin(vendor.layout.name, MODEL_LOG_NAME), vendor.ensure_owner_key(epoch=0)
-    )
+    key = load_message_signer(vendor_key_file)
+    anchor = TrustAnchor(_generate_origin(vendor.layout.name, MODEL_LOG_NAME), owner_key)
     enrolment = Enrolment(
         site=MODEL_LOG_NAME,
         origin=anchor.origin,

@@ -6,6 +6,7 @@ import re
 from enum import IntEnum
 from functools import cached_property, lru_cache
 from hashlib import sha256
+from typing import Protocol
 
 import msgspec
 from nacl import bindings
@@ -62,6 +63,14 @@ class VerifierKey(msgspec.Struct, frozen=True, cache_hash=True, dict=True):
 
     def _create_error(self) -> VerificationError:
         return VerificationError("signature", f"the signature by {self.name}+{self.key_id.hex()} is invalid")
+
+
+class MessageSigner(Protocol):
+    """A private key in memory or in a token. `sign_message` returns a valid signature, or raises."""
+
+    verifier: VerifierKey
+
+    def sign_message(self, message: bytes) -> bytes: ...
 
 
 class SigningKey:

@@ -14,7 +14,7 @@ from egressgate.tlog.keys import (
     KEY_CACHE_SIZE,
     KEY_ID_SIZE_BYTES,
     KeyType,
-    SigningKey,
+    MessageSigner,
     VerifierKey,
     check_key_name,
 )
@@ -74,12 +74,12 @@ def parse_note(data: bytes) -> Note:
     return Note(text, parse_signature_lines(signature_block))
 
 
-def sign_text(text: bytes, key: SigningKey) -> NoteSignature:
+def sign_text(text: bytes, key: MessageSigner) -> NoteSignature:
     _check_signing_input(text, key, KeyType.ED25519)
     return NoteSignature(key.verifier.name, key.verifier.key_id, _sign_message(text, key))
 
 
-def cosign_text(text: bytes, key: SigningKey, timestamp_seconds: int) -> NoteSignature:
+def cosign_text(text: bytes, key: MessageSigner, timestamp_seconds: int) -> NoteSignature:
     _check_signing_input(text, key, KeyType.COSIGNATURE)
     if not 0 <= timestamp_seconds <= MAX_INTEGER:
         raise ValueError(f"timestamp_seconds {timestamp_seconds} is not between 0 and 2^63-1")
@@ -137,7 +137,7 @@ def _build_claim(text: bytes, line: NoteSignature, key: VerifierKey) -> tuple[by
     return key.build_claim(message, line.signature[TIMESTAMP_SIZE_BYTES:]), timestamp_seconds
 
 
-def _sign_message(message: bytes, key: SigningKey) -> bytes:
+def _sign_message(message: bytes, key: MessageSigner) -> bytes:
     """A signer later checks whole notes that hold its own line, and need not verify that line."""
     signature = key.sign_message(message)
     cache_valid_claims([key.verifier.build_claim(message, signature)])
@@ -172,7 +172,7 @@ def _check_text(text: bytes) -> None:
         raise FormatError("note text must end with a newline and contain no other control character")
 
 
-def _check_signing_input(text: bytes, key: SigningKey, expected_type: KeyType) -> None:
+def _check_signing_input(text: bytes, key: MessageSigner, expected_type: KeyType) -> None:
     _check_text(text)
     if key.verifier.key_type is not expected_type:
         raise ValueError(f"key {key.verifier.name} does not have key_type {expected_type.name}")
