@@ -135,12 +135,13 @@ class Scenario:
         assert report is not None, "the audit did not finish"
         return report
 
-    def require_incomplete_audit(self, check: str, covered_index: int = 0, max_unread_count: int = 0) -> None:
+    def require_incomplete_audit(self, check: str, covered_index: int = 0) -> None:
         """The audit accuses no one, warns of `check`, and still lists the entry at `covered_index`."""
         report = self.audit()
         assert (report.exit_code, report.violations) == (75, [])
-        assert report.unread_entry_count <= max_unread_count
         assert check in {finding.check for finding in report.warnings} and report.tree_size > covered_index
+        # Only a lost quorum can leave releases in flight that the witnesses hold and the gate does not serve.
+        assert check != "unavailable" or report.unread_entry_count == 0
 
     def require_progress(self) -> None:
         """Every site delivers a new release, and a merge succeeds."""

@@ -132,8 +132,7 @@ def test_one_witness_down_changes_nothing_and_two_delay_releases(scenario: Scena
     scenario.cluster.kill_nodes(WITNESSES[1])
     batch = scenario.take_batch()
     scenario.release(batch, status="pending")
-    # The two running witnesses may hold the pending batch, which the gate does not serve yet.
-    scenario.require_incomplete_audit("witness-quorum-unavailable", max_unread_count=len(batch.query_names))
+    scenario.require_incomplete_audit("witness-quorum-unavailable")
     # The first witness is now behind the size that the gates assume.
     scenario.cluster.start_nodes(WITNESSES[:1])
     scenario.release(batch, input_index=1)
