@@ -4,7 +4,8 @@ import hashlib
 import json
 import re
 import unicodedata
-from functools import cached_property, lru_cache
+from functools import cached_property, lru_cache, partial
+from itertools import chain, groupby
 from typing import Literal
 
 import msgspec
@@ -20,6 +21,8 @@ MAX_QUERY_VALUE_COUNT = 65_536
 MAX_PLAN_VALUE_COUNT = 2**20
 MAX_TEXT_LENGTH = 256
 MAX_FILTER_COLUMN_COUNT = 16
+# unicodedata sorts combining marks in quadratic time, so one cell of 2 MB could delay a release by an hour.
+MAX_UNSORTED_TEXT_LENGTH = 1024
 MIN_CLIP_NORM, MAX_CLIP_NORM = 1e-30, 1e30
 MIN_WEIGHT, MAX_WEIGHT = 1e-9, 1e9
 VALUE_SIZE_BYTES = 8
@@ -40,7 +43,17 @@ _OMITTED_VALUES = {"where": {}, "weight": 1.0}
 
 def normalize_label(label: Label) -> str:
     """Return the form in which column names and labels are compared: trimmed, case-folded, NFC text."""
-    return unicodedata.normalize("NFC", str(label).strip().casefold())
+    text = str(label).strip().casefold()
+    if len(text) > MAX_UNSORTED_TEXT_LENGTH and not text.isascii():
+        text = _sort_combining_marks(text)
+    return unicodedata.normalize("NFC", text)
+
+
+def _sort_combining_marks(text: str) -> str:
+    """Return the NFD form of `text` in O(n log n) time."""
+    characters = chain.from_iterable(map(partial(unicodedata.normalize, "NFD"), text))
+    runs = groupby(characters, key=lambda character: unicodedata.combining(character) > 0)
+    return "".join("".join(sorted(run, key=unicodedata.combining)) for _, run in runs)
 
 
 class Query(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):

@@ -56,6 +56,10 @@ class Cause(Enum):
         'a quote is escaped with a backslash; double it instead, which in Spark is option("escape", \'"\')'
     )
     INVALID_ENCODING = "some text is not UTF-8, or has a NUL or replacement character; save it as UTF-8"
+    EQUAL_FILES = (
+        "files have the same content, so their rows would count twice; remove the copy, or join the files "
+        "if each row does count"
+    )
     OVERSIZED_ROW = (
         f"a row is longer than the limit of {MAX_ROW_SIZE_BYTES // 2**20} MiB, or a quote is not closed"
     )

@@ -3,41 +3,43 @@
 import hashlib
 import posixpath
 from collections import defaultdict
-from collections.abc import Callable, Hashable, Iterable, Sequence
+from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping, Sequence
 
 from egressgate.errors import InputError
+from egressgate.releaser.causes import Cause, Finding
 from egressgate.releaser.file_names import remove_copy_affix, split_file_name
 from egressgate.releaser.outcome_file import OutcomeFile
 
 _SAMPLE_SIZE_BYTES = 4096
-_MIN_COPY_SIZE_BYTES = 4096  # Smaller files, such as those with only a header, are often equal by chance.
+_MIN_COPY_ROW_COUNT = 10  # Files with fewer rows, such as those with only a header, can be equal by chance.
 
 
-def check_copies(files: Sequence[OutcomeFile]) -> list[str]:
-    """Raise InputError if the name of a file marks it as a copy. Return a warning for each weaker sign.
-
-    Equal content is only a warning, because one privacy unit's rows can decide it.
-    """
-    warnings = []
+def check_copy_names(files: Sequence[OutcomeFile]) -> None:
+    """Raise InputError if the name of a file marks it as a copy or a conversion of another."""
     for group in _group_files([files], _get_original_stem):
-        _check_copy_names(group)
-        if len({file.format for file in group}) > 1:
-            warnings.append(
-                f"{_join_paths(group)} differ in format; if one was converted, its rows count twice"
-            )
+        _check_related_names(group)
+
+
+def find_equal_files(row_counts: Mapping[OutcomeFile, int]) -> Iterator[Finding]:
+    """Yield a finding for each group of files with the same bytes.
+
+    One unit's rows can decide whether two files are equal, so an unattended pass can neither refuse the day
+    nor leave one of the files out.
+    """
     groups = _group_files(
-        [[file for file in files if file.size_bytes >= _MIN_COPY_SIZE_BYTES]],
-        lambda file: (file.size_bytes, frozenset(file.partition_values.items())),
+        [[file for file, row_count in row_counts.items() if row_count >= _MIN_COPY_ROW_COUNT]],
+        lambda file: (file.size_bytes, row_counts[file], frozenset(file.partition_values.items())),
     )
-    groups = _group_files(groups, _hash_sample)
-    return warnings + [
-        f"{_join_paths(group)} appear to have the same content; each was read" for group in groups
-    ]
+    for group in _group_files(_group_files(groups, _hash_sample), _hash_content):
+        yield Finding(Cause.EQUAL_FILES, _join_paths(group), len(group) - 1)
 
 
-def _check_copy_names(files: list[OutcomeFile]) -> None:
-    for first, second, *_ in _group_files([files], lambda file: split_file_name(file.path)[:2]):
-        raise InputError(f"{first.path} and {second.path} differ only in compression; remove the copy")
+def _check_related_names(files: list[OutcomeFile]) -> None:
+    for group in _group_files([files], lambda file: split_file_name(file.path)[0]):
+        raise InputError(
+            f"{_join_paths(group)} differ only in format or compression; remove the copy, "
+            "or rename one if their rows differ"
+        )
     for group in _group_files([files], lambda file: split_file_name(file.path)[1]):
         # "a (1).csv" beside "a (2).csv" is a numbered series unless "a.csv" is there too.
         if any(split_file_name(file.path)[0] == _get_original_stem(file) for file in group):
@@ -62,12 +64,17 @@ def _get_original_stem(file: OutcomeFile) -> str:
 
 def _hash_sample(file: OutcomeFile) -> bytes:
     """Hash the start, the middle and the end of `file`, which tell most files of one size apart."""
-    last_offset = file.size_bytes - _SAMPLE_SIZE_BYTES
+    last_offset = max(0, file.size_bytes - _SAMPLE_SIZE_BYTES)
     with file.filesystem.open_input_file(file.path) as source:
         samples = [
             source.read_at(_SAMPLE_SIZE_BYTES, offset) for offset in (0, last_offset // 2, last_offset)
         ]
     return hashlib.sha256(b"".join(samples)).digest()
+
+
+def _hash_content(file: OutcomeFile) -> bytes:
+    with file.filesystem.open_input_file(file.path) as source:
+        return hashlib.file_digest(source, "sha256").digest()
 
 
 def _join_paths(files: list[OutcomeFile]) -> str:

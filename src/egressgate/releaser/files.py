@@ -14,7 +14,7 @@ from pyarrow.fs import FileSystem, FileType
 
 from egressgate.errors import InputError, NotFoundError
 from egressgate.releaser import file_names, table_formats
-from egressgate.releaser.copies import check_copies
+from egressgate.releaser.copies import check_copy_names
 from egressgate.releaser.directories import DirectoryEntry, describe_entry, list_entries
 from egressgate.releaser.file_names import FileFormat
 from egressgate.releaser.locations import Location, is_url, redact_location, resolve_location
@@ -26,11 +26,10 @@ _FORMATS_BY_MAGIC: dict[bytes, FileFormat] = {b"PAR1": "parquet", b"ARRO": "arro
 
 
 class FileListing(list[OutcomeFile]):
-    """The files to read, in order, with the paths that were left out and the files that may be copies."""
+    """The files to read, in order, with the paths that were left out."""
 
     def __init__(self) -> None:
         self.ignored_paths: list[str] = []
-        self.warnings: list[str] = []
 
 
 def find_outcome_files(locations: Location | Iterable[Location]) -> FileListing:
@@ -102,8 +101,7 @@ class _ListingBuilder:
     def finish_listing(self) -> FileListing:
         read_paths = {file.path for file in self.listing}
         self.listing.ignored_paths = sorted(set(self.listing.ignored_paths) - read_paths)
-        with convert_file_errors("cannot compare the outcome files"):
-            self.listing.warnings = check_copies(self.listing)
+        check_copy_names(self.listing)
         return self.listing
 
     def _add_entry(self, filesystem: FileSystem, entry: DirectoryEntry, named_path: str) -> None:

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from functools import lru_cache
 from typing import NamedTuple
 
-from egressgate.privacy.plan import Label, Query, decode_plan, normalize_label
+from egressgate.privacy.plan import MAX_UNSORTED_TEXT_LENGTH, Label, Query, decode_plan, normalize_label
 from egressgate.releaser.options import UnitMatching
 
 # Every cell of a label column maps to one code. The plan's labels take the codes from FIRST_LABEL_CODE.
@@ -39,6 +39,8 @@ class LabelColumn:
 
     def is_similar_label(self, text: str) -> bool:
         """Return whether `text`, which is unlisted, looks like a listed label."""
+        if len(text) > MAX_UNSORTED_TEXT_LENGTH:
+            return False
         plain_text = unicodedata.normalize("NFKC", text).rstrip().removesuffix(".")
         return plain_text != text and self.get_code(plain_text) != UNLISTED_CODE
 

@@ -12,7 +12,7 @@ from egressgate.releaser.file_names import FileFormat
 
 @dataclass(frozen=True)
 class OutcomeFile:
-    filesystem: FileSystem
+    filesystem: FileSystem = field(hash=False)  # pyarrow's file systems are not hashable.
     path: str
     size_bytes: int
     format: FileFormat

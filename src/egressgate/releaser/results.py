@@ -40,12 +40,11 @@ class Diagnostics(msgspec.Struct, frozen=True):
     queries: dict[str, QueryDiagnostics]
     causes: dict[str, int] = {}
     ignored_files: list[str] = []  # Markers, checksums, and further links to a file that was read.
-    file_warnings: list[str] = []  # About files that were read, but may be copies.
 
     def list_warnings(self) -> list[str]:
-        """Describe each cause, file and query whose input looks wrong. No text holds a count or a cell."""
+        """Describe each cause and query whose input looks wrong. No text holds a count or a cell."""
         cause_warnings = [f"{name}: {Cause[name.upper()].value}" for name in self.causes]
-        return cause_warnings + self.file_warnings + self._list_query_warnings()
+        return cause_warnings + self._list_query_warnings()
 
     def _list_query_warnings(self) -> list[str]:
         if self.row_count == 0:

@@ -3,6 +3,7 @@
 import asyncio
 import os
 import threading
+from collections import Counter
 from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
@@ -15,7 +16,15 @@ from egressgate.privacy.plan import Plan, encode_plan
 from egressgate.releaser.accumulator import Accumulator
 from egressgate.releaser.batches import EncodedBatch
 from egressgate.releaser.causes import Cause, CauseCounter, Finding
-from egressgate.releaser.files import FileFormat, FileListing, Location, OutcomeFile, find_outcome_files
+from egressgate.releaser.copies import find_equal_files
+from egressgate.releaser.files import (
+    FileFormat,
+    FileListing,
+    Location,
+    OutcomeFile,
+    convert_file_errors,
+    find_outcome_files,
+)
 from egressgate.releaser.layout import Layout, compile_layout
 from egressgate.releaser.options import DEFAULT_READ_OPTIONS, ReadOptions, UnitMatching
 from egressgate.releaser.read_ahead import read_ahead
@@ -92,7 +101,7 @@ def compute_file_totals(
         thread_count = choose_thread_count(files, len(segments))
 
     # Batches arrive in file order, so each unit's rows are added in the same order in every run.
-    row_count = null_unit_row_count = 0
+    row_counts, null_unit_row_count = Counter[OutcomeFile](), 0
     causes = CauseCounter(options.is_unattended)
     with (
         closing(Accumulator(layout, shard_count=max(1, thread_count))) as accumulator,
@@ -103,21 +112,22 @@ def compute_file_totals(
                 raise UnavailableError("reading was cancelled")
             causes.add_findings(batch.findings, file.path)
             accumulator.add_batch(batch)
-            row_count += batch.units.keys.row_count
+            row_counts[file] += batch.units.keys.row_count
             null_unit_row_count += (batch.units.keys.statuses or b"").count(RowStatus.NULL_VALUE)
         results = accumulator.clip_and_sum()
+    with convert_file_errors("cannot compare the outcome files"):
+        causes.add_findings(find_equal_files(row_counts))
     query_diagnostics = {query.name: results[query.name][1] for query in layout.queries}
     causes.add_findings(_list_table_findings(layout, accumulator.count_ambiguous_units(), query_diagnostics))
     return Totals(
         payloads={query.name: results[query.name][0] for query in layout.queries},
         diagnostics=Diagnostics(
             len(files),
-            row_count,
+            row_counts.total(),
             null_unit_row_count,
             query_diagnostics,
             causes.get_counts(),
             files.ignored_paths,
-            files.warnings,
         ),
     )
 

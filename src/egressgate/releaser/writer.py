@@ -2,6 +2,7 @@
 
 import datetime
 import fcntl
+import json
 import os
 import re
 import uuid
@@ -21,6 +22,7 @@ if TYPE_CHECKING:
     import pyarrow as pa
 
 _PART_NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9_-]{0,127}")
+_PART_SUFFIXES = frozenset((".jsonl", ".parquet"))
 _JSON_TYPES = frozenset((str, int, float, bool, list, type(None)))
 
 
@@ -28,6 +30,7 @@ class OutcomeWriter:
     """Writes `directory/YYYY-MM-DD/`. Any number of threads and processes may write to one day.
 
     A part that is written again under the same `name` replaces the earlier one, so a retry adds no rows.
+    Using one `name` for both `write_rows` and `write_table` raises ConflictError.
     """
 
     def __init__(self, directory: str | os.PathLike[str], window: datetime.date) -> None:
@@ -41,7 +44,7 @@ class OutcomeWriter:
         path = self._get_part_path(name, ".jsonl")
         encoder = msgspec.json.Encoder(enc_hook=_convert_value)
         with self._publish_file(path) as file:
-            file.writelines(encoder.encode(_convert_row(row)) + b"\n" for row in rows)
+            file.writelines(_encode_row(encoder, _convert_row(row)) + b"\n" for row in rows)
         return path
 
     def write_table(self, table: "pa.Table", name: str | None = None) -> Path:
@@ -83,6 +86,9 @@ class OutcomeWriter:
             with _lock_directory(self.directory) as descriptor:
                 if (self.directory / MARKER_FILE_NAME).exists():
                     raise ConflictError(f"{self.directory} is already complete; write to a later window")
+                for other_path in map(path.with_suffix, _PART_SUFFIXES - {path.suffix}):
+                    if other_path.exists():
+                        raise ConflictError(f"{other_path} has the same name in another format")
                 temporary_path.replace(path)
                 os.fsync(descriptor)
         finally:
@@ -97,6 +103,14 @@ def _lock_directory(directory: Path) -> Iterator[int]:
         yield descriptor
     finally:
         os.close(descriptor)
+
+
+def _encode_row(encoder: msgspec.json.Encoder, row: dict[str, Any]) -> bytes:
+    try:
+        return encoder.encode(row)
+    except UnicodeEncodeError:
+        # msgspec cannot escape an unpaired surrogate, and one unit's text must not fail the other rows.
+        return json.dumps(msgspec.to_builtins(row, str_keys=True, enc_hook=_convert_value)).encode()
 
 
 def _convert_row(row: Mapping[str, Any]) -> dict[str, Any]:

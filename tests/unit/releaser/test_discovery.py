@@ -13,6 +13,7 @@ import pytest
 from egressgate.errors import InputError
 from egressgate.privacy.plan import Query
 from egressgate.releaser.files import find_outcome_files
+from egressgate.releaser.totals import compute_totals
 from tests.unit.releaser.outcomes import build_plan, compute_values, write_table
 
 PLAN = build_plan(Query(name="rows", kind="count", clip_norm=100))
@@ -108,7 +109,9 @@ def test_file_name_that_is_not_utf8_is_an_input_error(tmp_path: Path) -> None:
         find_outcome_files(tmp_path)
 
 
-@pytest.mark.parametrize("name", ["a.csv.gz", "a (1).csv", "a copy.csv", "a - Copy.csv", "Copy of a.csv"])
+@pytest.mark.parametrize(
+    "name", ["a.csv.gz", "a.parquet", "a.txt", "a (1).csv", "a copy.csv", "a - Copy.csv", "Copy of a.csv"]
+)
 def test_file_that_is_named_as_a_copy_is_refused(tmp_path: Path, name: str) -> None:
     write_files(tmp_path, "a.csv")
     (tmp_path / name).write_bytes(gzip.compress(CSV.encode()) if name.endswith(".gz") else CSV.encode())
@@ -116,16 +119,21 @@ def test_file_that_is_named_as_a_copy_is_refused(tmp_path: Path, name: str) -> N
         find_outcome_files(tmp_path)
 
 
-def test_equal_content_and_converted_files_give_warnings(tmp_path: Path) -> None:
+@pytest.mark.parametrize("row_count", [10, 9999])
+def test_equal_files_are_refused_or_if_unattended_are_read_and_reported(
+    tmp_path: Path, row_count: int
+) -> None:
+    text = "unit\n" + "a\n" * row_count
     write_files(tmp_path, "part (1).csv", "part (2).csv")
-    write_files(tmp_path, "a.csv", text=CSV + "a\n" * 9999)
-    write_files(tmp_path, "b.csv", text=CSV + "b\n" * 9999)
-    assert find_outcome_files(tmp_path).warnings == []
-    write_files(tmp_path, "backup/c.csv", text=CSV + "a\n" * 9999)
-    write_table(tmp_path / "b.parquet", {"unit": ["b"]})
-    converted, equal = find_outcome_files(tmp_path).warnings
-    assert f"b.csv and {tmp_path}/b.parquet differ in format" in converted
-    assert f"a.csv and {tmp_path}/backup/c.csv appear to have the same content" in equal
+    write_files(tmp_path, "a.csv", text=text)
+    offset = len(text) // 8 * 2 + 3  # In the larger file, no sample includes this row.
+    write_files(tmp_path, "b.csv", text=f"{text[:offset]}b{text[offset + 1 :]}")
+    assert compute_totals(PLAN, tmp_path).diagnostics.row_count == 4 + 2 * row_count
+    write_files(tmp_path, "backup/c.csv", text=text)
+    with pytest.raises(InputError, match=f"a.csv and {tmp_path}/backup/c.csv: files have the same content"):
+        compute_totals(PLAN, tmp_path)
+    diagnostics = compute_totals(PLAN, tmp_path, is_unattended=True).diagnostics
+    assert (diagnostics.row_count, diagnostics.causes) == (4 + 3 * row_count, {"equal_files": 1})
 
 
 @pytest.mark.parametrize("suffix", [".parquet", ".arrow"])

@@ -28,6 +28,21 @@ def test_rows_and_tables_are_read_back_and_a_named_retry_adds_nothing(tmp_path: 
     assert parse_marker((writer.directory / MARKER_FILE_NAME).read_bytes()).base_version == 3
 
 
+def test_unpaired_surrogate_does_not_fail_the_other_rows(tmp_path: Path) -> None:
+    writer = OutcomeWriter(tmp_path, WINDOW)
+    row = {"unit": "a", "x": np.float32([1, 2]), "note": "\ud83d", "\ud83d": [WINDOW, float("nan")]}
+    writer.write_rows([row, {"unit": "b", "x": [10, 20]}])
+    assert compute_values(PLAN, writer.directory) == {"q": [11, 22]}
+
+
+def test_name_of_a_part_in_another_format_is_refused(tmp_path: Path) -> None:
+    writer = OutcomeWriter(tmp_path, WINDOW)
+    published = writer.write_rows([{"unit": "a", "x": [1, 2]}], name="first")
+    with pytest.raises(ConflictError, match="another format"):
+        writer.write_table(pa.table({"unit": ["a"], "x": [[1, 2]]}), name="first")
+    assert list(writer.directory.iterdir()) == [published]
+
+
 def test_part_is_invisible_while_written_and_removed_if_writing_fails(tmp_path: Path) -> None:
     writer = OutcomeWriter(tmp_path, WINDOW)
     published = writer.write_rows([{"unit": "a", "x": [1, 1]}])
