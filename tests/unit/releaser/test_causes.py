@@ -64,7 +64,7 @@ CASES = [
 
 
 def test_every_cause_has_a_case() -> None:
-    assert {case[0] for case in CASES} == set(Cause)
+    assert {case[0] for case in CASES} == set(Cause) - {Cause.EQUAL_FILES}  # See test_discovery.py.
 
 
 @pytest.mark.parametrize(
@@ -98,7 +98,9 @@ def test_key_that_one_file_lacks_is_reported_although_another_file_has_it(tmp_pa
 
 def test_row_of_five_megabytes_is_read(tmp_path: Path) -> None:
     for file_format in FORMATS:
-        write_table(tmp_path / f"a.{file_format}", {"unit": ["a"], "x": [1], "note": ["y\n" * 2_500_000]})
+        write_table(
+            tmp_path / f"{file_format}.{file_format}", {"unit": ["a"], "x": [1], "note": ["y\n" * 2_500_000]}
+        )
     assert compute_values(PLAN, tmp_path) == {"q": [4]}
 
 

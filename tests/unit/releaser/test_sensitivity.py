@@ -148,7 +148,9 @@ def test_one_contract_in_every_file_format_and_filter_is_clipped_once(tmp_path: 
     for file_format, unit_type in zip(FORMATS, unit_types, strict=True):
         row_count = 1_000_000 if file_format == "parquet" else 100
         units = pa.array(np.full(row_count, 7)).cast(unit_type)
-        write_table(tmp_path / f"a.{file_format}", {"unit": units, "kind": np.arange(row_count) % 4})
+        write_table(
+            tmp_path / f"{file_format}.{file_format}", {"unit": units, "kind": np.arange(row_count) % 4}
+        )
     assert list(compute_values(plan, tmp_path).values()) == [[3]] * 4
 
 
