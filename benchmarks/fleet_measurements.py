@@ -19,18 +19,7 @@ def compute_percentile(values: Sequence[float], fraction: float) -> float:
 
 
 def label_processes(nodes: Iterable[NodeStatus]) -> dict[int, str]:
-    labels = {node.pid: f"{node.role}-leader" if node.is_leader else node.role for node in nodes if node.pid}
-    return labels | {
-        child: f"{label}-verifier" for pid, label in labels.items() for child in list_children(pid)
-    }
-
-
-def list_children(pid: int) -> list[int]:
-    """Return the signature verifiers that a node has started, or none if it has exited."""
-    try:
-        return list(map(int, Path(f"/proc/{pid}/task/{pid}/children").read_text().split()))
-    except OSError:
-        return []
+    return {node.pid: f"{node.role}-leader" if node.is_leader else node.role for node in nodes if node.pid}
 
 
 def read_cpu_seconds(pids: Iterable[int]) -> dict[int, float]:

@@ -21,7 +21,7 @@ from pathlib import Path
 import msgspec
 import uvloop
 
-from benchmarks.fleet_measurements import list_children, read_cpu_seconds
+from benchmarks.fleet_measurements import read_cpu_seconds
 from benchmarks.workload import build_plan_toml
 from egressgate.api import shard, witness
 from egressgate.cluster.control import Cluster, NodeStatus
@@ -135,10 +135,10 @@ def _build_call(
 
 
 def read_times_seconds(nodes: Sequence[NodeStatus]) -> list[float]:
-    """Return the CPU time of the first node's event loop, of that node with its children, and of another."""
+    """Return the CPU time of the first node's event loop, of that whole node, and of another."""
     pid = nodes[0].pid
     loop_seconds = int(Path(f"/proc/{pid}/schedstat").read_text().split()[0]) / 1e9
-    groups = ([pid, *list_children(pid)], [node.pid for node in nodes[1:2]])
+    groups = ([pid], [node.pid for node in nodes[1:2]])
     return [loop_seconds, *(sum(read_cpu_seconds(group).values()) for group in groups)]
 
 

@@ -25,7 +25,6 @@ from egressgate.transport.certificates import create_authority
 
 Server = Callable[[Path, Callable[[], float]], None]
 
-_VENDOR_NICE_VALUE = -19
 _SERVERS: dict[Role, str] = {
     "gate": "egressgate.gate.server:serve_gate",
     "witness": "egressgate.witness.server:serve_witness",
@@ -68,24 +67,12 @@ def _initialize_libraries() -> None:
     key.verifier.verify_message(b"", key.sign_message(b""))
 
 
-def _raise_priority() -> None:
-    """Let a vendor's node, which every site waits for, run ahead of the sites that share its cores.
-
-    It needs CAP_SYS_NICE. Without that, a nightly burst is slower and nothing else changes.
-    """
-    with contextlib.suppress(OSError):
-        os.setpriority(os.PRIO_PROCESS, 0, _VENDOR_NICE_VALUE)
-        Path("/proc/self/autogroup").write_text(str(_VENDOR_NICE_VALUE))  # Linux weighs sessions first.
-
-
 def _run_child(directory: Path, table: ProcessTable, node: Node, serve: Server) -> NoReturn:
     exit_code = 1
     try:
         # The child records itself, so no node is unrecorded even if the launcher is killed after the fork.
         os.setsid()
         table.record_process(node.name, os.getpid())
-        if node.site is None:
-            _raise_priority()
         with get_log_file(directory, node.name).open("ab") as log_file:
             os.dup2(log_file.fileno(), sys.stdout.fileno())
             os.dup2(log_file.fileno(), sys.stderr.fileno())

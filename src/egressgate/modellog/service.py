@@ -90,7 +90,7 @@ class ModelLogService:
         router.add_endpoint(CHANGE_ROSTER, lambda message, _: self.log.change_roster(message.roster), roles)
         router.add_endpoint(model_log.READ_MODEL_HEAD, self._read_head, None)
         if (reply_key := self.log.keyring.find_key(log_key)) is not None:
-            options = (self._first_chain.anchor.origin, reply_key, None, self._admission)
+            options = (self._first_chain.anchor.origin, reply_key, self._admission)
             router.add_signed(model_log.READ_LINEAGE, self._read_lineage, *options)
             router.add_signed(model_log.READ_MODEL, self._read_model, *options)
         return _Routes(log_key if reply_key else None, router)

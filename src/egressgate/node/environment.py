@@ -13,7 +13,6 @@ from typing import Protocol
 from egressgate.storage.interfaces import Disk
 from egressgate.transport.interfaces import (
     HttpClient,
-    PreverifyClaims,
     Request,
     Response,
     Worker,
@@ -29,8 +28,6 @@ class Environment:
     disk: Disk
     http: HttpClient  # For connections that leave the organisation.
     run_in_worker: Worker
-    # May verify claims on other cores and cache the valid ones. It checks nothing: the caller still must.
-    preverify_claims: PreverifyClaims
 
 
 class Service(Protocol):

@@ -24,7 +24,6 @@ from egressgate.node.environment import Environment, Service
 from egressgate.node.logs import configure_logging
 from egressgate.node.monitoring import create_monitoring_router
 from egressgate.node.thread_pool import ThreadPool
-from egressgate.node.verifier_pool import VerifierPool
 from egressgate.storage.group_identity import GroupBinding, bind_data_directory
 from egressgate.transport.certificates import load_certificates
 from egressgate.transport.config import NodeConfig, ReplicaConfig
@@ -136,12 +135,7 @@ async def _serve_node(
         bind_data_directory(config.data_directory, binding)
         http = await stack.enter_async_context(create_outbound_client(config.outbound))
         network = TlsPeerNetwork(config, binding.identity) if isinstance(config, ReplicaConfig) else None
-        verifiers = VerifierPool()
-        stack.push_async_callback(verifiers.close_processes)
-        state.metric_sources.append(verifiers.collect_metrics)
-        environment = Environment(
-            get_time_seconds, random.SystemRandom(), disk, http, workers.run_job, verifiers.preverify_claims
-        )
+        environment = Environment(get_time_seconds, random.SystemRandom(), disk, http, workers.run_job)
         service = create_service(environment, network)
         state.contexts += [context, http.context]
         state.metric_sources += [service.collect_metrics, lambda: {"ready": float(service.is_ready())}]

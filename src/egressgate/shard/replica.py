@@ -34,7 +34,6 @@ class ShardReplica:
         self.node: RaftNode = RaftNode(
             settings.member_id, settings.member_count, environment, peers, self.store, settings.timing
         )
-        self.preverify_claims = environment.preverify_claims
         self.run_in_worker = environment.run_in_worker
         self._environment = environment
         self._confirmed_term: int | None = None

@@ -27,7 +27,7 @@ from egressgate.shard.store import MirrorState, is_new_conflict
 from egressgate.tlog.checkpoint import Checkpoint, parse_checkpoint
 from egressgate.tlog.keys import VerifierKey
 from egressgate.tlog.merkle import hash_leaf
-from egressgate.tlog.note import list_claims, parse_note
+from egressgate.tlog.note import parse_note
 from egressgate.transport.interfaces import Request
 from egressgate.transport.rpc import Router
 
@@ -49,7 +49,7 @@ class SiteEndpoints:
         admission = SiteAdmission(
             settings.vendor_key, replica.require_leadership, self._authorize_site, replica.run_in_worker
         )
-        options = (settings.shard, settings.key, replica.preverify_claims, admission)
+        options = (settings.shard, settings.key, admission)
         router.add_signed(shard.DELIVER, self._accept_delivery, *options)
         router.add_signed(shard.READ_MIRROR_HEAD, self._read_head, *options)
         router.add_signed(shard.READ_MIRROR, self._read_page, *options)
@@ -64,7 +64,6 @@ class SiteEndpoints:
         chain.authorize_replica(signer)
         origin = chain.enrolment.format_origin(delivery.generation)
         note = parse_note(delivery.checkpoint)
-        await self._replica.preverify_claims(list_claims(note, chain.roster.signer_keys))
         async with self._delivery_locks[chain.enrolment.origin]:
             mirror = self._store.find_mirror(origin)
             record_type = AppendModelLeaves if chain.enrolment.is_model_log else AppendLeaves

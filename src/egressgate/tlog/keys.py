@@ -12,7 +12,7 @@ import msgspec
 from nacl import bindings
 
 from egressgate.errors import FormatError, VerificationError
-from egressgate.tlog.ed25519 import KEY_SIZE_BYTES, SIGNATURE_SIZE_BYTES, is_valid_claim
+from egressgate.tlog.ed25519 import KEY_SIZE_BYTES, SIGNATURE_SIZE_BYTES, is_valid_signature
 from egressgate.tlog.encoding import check_size, parse_base64
 
 KEY_ID_SIZE_BYTES = 4
@@ -48,21 +48,11 @@ class VerifierKey(msgspec.Struct, frozen=True, cache_hash=True, dict=True):
         """Return the vkey: `<name>+<key ID>+<type and public key>`."""
         return _encode_key(self, self.public_key)
 
-    def build_claim(self, message: bytes, signature: bytes) -> bytes:
-        """Return the unverified claim, for `tlog.ed25519`, that this key made `signature` of `message`."""
-        if len(signature) != SIGNATURE_SIZE_BYTES:
-            raise self._create_error()
-        return self.public_key + signature + message
-
-    def verify_claim(self, claim: bytes) -> None:
-        if not (claim.startswith(self.public_key) and is_valid_claim(claim)):
-            raise self._create_error()
-
     def verify_message(self, message: bytes, signature: bytes) -> None:
-        self.verify_claim(self.build_claim(message, signature))
-
-    def _create_error(self) -> VerificationError:
-        return VerificationError("signature", f"the signature by {self.name}+{self.key_id.hex()} is invalid")
+        if not is_valid_signature(self.public_key, message, signature):
+            raise VerificationError(
+                "signature", f"the signature by {self.name}+{self.key_id.hex()} is invalid"
+            )
 
 
 class MessageSigner(Protocol):

@@ -8,7 +8,6 @@ from collections.abc import Iterable
 import msgspec
 
 from egressgate.errors import FormatError, VerificationError
-from egressgate.tlog.ed25519 import cache_valid_claims
 from egressgate.tlog.encoding import MAX_INTEGER, check_size, parse_base64, parse_utf8
 from egressgate.tlog.keys import (
     KEY_CACHE_SIZE,
@@ -76,14 +75,14 @@ def parse_note(data: bytes) -> Note:
 
 def sign_text(text: bytes, key: MessageSigner) -> NoteSignature:
     _check_signing_input(text, key, KeyType.ED25519)
-    return NoteSignature(key.verifier.name, key.verifier.key_id, _sign_message(text, key))
+    return NoteSignature(key.verifier.name, key.verifier.key_id, key.sign_message(text))
 
 
 def cosign_text(text: bytes, key: MessageSigner, timestamp_seconds: int) -> NoteSignature:
     _check_signing_input(text, key, KeyType.COSIGNATURE)
     if not 0 <= timestamp_seconds <= MAX_INTEGER:
         raise ValueError(f"timestamp_seconds {timestamp_seconds} is not between 0 and 2^63-1")
-    signature = _sign_message(_build_cosigned_message(text, timestamp_seconds), key)
+    signature = key.sign_message(_build_cosigned_message(text, timestamp_seconds))
     timestamp = timestamp_seconds.to_bytes(TIMESTAMP_SIZE_BYTES, "big")
     return NoteSignature(key.verifier.name, key.verifier.key_id, timestamp + signature)
 
@@ -106,42 +105,24 @@ def verify_signatures(note: Note, keys: Iterable[VerifierKey]) -> dict[VerifierK
     timestamps: dict[VerifierKey, int] = {}
     for line in note.signatures:
         if (key := known_keys.get((line.name, line.key_id))) is not None:
-            claim, timestamp_seconds = _build_claim(note.text, line, key)
-            key.verify_claim(claim)
+            timestamp_seconds = _verify_line(note.text, line, key)
             if timestamps.setdefault(key, timestamp_seconds) < timestamp_seconds:
                 timestamps[key] = timestamp_seconds
     return timestamps
 
 
-def list_claims(note: Note, keys: Iterable[VerifierKey]) -> list[bytes]:
-    """Return the unverified claim of one line by each of `keys`, or none if such a line is malformed."""
-    lines = {(line.name, line.key_id): line for line in note.signatures}
-    try:
-        return [
-            _build_claim(note.text, line, key)[0]
-            for key in keys
-            if (line := lines.get((key.name, key.key_id)))
-        ]
-    except VerificationError:
-        return []
-
-
-def _build_claim(text: bytes, line: NoteSignature, key: VerifierKey) -> tuple[bytes, int]:
-    """Return the line's claim and its timestamp."""
+def _verify_line(text: bytes, line: NoteSignature, key: VerifierKey) -> int:
+    """Return the line's timestamp, or 0 if it is not a cosignature."""
     if key.key_type is KeyType.ED25519:
-        return key.build_claim(text, line.signature), 0
+        key.verify_message(text, line.signature)
+        return 0
     timestamp_seconds = int.from_bytes(line.signature[:TIMESTAMP_SIZE_BYTES], "big")
     if timestamp_seconds > MAX_INTEGER:
         raise VerificationError("signature", f"the timestamp by {key.name} exceeds 2^63-1")
-    message = _build_cosigned_message(text, timestamp_seconds)
-    return key.build_claim(message, line.signature[TIMESTAMP_SIZE_BYTES:]), timestamp_seconds
-
-
-def _sign_message(message: bytes, key: MessageSigner) -> bytes:
-    """A signer later checks whole notes that hold its own line, and need not verify that line."""
-    signature = key.sign_message(message)
-    cache_valid_claims([key.verifier.build_claim(message, signature)])
-    return signature
+    key.verify_message(
+        _build_cosigned_message(text, timestamp_seconds), line.signature[TIMESTAMP_SIZE_BYTES:]
+    )
+    return timestamp_seconds
 
 
 def _build_cosigned_message(text: bytes, timestamp_seconds: int) -> bytes:

@@ -1,15 +1,12 @@
 """HTTP and peer links, as production and the simulator implement them."""
 
-from collections.abc import Awaitable, Callable, Mapping, Sequence
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from typing import Protocol, TypeVar
 
 import msgspec
 
 Result = TypeVar("Result")
-
-
-PreverifyClaims = Callable[[Sequence[bytes]], Awaitable[None]]  # `tlog.ed25519` defines a claim.
 
 
 class PeerReceiver(Protocol):

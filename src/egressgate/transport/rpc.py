@@ -24,7 +24,7 @@ from egressgate.errors import (
 from egressgate.tlog.keys import SigningKey, VerifierKey
 from egressgate.transport.error_body import JSON_CONTENT_TYPE, decode_error, encode_exception
 from egressgate.transport.fair_share import SMALL_BODY_BYTES, FairShare
-from egressgate.transport.interfaces import HttpClient, PreverifyClaims, Request, Response, Worker
+from egressgate.transport.interfaces import HttpClient, Request, Response, Worker
 from egressgate.transport.retry_schedule import (
     FIRST_ATTEMPT_TIMEOUT_SECONDS,
     HEDGE_DELAY_SECONDS,
@@ -97,7 +97,6 @@ class Router:
         handler: Callable[[Message, VerifierKey], Awaitable[Reply]],
         audience: str,
         reply_key: SigningKey,
-        preverify_claims: PreverifyClaims | None = None,
         admission: Admission | None = None,
     ) -> None:
         """Add an endpoint for signed requests. `handler` decides whether the signer is authorised."""
@@ -105,7 +104,7 @@ class Router:
 
         async def handle(request: Request) -> Response:
             # A request that fails verification may have been altered in transit, so its refusal is unsigned.
-            signer, digest = await verify_request(request, audience, preverify_claims, run_in_worker)
+            signer, digest = await verify_request(request, audience, run_in_worker)
 
             def invoke_handler(admitted: Request) -> Awaitable[Response]:
                 return _invoke_endpoint(endpoint, admitted, lambda message: handler(message, signer))

@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from egressgate.errors import AuthorizationError, UnavailableError, UpgradeNeededError, VerificationError
 from egressgate.tlog.keys import SigningKey, VerifierKey, parse_verifier_key
-from egressgate.transport.interfaces import PreverifyClaims, Request, Response, Worker
+from egressgate.transport.interfaces import Request, Response, Worker
 
 SIGNER_HEADER = "egressgate-signer"
 NONCE_HEADER = "egressgate-nonce"
@@ -56,7 +56,6 @@ def sign_request(request: Request, credentials: Credentials) -> tuple[Request, b
 async def verify_request(
     request: Request,
     audience: str,
-    preverify_claims: PreverifyClaims | None = None,
     run_in_worker: Worker | None = None,
 ) -> tuple[VerifierKey, bytes]:
     """Return the key that signed `request` for `audience`, and its digest. The caller authorises the key."""
@@ -68,10 +67,7 @@ async def verify_request(
             digest = await run_in_worker(hash_request)
         else:
             digest = hash_request()
-        claim = signer.build_claim(_REQUEST_DOMAIN + digest, signature)
-        if preverify_claims is not None:
-            await preverify_claims((claim,))
-        signer.verify_claim(claim)
+        signer.verify_message(_REQUEST_DOMAIN + digest, signature)
     except (KeyError, ValueError, VerificationError):
         raise AuthorizationError(f"the request has no valid signature for audience {audience}") from None
     return signer, digest

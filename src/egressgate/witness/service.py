@@ -17,7 +17,7 @@ from egressgate.tlog.checkpoint import Checkpoint, parse_checkpoint
 from egressgate.tlog.encoding import parse_decimal
 from egressgate.tlog.keys import KeyType, SigningKey, VerifierKey
 from egressgate.tlog.merkle import verify_consistency
-from egressgate.tlog.note import Note, list_claims, parse_note
+from egressgate.tlog.note import Note, parse_note
 from egressgate.tlog.witness_protocol import (
     MAX_ADD_CHECKPOINT_BYTES,
     SIZE_CONTENT_TYPE,
@@ -44,7 +44,6 @@ class WitnessService:
         if key.verifier.key_type is not KeyType.COSIGNATURE:
             raise InputError(f"key_file holds {key.verifier.name}, which is not a cosignature key")
         self._logs = LogRegistry(config, key, environment)
-        self._preverify_claims = environment.preverify_claims
         self._share = FairShare()
         self._loaded = asyncio.Event()
         self._cosignature_count = 0
@@ -55,9 +54,7 @@ class WitnessService:
         router.add_raw("GET", "/", self._serve_monitoring, None)
         router.add_endpoint(messages.ADD_ROSTER, self._add_roster, None)
         router.add_endpoint(messages.READ_KNOWN_CHECKPOINTS, self._read_known_checkpoints, None)
-        router.add_signed(
-            messages.REPORT_LOG, self._report_log, key.verifier.name, key, environment.preverify_claims
-        )
+        router.add_signed(messages.REPORT_LOG, self._report_log, key.verifier.name, key)
 
     async def run(self) -> None:
         await self._logs.load_state()
@@ -103,8 +100,6 @@ class WitnessService:
         # 1. The log is known (404), and the witness has not forgotten anything about it (503).
         if origin not in self._logs.sites:
             raise NotFoundError("the witness has no roster for this origin")
-        roster = self._logs.sites[origin].chain.roster
-        await self._preverify_claims(list_claims(note, roster.internal_keys))
         await self._logs.wait_until_caught_up(origin)
 
         # 2. The log key and a replica majority of the newest roster signed the checkpoint (403).

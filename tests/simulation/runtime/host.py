@@ -4,7 +4,7 @@ import asyncio
 import logging
 import random
 import sys
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from typing import Generic, Protocol, TypeVar
 
 from egressgate.node.environment import Environment
@@ -106,7 +106,6 @@ class Host(Generic[ProgramType]):
             disk=self.drive.attach_disk(),
             http=FakeHttpClient(network, process, self._identity),
             run_in_worker=self._run_in_worker,
-            preverify_claims=self._preverify_claims,
         )
         peers = FakePeerNetwork(network, process, self._member_names)
         self.program = process.context.copy().run(self._create_program, environment, peers)
@@ -143,10 +142,6 @@ class Host(Generic[ProgramType]):
         if isinstance(error, BaseExceptionGroup):
             return all(map(self._is_exit_expected, error.exceptions))
         return any(text in str(error) for text in self.expected_exit_texts)
-
-    async def _preverify_claims(self, _claims: Sequence[bytes]) -> None:
-        """Only let other tasks run. The delay must not depend on the cache, which all seeds share."""
-        await asyncio.sleep(self._random.uniform(0, 0.002))
 
     async def _run_in_worker(self, function: Callable[[], Result], /) -> Result:
         await asyncio.sleep(self._random.uniform(0.0001, 0.003))

@@ -2,7 +2,6 @@ import pytest
 from msgspec.structs import replace
 
 from egressgate.errors import FormatError, VerificationError
-from egressgate.tlog import ed25519
 from egressgate.tlog.keys import KeyType, generate_signing_key, parse_signing_key, parse_verifier_key
 from egressgate.tlog.note import MAX_SIGNATURES, Note, cosign_text, parse_note, sign_text, verify_signatures
 from tests.unit.tlog.vectors import load_vectors
@@ -113,24 +112,10 @@ def test_seed_appears_in_no_repr_or_error() -> None:
     assert encoded_seed[:12] not in f"{WITNESS_KEY!r} {wrong_name.value} {wrong_parser.value}"
 
 
-def test_note_signed_in_this_process_also_verifies_without_the_cache(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(ed25519, "_new_claims", set())
-    monkeypatch.setattr(ed25519, "_old_claims", set())
-    assert verify_signatures(NOTE, KEYS).keys() == set(KEYS)
-
-
-def test_cached_signature_does_not_cover_another_split_of_the_same_bytes() -> None:
+def test_cached_signature_covers_no_other_key_or_split_of_the_same_bytes() -> None:
     signature = sign_text(TEXT, LOG_KEY).signature
+    LOG_KEY.verifier.verify_message(TEXT, signature)
     with pytest.raises(VerificationError, match="signature"):
         LOG_KEY.verifier.verify_message(TEXT[1:], signature + TEXT[:1])
     with pytest.raises(VerificationError, match="signature"):
-        WITNESS_KEY.verifier.verify_claim(LOG_KEY.verifier.build_claim(TEXT, signature))
-
-
-def test_cache_of_valid_signatures_is_bounded(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(ed25519, "CACHE_GENERATION_SIZE", 4)
-    for text in [*(b"%d\n" % index for index in range(20)), b"x" * ed25519.MAX_CACHED_CLAIM_BYTES + b"\n"]:
-        sign_text(text, LOG_KEY)
-    cached_claims = ed25519._new_claims | ed25519._old_claims
-    assert 4 <= len(cached_claims) <= 8
-    assert max(map(len, cached_claims)) <= ed25519.MAX_CACHED_CLAIM_BYTES
+        WITNESS_KEY.verifier.verify_message(TEXT, signature)

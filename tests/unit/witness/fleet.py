@@ -95,9 +95,7 @@ class MemoryDisk:
 
 def build_environment(disk: Any, http: Any = None) -> Environment:
     generator = random.Random(disk.operation_count)  # A different seed at every start.
-    return Environment(
-        lambda: START_TIME_SECONDS, generator, disk, http, asyncio.to_thread, lambda _: asyncio.sleep(0)
-    )
+    return Environment(lambda: START_TIME_SECONDS, generator, disk, http, asyncio.to_thread)
 
 
 class SubmittingLog:

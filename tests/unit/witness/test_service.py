@@ -191,21 +191,6 @@ async def test_newest_roster_revokes_replaced_replica_keys(fleet: Fleet, log: Su
 
 
 @with_fleet
-async def test_roster_that_arrives_during_a_signature_check_revokes_its_signers(
-    fleet: Fleet, log: SubmittingLog
-) -> None:
-    await fleet.cosign_tree(log, [0], 0, 5)
-    revoked_submission = log.build_submission(5, 6)
-    keys = log.builder.replica_keys
-    keys[0] = derive_key("replacement", KeyType.COSIGNATURE)
-    link = log.builder.sign_roster(replicas=tuple(Replica(key.verifier.encode()) for key in keys))
-    response, _ = await asyncio.gather(
-        fleet.submit_checkpoint(0, revoked_submission), fleet.add_roster(0, (*log.roster_notes, link))
-    )
-    assert response.status == 403
-
-
-@with_fleet
 async def test_successor_log_ends_cosigning_of_its_predecessor(fleet: Fleet, log: SubmittingLog) -> None:
     await fleet.cosign_tree(log, [0], 0, 5)
     old_origin, old_submission = log.origin, log.build_submission(5, 6)
