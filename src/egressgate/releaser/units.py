@@ -96,6 +96,12 @@ def _read_irregular_labels(
     import pyarrow.compute as pc  # It takes 30 ms to import, and ordinary labels do not need it.
 
     labels = labels.cast(pa.large_binary())
+    # pandas writes a whole column as 7.0 if it has one null, and `read_unit` would make that ten times slower.
+    is_integer = pc.match_substring_regex(labels, r"^[1-9][0-9]*\.0$").fill_null(False)
+    if is_integer.true_count:
+        integers = pc.binary_replace_slice(labels, -2, 2**31, b"")
+        labels, keys = pc.if_else(is_integer, integers, labels), pc.if_else(is_integer, integers, keys)
+        is_irregular = pc.and_not(is_irregular, is_integer)
     irregular = labels.filter(is_irregular).dictionary_encode()
     units = list(map(read_unit, irregular.dictionary.to_pylist()))
     allowed_causes = (None, Cause.NULL_MARKER_UNIT, Cause.SUMMARY_ROW) if allows_markers else (None,)

@@ -5,9 +5,11 @@ import uuid
 from decimal import Decimal
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
@@ -165,3 +167,21 @@ def test_native_folding_agrees_with_the_definition(labels: list[bytes | None]) -
 def test_native_folding_agrees_with_the_definition_for_every_character_of_three_bytes_or_fewer() -> None:
     characters = [chr(code_point).encode(errors="surrogatepass") for code_point in range(0x10000)]
     check_keys([prefix.encode() + character for prefix in ("A", "가") for character in characters])
+
+
+@pytest.mark.parametrize("label_column", ["unit", "label"])
+def test_parquet_dictionary_of_units_is_decoded_once_per_row_group(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, label_column: str
+) -> None:
+    """Decoding it for each batch would take time quadratic in the row count."""
+    query = Query(name="q", kind="sum", column="x", clip_norm=512, where={label_column: (1, 2)})
+    units = pa.array([str(row % 5) for row in range(50)])
+    table = pa.table({"unit": units, "label": units, "x": range(50)})
+    expected = compute_totals(build_plan(query), write_table(tmp_path / "a.arrow", table))
+    pq.write_table(table.set_column(0, "unit", units.dictionary_encode()), tmp_path / "b.parquet", 30)
+    monkeypatch.setattr("egressgate.releaser.readers.base.BATCH_VALUE_COUNT", 21)
+    with mock.patch.object(
+        pq.ParquetFile, "iter_batches", autospec=True, side_effect=pq.ParquetFile.iter_batches
+    ) as spy:
+        assert compute_totals(build_plan(query), tmp_path / "b.parquet") == expected
+    assert [call.args[1] for call in spy.call_args_list if "unit" in call.args[3]] == [30, 20]

@@ -43,21 +43,21 @@ def list_segments(file: OutcomeFile, layout: Layout) -> list[Segment]:
         # A column's type is judged with or without rows, so that the first row cannot fail the file.
         columns = {name: pa.nulls(0, field.type) for name, field in fields.items()}
         encode_batch(build_partition_columns(file, layout, 0) | columns, layout)
-    names = {name: field.name for name, field in fields.items()}
     group_indexes = range(metadata.num_row_groups)
     if sum(metadata.row_group(index).num_rows for index in group_indexes) < metadata.num_rows:
         raise DamagedFileError("the row groups have fewer rows than the footer states")
-    return [partial(_read_row_group, file, layout, metadata, names, index) for index in group_indexes]
+    return [partial(_read_row_group, file, layout, metadata, fields, index) for index in group_indexes]
 
 
 def _read_row_group(
     file: OutcomeFile,
     layout: Layout,
     metadata: pq.FileMetaData,
-    file_names: dict[str, str],
+    fields: dict[str, pa.Field],
     index: int,
     workers: Workers,
 ) -> Batches:
+    file_names = {name: field.name for name, field in fields.items()}
     label_names = [file_names[column.name] for column in layout.label_columns if column.name in file_names]
     # Do not ask for the metadata of a column chunk: pyarrow aborts the process if it is damaged or encrypted.
     group_row_count, batch_row_count = metadata.row_group(index).num_rows, get_batch_row_count(layout)
@@ -101,8 +101,15 @@ def _read_row_group(
         file_names[name] for name in sorted(layout.vector_only_names & file_names.keys()) if is_chunked
     ]
     with file.open_random_access() as source:
-        names = [name for name in file_names.values() if name not in chunked_names]
+        # pyarrow rebuilds a dictionary for each batch, and that of a unit column grows with the rows.
+        has_unit_dictionary = layout.unit_column in fields and pa.types.is_dictionary(
+            fields[layout.unit_column].type
+        )
+        unit_names = [file_names[layout.unit_column]] if has_unit_dictionary else []
+        names = [name for name in file_names.values() if name not in chunked_names + unit_names]
         batches = _decode_columns(partial(read_batches, names, batch_row_count), label_names)
+        if unit_names:
+            batches = _append_column(batches, read_batches(unit_names, max(1, group_row_count), []))
         if chunked_names:
             chunks = read_batches(chunked_names, chunk_row_count, [])
             items = _attach_chunks(workers.prefetch_items(batches), chunks)
@@ -129,6 +136,15 @@ def _decode_columns(
         if batch.num_rows > decoded_row_count:
             yield batch.slice(decoded_row_count)
         decoded_row_count = max(0, decoded_row_count - batch.num_rows)
+
+
+def _append_column(
+    batches: Iterator[pa.RecordBatch], chunks: Iterator[pa.RecordBatch]
+) -> Iterator[pa.RecordBatch]:
+    """Add to each batch its rows of the only column of `chunks`."""
+    for batch, own_chunks in _attach_chunks(batches, chunks):
+        rows = pa.concat_batches(own_chunks)
+        yield batch.append_column(rows.field(0), rows.column(0))
 
 
 def _get_chunk_row_count(group_row_count: int, layout: Layout) -> int:
