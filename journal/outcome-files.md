@@ -1,5 +1,7 @@
 # Reading outcome files
 
+[ambiguous-rows.md](ambiguous-rows.md) replaces the rule below, the JSON decoders and the sentinel row.
+
 **Problem.** A window is released once, so a misread file is a wrong answer that cannot be withdrawn. But an error that
 depends on one row is a leak, and so is a parser that reads one unit's row differently because of another unit's.
 

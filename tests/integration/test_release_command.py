@@ -107,3 +107,35 @@ def test_scheduled_releaser_delivers_the_example_agents_day(
     assert [item["duplicate"] for item in report["releases"]] == [True] * 3
     assert 10_000 < report["releases"][0]["values"][0] < 12_000
     assert (report["warnings"], report["diagnostics"]["row_count"]) == ([], 12_000)
+
+
+def test_rows_that_release_refuses_do_not_hold_a_scheduled_day_back(
+    cluster: RunningCluster, tmp_path: Path
+) -> None:
+    config, window = cluster.get_config("releaser"), TODAY - datetime.timedelta(days=1)
+    day_directory = tmp_path / "outcomes" / str(window)
+    day_directory.mkdir(parents=True)
+    units = [*range(10, 20), *["7", "7.0", "C-17", "c-17", "NULL"] * 4]
+    rows = "".join(f'{unit},indemnity,accepted,"the \\"cap\\", as agreed"\n' for unit in units)
+    (day_directory / "a.csv").write_text(f"contract_id,clause_type,verdict,note\n{rows}")
+    (day_directory / "b.jsonl").write_text('{"contract_id": 7, "Verdict": "\\ud83d", "verdict": 1}\n')
+    (day_directory / "_SUCCESS").touch()
+    arguments = ("release", day_directory, "--window", window, "--config", config)
+    assert "backslash" in run_cli(*arguments, expected_exit_code=2).stderr
+    assert list_logged_releases(cluster) == []
+
+    schedule = f'[schedule]\ndirectory = "{day_directory.parent}"\nretry_interval_seconds = 1\n'
+    config.write_text(f"{config.read_text()}\n{schedule}")
+    with subprocess.Popen(
+        [sys.executable, "-m", "egressgate", "releaser", "serve", "--config", config]
+    ) as server:
+        try:
+            wait_until(lambda: any(item["delivered_at"] for item in list_logged_releases(cluster)))
+        finally:
+            server.send_signal(signal.SIGTERM)
+    clean_file = write_outcomes(tmp_path / "clean.csv")
+    report = cluster.run_as("releaser", "release", clean_file, "--window", window, "--query", "tasks")
+    (release,) = report["releases"]
+    assert release["duplicate"]
+    # Unit 7 is clipped to 4. Splitting it, or counting any other repeated label, would add 4.
+    assert release["values"] == [pytest.approx(14, abs=2)]
