@@ -34,8 +34,12 @@ and any other line is read alone. This replaced the sentinel row and the second 
 
 Tab-separated files come with and without quoting, and `"as agreed` in one row with `5"` in a later one is valid either way. If every
 enclosed line is a complete row, they are read as rows. That is exact for files without quoting. For files with quoting it is wrong only
-for a cell whose every line has the header's number of tabs, which nothing can tell from rows, and it is reported. The same test for
+for a cell whose every line has the header's number of tabs, which nothing can tell from rows, and it is reported. A quoted header
+turns the test off. The same test for
 commas was dropped: ordinary text would meet it in a file of two or three columns.
+
+A review found that lines such as `x<TAB>a"<TAB>"b` chain into one row that never ends, so that each was scanned to the end of the
+file: 0.9 s for 10,000 and 3.9 s for 20,000. The scan now stops at the first excess field.
 
 ## One JSON Lines decoder
 

@@ -19,7 +19,14 @@ def fold_labels(
     """Write the FoldedKeys of unit_keys.h to the three buffers, and return a FoldResult."""
 
 def find_irregular_row(
-    data: bytes, offset: int, delimiter: bytes, field_count: int, header: bytes, max_row_size_bytes: int, /
+    data: bytes,
+    offset: int,
+    delimiter: bytes,
+    field_count: int,
+    header: bytes,
+    may_lack_quoting: bool,
+    max_row_size_bytes: int,
+    /,
 ) -> tuple[int, int, int, int, bytes]:
     """Return the status, start, end, line count and prefix of the ScannedRow of row_scan.h."""
 

@@ -5,7 +5,6 @@ unit share one text, and a label that may stand for several units is not used.
 """
 
 import datetime
-import math
 import re
 from decimal import Decimal
 from typing import NamedTuple
@@ -89,12 +88,13 @@ def format_cell(cell: object) -> bytes | None:
     """Return the text of one typed cell. NaN is null, and a number has no trailing zeros in its fraction."""
     if cell is None or isinstance(cell, bytes):
         return cell
-    if isinstance(cell, float | Decimal):
-        if math.isnan(cell):
-            return None
-        if math.isfinite(cell) and cell == int(cell):
-            return b"%d" % int(cell)
-        return (f"{cell:f}".rstrip("0") if isinstance(cell, Decimal) else str(cell)).encode()
+    if isinstance(cell, float | Decimal) and cell != cell:
+        return None
+    if isinstance(cell, float) and cell.is_integer():
+        return b"%d" % int(cell)
+    if isinstance(cell, Decimal):
+        text = f"{cell:f}" if cell else "0"
+        return (text.rstrip("0").removesuffix(".") if "." in text else text).encode()
     if isinstance(cell, datetime.datetime):
         return format_timestamp(cell, getattr(cell, "nanosecond", 0))  # Of a pandas Timestamp.
     return str(cell).lower().encode() if isinstance(cell, bool) else str(cell).encode()

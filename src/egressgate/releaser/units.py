@@ -96,7 +96,7 @@ def _read_irregular_labels(
     import pyarrow.compute as pc  # It takes 30 ms to import, and ordinary labels do not need it.
 
     labels = labels.cast(pa.large_binary())
-    # pandas writes a whole column as 7.0 if it has one null, and `read_unit` would make that ten times slower.
+    # pandas writes a whole column as 7.0 if it has one null. `read_unit` would be ten times slower.
     is_integer = pc.match_substring_regex(labels, r"^[1-9][0-9]*\.0$").fill_null(False)
     if is_integer.true_count:
         integers = pc.binary_replace_slice(labels, -2, 2**31, b"")

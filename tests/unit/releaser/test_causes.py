@@ -10,7 +10,9 @@ import pytest
 from egressgate.errors import InputError
 from egressgate.privacy.payload import decode_values
 from egressgate.privacy.plan import Query
+from egressgate.releaser._kernel import find_irregular_row
 from egressgate.releaser.causes import MAX_ROW_SIZE_BYTES, Cause
+from egressgate.releaser.readers.row_splitter import _Status
 from egressgate.releaser.totals import compute_totals
 from tests.unit.releaser.outcomes import FORMATS, build_plan, compute_values, write_table
 
@@ -94,6 +96,22 @@ def test_key_that_one_file_lacks_is_reported_although_another_file_has_it(tmp_pa
     (tmp_path / "c.jsonl").write_text('{"unit": "d", "y": 4}\n')
     with pytest.raises(InputError, match=r"c\.jsonl: missing column 'x'"):
         compute_totals(PLAN, tmp_path)
+
+
+def test_quoted_header_shows_that_a_tab_separated_file_has_quoting(tmp_path: Path) -> None:
+    (tmp_path / "a.tsv").write_text('"unit"\tx\tnote\na\t1\t"text\nb\t2\t\nc\t4\tend"\n')
+    assert compute_values(PLAN, tmp_path) == {"q": [1]}
+
+
+def test_header_of_a_concatenated_file_is_not_a_row(tmp_path: Path) -> None:
+    (tmp_path / "a.csv").write_text("\ufeffunit,x\na,1\n" * 3, "utf-8")
+    assert compute_totals(PLAN, tmp_path).diagnostics.row_count == 3
+
+
+def test_scan_of_lines_that_quotes_chain_together_stops_at_the_first_excess_field() -> None:
+    """Scanning to the end of the chain from each line would take quadratic time."""
+    status, *_ = find_irregular_row(b'x\ta"\t"b\n' * 100, 0, b"\t", 3, b"", True, MAX_ROW_SIZE_BYTES)
+    assert status == _Status.WRONG_FIELD_COUNT
 
 
 def test_row_of_five_megabytes_is_read(tmp_path: Path) -> None:

@@ -118,6 +118,7 @@ def test_unknown_unit_matching_is_an_error(tmp_path: Path) -> None:
         (Decimal("7.00"), pa.array([Decimal("7")], pa.decimal128(9, 3))),
         (Decimal("7.5"), pa.array([Decimal("7.5")], pa.decimal128(9, 3))),
         (Decimal("1E+20"), pa.array([Decimal(10**20)])),
+        (Decimal("1E+400"), pa.array([str(10**400)])),
         (TIMESTAMP, pa.array([TIMESTAMP], pa.timestamp("ns"))),
         (
             TIMESTAMP.replace(hour=3, tzinfo=datetime.timezone(datetime.timedelta(hours=2))),

@@ -1,6 +1,5 @@
 #include "row_scan.h"
 
-#include <stdbool.h>
 #include <string.h>
 
 /* Return the first of `characters` at or after `text`, or `end`. */
@@ -45,13 +44,18 @@ static const char *find_closing_quote(const char *text, const char *end, size_t 
     return text;
 }
 
+static bool is_header(const Dialect *dialect, const char *text, size_t size_bytes) {
+    size_t mark_size_bytes = strncmp(text, "\xef\xbb\xbf", 3) == 0 ? 3 : 0; /* A byte-order mark. */
+    return size_bytes - mark_size_bytes == dialect->header_size_bytes &&
+           memcmp(text + mark_size_bytes, dialect->header, dialect->header_size_bytes) == 0;
+}
+
 static ScanStatus classify_row(const Dialect *dialect, ScannedRow row, size_t size_bytes,
                                size_t field_count) {
     if (size_bytes > dialect->max_row_size_bytes) return SCAN_OVERSIZED;
     if (field_count != dialect->field_count) return SCAN_WRONG_FIELD_COUNT;
-    if (size_bytes == dialect->header_size_bytes && memcmp(row.start, dialect->header, size_bytes) == 0)
-        return SCAN_HEADER;
-    if (row.line_count > 1 && dialect->delimiter == '\t' && has_complete_lines(dialect, row.start, row.end))
+    if (is_header(dialect, row.start, size_bytes)) return SCAN_HEADER;
+    if (row.line_count > 1 && dialect->may_lack_quoting && has_complete_lines(dialect, row.start, row.end))
         return SCAN_COMPLETE_LINES;
     return SCAN_WELL_FORMED;
 }
@@ -70,8 +74,10 @@ static ScannedRow scan_row(const Dialect *dialect, const char *start, const char
             text = find_any(text, end, field_endings);
         }
         if (text == end) return row;
-        if (*text == dialect->delimiter) continue;
-        row.status = SCAN_STRAY_QUOTE;
+        /* Stop at the first excess field: stray quotes can chain all lines, and each would be scanned again.
+         */
+        if (*text == dialect->delimiter && field_count < dialect->field_count) continue;
+        row.status = *text == dialect->delimiter ? SCAN_WRONG_FIELD_COUNT : SCAN_STRAY_QUOTE;
         if (is_line_ending(*text)) {
             row.end = skip_line_ending(text);
             row.status = classify_row(dialect, row, (size_t)(text - start), field_count);

@@ -4,6 +4,7 @@
  */
 #pragma once
 
+#include <stdbool.h>
 #include <stddef.h>
 
 /* As in readers/row_splitter.py. */
@@ -14,7 +15,8 @@ typedef enum {
     SCAN_WRONG_FIELD_COUNT,
     SCAN_OVERSIZED,
     SCAN_HEADER,
-    SCAN_COMPLETE_LINES, /* A tab-separated row spans lines that each have the header's field count. */
+    SCAN_COMPLETE_LINES, /* With `may_lack_quoting`: it spans lines that each have the header's field count.
+                          */
 } ScanStatus;
 
 typedef struct {
@@ -23,12 +25,13 @@ typedef struct {
     size_t max_row_size_bytes;
     const char *header; /* Without its line ending. */
     size_t header_size_bytes;
+    bool may_lack_quoting;
 } Dialect;
 
 typedef struct {
     ScanStatus status;
     const char *start;
-    const char *end;    /* After the line ending. Not for SCAN_INCOMPLETE and SCAN_STRAY_QUOTE. */
+    const char *end;    /* After the line ending. Unknown for a stray quote or too many fields. */
     const char *prefix; /* For SCAN_INCOMPLETE: short text that ends in the same parser state. */
     size_t line_count;
 } ScannedRow;

@@ -41,7 +41,8 @@ def _read_batches(file: OutcomeFile, layout: Layout, workers: Workers) -> Batche
             indexes = find_column_indexes(names, file, layout)
         except InputError as error:
             raise InputError(f"{error}; the first row must be the header, with no title above it") from None
-        dialect = Dialect(delimiter.encode(), len(names), header)
+        may_lack_quoting = delimiter == "\t" and b'\t"' not in b"\t" + header
+        dialect = Dialect(delimiter.encode(), len(names), header, may_lack_quoting)
         parse_block = partial(_parse_block, dialect=dialect, indexes=indexes, file=file, layout=layout)
         yield from workers.map_items(parse_block, splitter.read_blocks(dialect))
 

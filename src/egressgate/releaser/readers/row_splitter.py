@@ -7,6 +7,7 @@ alone if its quote would enclose nothing but complete rows.
 
 import csv
 import re
+import sys
 from collections.abc import Iterator
 from enum import IntEnum
 from typing import NamedTuple
@@ -36,6 +37,7 @@ class Dialect(NamedTuple):
     delimiter: bytes
     field_count: int
     header: bytes  # Without its line ending. Concatenated files repeat it.
+    may_lack_quoting: bool  # The file is tab-separated, and no field of its header is quoted.
 
 
 class Block(NamedTuple):
@@ -118,8 +120,8 @@ class RowSplitter:
             return True
         row, cause = _read_line_alone(self._take_text(ending.end()).rstrip(b"\r\n"), dialect, status)
         if cause is not None:
-            # Without quoting, a complete last line can have a stray quote, but only in a tab-separated file.
-            is_cut = not row or (status == _Status.INCOMPLETE and dialect.delimiter != b"\t")
+            # Only without quoting can a complete last line leave a quote open.
+            is_cut = not row or (status == _Status.INCOMPLETE and not dialect.may_lack_quoting)
             if is_cut and self._is_final_line_unterminated and self._offset == len(self._data):
                 raise InputError(f"{location}: {TRUNCATED_MESSAGE}, or {cause.value}")
             block.findings.append(Finding(cause, location))
@@ -128,7 +130,7 @@ class RowSplitter:
 
     def _has_complete_lines(self, dialect: Dialect) -> bool:
         """Return whether an oversized row starts like the rows of a tab-separated file without quoting."""
-        if dialect.delimiter != b"\t":
+        if not dialect.may_lack_quoting:
             return False
         lines = self._data[self._offset : self._offset + MAX_ROW_SIZE_BYTES + 1].splitlines()[:-1]
         return {line.count(b"\t") + 1 for line in lines if line} == {dialect.field_count}
@@ -136,7 +138,7 @@ class RowSplitter:
     def _skip_row(self, dialect: Dialect) -> None:
         """Discard a row of any length, in bounded memory."""
         location = f"line {self._line_number}"
-        unmatched_dialect = dialect._replace(field_count=0)  # So the scan stops at the first row.
+        unmatched_dialect = dialect._replace(field_count=sys.maxsize)  # So the scan stops at the first row.
         while True:
             status, start, end, _, prefix = find_irregular_row(
                 self._data, self._offset, *unmatched_dialect, MAX_ROW_SIZE_BYTES
