@@ -109,8 +109,15 @@ def test_catches_up_waits_for_markers_and_releases_empty_days(tmp_path: Path) ->
     run_scenario(scenario)
 
 
+@pytest.mark.parametrize(
+    ("text", "message"),
+    [
+        (CSV + "SECRET-MARKER", "truncated"),
+        (CSV.replace("update", "other") + "SECRET-MARKER,1\n", "missing column 'update'"),
+    ],
+)
 def test_unreadable_day_delays_only_itself_and_logs_no_data(
-    tmp_path: Path, caplog: pytest.LogCaptureFixture
+    tmp_path: Path, caplog: pytest.LogCaptureFixture, text: str, message: str
 ) -> None:
     async def scenario(site: ClientSite) -> None:
         async with run_scheduler(site, tmp_path) as scheduler:
@@ -122,9 +129,9 @@ def test_unreadable_day_delays_only_itself_and_logs_no_data(
             assert (scheduler.metrics.day_counts, scheduler.metrics.is_ready()) == ({}, True)
 
     publish_day(tmp_path, 1)
-    broken_day = publish_day(tmp_path, 2, text=CSV.replace("update", "other") + "SECRET-MARKER,1\n")
+    broken_day = publish_day(tmp_path, 2, text=text)
     run_scenario(scenario)
-    assert "is held back" in caplog.text and "missing column 'update'" in caplog.text
+    assert "is held back" in caplog.text and message in caplog.text
     assert "every matching row is unusable (wrong length)" in caplog.text
     assert "SECRET-MARKER" not in caplog.text
 
