@@ -2,6 +2,7 @@
 
 import asyncio
 import datetime
+import functools
 import hashlib
 import random
 from collections.abc import Callable, Iterator, Sequence
@@ -60,6 +61,7 @@ class LogView:
         return [note for note in self.receipts if get_receipt_size(note) > after_size]
 
 
+@functools.cache
 def get_receipt_size(note: str) -> int:
     return parse_statement(note, Receipt).body.size
 
