@@ -14,18 +14,17 @@ from collections.abc import Iterator
 from multiprocessing.connection import Connection
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from egressgate.audit.auditor import Auditor
 from egressgate.audit.config import AuditorConfig
-from egressgate.audit.watch import Watcher
+from egressgate.audit.watch import CACHED_ENTRY_COUNT, Watcher
 from egressgate.ledger.period import SECONDS_PER_DAY
 from egressgate.transport.interfaces import Request, Response
-from msgspec.structs import replace
 from tests.support import audit_site
-from tests.support.site_log import SiteLogBuilder
 
 QUERY_COUNT = 40
 SAMPLE_COUNT = 10
-QUERY_TOML = '[[query]]\nname = "q{}"\nkind = "count"\nclip_norm = 1.0\n'
 
 
 class PipeClient:
@@ -42,7 +41,7 @@ class PipeClient:
 
 def run_watcher(config: AuditorConfig, connection: Connection) -> None:
     client = PipeClient(connection)
-    watcher = Watcher(Auditor(config, client, client), lambda _: None)
+    watcher = Watcher(Auditor(config, client, client, None, CACHED_ENTRY_COUNT), lambda _: None)
     asyncio.run(watcher.run(0, 600))
 
 
@@ -64,8 +63,7 @@ def log_releases(site: audit_site.FakeSite, release_count: int, nights_per_step:
 
 
 async def measure_memory(directory: Path, release_count: int, nights_per_step: int) -> None:
-    plan = 'privacy_unit = "contract_id"\n' + "".join(map(QUERY_TOML.format, range(QUERY_COUNT)))
-    site = audit_site.FakeSite(directory, SiteLogBuilder().enable_releases(plan_toml=plan.encode()))
+    site = audit_site.create_wide_site(directory)
     config = replace(site.config, cross_check_interval_seconds=2)
     connection, child_connection = multiprocessing.Pipe()
     process = multiprocessing.get_context("spawn").Process(
@@ -81,7 +79,9 @@ async def measure_memory(directory: Path, release_count: int, nights_per_step: i
             connection.send(await site.routers[url].handle_request(request))
         if count % (release_count // SAMPLE_COUNT) == 0:
             seconds = time.monotonic() - start_time
-            print(f"{count:>9,} releases {read_resident_mib(process.pid):7.1f} MiB {seconds:5.0f} s", flush=True)
+            print(
+                f"{count:>9,} releases {read_resident_mib(process.pid):7.1f} MiB {seconds:5.0f} s", flush=True
+            )
     process.terminate()
     report = site.run_audit()
     if (report.verdict, len(report.releases)) != ("proven", release_count):

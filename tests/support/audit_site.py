@@ -360,3 +360,10 @@ class FakeSite:
 
 def list_checks(findings: Sequence) -> list[str]:
     return sorted({finding.check for finding in findings})
+
+
+def create_wide_site(directory: Path) -> FakeSite:
+    """Return a site whose plan has 40 counts, named `q0` to `q39`."""
+    queries = (f'[[query]]\nname = "q{index}"\nkind = "count"\nclip_norm = 1.0\n' for index in range(40))
+    plan_toml = f'privacy_unit = "contract_id"\n{"".join(queries)}'.encode()
+    return FakeSite(directory, SiteLogBuilder().enable_releases(plan_toml=plan_toml))

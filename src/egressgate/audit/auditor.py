@@ -1,6 +1,6 @@
 """The auditor: it trusts the two anchors in `trust.toml` and its own stored copy, and nothing else.
 
-    async with open_auditor(load_config(path, AuditorConfig)) as auditor:
+    async with open_auditor("auditor.toml") as auditor:
         report = await auditor.run_audit()
 
 A view is compared with the log only after the log has been read again, so views that are read at different
@@ -8,6 +8,7 @@ moments cannot produce a false violation.
 """
 
 import asyncio
+import os
 import random
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, closing
@@ -18,12 +19,13 @@ import msgspec
 from egressgate.api.replica_serials import refuse_replaced_replicas
 from egressgate.audit.bundles.records import VerdictRecord
 from egressgate.audit.bundles.writer import write_bundle
-from egressgate.audit.checks.log_copy import create_site_history
+from egressgate.audit.checks.log_copy import Eviction, create_site_history
 from egressgate.audit.checks.periods import assess_lifetime_cap, assess_recoveries
+from egressgate.audit.checks.receipts import ReceiptIndex
 from egressgate.audit.checks.usage import assess_usage, find_merged_position, list_versions
 from egressgate.audit.config import AuditorConfig
 from egressgate.audit.findings import Assessment, AuditState, Coverage, Finding
-from egressgate.audit.reports.builder import VerifiedRecords, build_report
+from egressgate.audit.reports.builder import VerifiedRecords, build_report, build_summary
 from egressgate.audit.reports.release_detail import ReleaseDetail, describe_release
 from egressgate.audit.reports.report import AuditReport
 from egressgate.audit.reports.warnings import assess_conditions
@@ -43,6 +45,9 @@ from egressgate.transport.interfaces import HttpClient
 from egressgate.transport.tls import ReloadableContext
 
 QUORUM_TIMEOUT_SECONDS = 10.0
+# Five years of 40 releases a night, about 50 MiB. Older entries and receipts are read again on demand.
+DEFAULT_CACHED_ENTRY_COUNT = 80 * 1024
+_ENTRIES_PER_CACHED_RECEIPT = 16
 
 
 class AuditStatus(msgspec.Struct, frozen=True, kw_only=True):
@@ -54,6 +59,7 @@ class AuditStatus(msgspec.Struct, frozen=True, kw_only=True):
     generation: int
     tree_size: int
     delivered_size: int
+    undelivered_release_count: int
     model_version: int
     unread_entry_count: int
 
@@ -70,18 +76,21 @@ class Auditor:
         gate_http: HttpClient,
         outbound_http: HttpClient,
         random_source: random.Random | None = None,
+        max_cached_entry_count: int = DEFAULT_CACHED_ENTRY_COUNT,
     ) -> None:
         trust = load_config(config.trust_file, Trust)
         key = load_signing_key(config.key_file)
         self._interval_seconds = config.cross_check_interval_seconds
-        site = create_site_history(trust.site)
+        self._store = AuditStore(config.state_directory, trust)
+        site = create_site_history(trust.site, Eviction(self._store, max_cached_entry_count))
+        receipts = ReceiptIndex(site, self._store, max_cached_entry_count // _ENTRIES_PER_CACHED_RECEIPT)
         gate_http = refuse_replaced_replicas(gate_http, lambda: site.chain)
         self._peers = Peers(gate_http, outbound_http, key, random_source or random.SystemRandom())
-        self._store = AuditStore(config.state_directory, trust)
-        self._site = SiteReader(site, self._store, self._peers, config.gate_urls)
+        self._site = SiteReader(site, receipts, self._store, self._peers, config.gate_urls)
         self._model = ModelReader(trust.model_log, site, self._store, self._peers, config.model_log_urls)
         self._journals = JournalReader(self._site, self._store, self._peers, config.gate_urls)
-        self._records = VerifiedRecords(site, self._site.receipts, self._model.history)
+        self._records = VerifiedRecords(site, receipts, self._model.history)
+        self._verified_versions: set[int] = set()
         self._lock = asyncio.Lock()
         detail = "the audit has not finished comparing the gate, the witnesses, the shard and the model log"
         self._cross_check_findings = Assessment(lags=[Finding("unfinished", detail)])
@@ -101,6 +110,11 @@ class Auditor:
         async with self._lock:
             await self._cross_check(timeout_seconds)
             return self.build_report()
+
+    async def cross_check(self, timeout_seconds: float = QUORUM_TIMEOUT_SECONDS) -> None:
+        """Like `run_audit`, but without a report, whose size grows with the log."""
+        async with self._lock:
+            await self._cross_check(timeout_seconds)
 
     async def poll(self, timeout_seconds: float = QUORUM_TIMEOUT_SECONDS) -> AuditStatus:
         """Verify what is new at the gate. If nothing is, this is one small request and no disk access.
@@ -123,6 +137,12 @@ class Auditor:
     def build_report(self) -> AuditReport:
         """Return what has been verified so far, without any request."""
         return build_report(
+            self._records, self._collect_findings(), self._get_coverage(), self._journals.traffic
+        )
+
+    def build_summary(self) -> AuditReport:
+        """Like `build_report`, but with no `releases` and no `versions`."""
+        return build_summary(
             self._records, self._collect_findings(), self._get_coverage(), self._journals.traffic
         )
 
@@ -193,7 +213,7 @@ class Auditor:
             # 3. The gate must now serve everything that they showed.
             await self._site.reconcile_witnesses(reports, timeout_seconds)
             await self._site.wait_for_position(find_merged_position(model), timeout_seconds)
-            findings.merge(assess_usage(site, model, self._site.is_confirmed))
+            findings.merge(assess_usage(site, model, self._site.is_confirmed, self._verified_versions))
             if self._site.is_current:
                 findings.merge(await self._site.assess_stop(timeout_seconds))
             # 4. The journals come last, so that they cover every receipt.
@@ -243,6 +263,10 @@ class Auditor:
             generation=generation,
             tree_size=size,
             delivered_size=self._records.receipts.get_delivered_size(generation),
+            undelivered_release_count=sum(
+                log.count_releases(self._records.receipts.get_delivered_size(number), log.size)
+                for number, log in self._records.site.copies.items()
+            ),
             model_version=len(list_versions(self._records.model)),
             unread_entry_count=self._get_coverage().unread_entry_count,
         )
@@ -250,19 +274,24 @@ class Auditor:
 
 @asynccontextmanager
 async def open_auditor(
-    config: AuditorConfig, tls_contexts: list[ReloadableContext] | None = None
+    config: AuditorConfig | str | os.PathLike[str],
+    tls_contexts: list[ReloadableContext] | None = None,
+    max_cached_entry_count: int = DEFAULT_CACHED_ENTRY_COUNT,
 ) -> AsyncIterator[Auditor]:
     """Yield an auditor with its own HTTPS connections, which stay open between polls.
 
-    Their contexts are appended to `tls_contexts`, so that the caller can reload the certificates.
+    `config` is a configuration, or the path of its file. The connections' contexts are appended to
+    `tls_contexts`, so that the caller can reload the certificates.
     """
+    if not isinstance(config, AuditorConfig):
+        config = load_config(Path(config), AuditorConfig)
     async with (
         create_internal_client(config.tls, ["gate"]) as gate_http,
         create_outbound_client(config.outbound) as outbound_http,
     ):
         if tls_contexts is not None:
             tls_contexts += [gate_http.context, outbound_http.context]
-        with closing(Auditor(config, gate_http, outbound_http)) as auditor:
+        with closing(Auditor(config, gate_http, outbound_http, None, max_cached_entry_count)) as auditor:
             yield auditor
 
 

@@ -108,7 +108,7 @@ class _BundleVerifier:
         if not self._is_next(None):
             raise VerificationError("bundle-order", "a record is outside its section")
         # 4. The site's auditor sealed exactly these records, with one verdict.
-        self._verify_seal(len(forks))
+        self._verify_seal(sum(map(len, receipt_notes.values())), len(forks))
         if len(verdicts) != (bundle_format > 1):
             detail = f"a bundle of format {bundle_format} cannot have {len(verdicts)} verdict records"
             raise VerificationError("bundle-verdict", detail)
@@ -118,7 +118,7 @@ class _BundleVerifier:
             detail = "the bundle has no model log, so it is unknown which versions used the releases"
             assessment.lags.append(Finding("model-log-missing", detail))
         # 5. The usage records match the site log, and each recovery names the right checkpoint.
-        assessment.merge(assess_usage(site, model, verdict.coverage.is_site_log_current))
+        assessment.merge(assess_usage(site, model, verdict.coverage.is_site_log_current, set()))
         assessment.merge(assess_recoveries(site))
         assessment.merge(assess_recoveries(model))
         assessment.merge(assess_lifetime_cap(site))
@@ -172,7 +172,7 @@ class _BundleVerifier:
         )
         model.adopt_candidate(0, candidate)
 
-    def _verify_seal(self, fork_count: int) -> None:
+    def _verify_seal(self, receipt_count: int, fork_count: int) -> None:
         log = self._records.site.newest_copy
         if log is None:
             raise VerificationError("entry-count", "the bundle has no site log")
@@ -184,7 +184,7 @@ class _BundleVerifier:
         auditor_keys = map(parse_verifier_key, log.state.chain.roster.auditor_keys)
         if not self._last_line.endswith(b"\n") or not verify_signatures(signed.note, auditor_keys):
             raise VerificationError("bundle-seal", "no auditor key of the site's roster signed the seal")
-        actual = build_seal(self._records, log, fork_count, self._digest.hexdigest())
+        actual = build_seal(self._records, log, receipt_count, fork_count, self._digest.hexdigest())
         for field in records.Seal.__struct_fields__:
             if (sealed_value := getattr(signed.body, field)) != (actual_value := getattr(actual, field)):
                 check = field.replace("_", "-") if field.endswith("_count") else f"bundle-{field}"

@@ -38,6 +38,9 @@ CREATE TABLE records (kind TEXT, generation INT, number INT, data BLOB, UNIQUE (
 PRAGMA user_version = {STORE_VERSION};
 COMMIT;
 """
+_LEAF_RANGE = (
+    "FROM leaves WHERE log = ? AND generation = ? AND leaf_index >= ? AND leaf_index < ? ORDER BY leaf_index"
+)
 
 
 class StoreUnavailableError(UnavailableError):
@@ -70,11 +73,19 @@ class AuditStore:
         return list(self._query_rows("SELECT generation, size, checkpoint FROM heads WHERE log = ?", log))
 
     def read_leaves(self, log: LogName, generation: int, start: int, end: int) -> Iterator[Leaf]:
-        statement = (
-            "SELECT entry, payload FROM leaves WHERE log = ? AND generation = ? "
-            "AND leaf_index >= ? AND leaf_index < ? ORDER BY leaf_index"
-        )
+        statement = f"SELECT entry, payload {_LEAF_RANGE}"
         return (Leaf(*row) for row in self._query_rows(statement, log, generation, start, end))
+
+    def read_entries(self, log: str, generation: int, start: int, end: int) -> Iterator[tuple[bytes, int]]:
+        """Return each entry's bytes and the size of its payload."""
+        return self._query_rows(f"SELECT entry, length(payload) {_LEAF_RANGE}", log, generation, start, end)
+
+    def read_receipts(self, generation: int, after_size: int, last_size: int) -> Iterator[bytes]:
+        statement = (
+            "SELECT data FROM records WHERE kind = 'receipt' AND generation = ? "
+            "AND number > ? AND number <= ? ORDER BY number"
+        )
+        return (note for (note,) in self._query_rows(statement, generation, after_size, last_size))
 
     def stage_leaves(self, log: LogName, start: int, leaves: Iterable[Leaf]) -> None:
         """Hold leaves that no checkpoint covers yet, in a table that only this connection can see."""

@@ -8,9 +8,14 @@ from egressgate.audit.auditor import Auditor, AuditStatus
 from egressgate.audit.findings import AuditState
 from egressgate.audit.reports.report import AuditReport
 
+CACHED_ENTRY_COUNT = 4096  # For a watching auditor, which reads little but the newest entries.
+
 
 class Watcher:
-    """Polls until cancelled. A violation does not stop it, so that its metrics keep raising the alert."""
+    """Polls until cancelled. A violation does not stop it, so that its metrics keep raising the alert.
+
+    `handle_change` gets the result of `Auditor.build_summary`.
+    """
 
     def __init__(self, auditor: Auditor, handle_change: Callable[[AuditReport], None]) -> None:
         self._auditor = auditor
@@ -26,12 +31,12 @@ class Watcher:
         return self._metrics | {"audit_polls_total": self._poll_count}
 
     async def run(self, interval_seconds: float, timeout_seconds: float) -> None:
-        await self._auditor.run_audit(timeout_seconds)
+        await self._auditor.cross_check(timeout_seconds)
         while True:
             status = await self._auditor.poll(timeout_seconds)
             self._poll_count += 1
             if status != self._status:
-                report = self._auditor.build_report()
+                report = self._auditor.build_summary()
                 self._status, self._metrics = status, _derive_metrics(status, report)
                 self._handle_change(report)
             await asyncio.sleep(interval_seconds)
@@ -50,8 +55,8 @@ def _derive_metrics(status: AuditStatus, report: AuditReport) -> dict[str, float
         "audit_generation": status.generation,
         "audit_tree_size": status.tree_size,
         "audit_model_version": status.model_version,
-        "audit_releases_total": len(report.releases),
-        "audit_undelivered_releases": sum(row.delivery != "delivered" for row in report.releases),
+        "audit_releases_total": sum(period.release_count for period in report.periods),
+        "audit_undelivered_releases": status.undelivered_release_count,
         "audit_payload_bytes_total": report.payload_size_bytes,
     }
     if report.periods and report.lifetime is not None:

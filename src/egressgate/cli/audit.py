@@ -10,12 +10,11 @@ from typing import Annotated
 import msgspec
 import typer
 
-from egressgate.audit.auditor import Auditor, open_auditor
-from egressgate.audit.config import AuditorConfig
+from egressgate.audit.auditor import DEFAULT_CACHED_ENTRY_COUNT, Auditor, open_auditor
 from egressgate.audit.reports.formatting import format_time
 from egressgate.audit.reports.release_detail import ReleaseDetail
 from egressgate.audit.reports.report import AuditReport
-from egressgate.audit.watch import Watcher
+from egressgate.audit.watch import CACHED_ENTRY_COUNT, Watcher
 from egressgate.cli import audit_options as options
 from egressgate.cli.audit_text import format_release, format_verdict
 from egressgate.cli.audit_timeout import AuditTimeoutOption, compute_request_timeout, run_limited_audit
@@ -29,7 +28,7 @@ from egressgate.cli.common import (
     print_result,
 )
 from egressgate.errors import InputError, NotFoundError
-from egressgate.transport.config import load_config, parse_address
+from egressgate.transport.config import parse_address
 from egressgate.transport.tls import ReloadableContext
 
 app = create_app()
@@ -91,7 +90,8 @@ def audit_site(
         tls_contexts: list[ReloadableContext] = []
         if is_watching:
             asyncio.get_running_loop().add_signal_handler(signal.SIGHUP, _reload_certificates, tls_contexts)
-        async with open_auditor(load_config(config, AuditorConfig), tls_contexts) as auditor:
+        cached_count = CACHED_ENTRY_COUNT if is_watching else DEFAULT_CACHED_ENTRY_COUNT
+        async with open_auditor(config, tls_contexts, cached_count) as auditor:
             if is_watching:
                 await _watch_site(auditor, output, interval_seconds, metrics_address, timeout_seconds)
                 report = auditor.build_report()
@@ -130,7 +130,8 @@ async def _watch_site(
     def handle_change(report: AuditReport) -> None:
         now = format_time(datetime.datetime.now(datetime.UTC))
         print_progress(f"{now} [{report.state}] {format_verdict(report)}")
-        output.write_files(report)
+        if output.has_files:
+            output.write_files(auditor.build_report())
 
     watcher = Watcher(auditor, handle_change)
     async with AsyncExitStack() as stack:
@@ -176,7 +177,7 @@ def show_release(
     """Show one release in full. That is its bytes, values, charge, plan, proof, receipt and versions."""
 
     async def find_release() -> tuple[AuditReport, ReleaseDetail | None]:
-        async with open_auditor(load_config(config, AuditorConfig)) as auditor:
+        async with open_auditor(config) as auditor:
             report = await run_limited_audit(auditor, timeout_seconds)
             try:
                 return report, auditor.describe_release(index, generation)

@@ -68,6 +68,10 @@ class ReportOutput:
     has_all_rows: bool
     is_json: bool
 
+    @property
+    def has_files(self) -> bool:
+        return self.html_file is not None or self.csv_file is not None
+
     def write_files(self, report: AuditReport) -> None:
         if self.html_file is not None:
             # Imported on use: the template engine would lengthen the start of every audit.

@@ -6,12 +6,10 @@ import msgspec
 import typer
 
 from egressgate.audit.auditor import open_auditor
-from egressgate.audit.config import AuditorConfig
 from egressgate.audit.reports.report import AuditReport
 from egressgate.cli.audit_text import format_budget
 from egressgate.cli.audit_timeout import AuditTimeoutOption, run_limited_audit
 from egressgate.cli.common import ConfigOption, JsonOption, create_app, format_example, print_result
-from egressgate.transport.config import load_config
 
 app = create_app()
 
@@ -37,7 +35,7 @@ def show_budget(
     """Show the privacy budget that is spent and left. It is derived from a full audit."""
 
     async def run_audit() -> AuditReport:
-        async with open_auditor(load_config(config, AuditorConfig)) as auditor:
+        async with open_auditor(config) as auditor:
             return await run_limited_audit(auditor, timeout_seconds)
 
     report = asyncio.run(run_audit())

@@ -1,19 +1,25 @@
-"""Verified copies of a signed log, in memory. No I/O: the auditor and the offline verifier share them."""
+"""Verified copies of a signed log. The auditor and the offline verifier share them."""
 
+import bisect
 import copy
 import itertools
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterable
+from dataclasses import dataclass
 from typing import Any, Generic, Self, TypeVar
 
+from msgspec.structs import replace
+
+from egressgate.audit.checks.tiles import TILE_SIZE, EntryStorage, TiledEntries, TileSource
 from egressgate.audit.findings import LogName
 from egressgate.errors import VerificationError
 from egressgate.ledger.chain import RosterChain, TrustAnchor
-from egressgate.ledger.entries import ReleaseEntry
+from egressgate.ledger.entries import PeriodEntry, ReleaseEntry
 from egressgate.ledger.log_state import Entry, Leaf, LogState
+from egressgate.ledger.period import Period
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.tlog.checkpoint import Checkpoint
-from egressgate.tlog.merkle import compute_root
+from egressgate.tlog.merkle import Frontier, compute_root
 from egressgate.tlog.note import parse_note, verify_signatures
 
 State = TypeVar("State", bound=LogState)
@@ -22,54 +28,68 @@ Position = tuple[int, int]  # A generation and a size. A successor log is beyond
 _BATCH_LEAF_COUNT = 256  # Bounds the payloads in memory.
 
 
+@dataclass(frozen=True, slots=True)
+class Eviction:
+    """Bounds the memory of a copy whose entries are all in `storage` too."""
+
+    storage: EntryStorage
+    max_cached_entry_count: int
+
+
 class LogCopy(ABC, Generic[State]):
     """The replayed entries of one generation. Payloads are checked, but only their sizes are kept."""
 
     def __init__(self, state: State) -> None:
         self.state = state
         self.checkpoint = b""  # The witnessed note for `size`, once `LogHistory` has verified the copy.
-        self.entries: list[Entry] = []
-        self.payload_sizes: list[int] = []
-        self.snapshots: dict[int, State] = {}  # The state after each entry that is not a release.
-        self._subtree_hashes: list[bytes] = []  # In the order of completion, which is post-order.
+        self.entries = TiledEntries(state.decode_entry)
+        # Each entry that is not a release, and the state after it, by index. They are always resident.
+        self.control_entries: dict[int, Entry] = {}
+        self.snapshots: dict[int, State] = {}
 
     @property
     def size(self) -> int:
-        return len(self.entries)
+        return self.entries.size
 
     def clone(self) -> Self:
         clone = copy.copy(self)
-        clone.state = self.state.copy_state()
-        clone.entries = self.entries.copy()
-        clone.payload_sizes = self.payload_sizes.copy()
-        clone.snapshots = self.snapshots.copy()
-        clone._subtree_hashes = self._subtree_hashes.copy()
+        clone.state, clone.entries = self.state.copy_state(), self.entries.clone()
+        clone.control_entries, clone.snapshots = self.control_entries.copy(), self.snapshots.copy()
         return clone
 
     def apply_leaves(self, leaves: Iterable[Leaf]) -> None:
         """Hash each leaf and apply the log's rules to it."""
         iterator = iter(leaves)
-        while batch := list(itertools.islice(iterator, _BATCH_LEAF_COUNT)):
-            start = self.size
-            while self.size < start + len(batch):
+        while batch := list(
+            itertools.islice(iterator, min(_BATCH_LEAF_COUNT, TILE_SIZE - self.size % TILE_SIZE))
+        ):
+            while batch:
                 try:
-                    entries, hashes = self._apply_prefix(batch[self.size - start :])
+                    entries, hashes = self._apply_prefix(batch)
                 except VerificationError as error:
                     raise VerificationError(error.check, f"at index {self.size}, {error.detail}") from error
                 if not isinstance(entries[0], ReleaseEntry):
-                    self.snapshots[self.size] = self.state.copy_state()
-                self.entries += entries
-                self._subtree_hashes += hashes
-            self.payload_sizes += [len(leaf.payload) for leaf in batch]
+                    self.control_entries[self.size] = entries[0]
+                    self.snapshots[self.size] = self._take_snapshot()
+                payload_sizes = [len(leaf.payload) for leaf in batch[: len(entries)]]
+                self.entries.append_entries(entries, payload_sizes, hashes)
+                batch = batch[len(entries) :]
+
+    def count_releases(self, start: int, end: int) -> int:
+        indexes = list(self.control_entries)
+        control_count = bisect.bisect_left(indexes, end) - bisect.bisect_left(indexes, start)
+        return max(0, end - start - control_count)
+
+    @abstractmethod
+    def _take_snapshot(self) -> State:
+        """Return a copy of `state` without the large fields, which only the next entry needs."""
 
     @abstractmethod
     def _apply_prefix(self, leaves: list[Leaf]) -> tuple[list[Entry], list[bytes]]:
         """Apply the first leaf, or a run of releases. Return the entries and the completed subtree hashes."""
 
     def read_subtree(self, level: int, index: int) -> bytes:
-        # The first n leaves complete 2n - popcount(n) subtrees; the next leaf completes this one.
-        leaf_count = ((index + 1) << level) - 1
-        return self._subtree_hashes[2 * leaf_count - leaf_count.bit_count() + level]
+        return self.entries.read_subtree(level, index)
 
     def compute_root(self, size: int) -> bytes:
         return compute_root(size, self.read_subtree)
@@ -94,12 +114,15 @@ Copy = TypeVar("Copy", bound=LogCopy[Any])
 class LogHistory(Generic[Copy]):
     """Every generation of the log that `anchor` identifies. `copies` holds only witnessed entries."""
 
-    def __init__(self, name: LogName, anchor: TrustAnchor, create_copy: Callable[[], Copy]) -> None:
+    def __init__(
+        self, name: LogName, anchor: TrustAnchor, create_copy: Callable[[], Copy], eviction: Eviction | None
+    ) -> None:
         self.name: LogName = name
         self.anchor = anchor
         self.copies: dict[int, Copy] = {}  # By increasing generation.
         self.chain: RosterChain | None = None  # The longest one seen; it can be ahead of `copies`.
         self.create_copy = create_copy
+        self.eviction = eviction
 
     @property
     def newest_copy(self) -> Copy | None:
@@ -126,7 +149,13 @@ class LogHistory(Generic[Copy]):
 
     def create_candidate(self, generation: int) -> Copy:
         """Return a private copy of `generation`, to which unverified leaves can be applied."""
-        return self.copies[generation].clone() if generation in self.copies else self.create_copy()
+        if generation in self.copies:
+            return self.copies[generation].clone()
+        candidate = self.create_copy()
+        if (eviction := self.eviction) is not None:
+            tile_count = eviction.max_cached_entry_count // TILE_SIZE
+            candidate.entries.source = TileSource(eviction.storage, self.name, generation, tile_count)
+        return candidate
 
     def verify_candidate(self, generation: int, candidate: Copy, checkpoint: bytes) -> None:
         # 1. The entries are those of this generation of the trusted log.
@@ -143,12 +172,28 @@ class LogHistory(Generic[Copy]):
 
 
 class SiteCopy(LogCopy[SiteLedger]):
+    def __init__(self) -> None:
+        super().__init__(SiteLedger())
+        self.final_periods: dict[int, Period] = {}  # Each ended period, by its start.
+
+    def clone(self) -> Self:
+        clone = super().clone()
+        clone.final_periods = self.final_periods.copy()
+        return clone
+
     def _apply_prefix(self, leaves: list[Leaf]) -> tuple[list[Entry], list[bytes]]:
-        return self.state.apply_run(leaves)
+        period = self.state.period
+        entries, hashes = self.state.apply_run(leaves)
+        if period is not None and isinstance(entries[0], PeriodEntry):
+            self.final_periods[period.start] = period
+        return entries, hashes
+
+    def _take_snapshot(self) -> SiteLedger:
+        return replace(self.state, frontier=Frontier(), query_bits={}, released_queries={})
 
 
 SiteHistory = LogHistory[SiteCopy]
 
 
-def create_site_history(anchor: TrustAnchor) -> SiteHistory:
-    return LogHistory("site", anchor, lambda: SiteCopy(SiteLedger()))
+def create_site_history(anchor: TrustAnchor, eviction: Eviction | None = None) -> SiteHistory:
+    return LogHistory("site", anchor, SiteCopy, eviction)

@@ -2,7 +2,6 @@
 
 import datetime
 import itertools
-import operator
 
 import msgspec
 
@@ -64,14 +63,13 @@ def _list_logged_periods(log: SiteCopy) -> list[PeriodRow]:
     for index, end in zip(indexes, [*indexes[1:], log.size], strict=True):
         if (period := log.snapshots[index].period) is None:
             continue
-        # A snapshot has the totals up to its own entry; all entries before the next one are releases.
-        releases = log.entries[index + 1 : end]
-        row = _convert_period(period)
+        # All entries up to the next snapshot are releases, which change only the period's totals.
+        row = _convert_period(log.final_periods.get(period.start) or log.state.period or period)
         if period.rho_cap < period.highest_rho_cap and (budget := log.snapshots[index].budget) is not None:
             row.cap_epsilon = float(budget.epsilon)
-        row.rho_spent += sum(map(operator.attrgetter("rho"), releases))
-        row.payload_size_bytes += sum(log.payload_sizes[index + 1 : end])
-        row.release_count = len(releases) + (rows[period.start].release_count if period.start in rows else 0)
+        row.release_count = (
+            end - index - 1 + (rows[period.start].release_count if period.start in rows else 0)
+        )
         rows[period.start] = row
     return list(rows.values())
 

@@ -1,8 +1,10 @@
 """The shard's signed receipts, checked against the site log."""
 
+from collections.abc import Iterator
 from dataclasses import dataclass
 
 from egressgate.audit.checks.log_copy import SiteHistory
+from egressgate.audit.store import AuditStore
 from egressgate.errors import VerificationError
 from egressgate.ledger.commands import Receipt
 from egressgate.ledger.roster import Enrolment, Mirror
@@ -24,26 +26,46 @@ def list_mirrors(enrolment_notes: list[str]) -> list[Mirror]:
 
 
 class ReceiptIndex:
-    def __init__(self, history: SiteHistory) -> None:
+    """The first receipt for each size. With a `store` that has them all, only the newest stay in memory."""
+
+    def __init__(
+        self, history: SiteHistory, store: AuditStore | None = None, max_cached_count: int = 0
+    ) -> None:
         self._history = history
+        self._store = store
+        self._max_cached_count = max_cached_count
         self._receipts: dict[int, dict[int, VerifiedReceipt]] = {}  # By generation, then by size.
-        self._verified_notes: dict[tuple[int, str], VerifiedReceipt] = {}
+        self._evicted_sizes: dict[int, int] = {}  # By generation. Receipts up to it are in the store only.
         self._mirror_keys: dict[tuple[str, bytes], str] = {}
 
-    def list_receipts(self, generation: int) -> list[VerifiedReceipt]:
-        return [receipt for _, receipt in sorted(self._receipts.get(generation, {}).items())]
+    def read_receipts(self, generation: int, after_size: int = -1) -> Iterator[VerifiedReceipt]:
+        """Yield the receipts for sizes above `after_size`, by increasing size."""
+        if self._store is not None and after_size < (evicted_size := self._evicted_sizes.get(generation, -1)):
+            yield from self.read_stored(self._store, generation, after_size, evicted_size)
+        receipts = self._receipts.get(generation, {})
+        yield from (receipts[size] for size in sorted(receipts) if size > after_size)
+
+    def read_stored(
+        self, store: AuditStore, generation: int, after_size: int, last_size: int
+    ) -> Iterator[VerifiedReceipt]:
+        try:
+            for note in store.read_receipts(generation, after_size, last_size):
+                if (receipt := self.verify_receipt(generation, note.decode())) is not None:
+                    yield receipt
+        except (VerificationError, UnicodeDecodeError) as error:
+            raise store.create_corruption_error(error) from error
 
     def get_delivered_size(self, generation: int) -> int:
         return max(self._receipts.get(generation, ()), default=0)
 
-    def has_note(self, generation: int, note: str) -> bool:
-        return (generation, note) in self._verified_notes
+    def is_cached(self, generation: int, size: int) -> bool:
+        return size in self._receipts.get(generation, ())
 
     def verify_receipt(self, generation: int, note: str) -> VerifiedReceipt | None:
         """Return the verified receipt, or None if the copy still lacks its entries or its shard's key."""
-        if (known := self._verified_notes.get((generation, note))) is not None:
-            return known
         signed = parse_statement(note, Receipt)
+        if (known := self._receipts.get(generation, {}).get(signed.body.size)) and known.note == note:
+            return known
         receipt, log = signed.body, self._history.copies.get(generation)
         line = signed.note.signatures[0]
         key = self._find_mirror_key(line.name, line.key_id)
@@ -58,8 +80,13 @@ class ReceiptIndex:
         return VerifiedReceipt(receipt.size, receipt.time, note)
 
     def add_receipt(self, generation: int, receipt: VerifiedReceipt) -> None:
-        self._verified_notes[generation, receipt.note] = receipt
-        self._receipts.setdefault(generation, {}).setdefault(receipt.size, receipt)
+        if receipt.size <= self._evicted_sizes.get(generation, -1):
+            return
+        receipts = self._receipts.setdefault(generation, {})
+        receipts.setdefault(receipt.size, receipt)
+        if self._store is not None and len(receipts) > self._max_cached_count:
+            for size in sorted(receipts)[: len(receipts) // 2]:
+                self._evicted_sizes[generation] = receipts.pop(size).size
 
     def _find_mirror_key(self, name: str, key_id: bytes) -> str | None:
         """Search witnessed rosters only, so that a stored receipt always verifies from the stored log."""

@@ -63,7 +63,7 @@ class SendChecker:
         self._store = store
         self._chain = chain
         self._is_chain_final = is_chain_final
-        self._justified_deliveries: set[bytes] = set()
+        self._justified_sha256 = b""  # Of the last delivery that was checked, which its retries repeat.
         self.needs_newer_chain = False
         witness_paths = (witness.ADD_CHECKPOINT_PATH, witness.ADD_ROSTER.path, witness.REPORT_LOG.path)
         shard_endpoints = (shard.DELIVER, shard.READ_MIRROR_HEAD, shard.READ_MIRROR, shard.READ_PROPOSAL)
@@ -160,7 +160,7 @@ class SendChecker:
         start, size, epoch, note = record.start, record.tree_size, record.epoch, record.checkpoint
         if start is None or size is None or epoch is None or note is None or record.root is None:
             raise VerificationError("journal", "the delivery names no range of the log")
-        if record.sha256 in self._justified_deliveries:
+        if self._justified_sha256 and record.sha256 == self._justified_sha256:
             return True
         if epoch >= len(self._chain.notes):
             return self._defer_for_chain(f"the log has no roster of epoch {epoch}")
@@ -180,7 +180,7 @@ class SendChecker:
         body = msgspec.msgpack.encode(delivery)
         if (record.size_bytes, record.sha256) != (len(body), hashlib.sha256(body).digest()):
             raise VerificationError("journal", f"the body is not entries {start} to {size - 1} of the log")
-        self._justified_deliveries.add(record.sha256)
+        self._justified_sha256 = record.sha256
         return True
 
     def _is_witnessed(self, note: bytes, checkpoint: Checkpoint) -> bool:

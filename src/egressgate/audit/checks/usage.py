@@ -13,7 +13,7 @@ from egressgate.ledger.entries import CommandEntry, ReleaseEntry
 from egressgate.ledger.log_state import Entry, Leaf
 from egressgate.lineage.site_lineage import LineageItem, SiteLineage, VersionUsage
 from egressgate.lineage.usage import UsageRange, select_withdrawn
-from egressgate.tlog.merkle import hash_leaf
+from egressgate.tlog.merkle import Frontier, hash_leaf
 
 
 def convert_to_leaf(item: LineageItem) -> Leaf:
@@ -38,6 +38,9 @@ class ModelCopy(LogCopy[SiteLineage]):
             self.versions += (usage,)
         return [self.state.decode_entry(item.entry)], hashes
 
+    def _take_snapshot(self) -> SiteLineage:
+        return msgspec.structs.replace(self.state, frontier=Frontier(), model_digests=(), cursor=None)
+
     @classmethod
     def create_for_site(cls, anchor: TrustAnchor, site: SiteHistory) -> Self:
         if site.chain is None or site.chain.enrolment.slot is None:
@@ -52,7 +55,7 @@ ModelHistory = LogHistory[ModelCopy]
 
 
 def create_model_history(anchor: TrustAnchor, site: SiteHistory) -> ModelHistory:
-    return LogHistory("model", anchor, lambda: ModelCopy.create_for_site(anchor, site))
+    return LogHistory("model", anchor, lambda: ModelCopy.create_for_site(anchor, site), site.eviction)
 
 
 def list_versions(model: ModelHistory) -> tuple[VersionUsage, ...]:
@@ -70,9 +73,9 @@ def find_pending_releases(site: SiteHistory, model: ModelHistory) -> dict[Positi
     ranges = versions[-1].ranges if (versions := list_versions(model)) else ()
     cursors = {generation: span.end for generation, span in enumerate(ranges)}
     entries = [
-        ((generation, index), log.entries[index])
+        ((generation, index), entry)
         for generation, log in site.copies.items()
-        for index in range(cursors.get(generation, 0), log.size)
+        for index, entry, _ in log.entries.read_entries(cursors.get(generation, 0), log.size)
     ]
     withdrawn = select_withdrawn(entries)
     return {position: position in withdrawn for position, entry in entries if isinstance(entry, ReleaseEntry)}
@@ -83,12 +86,18 @@ def is_range_verified(site: SiteHistory, generation: int, span: UsageRange) -> b
     return log is not None and log.has_prefix(span.end, bytes.fromhex(span.root))
 
 
-def assess_usage(site: SiteHistory, model: ModelHistory, is_site_current: bool) -> Assessment:
-    """Check each usage record. `is_site_current` means that `site` was complete after `model` was read."""
+def assess_usage(
+    site: SiteHistory, model: ModelHistory, is_site_current: bool, verified_versions: set[int]
+) -> Assessment:
+    """Check each usage record. `is_site_current` means that `site` was complete after `model` was read.
+
+    Both copies only grow, so a version that passes is added to `verified_versions` and not checked again.
+    """
     assessment = Assessment()
     final_heads = find_final_heads(site)
     for usage in list_versions(model):
-        version = usage.manifest.version
+        if (version := usage.manifest.version) in verified_versions:
+            continue
         try:
             verified_ranges = {}
             for generation, span in enumerate(usage.ranges):
@@ -107,6 +116,7 @@ def assess_usage(site: SiteHistory, model: ModelHistory, is_site_current: bool) 
             # A withdrawal can be in a part of the record's ranges that the copy lacks.
             if len(verified_ranges) == sum(span.start < span.end for span in usage.ranges):
                 _verify_withdrawals(site, verified_ranges)
+                verified_versions.add(version)
         except VerificationError as error:
             assessment.violations.append(Finding.from_error(error, f"version {version}"))
     return assessment
@@ -117,23 +127,22 @@ def _verify_range(site: SiteHistory, generation: int, span: UsageRange) -> None:
     if not is_range_verified(site, generation, span):
         raise VerificationError("usage-root", f"the root at size {span.end} is not that of the site log")
     # 2. Only releases are excluded.
-    entries = site.copies[generation].entries
-    if not all(isinstance(entries[exclusion.index], ReleaseEntry) for exclusion in span.exclusions):
+    if any(exclusion.index in site.copies[generation].control_entries for exclusion in span.exclusions):
         raise VerificationError("usage-exclusion", "an excluded entry is not a release")
 
 
 def _verify_withdrawals(site: SiteHistory, ranges: dict[int, UsageRange]) -> None:
     """Check that the releases listed as withdrawn are those that an entry within `ranges` withdraws."""
-    slices = {
-        generation: site.copies[generation].entries[span.start : span.end]
-        for generation, span in ranges.items()
-    }
     withdrawn: set[Position] = set()
-    if any(CommandEntry in set(map(type, entries)) for entries in slices.values()):
+    if any(
+        span.start <= index < span.end and isinstance(entry, CommandEntry)
+        for generation, span in ranges.items()
+        for index, entry in site.copies[generation].control_entries.items()
+    ):
         withdrawn = select_withdrawn(
             ((generation, index), entry)
-            for generation, entries in slices.items()
-            for index, entry in enumerate(entries, ranges[generation].start)
+            for generation, span in ranges.items()
+            for index, entry, _ in site.copies[generation].entries.read_entries(span.start, span.end)
         )
     listed = {
         (generation, exclusion.index)

@@ -1,6 +1,7 @@
 """Derives an `AuditReport` from verified records. The auditor and the offline verifier share it."""
 
 import collections
+import functools
 from dataclasses import dataclass
 
 import msgspec
@@ -66,22 +67,33 @@ def build_report(
     records: VerifiedRecords, assessment: Assessment, coverage: Coverage, traffic: Traffic | None
 ) -> AuditReport:
     """Return the verdict of `assessment`, with everything that `records` show."""
+    merged_counts: collections.Counter[int] = collections.Counter()
+    releases = [
+        row
+        for generation in records.site.copies
+        for row in _list_releases(records, generation, traffic, merged_counts)
+    ]
+    if coverage.is_model_log_current:
+        pending = find_pending_releases(records.site, records.model)
+        for row in releases:
+            if row.usage == "unknown" and (position := (row.generation, row.index)) in pending:
+                row.usage = "withdrawn" if pending[position] else "not-merged"
+    return msgspec.structs.replace(
+        build_summary(records, assessment, coverage, traffic),
+        releases=releases,
+        versions=_list_version_rows(records.model, merged_counts),
+    )
+
+
+def build_summary(
+    records: VerifiedRecords, assessment: Assessment, coverage: Coverage, traffic: Traffic | None
+) -> AuditReport:
+    """Return the report without `releases` and `versions`, at a cost that does not grow with them."""
     verdict = msgspec.structs.replace(summarize_findings(assessment), **msgspec.structs.asdict(coverage))
     site, log = records.site, records.site.newest_copy
     if log is None:
         return verdict
     roster, periods = log.state.chain.roster, list_periods(site)
-    merged_counts: collections.Counter[int] = collections.Counter()
-    releases = [
-        row
-        for generation in site.copies
-        for row in _list_releases(records, generation, traffic, merged_counts)
-    ]
-    if coverage.is_model_log_current:
-        pending = find_pending_releases(site, records.model)
-        for row in releases:
-            if row.usage == "unknown" and (position := (row.generation, row.index)) in pending:
-                row.usage = "withdrawn" if pending[position] else "not-merged"
     model_log = records.model.newest_copy
     return msgspec.structs.replace(
         verdict,
@@ -98,8 +110,6 @@ def build_report(
         payload_size_bytes=sum(period.payload_size_bytes for period in periods),
         journalled_request_count=traffic.request_count if traffic else None,
         journalled_size_bytes=traffic.size_bytes if traffic else None,
-        releases=releases,
-        versions=_list_version_rows(records.model, merged_counts),
         policy_changes=list_policy_changes(site),
         witness_threshold=roster.witness_threshold,
         witnesses=[
@@ -123,7 +133,7 @@ def _list_releases(
 ) -> list[ReleaseRow]:
     rows = _create_rows(records.site.copies[generation], generation)  # By log index.
     delivered_size = 0
-    for receipt in records.receipts.list_receipts(generation):
+    for receipt in records.receipts.read_receipts(generation):
         delivered_at = convert_to_datetime(receipt.time)
         for row in filter(None, rows[delivered_size : receipt.size]):
             row.delivery, row.delivered_at = "delivered", delivered_at
@@ -152,7 +162,7 @@ def _list_releases(
 
 
 def _create_rows(log: SiteCopy, generation: int) -> list[ReleaseRow | None]:
-    times = {time: convert_to_datetime(time) for time in {entry.time for entry in log.entries}}
+    convert_time = functools.cache(convert_to_datetime)
     return [
         ReleaseRow(
             generation,
@@ -162,11 +172,11 @@ def _create_rows(log: SiteCopy, generation: int) -> list[ReleaseRow | None]:
             entry.payload_sha256,
             size,
             entry.rho,
-            times[entry.time],
+            convert_time(entry.time),
         )
         if isinstance(entry, ReleaseEntry)
         else None
-        for index, (entry, size) in enumerate(zip(log.entries, log.payload_sizes, strict=True))
+        for index, entry, size in log.entries.read_entries(0, log.size)
     ]
 
 

@@ -27,7 +27,7 @@ def list_policy_changes(history: SiteHistory) -> list[PolicyChange]:
     changes = []
     for generation, log in history.copies.items():
         for index, state in log.snapshots.items():
-            entry, chain = log.entries[index], state.chain
+            entry, chain = log.control_entries[index], state.chain
             if isinstance(entry, CommandEntry):
                 action = entry.parse_command().action
                 change_type, signer = str(action.__struct_config__.tag), chain.roster.owner_key

@@ -39,7 +39,7 @@ def describe_release(
 ) -> ReleaseDetail:
     row = next((row for row in report.releases if (row.generation, row.index) == (generation, index)), None)
     log = records.site.copies.get(generation)
-    if row is None or log is None or not isinstance(entry := log.entries[index], ReleaseEntry):
+    if row is None or log is None or not isinstance(entry := log.entries.read_entry(index), ReleaseEntry):
         size = records.site.get_size(generation)
         raise NotFoundError(
             f"index {index} is not a release in the {size} entries of generation {generation}"
@@ -57,7 +57,6 @@ def describe_release(
     plan = decode_plan(state.plan or b"")
     query = plan.get_query(entry.query)
     hashes = build_inclusion_proof(index, log.size, log.read_subtree)
-    receipts = records.receipts.list_receipts(generation)
     return ReleaseDetail(
         release=row,
         entry=leaf.entry.decode(),
@@ -70,7 +69,7 @@ def describe_release(
         definition=query,
         proof=TlogProof(index, hashes, log.checkpoint, leaf.entry).encode().decode(),
         policy=log.state.chain.roster.format_policy(),
-        receipt=next((receipt.note for receipt in receipts if receipt.size > index), None),
+        receipt=next((receipt.note for receipt in records.receipts.read_receipts(generation, index)), None),
         inherited_by=report.versions[row.model_version - 1].inherited_by if row.model_version else [],
         possibly_inherited_by=[
             version.version

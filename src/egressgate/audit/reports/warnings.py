@@ -26,11 +26,14 @@ def assess_conditions(records: VerifiedRecords) -> Assessment:
 
 
 def _find_overdue_releases(log: SiteCopy, delivered_size: int) -> Finding | None:
-    times = [entry.time for entry in log.entries[delivered_size:] if isinstance(entry, ReleaseEntry)]
-    if not times or log.read_witness_time() - times[0] < DELIVERY_TIMEOUT_SECONDS:
+    entries = (entry for _, entry, _ in log.entries.read_entries(delivered_size, log.size))
+    oldest = next((entry for entry in entries if isinstance(entry, ReleaseEntry)), None)
+    if oldest is None or log.read_witness_time() - oldest.time < DELIVERY_TIMEOUT_SECONDS:
         return None
-    oldest_time = format_time(convert_to_datetime(times[0]))
-    detail = f"no receipt covers {format_count(len(times), 'release')}, logged from {oldest_time} UTC on"
+    releases = format_count(log.count_releases(delivered_size, log.size), "release")
+    detail = (
+        f"no receipt covers {releases}, logged from {format_time(convert_to_datetime(oldest.time))} UTC on"
+    )
     return Finding("undelivered", detail)
 
 

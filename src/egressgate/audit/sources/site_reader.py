@@ -14,7 +14,7 @@ from egressgate.audit.reports.report import convert_to_datetime
 from egressgate.audit.sources.log_reader import LogReader
 from egressgate.audit.sources.peers import Peers, await_reply, record_failure
 from egressgate.audit.store import AuditStore
-from egressgate.errors import EgressGateError, InputError, NotFoundError, UnavailableError, VerificationError
+from egressgate.errors import EgressGateError, InputError, NotFoundError, UnavailableError
 from egressgate.ledger.chain import RosterChain, verify_chain
 from egressgate.ledger.log_state import Leaf
 from egressgate.transport.rpc import GroupClient
@@ -23,22 +23,24 @@ from egressgate.transport.rpc import GroupClient
 class SiteReader(LogReader[SiteCopy, gate.HeadReply]):
     role = "gate"
 
-    def __init__(self, history: SiteHistory, store: AuditStore, peers: Peers, urls: Sequence[str]) -> None:
+    def __init__(
+        self,
+        history: SiteHistory,
+        receipts: ReceiptIndex,
+        store: AuditStore,
+        peers: Peers,
+        urls: Sequence[str],
+    ) -> None:
         super().__init__(history, store, peers)
-        self.receipts = ReceiptIndex(history)
+        self.receipts = receipts
         self._client = GroupClient(peers.gate_http, urls)
         self._receipt_cursors: dict[int, int] = {}  # By generation: the last size read from the gate.
 
     def load_stored(self) -> None:
-        # Receipts are read first: the log that another process stored before them is then complete.
-        records = self._store.list_records("receipt")
         self.follower.load_stored()
-        try:
-            for generation, _, note in records:
-                if (receipt := self.receipts.verify_receipt(generation, note.decode())) is not None:
-                    self.receipts.add_receipt(generation, receipt)
-        except (VerificationError, UnicodeDecodeError) as error:
-            raise self._store.create_corruption_error(error) from error
+        for generation, log in self.history.copies.items():
+            for receipt in self.receipts.read_stored(self._store, generation, -1, log.size):
+                self.receipts.add_receipt(generation, receipt)
 
     async def read_committed_chain(self, timeout_seconds: float) -> RosterChain:
         """Return the roster chain with any change that is committed but not yet witnessed."""
@@ -146,7 +148,7 @@ class SiteReader(LogReader[SiteCopy, gate.HeadReply]):
         """Verify and store each receipt that the copy covers. Return the largest of their sizes."""
         receipts = [receipt for note in notes if (receipt := self.receipts.verify_receipt(generation, note))]
         new_receipts = [
-            receipt for receipt in receipts if not self.receipts.has_note(generation, receipt.note)
+            receipt for receipt in receipts if not self.receipts.is_cached(generation, receipt.size)
         ]
         records = [(generation, receipt.size, receipt.note.encode()) for receipt in new_receipts]
         self._store.add_records("receipt", records)
