@@ -22,8 +22,8 @@ from egressgate.cli.common import (
 )
 from egressgate.cli.plan_vendor import publish_proposal, simulate_plan
 from egressgate.errors import InputError
+from egressgate.ledger import plan_text
 from egressgate.ledger.commands import SetBudget
-from egressgate.owner import plan_text
 from egressgate.owner.client import Owner
 from egressgate.owner.plan_file import read_plan_file
 from egressgate.owner.policy import DEFAULT_BUDGET, Policy, build_budget, count_period_days

@@ -24,8 +24,8 @@ from egressgate.cli.common import (
     print_result,
 )
 from egressgate.errors import InputError
+from egressgate.ledger.plan_text import compute_budget_shares, list_plan_warnings
 from egressgate.owner.plan_file import read_plan_file
-from egressgate.owner.plan_text import compute_budget_shares, list_plan_warnings
 from egressgate.owner.policy import build_budget, count_period_days
 from egressgate.owner.token_key import load_message_signer
 from egressgate.privacy.plan import DEFAULT_MAX_QUERY_COUNT

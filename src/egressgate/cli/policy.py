@@ -31,9 +31,11 @@ from egressgate.cli.common import (
 )
 from egressgate.cli.policy_text import format_effect, format_policy, format_stop_reply
 from egressgate.errors import ConflictError, InputError
+from egressgate.ledger import plan_text
 from egressgate.ledger.commands import Withdraw
 from egressgate.ledger.site_ledger import LOG_FORMAT
-from egressgate.owner import plan_text, signer
+from egressgate.ledger.weakening import list_weakenings
+from egressgate.owner import signer
 from egressgate.owner.client import Owner
 from egressgate.owner.plan_file import read_plan_file
 from egressgate.owner.policy import (
@@ -45,7 +47,6 @@ from egressgate.owner.policy import (
     count_period_days,
 )
 from egressgate.owner.token_key import TokenConfig, link_token_key, load_message_signer
-from egressgate.owner.weakening import list_weakenings
 from egressgate.privacy.plan import DEFAULT_MAX_QUERY_COUNT
 from egressgate.provision.formats import audit_earlier_rho, create_shard_verifier
 from egressgate.provision.withdrawal import audit_withdrawal

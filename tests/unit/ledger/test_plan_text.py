@@ -6,7 +6,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from egressgate.owner.plan_text import explain_plan, format_explanation, list_plan_changes
+from egressgate.ledger.plan_text import explain_plan, format_explanation, list_plan_changes
 from egressgate.owner.policy import DEFAULT_BUDGET, build_budget
 from egressgate.privacy.accounting import compute_rho_cap
 from egressgate.privacy.plan import Plan, Query, encode_plan

@@ -1,18 +1,32 @@
-"""The changes of a policy that weaken it, and so need the owner's confirmation."""
+"""The changes of a policy that weaken it, which an owner must confirm and an auditor flags."""
 
 from decimal import Decimal
+from typing import Protocol
 
 from egressgate.ledger.commands import SetBudget, SetLifetimeCap
-from egressgate.owner.plan_text import YEARLY_PERIOD_COUNTS, explain_plan
-from egressgate.owner.policy import Policy, count_period_days
+from egressgate.ledger.period import SECONDS_PER_DAY, compute_period_bounds
+from egressgate.ledger.plan_text import YEARLY_PERIOD_COUNTS, explain_plan
 from egressgate.privacy.accounting import compute_epsilon, compute_rho_cap
 from egressgate.privacy.plan import Plan
 
 MAX_UNCONFIRMED_BYTE_RATIO = 2
 
 
+class Limits(Protocol):
+    """The part of a policy that bounds what leaves."""
+
+    @property
+    def budget(self) -> SetBudget | None: ...
+
+    @property
+    def plan(self) -> Plan | None: ...
+
+    @property
+    def lifetime_cap(self) -> SetLifetimeCap | None: ...
+
+
 def list_weakenings(
-    policy: Policy,
+    policy: Limits,
     time_seconds: float,
     *,
     budget: SetBudget | None = None,
@@ -53,7 +67,8 @@ def _compute_yearly_rho(budget: SetBudget) -> int:
 
 def _compute_yearly_bytes(plan: Plan, budget: SetBudget, time_seconds: float) -> dict[str, int]:
     """Return both limits, because a plan can grow far under a byte cap that is set and generous."""
-    explanation = explain_plan(plan, budget, count_period_days(budget, time_seconds))
+    start, end = compute_period_bounds(int(time_seconds), budget.period_length)
+    explanation = explain_plan(plan, budget, (end - start) // SECONDS_PER_DAY)
     return {
         "The byte cap rises": explanation.yearly_period_count * explanation.payload_cap_bytes,
         "The planned runs grow": explanation.yearly_period_count * explanation.signal_size_bytes,
