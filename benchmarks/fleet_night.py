@@ -171,13 +171,13 @@ def summarize_night(
 
 
 def choose_victims(nodes: Sequence[NodeStatus], generator: random.Random) -> dict[NodeStatus, signal.Signals]:
-    """Choose 10% of gate leaders, a shard leader and a witness to kill, and 5% of leaders to pause."""
+    """Choose 10% of gate leaders, a shard replica and a witness to kill, and 5% of leaders to pause."""
     leaders = [node for node in nodes if node.role == "gate" and node.is_leader]
     generator.shuffle(leaders)
     killed_count, paused_count = round(len(leaders) * 0.10), round(len(leaders) * 0.05)
-    shard_leader = generator.choice([node for node in nodes if node.role == "aggregator" and node.is_leader])
+    shard_replica = generator.choice([node for node in nodes if node.role == "aggregator"])
     witness = generator.choice([node for node in nodes if node.role == "witness"])
-    victims = dict.fromkeys([shard_leader, witness, *leaders[:killed_count]], signal.SIGKILL)
+    victims = dict.fromkeys([shard_replica, witness, *leaders[:killed_count]], signal.SIGKILL)
     return victims | dict.fromkeys(leaders[killed_count : killed_count + paused_count], signal.SIGSTOP)
 
 

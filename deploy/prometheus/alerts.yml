@@ -45,7 +45,7 @@ groups:
         annotations:
           summary: "The auditor has no current view of the log."
       - alert: EgressgateStorageDamage
-        expr: increase(egressgate_raft_damage_detections_total[1h]) > 0 or egressgate_witness_damaged_records > 0
+        expr: increase(egressgate_raft_damage_detections_total[1h]) > 0 or egressgate_witness_damaged_records > 0 or delta(egressgate_shard_damaged_records[1h]) > 0
         labels: {severity: warning}
         annotations:
           summary: "Stored data failed its checksum. Check the disk."
@@ -63,8 +63,14 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The group has no leader, so it accepts nothing."
+      - alert: EgressgateShardNoQuorum
+        expr: max by (job, group) (egressgate_ready and on (job, instance) egressgate_shard_is_verified) == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "No replica of the shard reaches a verified majority, so it accepts nothing."
       - alert: EgressgateReplicaUnverified
-        expr: egressgate_raft_is_verified == 0
+        expr: egressgate_raft_is_verified == 0 or egressgate_shard_is_verified == 0
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -11,6 +11,19 @@ tests:
       - expr: count by (alertname, group) (ALERTS{alertstate="firing"})
         eval_time: 5m
         exp_samples: [{labels: '{alertname="EgressgateNoLeader",group="b"}', value: 1}]
+  - name: a shard alerts when no replica is ready, and not when one is cut off
+    interval: 1m
+    input_series:
+      - {series: 'egressgate_ready{group="a",instance="0"}', values: "1x10"}
+      - {series: 'egressgate_ready{group="a",instance="1"}', values: "0x10"}
+      - {series: 'egressgate_ready{group="b",instance="2"}', values: "0x10"}
+      - {series: 'egressgate_shard_is_verified{group="a",instance="0"}', values: "1x10"}
+      - {series: 'egressgate_shard_is_verified{group="a",instance="1"}', values: "1x10"}
+      - {series: 'egressgate_shard_is_verified{group="b",instance="2"}', values: "1x10"}
+    promql_expr_test:
+      - expr: count by (alertname, group) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples: [{labels: '{alertname="EgressgateShardNoQuorum",group="b"}', value: 1}]
   - name: a stalled witness quorum alerts, and a growing log that is always slightly ahead does not
     interval: 1m
     input_series:

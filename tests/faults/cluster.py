@@ -70,7 +70,14 @@ class FaultyCluster(RunningCluster):
         wait_until(lambda: not self.is_running(name))
 
     def get_leader(self, group: str) -> str:
-        return self.wait_for_leader(group).name
+        """A shard has no leader, so return the running member that has answered the most deliveries."""
+        if not group.startswith("shard"):
+            return self.wait_for_leader(group).name
+        return max(self.list_members(group), key=self._count_deliveries)
+
+    def _count_deliveries(self, name: str) -> float:
+        count = self.get_metric(name, "shard_deliveries_total")
+        return -1 if count is None else count
 
     def list_followers(self, group: str) -> list[str]:
         leader = self.get_leader(group)

@@ -34,7 +34,7 @@ TARGETS: dict[str, Callable[[Scenario], str]] = {
     "gate-leader": lambda scenario: scenario.cluster.get_leader(GATE),
     "gate-follower": lambda scenario: scenario.cluster.list_followers(GATE)[0],
     "witness": lambda scenario: WITNESSES[0],
-    "shard-leader": lambda scenario: scenario.cluster.get_leader(SHARD),
+    "shard-replica": lambda scenario: scenario.cluster.get_leader(SHARD),
     "model-log-leader": lambda scenario: scenario.cluster.get_leader(MODEL_LOG),
 }
 

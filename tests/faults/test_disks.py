@@ -45,7 +45,7 @@ def test_leader_stops_after_a_failed_sync_or_write(scenario: Scenario, group: st
     cluster.restore_service()
 
     # With a file size limit, the kernel refuses the writes of SQLite too.
-    leader_status = cluster.wait_for_leader(group)
+    leader_status = cluster.get_node(cluster.get_leader(group))
     resource.prlimit(leader_status.pid, resource.RLIMIT_FSIZE, (8192, 8192))
     scenario.require_progress()
     cluster.wait_for_exit(leader_status.name)
@@ -97,14 +97,18 @@ def test_flipped_bit_in_the_log_is_repaired_from_peers(
     digest = scenario.release(batch).releases[0].payload_sha256.encode()
     scenario.require_progress()
     leader = cluster.get_leader(group)
-    log_file = cluster.get_data_directory(leader) / "raft.log"
+    log_file = cluster.get_data_directory(leader) / ("raft.log" if group == GATE else "mirrors.log")
     if not is_running:
         cluster.kill_nodes(leader)
     cluster.flip_bits(leader, log_file.name, digest)
     cluster.start_nodes([leader])
     scenario.release(batch, input_index=1)
-    wait_until(lambda: cluster.get_metric(leader, "raft_repaired_entries_total"))
-    assert digest in log_file.read_bytes()
+    wait_until(
+        lambda: cluster.get_metric(
+            leader, "raft_repaired_entries_total" if group == GATE else "shard_damaged_records"
+        )
+    )
+    wait_until(lambda: digest in log_file.read_bytes())
     scenario.verify_history()
 
 
@@ -141,7 +145,7 @@ def test_flipped_bits_in_each_derived_table_of_every_replica_give_no_wrong_answe
     members = cluster.list_members(group)
     database_files = [cluster.get_data_directory(name) / "derived.sqlite" for name in members]
     wait_until(lambda: len(list_filled_tables(database_files[0])) > 2)
-    rebuild_count = 0
+    rebuild_count, rebuild_metric = 0, "shard_rebuilds_total" if group == SHARD else "raft_rebuilds_total"
     for table in list_filled_tables(database_files[0]):
         wait_until(lambda table=table: all(table in list_filled_tables(file) for file in database_files))
         cluster.kill_nodes(*members)
@@ -150,7 +154,7 @@ def test_flipped_bits_in_each_derived_table_of_every_replica_give_no_wrong_answe
         cluster.start_nodes(members)
         scenario.release(batch, input_index=1)
         scenario.require_progress()
-        rebuild_count += sum(cluster.get_metric(name, "raft_rebuilds_total") for name in members)
+        rebuild_count += sum(cluster.get_metric(name, rebuild_metric) for name in members)
     assert rebuild_count > 0
     scenario.verify_history()
 
@@ -190,6 +194,7 @@ def test_old_or_empty_disk_cannot_form_a_quorum_with_a_lagging_member(
     else:
         scenario.release(status="pending" if group == GATE else "logged")
     assert not any(node.is_leader for node in cluster.get_status() if node.group == group)
+    assert not cluster.get_metric(restored, "ready")
     scenario.verify_history()
 
 

@@ -47,7 +47,7 @@ def test_outcome_file_reaches_a_verified_model_version(directory, tmp_path):
     nodes = read_status(cluster).values()
     roles = [node["role"] for node in nodes]
     assert [roles.count(role) for role in ("gate", "witness", "aggregator", "model-log")] == [10, 4, 6, 3]
-    assert sum(node["is_leader"] for node in nodes) == 5
+    assert sum(node["is_leader"] for node in nodes) == 3
     assert len({node["pid"] for node in nodes}) == len(nodes)
 
     for site in ("site-0000", "site-0001"):

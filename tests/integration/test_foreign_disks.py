@@ -84,7 +84,7 @@ def test_damaged_identity_file_is_written_again(fleet: RunningCluster) -> None:
 
 def test_log_without_records_or_identity_cannot_win_an_election(fleet: RunningCluster) -> None:
     """A released shard that never had a delivery leaves such a log, possibly with a high term."""
-    names = fleet.list_members("shard-0")
+    names = fleet.list_members("site-0000-gate")
     fleet.kill_nodes(*names)
     fleet.erase_disks(names[0])
     directory = get_data_directory(fleet, names[0])

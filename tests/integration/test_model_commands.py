@@ -58,7 +58,7 @@ def plan_file(tmp_path):
 
 
 def test_merge_is_listed_recomputed_audited_and_pulled(cluster, tmp_path):
-    cluster.kill_nodes(cluster.wait_for_leader("model-log").name, cluster.wait_for_leader("shard-0").name)
+    cluster.kill_nodes(cluster.wait_for_leader("model-log").name, "shard-0-0")
     merged = cluster.run_as("operator", "model", "merge", "--label", "week-1")
     assert (merged["version"], merged["label"], merged["release_count"]) == (1, "week-1", 6)
     assert cluster.run_as("operator", "model", "merge", "--label", "week-1") == merged | {"duplicate": True}

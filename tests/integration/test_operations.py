@@ -76,7 +76,7 @@ def read_log_messages(cluster, name):
     return [json.loads(line) for line in lines]
 
 
-@pytest.mark.parametrize("group", [GATE, "shard-0"])
+@pytest.mark.parametrize("group", [GATE, "model-log"])
 def test_stopping_leader_hands_over_before_it_closes_its_links(create_cluster, group):
     cluster = create_cluster(plan=LOAD_PLAN)
     names = cluster.list_members(group)

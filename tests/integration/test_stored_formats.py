@@ -73,7 +73,8 @@ def test_stored_cluster_keeps_its_history_and_continues(stored_cluster):
     cluster.start_nodes(cluster.list_members(f"{SITE}-gate"))
     cluster.wait_until_ready()
     for node in cluster.nodes:
-        damage_metric = "witness_damaged_records" if node.group is None else "raft_damage_detections_total"
+        damage_metrics = {"witness": "witness_damaged_records", "aggregator": "shard_damaged_records"}
+        damage_metric = damage_metrics.get(node.role, "raft_damage_detections_total")
         assert cluster.read_metrics(node.name)[damage_metric] == 0
 
     assert select_keys(cluster.run_as("auditor", "audit"), fields) == fields

@@ -20,6 +20,8 @@ from tests.simulation.raft import mutations as raft_mutations
 from tests.simulation.raft.core_schedule import run_core_seed
 from tests.simulation.raft.node_schedule import run_node_seed
 from tests.simulation.runtime.host import enable_tracing
+from tests.simulation.shard import mutations as shard_mutations
+from tests.simulation.shard.schedule import run_shard_seed
 from tests.simulation.system import mirror_mutations
 from tests.simulation.system import mutations as system_mutations
 from tests.simulation.system.restore_schedule import run_restore_seed
@@ -28,10 +30,16 @@ from tests.simulation.system.schedule import run_system_seed
 SIMULATORS = {
     "system": run_system_seed,
     "restore": run_restore_seed,
+    "shard": run_shard_seed,
     "node": run_node_seed,
     "core": run_core_seed,
 }
-MUTATIONS = raft_mutations.MUTATIONS | system_mutations.MUTATIONS | mirror_mutations.MUTATIONS
+MUTATIONS = (
+    raft_mutations.MUTATIONS
+    | shard_mutations.MUTATIONS
+    | system_mutations.MUTATIONS
+    | mirror_mutations.MUTATIONS
+)
 
 
 def run_seed(simulator: str, mutation: str | None, seed: int) -> RunSummary:

@@ -19,6 +19,7 @@ class FaultDomain:
     get_raft_node: Callable[[Host], RaftNode] | None = None
     weight: float = 1.0
     has_checksummed_state: bool = True
+    has_recovered: Callable[[Host], bool] | None = None  # For a replica group without Raft.
     # Each host that lost data, with the applied index that it must pass to count as recovered.
     lost_hosts: dict[str, int] = field(default_factory=dict)
 
@@ -28,14 +29,24 @@ class FaultDomain:
 
     def reserve_data_loss(self, host: Host) -> bool:
         for other in self.hosts:
-            if other.name in self.lost_hosts and self.get_raft_node and other.is_running:
-                node = self.get_raft_node(other)
-                if node.is_verified and node.applied_index > self.lost_hosts[other.name]:
-                    del self.lost_hosts[other.name]
+            if other.name in self.lost_hosts and other.is_running and self._is_whole(other):
+                del self.lost_hosts[other.name]
         if host.name not in self.lost_hosts and len(self.lost_hosts) >= self.max_lost_count:
             return False
-        self.lost_hosts[host.name] = self.get_raft_node(host).applied_index if self.get_raft_node else 0
+        if self.get_raft_node is not None:
+            self.lost_hosts[host.name] = self.get_raft_node(host).applied_index
+        self.lost_hosts.setdefault(host.name, 0)
         return True
+
+    def _is_whole(self, host: Host) -> bool:
+        if self.get_raft_node is None:
+            return (
+                self.lost_hosts[host.name] == 0
+                and self.has_recovered is not None
+                and self.has_recovered(host)
+            )
+        node = self.get_raft_node(host)
+        return node.is_verified and node.applied_index > self.lost_hosts[host.name]
 
 
 class Nemesis:
@@ -78,6 +89,10 @@ class Nemesis:
         self._world.trace_event(f"fault {fault.__name__} on {host.name}")
         self.fault_count += 1
         fault(domain, host)
+
+    def cut_all_power(self) -> None:
+        for domain in self._domains:
+            self._cut_power_in_domain(domain, domain.hosts[0])
 
     def heal_faults(self) -> None:
         self._world.trace_event("healing all faults")
@@ -159,7 +174,7 @@ class Nemesis:
             host.drive.flip_bit(name, self._random.randrange(8 * len(host.drive.files[name].content)))
 
     def _restore_derived_state(self, domain: FaultDomain, host: Host) -> None:
-        if domain.get_raft_node is not None:
+        if domain.get_raft_node or domain.has_recovered:
             self._kill_process(domain, host)
             host.drive.databases = dict(self._random.choice(self._backups[host.name]).databases)
 

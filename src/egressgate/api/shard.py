@@ -71,9 +71,9 @@ class LogFormat(Message, frozen=True, kw_only=True):
 
 # Any key. Each member answers for itself; one of version 0.1.0 answers 404.
 READ_LOG_FORMAT = Endpoint("/v1/log-format", Empty, LogFormat)
-# Replica keys only. Leader only.
+# Replica keys only.
 DELIVER = Endpoint("/v1/deliver", Delivery, MirrorHead, MAX_BATCH_BYTES + MAX_ROSTER_CHAIN_BYTES)
-# Replica and auditor keys. Leader only, and linearizable. A replica whose chain lacks a successor log that
+# Replica and auditor keys. Linearizable. A replica whose chain lacks a successor log that
 # the shard holds gets ConflictError instead of the head of a generation that has ended.
 READ_MIRROR_HEAD = Endpoint("/v1/mirror-head", MirrorRequest, MirrorHead, MAX_ROSTER_CHAIN_BYTES)
 READ_MIRROR = Endpoint("/v1/mirror", MirrorReadRequest, MirrorPage, MAX_ROSTER_CHAIN_BYTES)

@@ -1,7 +1,7 @@
 """The endpoints inside the vendor. They need a client certificate with the role operator.
 
-Except for `READ_VERSION` and `READ_FEATURES`, only the leader answers, and its reply reflects every earlier
-acknowledgement.
+Except for `READ_VERSION` and `READ_FEATURES`, a reply reflects every earlier acknowledgement. Any replica of
+a shard answers, and the leader of the model log.
 """
 
 import datetime

@@ -121,7 +121,11 @@ class Cluster:
         self._wait_for_nodes(self.nodes, self._find_ready_nodes, "ready", deadline)
         # A group with members on other machines may have its leader there.
         remote_groups = {node.group for node in set(self.topology.nodes).difference(self.nodes)}
-        members = [node for node in self.nodes if node.group is not None and node.group not in remote_groups]
+        members = [
+            node
+            for node in self.nodes
+            if node.role in ("gate", "model-log") and node.group not in remote_groups
+        ]
         self._wait_for_nodes(members, probe.find_members_with_leader, "in a group with a leader", deadline)
 
     def _find_settled_nodes(self, nodes: Sequence[Node]) -> set[str]:

@@ -92,6 +92,9 @@ class LocalDisk:
         os.fsync(self._directory_descriptor)
         return LocalFile(descriptor, self._pool)
 
+    def has_file(self, name: str) -> bool:
+        return self._get_path(name).exists()
+
     def replace_file(self, source_name: str, target_name: str) -> None:
         self._get_path(source_name).replace(self._get_path(target_name))
         os.fsync(self._directory_descriptor)

@@ -236,6 +236,8 @@ class RaftDriver:
             self.storage.raise_exposed_index(entries[-1].position.log_index)
             try:
                 self._requests.resolve_proposals(derived.apply_entries(entries))
+                if derived.is_save_due:
+                    derived.save_state()
             except CORRUPTION_ERRORS as error:
                 self._discard_derived_state(error)
                 self._open_derived_state()

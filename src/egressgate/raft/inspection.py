@@ -9,9 +9,9 @@ from egressgate.storage.entries import HEADER_SIZE_BYTES, EntryKind, decode_entr
 from egressgate.storage.group_identity import IDENTITY_FILE_NAME
 
 
-def iterate_stored_records(directory: Path) -> Iterator[bytes]:
+def iterate_stored_records(directory: Path, file_name: str = ENTRY_FILE_NAME) -> Iterator[bytes]:
     """Yield each intact application record, committed or not, up to the first unreadable entry header."""
-    return filter(None, _scan_log(directory))
+    return filter(None, _scan_log(directory / file_name))
 
 
 def discard_anonymous_log(directory: Path) -> None:
@@ -19,16 +19,18 @@ def discard_anonymous_log(directory: Path) -> None:
 
     It holds no data, and nothing shows whose it is. If it is another group's, its term could win an election.
     """
-    if not (directory / IDENTITY_FILE_NAME).exists() and not any(True for _ in _scan_log(directory)):
+    if not (directory / IDENTITY_FILE_NAME).exists() and not any(
+        True for _ in _scan_log(directory / ENTRY_FILE_NAME)
+    ):
         for name in (INDEX_FILE_NAME, ENTRY_FILE_NAME):
             (directory / name).unlink(missing_ok=True)
 
 
-def _scan_log(directory: Path) -> Iterator[bytes | None]:
+def _scan_log(path: Path) -> Iterator[bytes | None]:
     """Yield each application record, and None for each damaged entry."""
-    if not (directory / ENTRY_FILE_NAME).exists():
+    if not path.exists():
         return
-    with (directory / ENTRY_FILE_NAME).open("rb") as file:
+    with path.open("rb") as file:
         while header := file.read(HEADER_SIZE_BYTES):
             try:
                 encoded = header + file.read(parse_encoded_size_bytes(header) - HEADER_SIZE_BYTES)

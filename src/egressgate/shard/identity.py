@@ -1,10 +1,12 @@
 """The group identity of a shard: its name and its vendor's key."""
 
 import functools
+import itertools
 from pathlib import Path
 
 from egressgate.errors import UpgradeNeededError
-from egressgate.raft.inspection import discard_anonymous_log, iterate_stored_records
+from egressgate.raft.inspection import iterate_stored_records
+from egressgate.shard.record_log import ENTRY_FILE_NAME
 from egressgate.shard.records import AppendLeaves, decode_record
 from egressgate.signedlog.identity import parse_genesis_enrolment
 from egressgate.storage.group_identity import GroupBinding, GroupIdentity
@@ -22,7 +24,9 @@ def _build_identity(shard: str, vendor_key: str) -> GroupIdentity:
 def _find_foreign_shard(identity: GroupIdentity, directory: Path) -> str | None:
     """The content is foreign if it mirrors sites, and none of them was enrolled on this shard."""
     owner = None
-    for data in iterate_stored_records(directory):
+    for data in itertools.chain(
+        iterate_stored_records(directory, ENTRY_FILE_NAME), iterate_stored_records(directory)
+    ):
         try:
             record = decode_record(data)
         except UpgradeNeededError:
@@ -33,5 +37,4 @@ def _find_foreign_shard(identity: GroupIdentity, directory: Path) -> str | None:
                 owner = _build_identity(enrolment.mirror.shard, enrolment.vendor_key)
             if owner == identity:
                 return None
-    discard_anonymous_log(directory)
     return None if owner is None else str(owner)

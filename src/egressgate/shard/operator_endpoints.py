@@ -1,21 +1,21 @@
 """The endpoints that a shard offers to the vendor's operator."""
 
+import asyncio
 import datetime
 
 from egressgate.api import vendor
 from egressgate.api.log import PAGE_SIZE_BYTES, Empty
-from egressgate.errors import ConflictError, NotFoundError, VerificationError
+from egressgate.errors import ConflictError, UnavailableError, VerificationError
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.commands import PlanProposal
 from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.ledger.statement import parse_statement
 from egressgate.privacy.plan import decode_plan
+from egressgate.shard.quorum import DivergedError
 from egressgate.shard.records import StoreProposal
 from egressgate.shard.replica import ShardReplica
-from egressgate.shard.store import MirrorState
-from egressgate.tlog.checkpoint import parse_checkpoint
-from egressgate.tlog.note import parse_note
+from egressgate.shard.snapshot import MAX_PROPOSAL_SEQUENCE, PROPOSAL_KEY, Snapshot
 from egressgate.transport.interfaces import Request
 from egressgate.transport.rpc import Router
 
@@ -44,45 +44,67 @@ class OperatorEndpoints:
         return vendor.Features(names=(vendor.MODEL_MIRROR_FEATURE,))
 
     async def _read_logs(self, request: vendor.SitesRequest, _: Request) -> vendor.MirroredLogs:
-        await self._replica.confirm_leadership()
         logs = [
             vendor.MirroredLog(
                 origin=origin, roster_notes=mirror.ledger.roster_notes, checkpoint=mirror.checkpoint
             )
-            for origin in request.origins
-            for mirror in self._store.list_mirrors(origin).values()
+            for origin, snapshot in (await self._confirm_sites(request.origins)).items()
+            for mirror in snapshot.list_site_mirrors()
         ]
         return vendor.MirroredLogs(logs=logs)
 
     async def _read_ranges(self, request: vendor.RangesRequest, _: Request) -> vendor.RangesPage:
-        await self._replica.confirm_leadership()
+        snapshots = await self._confirm_sites([item.origin for item in request.ranges])
+        mirrors = {
+            (origin, mirror.ledger.chain.roster.generation): mirror
+            for origin, snapshot in snapshots.items()
+            for mirror in snapshot.list_site_mirrors()
+        }
         page: list[list[Leaf]] = []
         free_bytes = PAGE_SIZE_BYTES
         for item in request.ranges:
-            mirror = self._store.list_mirrors(item.origin).get(item.generation)
+            mirror = mirrors.get((item.origin, item.generation))
             if mirror is None or not item.start < item.end <= mirror.ledger.size:
                 page.append([])
                 continue
-            leaves, size_bytes = self._store.read_leaves(mirror, item.start, item.end, free_bytes)
+            leaves, size_bytes = self._store.segments.read_leaves(mirror, item.start, item.end, free_bytes)
             page.append(leaves)
             if (free_bytes := free_bytes - size_bytes) <= 0:
                 break
         return vendor.RangesPage(leaves=page)
 
     async def _read_plan(self, request: vendor.PlanRequest, _: Request) -> vendor.StoredPlan:
-        await self._replica.confirm_leadership()
+        """A digest names the plan, so any copy is right. No replica knows that a majority lacks it."""
+        self._replica.log.require_loaded()
         if (plan := self._store.find_plan(request.plan_sha256)) is None:
-            raise NotFoundError(f"no mirror of this shard holds the plan {request.plan_sha256}")
+            raise UnavailableError(f"no mirror of this replica holds the plan {request.plan_sha256}")
         return vendor.StoredPlan(plan=plan)
 
     async def _read_status(self, request: vendor.StatusRequest, _: Request) -> vendor.StatusReply:
-        await self._replica.confirm_leadership()
+        snapshots = await self._confirm_sites(request.origins)
         return vendor.StatusReply(
-            sites=[self._build_status(origin, request.window) for origin in request.origins]
+            sites=[
+                self._build_status(snapshots.get(origin) or self._store.get_snapshot(origin), request.window)
+                for origin in request.origins
+            ]
         )
 
-    def _build_status(self, origin: str, window: datetime.date) -> vendor.SiteStatus:
-        if not (mirrors := list(self._store.list_mirrors(origin).values())):
+    async def _confirm_sites(self, origins: list[str]) -> dict[str, Snapshot]:
+        """Return the majority's state of each site. One whose replicas have diverged is left out."""
+        rebuild_count = self._replica.log.derived.rebuild_count
+        confirmations = map(self._replica.confirm_state, dict.fromkeys(origins))
+        snapshots = {}
+        for result in await asyncio.gather(*confirmations, return_exceptions=True):
+            if isinstance(result, Snapshot):
+                snapshots[result.key] = result
+            elif not isinstance(result, DivergedError):
+                raise result
+        if not self._replica.log.is_loaded or self._replica.log.derived.rebuild_count != rebuild_count:
+            raise UnavailableError("this replica has rebuilt its state during the request")
+        return snapshots
+
+    def _build_status(self, snapshot: Snapshot, window: datetime.date) -> vendor.SiteStatus:
+        if not (mirrors := snapshot.list_site_mirrors()):
             return vendor.SiteStatus(state="not-joined")
         ledger = mirrors[-1].ledger
         delivered = {
@@ -106,16 +128,16 @@ class OperatorEndpoints:
             plan_sha256=compute_digest(ledger.plan) if ledger.plan else None,
             rho_remaining=ledger.period.rho_cap - ledger.period.rho_spent if ledger.period else None,
             last_delivery_time=max(mirror.receipt_time for mirror in mirrors),
-            conflicts=[conflict for mirror in mirrors for conflict in self._list_conflicts(mirror)],
+            conflicts=[conflict for mirror in mirrors for conflict in self._list_conflicts(mirror.origin)],
         )
 
-    def _list_conflicts(self, mirror: MirrorState[SiteLedger]) -> list[vendor.Conflict]:
-        """Return the refused checkpoints, except those that a later delivery showed to be of this tree."""
+    def _list_conflicts(self, origin: str) -> list[vendor.Conflict]:
+        """Use this replica's newest state, which has the evidence from the answers of its peers."""
+        if (mirror := self._store.find_mirror(origin)) is None:
+            return []
         return [
             vendor.Conflict(refused_checkpoint=note.decode(), mirror_checkpoint=mirror.checkpoint.decode())
-            for note in mirror.conflicts
-            for head in [parse_checkpoint(parse_note(note).text)]
-            if head.size > mirror.ledger.size or head.root != self._store.compute_root(mirror, head.size)
+            for note in self._store.segments.list_conflicts(mirror)
         ]
 
     async def _publish_proposal(self, request: vendor.ProposalRequest, _: Request) -> Empty:
@@ -124,10 +146,17 @@ class OperatorEndpoints:
         if proposal.plan_sha256 != compute_digest(request.plan):
             raise VerificationError("plan", "the plan is not the one that the proposal names")
         decode_plan(request.plan)
-        await self._replica.require_leadership()
-        await self._replica.commit_record(StoreProposal(proposal.time, request.proposal, request.plan))
-        if (stored := self._store.totals.proposal) is not None and stored.time > proposal.time:
-            raise ConflictError(f"the shard holds a proposal with the later time {stored.time}")
+        stored = (await self._replica.confirm_state(PROPOSAL_KEY)).proposal
+        if stored is None or (stored.time <= proposal.time and stored.proposal != request.proposal):
+            sequence = stored.sequence + 1 if stored and stored.time == proposal.time else 0
+            record = StoreProposal(
+                proposal.time, request.proposal, request.plan, min(sequence, MAX_PROPOSAL_SEQUENCE)
+            )
+            stored = (
+                await self._replica.confirm_state(PROPOSAL_KEY, self._replica.store_record(record))
+            ).proposal
+        if stored is not None and stored.proposal != request.proposal:
+            raise ConflictError(f"the shard holds a later proposal, with the time {stored.time}")
         return Empty()
 
 

@@ -1,13 +1,10 @@
-"""The Raft records of a shard, and the validation that turns a delivery into one."""
+"""The records in a shard replica's log. Replicas send each other the same encoding."""
 
 from collections.abc import Callable
-from dataclasses import dataclass
 from typing import ClassVar
 
 import msgspec
 
-from egressgate.errors import VerificationError
-from egressgate.ledger.entries import CommandEntry
 from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.shard.log_kinds import MirroredLedger, ModelLogCopy
@@ -15,13 +12,13 @@ from egressgate.storage.records import create_record_decoder
 
 
 class AppendLeaves(msgspec.Struct, frozen=True, array_like=True, tag="mirror/1"):
-    """Leaves up to a checkpoint, on condition that the mirror still has `start` leaves."""
+    """Leaves up to a checkpoint whose signatures a replica has verified. Known leaves are skipped."""
 
     ledger_type: ClassVar[type[MirroredLedger]] = SiteLedger
 
     origin: str  # Of this generation.
     start: int
-    time: int  # Of the receipt.
+    time: int  # Of the receipt: when the replica that took the delivery stored it.
     checkpoint: bytes
     leaves: list[Leaf]
 
@@ -31,7 +28,14 @@ class AppendModelLeaves(AppendLeaves, frozen=True, tag="model-mirror/1"):
 
 
 class StoreConflict(msgspec.Struct, frozen=True, array_like=True, tag="conflict/1"):
-    """A witnessed checkpoint that was refused because it did not match the mirror."""
+    """A witnessed checkpoint that did not match the mirror of some replica."""
+
+    origin: str
+    checkpoint: bytes
+
+
+class DropBranch(msgspec.Struct, frozen=True, array_like=True, tag="drop/1"):
+    """Empties a mirror that is still at `checkpoint`, which becomes evidence. It never leaves its replica."""
 
     origin: str
     checkpoint: bytes
@@ -41,29 +45,13 @@ class StoreProposal(msgspec.Struct, frozen=True, array_like=True, tag="proposal/
     time: int
     proposal: str
     plan: bytes
+    sequence: int = 0  # Orders proposals that have the same time.
 
 
-Record = AppendLeaves | AppendModelLeaves | StoreConflict | StoreProposal
+class SkipDamagedRecord(msgspec.Struct, frozen=True, array_like=True, tag="damaged/1"):
+    """Stands in for an unreadable record during a replay. It is never stored."""
+
+
+Record = AppendLeaves | AppendModelLeaves | StoreConflict | DropBranch | StoreProposal | SkipDamagedRecord
 decode_record: Callable[[bytes], Record] = create_record_decoder(Record)
-
-
-@dataclass(frozen=True, slots=True)
-class Replay:
-    """The result of applying a record's leaves."""
-
-    ledger: MirroredLedger
-    plans: dict[str, bytes]  # The plans that the leaves approve, by digest.
-
-
-def replay_leaves(ledger: MirroredLedger, record: AppendLeaves) -> Replay:
-    """Apply the record to a copy of `ledger`, checking every payload digest and ledger rule."""
-    if ledger.size != record.start:
-        raise VerificationError("append-position", "the mirror has changed since the record was built")
-    ledger = ledger.copy_state()
-    entries, _ = ledger.apply_leaves(record.leaves)
-    plans = {
-        entry.payload_sha256: leaf.payload
-        for entry, leaf in zip(entries, record.leaves, strict=True)
-        if type(entry) is CommandEntry and entry.payload_sha256 is not None
-    }
-    return Replay(ledger, plans)
+encode_record: Callable[[Record], bytes] = msgspec.msgpack.Encoder().encode

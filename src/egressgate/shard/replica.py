@@ -1,18 +1,31 @@
-"""The parts of a shard replica that its site-facing and operator-facing endpoints share."""
+"""One replica of a shard. The replicas have no leader, because each site has already ordered its own log."""
 
+import asyncio
+import logging
 from dataclasses import dataclass
 
-from egressgate.errors import CorruptStateError, UnavailableError
+from egressgate.errors import UnavailableError
 from egressgate.node.environment import Environment
-from egressgate.raft.node import RaftNode, RaftTiming
-from egressgate.raft.proposals import propose_record, schedule_rebuild
+from egressgate.node.waiting import ChangeSignal
+from egressgate.shard.exchange import Exchanger
+from egressgate.shard.migration import migrate_raft_storage
+from egressgate.shard.peer_messages import Changes, ChangesRequest, Done, Offer, PeerReply, PeerRequest
+from egressgate.shard.peers import Peer, PeerGroup
+from egressgate.shard.quorum import Quorum
+from egressgate.shard.record_log import RecordLog
 from egressgate.shard.records import Record
-from egressgate.shard.store import ShardStore
+from egressgate.shard.repair import MAX_CALL_TIMEOUT_SECONDS, REPAIR_INTERVAL_SECONDS, Repairer
+from egressgate.shard.snapshot import Snapshot
+from egressgate.shard.store import Replay, ShardStore
+from egressgate.shard.verification import Verification
 from egressgate.tlog.keys import SigningKey
 from egressgate.transport.interfaces import PeerNetwork
 
-# A night of 340 sites is 7 MiB. Its mirrors are saved after the burst, not while sites wait.
-SHARD_TIMING = RaftTiming(max_unsaved_size_bytes=16 << 20)
+CHANGES_PAGE_KEY_COUNT = 1024
+# A peer that has not listed its changes for this long counts as unreachable, for readiness only.
+PEER_SILENCE_SECONDS = 2 * (REPAIR_INTERVAL_SECONDS + MAX_CALL_TIMEOUT_SECONDS)
+
+logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True, slots=True)
@@ -24,38 +37,131 @@ class ShardSettings:
     shard: str
     key: SigningKey
     vendor_key: str
-    timing: RaftTiming = SHARD_TIMING
 
 
 class ShardReplica:
-    def __init__(self, settings: ShardSettings, environment: Environment, peers: PeerNetwork) -> None:
+    """To write: `record = replica.store_record(...)`, then `await replica.confirm_state(key, record)`.
+
+    To read: `await replica.confirm_state(key)`. `store` alone may be behind, or ahead of any majority.
+    """
+
+    def __init__(self, settings: ShardSettings, environment: Environment, network: PeerNetwork) -> None:
         self.settings = settings
-        self.store = ShardStore(lambda index: self.node.read_record(index), self._report_damage)
-        self.node: RaftNode = RaftNode(
-            settings.member_id, settings.member_count, environment, peers, self.store, settings.timing
+        self.store = ShardStore(
+            lambda index: self.log.read_record(index), lambda detail: self.log.schedule_rebuild(detail)
         )
+        self.log: RecordLog = RecordLog(environment.disk, environment.random, self.store, self._handle_loss)
         self.run_in_worker = environment.run_in_worker
         self._environment = environment
-        self._confirmed_term: int | None = None
+        self._group = PeerGroup(settings.member_id, settings.member_count, network, environment.random)
+        self._changes = ChangeSignal()
+        self._repairers: list[Repairer] = []
+        self.verification = self._create_verification(is_complete=False)
+        self._exchanger = Exchanger(self.store, self.log, lambda key: self.verification.is_verified(key))
+        self._quorum = Quorum(
+            self._group, self.store, self.log, self._exchanger, lambda: self.verification.incarnation
+        )
+
+    async def run(self) -> None:
+        await migrate_raft_storage(self._environment.disk)
+        self.verification = self._create_verification(is_complete=await self.log.open_log())
+        self._group.start_receiving(self._handle_request)
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self.log.run_tasks())
+            tasks.create_task(self._exchanger.send_answers_forever())
+            tasks.create_task(self._quorum.finish_rounds_forever())
+            while await self.log.changes.wait_until(lambda: self.log.is_loaded):
+                await self._run_incarnation(self.verification)
 
     def get_time_seconds(self) -> int:
         return max(0, int(self._environment.get_time_seconds()))
 
-    async def confirm_leadership(self) -> None:
-        """Return once `store` reflects everything that was committed before the call."""
-        term = self.node.term
-        await self.node.confirm_leadership()
-        if not self.node.is_verified:
+    def require_verified(self, key: str) -> None:
+        self.log.require_loaded()
+        if not self.verification.is_verified(key) and key not in self.verification.diverged_keys:
             raise UnavailableError("this replica is catching up and serves nothing yet")
-        self._confirmed_term = term
 
-    async def require_leadership(self) -> None:
-        """Like `confirm_leadership`, but once for each term. The caller's commit confirms its reply."""
-        if not (self.node.is_leader and self.node.is_verified and self.node.term == self._confirmed_term):
-            await self.confirm_leadership()
+    def store_record(self, record: Record, replay: Replay | None = None) -> bytes | None:
+        """Append `record` to this replica alone. Return its encoding, or None if it would change nothing."""
+        return self._exchanger.store_record(record, replay=replay)
 
-    async def commit_record(self, record: Record) -> None:
-        await propose_record(self.node, record)
+    async def confirm_state(self, key: str, new_record: bytes | None = None) -> Snapshot:
+        """Return a state of `key` that a majority has synced, and that includes every earlier such state."""
+        self.require_verified(key)
+        return await self._quorum.confirm_state(key, new_record)
 
-    def _report_damage(self, detail: str) -> CorruptStateError:
-        return schedule_rebuild(self.node, detail)
+    def is_ready(self) -> bool:
+        is_quorum = 1 + self._count_reachable_peers() >= self._group.majority
+        return self.log.is_loaded and self.verification.is_caught_up() and is_quorum
+
+    def collect_metrics(self) -> dict[str, float]:
+        totals = self.store.totals
+        return {
+            "shard_is_verified": self.log.is_loaded and self.verification.is_complete,
+            "shard_reachable_peers": self._count_reachable_peers(),
+            "shard_differing_sites": len({key for each in self._repairers for key in each.differing_keys}),
+            "shard_logs": totals.log_count,
+            "shard_leaves_total": totals.leaf_count,
+            "shard_conflicts_total": totals.conflict_count,
+            "shard_log_size_bytes": self.log.size_bytes if self.log.is_loaded else 0,
+            "shard_damaged_records": len(totals.damaged_indexes),
+            "shard_rebuilds_total": self.log.derived.rebuild_count,
+            "shard_rejected_frames_total": self._group.rejected_frame_count,
+        }
+
+    async def _run_incarnation(self, verification: Verification) -> None:
+        """Repair from every peer, and write the marker once that has verified this replica."""
+        self._repairers = [
+            Repairer(peer, self._quorum, verification, self._changes) for peer in self._group.peers.values()
+        ]
+
+        def has_ended() -> bool:
+            return self.verification is not verification
+
+        async with asyncio.TaskGroup() as tasks:
+            repairs = [tasks.create_task(repairer.repair_forever()) for repairer in self._repairers]
+            if not verification.is_complete:
+                await self._changes.wait_until(lambda: verification.is_complete or has_ended())
+                await self.log.wait_until_synced()
+                if not has_ended():
+                    self.log.start_marker()
+                    logger.info("caught up with all members")
+            await self._changes.wait_until(has_ended)
+            for task in repairs:
+                task.cancel()
+
+    def _create_verification(self, *, is_complete: bool) -> Verification:
+        incarnation = self._environment.random.randrange(1, 2**62)
+        return Verification(incarnation, self._group.peers, is_complete=is_complete)
+
+    def _handle_loss(self) -> None:
+        self.verification = self._create_verification(is_complete=False)
+        self._changes.notify_waiters()
+
+    def _handle_request(self, peer: Peer, call_id: int, request: PeerRequest) -> PeerReply | None:
+        if isinstance(request, Offer):
+            return self._exchanger.answer_offer(peer, call_id, request)
+        if isinstance(request, ChangesRequest):
+            return self._list_changes(request)
+        peer.handle_restart(request.incarnation)
+        self._changes.notify_waiters()
+        return Done()
+
+    def _list_changes(self, cursor: ChangesRequest) -> Changes:
+        self.log.require_loaded()
+        incarnation = self.verification.incarnation
+        change_count = cursor.change_count if cursor.incarnation == incarnation else 0
+        changed = self.store.list_changed_snapshots(change_count)
+        page = changed[:CHANGES_PAGE_KEY_COUNT]
+        return Changes(
+            heads_by_key={snapshot.key: snapshot.heads for snapshot in page},
+            cursor=ChangesRequest(incarnation, page[-1].change_count if page else change_count),
+            is_last_page=len(page) == len(changed),
+            is_verified=self.verification.is_caught_up(),
+        )
+
+    def _count_reachable_peers(self) -> int:
+        if not self._repairers:
+            return 0
+        oldest_time = asyncio.get_running_loop().time() - PEER_SILENCE_SECONDS
+        return sum(repairer.last_verified_reply_time > oldest_time for repairer in self._repairers)

@@ -14,11 +14,12 @@ class ShardService:
     def __init__(self, settings: ShardSettings, environment: Environment, peers: PeerNetwork) -> None:
         self.replica = ShardReplica(settings, environment, peers)
         self._router = Router()
-        SiteEndpoints(self.replica).add_routes(self._router)
+        self._sites = SiteEndpoints(self.replica)
+        self._sites.add_routes(self._router)
         OperatorEndpoints(self.replica).add_routes(self._router)
 
     async def run(self) -> None:
-        await self.replica.node.run()
+        await self.replica.run()
 
     def get_max_request_bytes(self, request: Request) -> int:
         return self._router.get_max_request_bytes(request)
@@ -27,15 +28,10 @@ class ShardService:
         return await self._router.handle_request(request)
 
     async def prepare_shutdown(self) -> None:
-        await self.replica.node.transfer_leadership()
+        """Do nothing: no replica has a role to hand over."""
 
     def is_ready(self) -> bool:
-        return self.replica.node.is_verified and self.replica.node.leader_id is not None
+        return self.replica.is_ready()
 
     def collect_metrics(self) -> Mapping[str, float]:
-        totals = self.replica.store.totals
-        return self.replica.node.collect_metrics() | {
-            "shard_logs": totals.log_count,
-            "shard_leaves_total": totals.leaf_count,
-            "shard_conflicts_total": totals.conflict_count,
-        }
+        return self.replica.collect_metrics() | {"shard_deliveries_total": self._sites.delivery_count}

@@ -1,9 +1,8 @@
 """The endpoints that a shard offers to logs and witnesses: deliveries, and reads of a log's own mirror."""
 
-import asyncio
+import contextlib
 import functools
 import logging
-from collections import defaultdict
 
 from msgspec.structs import replace
 
@@ -17,13 +16,14 @@ from egressgate.ledger.commands import Receipt
 from egressgate.ledger.log_state import Leaf, LogState
 from egressgate.ledger.site_ledger import LOG_FORMAT
 from egressgate.shard.log_kinds import (
+    MirroredLedger,
     authorize_reader,
     refuse_ended_generation,
     verify_delivered_checkpoint,
 )
-from egressgate.shard.records import AppendLeaves, AppendModelLeaves, StoreConflict, replay_leaves
+from egressgate.shard.records import AppendLeaves, AppendModelLeaves, StoreConflict
 from egressgate.shard.replica import ShardReplica
-from egressgate.shard.store import MirrorState, is_new_conflict
+from egressgate.shard.snapshot import PROPOSAL_KEY, MirrorState, Snapshot
 from egressgate.tlog.checkpoint import Checkpoint, parse_checkpoint
 from egressgate.tlog.keys import VerifierKey
 from egressgate.tlog.merkle import hash_leaf
@@ -38,16 +38,15 @@ logger = logging.getLogger(__name__)
 
 class SiteEndpoints:
     def __init__(self, replica: ShardReplica) -> None:
+        self.delivery_count = 0  # Those that this replica has answered.
         self._replica = replica
         self._store = replica.store
-        # One lock for each enrolled site. Deliveries of different sites run concurrently and share syncs.
-        self._delivery_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._sign_receipt = functools.lru_cache(_CACHED_RECEIPT_COUNT)(self._sign_uncached_receipt)
 
     def add_routes(self, router: Router) -> None:
-        replica, settings = self._replica, self._replica.settings
+        settings = self._replica.settings
         admission = SiteAdmission(
-            settings.vendor_key, replica.require_leadership, self._authorize_site, replica.run_in_worker
+            settings.vendor_key, self._require_loaded, self._authorize_site, self._replica.run_in_worker
         )
         options = (settings.shard, settings.key, admission)
         router.add_signed(shard.DELIVER, self._accept_delivery, *options)
@@ -58,42 +57,46 @@ class SiteEndpoints:
         router.add_endpoint(READ_KNOWN_CHECKPOINTS, self._read_known_checkpoints, None)
 
     async def _accept_delivery(self, delivery: shard.Delivery, signer: VerifierKey) -> shard.MirrorHead:
-        await self._replica.require_leadership()
-        # 1. A current replica of a log that the vendor enrolled on this shard signed the request.
-        chain = self._select_chain(delivery.roster_notes)
+        # 1. A replica of a log that the vendor enrolled on this shard signed the request.
+        key = verify_chain(delivery.roster_notes).enrolment.origin
+        self._replica.require_verified(key)
+        chain = self._select_chain(delivery.roster_notes, self._store.get_snapshot(key))
         chain.authorize_replica(signer)
         origin = chain.enrolment.format_origin(delivery.generation)
-        note = parse_note(delivery.checkpoint)
-        async with self._delivery_locks[chain.enrolment.origin]:
-            mirror = self._store.find_mirror(origin)
-            record_type = AppendModelLeaves if chain.enrolment.is_model_log else AppendLeaves
-            ledger = mirror.ledger if mirror else record_type.ledger_type()
-            if delivery.start != ledger.size or not delivery.leaves:
-                # An overlap stores nothing either: its sender lacks the head's receipt, which is repeated
-                # only while it is the newest. No commit shows that this replica still leads.
-                await self._refuse_conflict(chain, mirror, delivery)
-                await self._replica.confirm_leadership()
-                return self._build_head(origin)
-            time_seconds = self._replica.get_time_seconds()
-            record = record_type(origin, ledger.size, time_seconds, delivery.checkpoint, delivery.leaves)
-            try:
-                # 2. Each new leaf has its payload and obeys the ledger's rules.
-                replay = replay_leaves(ledger, record)
-                # 3. The leaves lead to the root of a checkpoint that the log's quorums signed.
-                verify_delivered_checkpoint(chain, replay.ledger, note)
-            except VerificationError:
-                await self._refuse_conflict(chain, mirror, delivery)
-                raise
-            # 4. The log is the named generation of the signer's own site.
-            chain.select_longer(replay.ledger.chain)
-            if replay.ledger.chain.roster.origin != origin:
-                raise VerificationError("checkpoint-origin", f"the leaves are not those of {origin}")
-            # A slow clock here must not date the receipt before its leaves.
-            record = replace(record, time=max(time_seconds, replay.ledger.time))
-            # 5. A crash before this commit leaves nothing, and one after it leaves all that a receipt needs.
-            with self._store.reuse_replay(record, replay):
-                await self._replica.commit_record(record)
-            return self._build_head(origin)
+
+        # 2. Usually the leaves extend this replica's mirror, and one round trip puts them on a majority. A
+        #    crash before its end leaves them on some replicas, from which the others copy them.
+        record = None
+        with contextlib.suppress(VerificationError):
+            record = self._store_leaves(delivery, chain, origin)
+        snapshot, chain = await self._confirm_site(delivery.roster_notes, record)
+
+        # 3. This replica may have been behind, so only the majority's state can justify an answer.
+        chain.authorize_replica(signer)
+        await self._refuse_conflict(chain, mirror := snapshot.find_mirror(origin), delivery)
+        if _continues_mirror(delivery, mirror):
+            snapshot = await self._replica.confirm_state(key, self._store_leaves(delivery, chain, origin))
+            await self._refuse_conflict(chain, mirror := snapshot.find_mirror(origin), delivery)
+        self.delivery_count += 1
+        return self._build_head(mirror)
+
+    def _store_leaves(self, delivery: shard.Delivery, chain: RosterChain, origin: str) -> bytes | None:
+        """Verify the leaves and append them to this replica. Return their record, if they fit."""
+        if not _continues_mirror(delivery, self._store.find_mirror(origin)):
+            return None
+        record_type = AppendModelLeaves if chain.enrolment.is_model_log else AppendLeaves
+        record = record_type(origin, delivery.start, 0, delivery.checkpoint, delivery.leaves)
+        # 1. The leaves obey the ledger's rules, and lead to the checkpoint's root.
+        replay = self._store.replay_leaves(record)
+        # 2. The log's quorums signed the checkpoint.
+        verify_delivered_checkpoint(chain, replay.ledger, parse_note(delivery.checkpoint))
+        # 3. The log is the named generation of the signer's own site.
+        chain.select_longer(replay.ledger.chain)
+        if replay.head.origin != origin:
+            raise VerificationError("checkpoint-origin", f"the leaves are not those of {origin}")
+        # A slow clock here must not date the receipt before its leaves.
+        time_seconds = max(self._replica.get_time_seconds(), replay.ledger.time)
+        return self._replica.store_record(replace(record, time=time_seconds), replay)
 
     async def _refuse_conflict(
         self, chain: RosterChain, mirror: MirrorState[LogState] | None, delivery: shard.Delivery
@@ -104,7 +107,9 @@ class SiteEndpoints:
         checkpoint = parse_checkpoint(parse_note(delivery.checkpoint).text)
         origin, size = mirror.ledger.chain.roster.origin, mirror.ledger.size
         if checkpoint.size <= size:
-            expected = Checkpoint(origin, checkpoint.size, self._store.compute_root(mirror, checkpoint.size))
+            expected = Checkpoint(
+                origin, checkpoint.size, self._store.segments.compute_root(mirror, checkpoint.size)
+            )
         else:
             frontier = mirror.ledger.frontier.copy()
             for leaf in delivery.leaves[size - delivery.start :]:
@@ -113,40 +118,40 @@ class SiteEndpoints:
         if checkpoint == expected:
             return
         is_evidence = (checkpoint.origin, checkpoint.size) == (expected.origin, expected.size)
-        if is_evidence and is_new_conflict(mirror, delivery.checkpoint) and _is_witnessed(chain, delivery):
+        conflict = StoreConflict(origin, delivery.checkpoint)
+        if is_evidence and self._store.is_new_record(conflict) and _is_witnessed(chain, delivery):
             logger.warning(
                 "%s sent a witnessed checkpoint that conflicts with its mirror", chain.enrolment.site
             )
-            await self._replica.commit_record(StoreConflict(origin, delivery.checkpoint))
+            await self._replica.confirm_state(chain.enrolment.origin, self._replica.store_record(conflict))
         raise VerificationError(
             "checkpoint-root",
             f"the checkpoint of size {checkpoint.size} does not match the mirror of size {size}",
         )
 
     async def _read_head(self, request: shard.MirrorRequest, signer: VerifierKey) -> shard.MirrorHead:
-        origin = await self._authorize_read(request, signer)
-        refuse_ended_generation(self._select_chain(request.roster_notes), request, signer)
-        return self._build_head(origin)
+        mirror, chain = await self._read_mirror(request, signer)
+        refuse_ended_generation(chain, request, signer)
+        return self._build_head(mirror)
 
     async def _read_page(self, request: shard.MirrorReadRequest, signer: VerifierKey) -> shard.MirrorPage:
-        origin = await self._authorize_read(request, signer)
-        mirror = self._store.find_mirror(origin)
+        mirror, _ = await self._read_mirror(request, signer)
         leaves: list[Leaf] = []
         receipts: list[str] = []
         checkpoint, size_bytes = None, 0
-        for segment in self._store.iterate_segments(mirror, request.start) if mirror else ():
+        for segment in self._store.segments.iterate_segments(mirror, request.start) if mirror else ():
             size_bytes += segment.record_size_bytes
             if leaves and size_bytes > PAGE_SIZE_BYTES:
                 break
-            record = self._store.read_segment(segment)
+            record = self._store.segments.read_segment(segment)
             leaves += record.leaves[max(request.start - record.start, 0) :]
             checkpoint = record.checkpoint
             receipts.append(self._sign_receipt(parse_checkpoint(parse_note(checkpoint).text), record.time))
         return shard.MirrorPage(leaves=leaves, checkpoint=checkpoint, receipts=receipts)
 
     async def _read_proposal(self, request: shard.MirrorRequest, signer: VerifierKey) -> shard.Proposal:
-        await self._authorize_read(request, signer)
-        if (record := self._store.totals.proposal) is None:
+        await self._read_mirror(request, signer)
+        if (record := (await self._replica.confirm_state(PROPOSAL_KEY)).proposal) is None:
             return shard.Proposal(proposal=None, plan=None)
         return shard.Proposal(proposal=record.proposal, plan=record.plan)
 
@@ -154,46 +159,66 @@ class SiteEndpoints:
         return shard.LogFormat(log_format=LOG_FORMAT)
 
     async def _read_known_checkpoints(self, query: LogQuery, _: Request) -> KnownCheckpoints:
+        """Answer without a majority: the witness that asks verifies each checkpoint."""
+        self._replica.log.require_loaded()
         mirror = self._store.find_mirror(query.origin)
-        chain = self._store.find_chain(mirror.ledger.chain.enrolment.origin if mirror else query.origin)
+        chain = self._store.get_snapshot(
+            mirror.ledger.chain.enrolment.origin if mirror else query.origin
+        ).chain
         if chain is not None and chain.enrolment.is_model_log:
             chain = mirror = None  # Its checkpoints are not witnessed, and any site could ask.
         return KnownCheckpoints(
             roster_notes=chain.notes if chain else (), checkpoints=[mirror.checkpoint] if mirror else []
         )
 
-    async def _authorize_read(self, request: shard.MirrorRequest, signer: VerifierKey) -> str:
-        """Return the origin of the requested log, once the store is current."""
-        await self._replica.confirm_leadership()
-        chain = self._select_chain(request.roster_notes)
+    async def _read_mirror(
+        self, request: shard.MirrorRequest, signer: VerifierKey
+    ) -> tuple[MirrorState[MirroredLedger] | None, RosterChain]:
+        """Return the requested log as a majority holds it, if that state's roster admits `signer`."""
+        snapshot, chain = await self._confirm_site(request.roster_notes, None)
         authorize_reader(chain, signer)
-        return chain.enrolment.format_origin(request.generation)
+        return snapshot.find_mirror(chain.enrolment.format_origin(request.generation)), chain
+
+    async def _confirm_site(
+        self, roster_notes: RosterNotes, record: bytes | None
+    ) -> tuple[Snapshot, RosterChain]:
+        snapshot = await self._replica.confirm_state(verify_chain(roster_notes).enrolment.origin, record)
+        return snapshot, self._select_chain(roster_notes, snapshot)
+
+    async def _require_loaded(self) -> None:
+        self._replica.log.require_loaded()
 
     def _authorize_site(self, roster_notes: RosterNotes, signer: VerifierKey) -> str:
-        chain = self._select_chain(roster_notes)
-        authorize_reader(chain, signer)
-        return chain.enrolment.origin
+        """Refuse a stranger from this replica's own state, before it causes traffic between the replicas."""
+        key = verify_chain(roster_notes).enrolment.origin
+        authorize_reader(self._select_chain(roster_notes, self._store.get_snapshot(key)), signer)
+        return key
 
-    def _select_chain(self, roster_notes: RosterNotes) -> RosterChain:
+    def _select_chain(self, roster_notes: RosterNotes, snapshot: Snapshot) -> RosterChain:
         settings = self._replica.settings
         chain = verify_chain(roster_notes)
         if chain.enrolment.vendor_key != settings.vendor_key:
             raise AuthorizationError(f"the vendor of {settings.shard} did not enrol {chain.enrolment.site}")
-        chain = chain.select_longer(self._store.find_chain(chain.enrolment.origin) or chain)
+        chain = chain.select_longer(snapshot.chain or chain)
         if chain.enrolment.mirror is None or chain.enrolment.mirror.shard != settings.shard:
             raise AuthorizationError(f"{chain.enrolment.site} is not enrolled on {settings.shard}")
         return chain
 
-    def _build_head(self, origin: str) -> shard.MirrorHead:
-        if (mirror := self._store.find_mirror(origin)) is None:
+    def _build_head(self, mirror: MirrorState[LogState] | None) -> shard.MirrorHead:
+        if mirror is None:
             return shard.MirrorHead(size=0, checkpoint=None, receipt=None)
         receipt = self._sign_receipt(mirror.ledger.build_checkpoint(), mirror.receipt_time)
         return shard.MirrorHead(size=mirror.ledger.size, checkpoint=mirror.checkpoint, receipt=receipt)
 
     def _sign_uncached_receipt(self, head: Checkpoint, time_seconds: int) -> str:
-        """Ed25519 is deterministic and the time is committed, so every replica signs the same bytes."""
+        """The time is the stored record's. Replicas differ in it only if each took the delivery itself."""
         receipt = Receipt(origin=head.origin, size=head.size, root=head.root.hex(), time=time_seconds)
         return receipt.sign_note(self._replica.settings.key)
+
+
+def _continues_mirror(delivery: shard.Delivery, mirror: MirrorState[LogState] | None) -> bool:
+    """An overlap does not: its sender lacks the head's receipt, which only the head can give."""
+    return delivery.start == (mirror.ledger.size if mirror else 0) and bool(delivery.leaves)
 
 
 def _is_witnessed(chain: RosterChain, delivery: shard.Delivery) -> bool:

@@ -1,57 +1,47 @@
-"""A shard's replicated state machine: one mirror for each site log, and one for the model log.
+"""The state that a replica derives from its records: one mirror for each log, and the plan proposal.
 
-Memory holds one ledger for each log. Leaves stay in the Raft log, and SQLite maps leaf ranges to records.
+Memory holds one ledger for each log. Leaves stay in the replica's log.
 """
 
 import contextlib
 import functools
+import itertools
 import sqlite3
 from collections.abc import Callable, Iterator
-from typing import Any, Generic, TypeVar
+from dataclasses import dataclass
+from typing import Any
 
 import msgspec
 from msgspec.structs import replace
 
 from egressgate.errors import CorruptStateError, VerificationError
-from egressgate.ledger.chain import RosterChain
-from egressgate.ledger.log_state import Leaf, LogState
+from egressgate.ledger.entries import CommandEntry
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.shard.log_kinds import MirroredLedger, ModelLogCopy
 from egressgate.shard.records import (
     AppendLeaves,
-    Replay,
+    DropBranch,
+    Record,
+    SkipDamagedRecord,
     StoreConflict,
     StoreProposal,
     decode_record,
-    replay_leaves,
 )
+from egressgate.shard.segments import Segment, SegmentReader
+from egressgate.shard.snapshot import PROPOSAL_KEY, Head, MirrorState, Snapshot, build_proposal_head
 from egressgate.storage.tables import ReportDamage, Table
-from egressgate.tlog.merkle import Frontier, hash_leaf
 from egressgate.tlog.note import parse_note
 
 MAX_CONFLICT_COUNT = 8  # For each log.
-_SEGMENT_PAGE_COUNT = 64
-
-Ledger = TypeVar("Ledger", bound=LogState, covariant=True)
 
 
-class MirrorState(msgspec.Struct, Generic[Ledger], frozen=True):
-    """One generation of one log, up to its newest delivered checkpoint."""
+@dataclass(frozen=True, slots=True)
+class Replay:
+    """The result of applying a record's leaves to a copy of their mirror's ledger."""
 
-    log_id: int  # From 0, in the order of first delivery.
-    ledger: Ledger
-    checkpoint: bytes
-    receipt_time: int
-    conflicts: tuple[bytes, ...] = ()
-
-
-class Segment(msgspec.Struct, frozen=True, array_like=True):
-    """The leaves of one `AppendLeaves` record."""
-
-    start_frontier: Frontier
-    end: int
-    record_index: int
-    record_size_bytes: int
+    ledger: MirroredLedger
+    head: Head
+    plans: dict[str, bytes]  # The plans that the leaves approve, by digest.
 
 
 class _Totals(msgspec.Struct):
@@ -60,16 +50,18 @@ class _Totals(msgspec.Struct):
     conflict_count: int = 0
     proposal: StoreProposal | None = None
     plan_digests: list[str] = []  # A row's checksum cannot show that the row is missing.
+    damaged_indexes: list[int] = []
 
 
 class ShardStore:
     def __init__(self, read_record: Callable[[int], bytes], report_damage: ReportDamage) -> None:
         self._read_record = read_record
         self._report_damage = report_damage
-        self._mirrors: dict[str, MirrorState[Any]] = {}  # By the generation's origin.
-        self._logs: dict[str, dict[int, MirrorState[Any]]] = {}  # By `Enrolment.origin` and generation.
+        self._mirrors: dict[str, MirrorState[Any]] = {}  # By the generation's origin, dropped ones too.
+        self._snapshots: dict[str, Snapshot] = {}  # By key, in the order of their last change.
+        self._change_count = 0  # A reload does not reset it, so that a peer's cursor misses nothing.
         self._changed_mirrors: dict[int, MirrorState[Any]] = {}
-        self._replays: dict[tuple[int, bytes], Replay] = {}
+        self._prepared: tuple[Record, Replay | None] | None = None
         self.totals = _Totals()
 
     def load_state(self, database: sqlite3.Connection) -> None:
@@ -78,97 +70,118 @@ class ShardStore:
             SiteLedger: create_table("mirrors", MirrorState[SiteLedger]),
             ModelLogCopy: create_table("model_mirrors", MirrorState[ModelLogCopy]),
         }
-        self._segment_table: Table[Segment] = create_table("segments", Segment)  # By log ID and end.
+        self.segments = SegmentReader(
+            create_table("segments", Segment), self._read_record, self._report_damage
+        )
         self._plan_table: Table[bytes] = create_table("plans", bytes)  # By digest.
         self._totals_table: Table[_Totals] = create_table("totals", _Totals)
-        self._mirrors, self._logs = {}, {}
-        self.totals = self._totals_table.find_value(0, 0) or _Totals()
-        for table in self._mirror_tables.values():
-            for mirror in table.list_values_after(0, -1, self.totals.log_count + 1):
-                self._set_mirror(mirror)
-        self._changed_mirrors.clear()
-        stored_counts = (len(self._mirrors), sum(mirror.ledger.size for mirror in self._mirrors.values()))
-        if stored_counts != (self.totals.log_count, self.totals.leaf_count):
+        self._mirrors, self._snapshots = {}, {}
+        self.totals = totals = self._totals_table.find_value(0, 0) or _Totals()
+        mirrors = [
+            mirror
+            for table in self._mirror_tables.values()
+            for mirror in table.list_values_after(0, -1, totals.log_count + 1)
+        ]
+        if (len(mirrors), sum(each.ledger.size for each in mirrors)) != (totals.log_count, totals.leaf_count):
             raise CorruptStateError("the stored mirrors do not match the stored totals")
+        for mirror in mirrors:
+            self._set_mirror(mirror, record_index=0)
+        if totals.proposal is not None:
+            self._set_proposal(totals.proposal, record_index=0)
+        self._changed_mirrors.clear()
 
-    def apply_record(self, index: int, data: bytes) -> VerificationError | None:
-        """Apply a committed record, or return why every replica rejects it."""
-        record = decode_record(data)
-        try:
-            if isinstance(record, AppendLeaves):
-                self._append_leaves(record, index, len(data))
-            elif isinstance(record, StoreConflict):
-                self._store_conflict(record)
-            elif self.totals.proposal is None or self.totals.proposal.time <= record.time:
-                self.totals.proposal = record
-        except VerificationError as error:
-            return error
-        return None
+    def apply_record(self, index: int, data: bytes) -> None:
+        """Skip a record that does not fit. A replay meets such records after a damaged one."""
+        record, replay = self._prepared or (decode_record(data), None)
+        if isinstance(record, AppendLeaves):
+            with contextlib.suppress(VerificationError):
+                self._append_leaves(record, replay or self.replay_leaves(record), index, len(data))
+        elif isinstance(record, SkipDamagedRecord):
+            self.totals.damaged_indexes.append(index)
+        elif isinstance(record, StoreProposal):
+            # Of two proposals with the same rank, release 0.1.0 kept the later one.
+            if self.totals.proposal is None or self.totals.proposal.time <= record.time:
+                self._set_proposal(record, index)
+        elif self.is_new_record(record):
+            mirror = self._mirrors[record.origin]
+            conflicts = (*mirror.conflicts[1 - MAX_CONFLICT_COUNT :], record.checkpoint)
+            conflicts = tuple(dict.fromkeys(conflicts))
+            self._set_mirror(
+                replace(mirror, conflicts=conflicts, is_dropped=type(record) is DropBranch), index
+            )
+            self.totals.conflict_count += 1
 
     def finish_batch(self) -> None:
-        """Do nothing: a delivery waits for its own record, not for a change of state."""
+        """Do nothing: requests wait for a sync or for a peer, not for a change of state."""
 
     def save_state(self) -> None:
-        self._segment_table.flush_values()
+        self.segments.table.flush_values()
         for ledger_type, table in self._mirror_tables.items():
             changes = self._changed_mirrors.items()
             table.write_values(0, [(key, each) for key, each in changes if type(each.ledger) is ledger_type])
         self._totals_table.write_values(0, [(0, self.totals)])
         self._changed_mirrors.clear()
 
+    def is_new_record(self, record: Record) -> bool:
+        """Return whether `record` would change the state, provided that it is valid."""
+        if isinstance(record, SkipDamagedRecord):
+            return False
+        if isinstance(record, StoreProposal):
+            return (build_proposal_head(record),) > self.get_snapshot(PROPOSAL_KEY).heads
+        mirror = self.find_mirror(record.origin)
+        if isinstance(record, AppendLeaves):
+            return record.start + len(record.leaves) > (mirror.ledger.size if mirror else 0)
+        if mirror is None:
+            return False
+        if isinstance(record, StoreConflict):
+            known_texts = [parse_note(note).text for note in mirror.conflicts]
+            return (
+                len(known_texts) < MAX_CONFLICT_COUNT
+                and parse_note(record.checkpoint).text not in known_texts
+            )
+        return mirror.checkpoint == record.checkpoint
+
+    def replay_leaves(self, record: AppendLeaves) -> Replay:
+        """Check that the record's new leaves extend this replica's prefix. It checks no cosignature."""
+        mirror = self.find_mirror(record.origin)
+        ledger = mirror.ledger.copy_state() if mirror else record.ledger_type()
+        # 1. The record continues the mirror.
+        if not record.start <= ledger.size < record.start + len(record.leaves):
+            raise VerificationError("append-position", f"the leaves do not continue {ledger.size} entries")
+        # 2. Each new leaf has its payload and obeys the ledger's rules.
+        leaves = record.leaves[ledger.size - record.start :]
+        entries, _ = ledger.apply_leaves(leaves)
+        # 3. The result is the tree of the record's checkpoint.
+        checkpoint = ledger.build_checkpoint()
+        if not record.checkpoint.startswith(checkpoint.encode() + b"\n"):
+            raise VerificationError("checkpoint-root", f"the checkpoint is not that of {ledger.size} entries")
+        plans = {
+            entry.payload_sha256: leaf.payload
+            for entry, leaf in zip(entries, leaves, strict=True)
+            if type(entry) is CommandEntry and entry.payload_sha256 is not None
+        }
+        return Replay(ledger, Head(checkpoint.origin, checkpoint.size, checkpoint.root), plans)
+
     @contextlib.contextmanager
-    def reuse_replay(self, record: AppendLeaves, replay: Replay) -> Iterator[None]:
-        """Spare the leader a second replay of `record`. The checkpoint's root determines the result."""
-        self._replays[record.start, record.checkpoint] = replay
+    def reuse_record(self, record: Record, replay: Replay | None) -> Iterator[None]:
+        """Spare the `apply_record` within the block a second decoding and replay."""
+        self._prepared = (record, replay)
         try:
             yield
         finally:
-            del self._replays[record.start, record.checkpoint]
+            self._prepared = None
 
-    def _append_leaves(self, record: AppendLeaves, record_index: int, record_size_bytes: int) -> None:
-        previous = self._mirrors.get(record.origin)
-        ledger = previous.ledger if previous else record.ledger_type()
-        replay = self._replays.get((record.start, record.checkpoint))
-        if replay is None or ledger.size != record.start:
-            # The leader verified the signatures. Each replica checks the checkpoint against its own tree.
-            replay = replay_leaves(ledger, record)
-            if not record.checkpoint.startswith(replay.ledger.build_checkpoint().encode() + b"\n"):
-                raise VerificationError("checkpoint-root", "the leaves do not lead to the checkpoint")
-        log_id, conflicts = (previous.log_id, previous.conflicts) if previous else (self.totals.log_count, ())
-        segment = Segment(ledger.frontier, replay.ledger.size, record_index, record_size_bytes)
-        self._segment_table.buffer_values(log_id, [(segment.end, segment)])
-        if replay.plans:
-            self._plan_table.write_values(0, list(replay.plans.items()))
-            self.totals.plan_digests += [
-                each for each in replay.plans if each not in self.totals.plan_digests
-            ]
-        self._set_mirror(MirrorState(log_id, replay.ledger, record.checkpoint, record.time, conflicts))
-        self.totals.log_count = len(self._mirrors)
-        self.totals.leaf_count += len(record.leaves)
+    def get_snapshot(self, key: str) -> Snapshot:
+        return self._snapshots.get(key) or Snapshot(key)
 
-    def _store_conflict(self, record: StoreConflict) -> None:
-        mirror = self._mirrors.get(record.origin)
-        if mirror is not None and is_new_conflict(mirror, record.checkpoint):
-            self._set_mirror(replace(mirror, conflicts=(*mirror.conflicts, record.checkpoint)))
-            self.totals.conflict_count += 1
-
-    def _set_mirror(self, mirror: MirrorState[LogState]) -> None:
-        chain = mirror.ledger.chain
-        self._mirrors[chain.roster.origin] = self._changed_mirrors[mirror.log_id] = mirror
-        self._logs.setdefault(chain.enrolment.origin, {})[chain.roster.generation] = mirror
+    def list_changed_snapshots(self, change_count: int) -> list[Snapshot]:
+        """Return the snapshots that are newer than `change_count`, oldest first."""
+        newest_first = reversed(self._snapshots.values())
+        return list(itertools.takewhile(lambda each: each.change_count > change_count, newest_first))[::-1]
 
     def find_mirror(self, origin: str) -> MirrorState[MirroredLedger] | None:
-        return self._mirrors.get(origin)
-
-    def list_mirrors(self, site_origin: str) -> dict[int, MirrorState[SiteLedger]]:
-        """Return a site's mirrors, by increasing generation. The model log's origin has none."""
-        mirrors = sorted(self._logs.get(site_origin, {}).items())
-        return {generation: mirror for generation, mirror in mirrors if type(mirror.ledger) is SiteLedger}
-
-    def find_chain(self, site_origin: str) -> RosterChain | None:
-        """Return the longest chain among the log's stored leaves."""
-        mirrors = self._logs.get(site_origin)
-        return mirrors[max(mirrors)].ledger.chain if mirrors else None
+        mirror = self._mirrors.get(origin)
+        return None if mirror is None or mirror.is_dropped else mirror
 
     def find_plan(self, plan_sha256: str) -> bytes | None:
         plan = self._plan_table.find_value(0, plan_sha256)
@@ -176,50 +189,44 @@ class ShardStore:
             raise self._report_damage(f"the derived state lacks plan {plan_sha256}")
         return plan
 
-    def iterate_segments(self, mirror: MirrorState[LogState], start: int) -> Iterator[Segment]:
-        """Yield the segment that holds leaf `start`, and all later ones."""
-        while start < mirror.ledger.size:
-            segments = self._segment_table.list_values_after(mirror.log_id, start, _SEGMENT_PAGE_COUNT)
-            if not segments:
-                raise self._report_damage(f"the derived state has no segment for leaf {start}")
-            for segment in segments:
-                if not segment.start_frontier.size <= start < segment.end:
-                    raise self._report_damage(f"the derived state has no segment for leaf {start}")
-                yield segment
-                start = segment.end
+    def _append_leaves(self, record: AppendLeaves, replay: Replay, index: int, size_bytes: int) -> None:
+        previous, totals = self.find_mirror(record.origin), self.totals
+        log_id = previous.log_id if previous else totals.log_count
+        start_frontier = (previous.ledger if previous else record.ledger_type()).frontier
+        segment = Segment(start_frontier, replay.ledger.size, index, size_bytes)
+        self.segments.table.buffer_values(log_id, [(segment.end, segment)])
+        if replay.plans:
+            self._plan_table.write_values(0, list(replay.plans.items()))
+            totals.plan_digests += [each for each in replay.plans if each not in totals.plan_digests]
+        conflicts = self._mirrors[record.origin].conflicts if record.origin in self._mirrors else ()
+        mirror = MirrorState(log_id, replay.ledger, record.checkpoint, record.time, conflicts)
+        self._set_mirror(mirror, index, replay.head)
+        totals.log_count += previous is None
+        totals.leaf_count += segment.end - start_frontier.size
 
-    def read_segment(self, segment: Segment) -> AppendLeaves:
-        record = decode_record(self._read_record(segment.record_index))
-        if not isinstance(record, AppendLeaves) or record.start != segment.start_frontier.size:
-            raise self._report_damage(f"the segment that ends at leaf {segment.end} names the wrong record")
-        return record
+    def _set_mirror(self, mirror: MirrorState[Any], record_index: int, head: Head | None = None) -> None:
+        ledger, chain = mirror.ledger, mirror.ledger.chain
+        head = head or Head(chain.roster.origin, ledger.size, ledger.frontier.compute_root())
+        self._mirrors[head.origin] = self._changed_mirrors[mirror.log_id] = mirror
+        previous = self.get_snapshot(chain.enrolment.origin)
+        logs = [
+            each
+            for each in zip(previous.heads, previous.mirrors, strict=True)
+            if each[0].origin != head.origin
+        ]
+        if not mirror.is_dropped:
+            logs.append((head, mirror))
+        if len(logs) > 1:
+            logs.sort(key=lambda each: each[1].ledger.chain.roster.generation)
+        heads, mirrors = zip(*logs, strict=True) if logs else ((), ())
+        self._set_snapshot(Snapshot(previous.key, heads, mirrors, None, record_index, self._change_count + 1))
 
-    def read_leaves(
-        self, mirror: MirrorState[LogState], start: int, end: int, max_size_bytes: int
-    ) -> tuple[list[Leaf], int]:
-        """Return leaves from `start`, up to `end` or about `max_size_bytes`, and the bytes that were read."""
-        leaves: list[Leaf] = []
-        size_bytes = 0
-        for segment in self.iterate_segments(mirror, start):
-            record = self.read_segment(segment)
-            leaves += record.leaves[max(start - record.start, 0) : end - record.start]
-            size_bytes += segment.record_size_bytes
-            if segment.end >= end or size_bytes >= max_size_bytes:
-                break
-        return leaves, size_bytes
+    def _set_proposal(self, record: StoreProposal, record_index: int) -> None:
+        self.totals.proposal = record
+        heads = (build_proposal_head(record),)
+        self._set_snapshot(Snapshot(PROPOSAL_KEY, heads, (), record, record_index, self._change_count + 1))
 
-    def compute_root(self, mirror: MirrorState[LogState], size: int) -> bytes:
-        """Return the root of the mirror's first `size` leaves."""
-        if size == mirror.ledger.size:
-            return mirror.ledger.frontier.compute_root()
-        segment = next(self.iterate_segments(mirror, size))
-        frontier = segment.start_frontier.copy()
-        for leaf in self.read_segment(segment).leaves[: size - frontier.size]:
-            frontier.append(hash_leaf(leaf.entry))
-        return frontier.compute_root()
-
-
-def is_new_conflict(mirror: MirrorState[LogState], checkpoint: bytes) -> bool:
-    """Return whether the mirror has room for `checkpoint` as evidence, and holds none for the same tree."""
-    known_texts = [parse_note(note).text for note in mirror.conflicts]
-    return len(known_texts) < MAX_CONFLICT_COUNT and parse_note(checkpoint).text not in known_texts
+    def _set_snapshot(self, snapshot: Snapshot) -> None:
+        self._change_count = snapshot.change_count
+        self._snapshots.pop(snapshot.key, None)
+        self._snapshots[snapshot.key] = snapshot

@@ -79,12 +79,14 @@ class DerivedState:
         self.applied_index, self._applied_digest = last.log_index, last.digest
         self._state_machine.finish_batch()
         self._unsaved_entry_count += len(entries)
-        if (
+        return results
+
+    @property
+    def is_save_due(self) -> bool:
+        return (
             self._unsaved_entry_count >= MAX_UNSAVED_ENTRY_COUNT
             or self._unsaved_size_bytes >= self._max_unsaved_size_bytes
-        ):
-            self.save_state()
-        return results
+        )
 
     def save_state(self) -> None:
         """Commit all applied batches together. Until then a crash loses nothing, because the log has them."""

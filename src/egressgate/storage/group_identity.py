@@ -16,7 +16,11 @@ from egressgate.storage.files import write_file
 IDENTITY_FILE_NAME = "identity"
 IDENTITY_FORMAT = 1
 # Release 0.1.0 wrote no identity file. These files show which roles can have written its directory.
-_ROLES_BY_STATE_FILE_NAME = {"raft.log": ("gate", "model-log", "shard"), "witness.jsonl": ("witness",)}
+_ROLES_BY_STATE_FILE_NAME = {
+    "raft.log": ("gate", "model-log", "shard"),
+    "mirrors.log": ("shard",),
+    "witness.jsonl": ("witness",),
+}
 
 
 class GroupIdentity(msgspec.Struct, frozen=True):

@@ -31,6 +31,8 @@ class Disk(Protocol):
     def open_file(self, name: str) -> File:
         """Open `name`, durably creating it if it is absent."""
 
+    def has_file(self, name: str) -> bool: ...
+
     def replace_file(self, source_name: str, target_name: str) -> None:
         """Atomically and durably rename the synced file `source_name` to `target_name`."""
 

@@ -145,6 +145,9 @@ class FakeDisk:
         self.require_attached()
         return FakeFile(self, name, self.drive.files.setdefault(name, StoredFile()))
 
+    def has_file(self, name: str) -> bool:
+        return name in self.drive.files
+
     def replace_file(self, source_name: str, target_name: str) -> None:
         self.require_attached()
         self.drive.files[target_name] = self.drive.files.pop(source_name)

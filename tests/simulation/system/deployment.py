@@ -15,8 +15,6 @@ from egressgate.ledger.roster import Enrolment, Mirror, Replica, Roster, Witness
 from egressgate.modellog.service import ModelLogService
 from egressgate.privacy.payload import decode_grid_values, encode_grid_values
 from egressgate.privacy.plan import encode_plan, parse_plan_toml
-from egressgate.shard.replica import ShardSettings
-from egressgate.shard.service import ShardService
 from egressgate.signedlog.replica import ReplicaSettings
 from egressgate.tlog.keys import KeyType
 from egressgate.transport.config import TlsConfig
@@ -24,6 +22,7 @@ from egressgate.witness.config import WitnessConfig
 from egressgate.witness.service import WitnessService
 from tests.simulation.nemesis import FaultDomain
 from tests.simulation.runtime.host import Host, World
+from tests.simulation.shard.fleet import create_shard, create_shard_domain
 from tests.simulation.system.standard_witness import StandardWitness
 from tests.support import site_log
 from tests.support.site_log import PLAN_TOML, SHARD_KEY, VENDOR_KEY, WITNESS_KEYS
@@ -148,7 +147,7 @@ class Deployment:
         self.model_log = LogGroup(world, "model-log", 3, None, ModelLogService, witnesses)
         self.logs = [*self.sites, self.model_log]
         self.shard_hosts = [
-            Host(world, name, functools.partial(_create_shard, member_id), SHARD_NAMES)
+            Host(world, name, functools.partial(create_shard, member_id, len(SHARD_NAMES)), SHARD_NAMES)
             for member_id, name in enumerate(SHARD_NAMES)
         ]
         self.witness_hosts = [
@@ -167,7 +166,7 @@ class Deployment:
         return [
             *(FaultDomain(site.hosts, len(site.hosts) // 2, get_log_node, weight=4) for site in self.sites),
             FaultDomain(self.model_log.hosts, 1, get_log_node),
-            FaultDomain(self.shard_hosts, 1, lambda host: host.program.replica.node, weight=2),
+            create_shard_domain(self.shard_hosts, weight=2),
             FaultDomain(self.witness_hosts, 1, weight=2),
         ]
 
@@ -181,11 +180,6 @@ class Deployment:
         ]
         self.noised_payloads.update(payloads)
         return payloads
-
-
-def _create_shard(member_id: int, environment, peers) -> ShardService:
-    settings = ShardSettings(member_id, len(SHARD_NAMES), "shard-0", SHARD_KEY, VENDOR_KEY.verifier.encode())
-    return ShardService(settings, environment, peers)
 
 
 def _create_witness(witnesses: tuple[Witness, ...], index: int, standard_heads: dict, environment, _peers):

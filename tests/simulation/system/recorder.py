@@ -9,11 +9,14 @@ from typing import NamedTuple
 import msgspec
 
 from egressgate.api.vendor import SUBMIT_VERSION
-from egressgate.raft.storage import ENTRY_FILE_NAME
+from egressgate.raft import storage
+from egressgate.shard import record_log
 from egressgate.transport.interfaces import Request, Response
 from tests.simulation.outcome import ViolationError
 from tests.simulation.runtime.host import Host
 from tests.simulation.system.deployment import Deployment
+
+LOG_FILE_NAMES = (storage.ENTRY_FILE_NAME, record_log.ENTRY_FILE_NAME)
 
 
 class TreeClaim(NamedTuple):
@@ -30,7 +33,7 @@ def parse_claim(note: bytes) -> TreeClaim:
 
 
 class SyncHistory:
-    """What one host appended to its Raft log, and when that became durable. Disk faults do not erase it."""
+    """What one host appended to its log, and when that became durable. Disk faults do not erase it."""
 
     def __init__(self, host: Host) -> None:
         self._unsynced: list[bytes] = []
@@ -42,11 +45,11 @@ class SyncHistory:
         return next((time_seconds for time_seconds, data in self._synced if content in data), math.inf)
 
     def _record_append(self, name: str, data: bytes) -> None:
-        if name == ENTRY_FILE_NAME:
+        if name in LOG_FILE_NAMES:
             self._unsynced.append(data)
 
     def _record_sync(self, name: str) -> None:
-        if name == ENTRY_FILE_NAME:
+        if name in LOG_FILE_NAMES:
             self._synced += [(asyncio.get_running_loop().time(), data) for data in self._unsynced]
             self._unsynced.clear()
 

@@ -46,8 +46,7 @@ def prepare_request(
 
 
 def prepare_delivery(vendor: SimulatedVendor, body: bytes, key: SigningKey, **options: str) -> SendRequest:
-    leader = vendor.find_leader(vendor.shards[0])
-    return prepare_request(vendor, leader, "shard-0", shard.DELIVER, body, key, **options)
+    return prepare_request(vendor, vendor.shards[0][0], "shard-0", shard.DELIVER, body, key, **options)
 
 
 def encode_delivery(site: SiteLogBuilder, **changes: object) -> bytes:

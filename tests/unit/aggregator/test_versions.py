@@ -182,7 +182,7 @@ async def test_payload_that_a_shard_altered_is_not_merged(vendor):
     await vendor.deliver_updates()
     await merge_releases(vendor.session, "first")
     await vendor.deliver_updates(1)
-    store = vendor.find_leader(vendor.shards[0]).program.replica.store
+    store = vendor.shards[0][0].program.replica.store.segments
     read_leaves = store.read_leaves
 
     def read_altered_leaves(mirror, *arguments):

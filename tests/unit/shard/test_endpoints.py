@@ -40,13 +40,13 @@ def fork_log(site: SiteLogBuilder) -> SiteLogBuilder:
 
 
 @simulate_vendor()
-async def test_replay_returns_the_same_receipt_from_another_leader(vendor):
+async def test_replay_returns_the_same_receipt_from_another_replica(vendor):
     site = vendor.sites[0]
     append_update(site)
     head = await vendor.deliver_log(site)
     receipt = parse_statement(head.receipt, Receipt).verify_signer(SHARD_KEY.verifier.encode())
     assert (receipt.size, receipt.root) == (6, site.tree.compute_root().hex())
-    vendor.find_leader(vendor.shards[0]).cut_power()
+    vendor.shards[0][0].cut_power()
     await asyncio.sleep(100)
     assert await vendor.deliver_log(site) == head
     assert await read_head(vendor, site, site.auditor_key) == head
@@ -194,13 +194,13 @@ async def test_replaced_key_is_refused_even_with_its_old_chain(vendor):
 async def test_replica_without_a_quorum_still_reports_known_checkpoints(vendor):
     site = vendor.sites[0]
     head = await vendor.deliver_log(site)
-    leader = vendor.find_leader(vendor.shards[0])
-    for host in set(vendor.shards[0]) - {leader}:
+    survivor = vendor.shards[0][0]
+    for host in set(vendor.shards[0]) - {survivor}:
         host.kill_process()
     await asyncio.sleep(30)
     query = LogQuery(origin=site.ledger.chain.roster.origin)
     reply = await call_endpoint(
-        vendor.world.create_client("witness"), leader.url, READ_KNOWN_CHECKPOINTS, query, 5
+        vendor.world.create_client("witness"), survivor.url, READ_KNOWN_CHECKPOINTS, query, 5
     )
     assert (reply.roster_notes, reply.checkpoints) == (site.ledger.roster_notes, [head.checkpoint])
 
@@ -246,7 +246,7 @@ async def test_proposal_reaches_every_shard_and_an_older_one_cannot_replace_it(v
 async def test_wrong_shard_clock_affects_only_its_own_receipt(vendor):
     site, times = vendor.sites[0], []
     for age_days, skew_seconds in enumerate((10**8, -(10**8))):
-        vendor.find_leader(vendor.shards[0]).clock_skew_seconds = skew_seconds
+        vendor.shards[0][0].clock_skew_seconds = skew_seconds
         append_update(site, age_days)
         times.append(parse_statement((await vendor.deliver_log(site)).receipt, Receipt).body.time)
     assert times[0] > times[1] == site.time_seconds

@@ -36,7 +36,7 @@ async def test_unwitnessed_leaves_survive_power_loss_of_every_replica(vendor: Si
     request = shard.MirrorReadRequest(roster_notes=log.ledger.roster_notes, generation=0, start=0)
     page = await vendor.call_shard(log, shard.READ_MIRROR, request)
     assert (page.leaves, page.checkpoint) == (log.leaves, checkpoint)
-    assert {host.program.collect_metrics()["raft_rebuilds_total"] for host in vendor.shards[0]} == {0}
+    assert {host.program.collect_metrics()["shard_rebuilds_total"] for host in vendor.shards[0]} == {0}
 
 
 @simulate_vendor()

@@ -1,0 +1,144 @@
+"""Brings this replica and one peer to the same state of one key: each sends the records that the other lacks.
+
+A replica stores only records that extend its own prefix, so an exchange never loses anything.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from egressgate.errors import UnavailableError, VerificationError
+from egressgate.ledger.log_state import LogState
+from egressgate.shard.peer_messages import Answer, Offer
+from egressgate.shard.peers import Peer
+from egressgate.shard.record_log import RecordLog
+from egressgate.shard.records import AppendLeaves, Record, StoreConflict, decode_record, encode_record
+from egressgate.shard.snapshot import Heads, MirrorState, Snapshot
+from egressgate.shard.store import Replay, ShardStore
+
+MAX_UNSENT_ANSWER_COUNT = 16_384
+PAGE_SIZE_BYTES = 1 << 20  # Of the records in one offer or answer. A larger record travels alone.
+
+
+@dataclass(frozen=True, slots=True)
+class Outcome:
+    """The end of an exchange. Without `diverged_origins`, the peer has synced exactly `snapshot`."""
+
+    snapshot: Snapshot  # This replica's.
+    is_verified: bool  # Whether this replica was verified when it took `snapshot`.
+    peer_heads: Heads
+    is_peer_verified: bool
+    peer_restart_count: int  # From before the offer.
+    diverged_origins: frozenset[str]
+
+
+class Exchanger:
+    def __init__(self, store: ShardStore, log: RecordLog, is_verified: Callable[[str], bool]) -> None:
+        self._store = store
+        self._log = log
+        self._is_verified = is_verified
+        self._unsent_answers: list[tuple[int, Peer, int, Answer]] = []  # With the index to sync first.
+
+    def store_record(
+        self, record: Record, *, encoded: bytes | None = None, replay: Replay | None = None
+    ) -> bytes | None:
+        """Append `record` and return its encoding, or return None if it would change nothing."""
+        self._log.require_loaded()
+        if not self._store.is_new_record(record):
+            return None
+        if replay is None and isinstance(record, AppendLeaves):
+            replay = self._store.replay_leaves(record)
+        with self._store.reuse_record(record, replay):
+            self._log.append_record(encoded := encoded or encode_record(record))
+        return encoded
+
+    async def agree_with(self, peer: Peer, key: str, records: list[bytes]) -> Outcome:
+        """Exchange until both hold the same heads, or a conflict shows. The first offer carries `records`."""
+        previous_heads = None
+        while True:
+            self._log.require_loaded()
+            snapshot, restart_count = self._store.get_snapshot(key), peer.restart_count
+            is_verified = self._is_verified(key)
+            answer: Answer = await peer.call(Offer(key, snapshot.heads, records + snapshot.list_evidence()))
+            self._store_records(answer.records)
+            diverged_origins = answer.diverged_origins
+            if answer.heads != snapshot.heads:
+                records, own_diverged_origins = self._compare_heads(key, answer.heads)
+                diverged_origins += own_diverged_origins
+            if answer.heads == snapshot.heads or diverged_origins:
+                self._keep_evidence(diverged_origins)
+                origins = frozenset(diverged_origins)
+                return Outcome(
+                    snapshot, is_verified, answer.heads, answer.is_verified, restart_count, origins
+                )
+            # Each round moves a head, so the lengths of the logs bound the loop.
+            if previous_heads == (previous_heads := (snapshot.heads, answer.heads)):
+                raise UnavailableError(
+                    f"member {peer.member_id} and this one cannot store each other's records"
+                )
+
+    def answer_offer(self, peer: Peer, call_id: int, offer: Offer) -> Answer | None:
+        """Return the answer if its heads are synced. Otherwise `send_answers_forever` sends it."""
+        self._store_records(offer.records)
+        snapshot = self._store.get_snapshot(offer.key)
+        records, diverged_origins = self._compare_heads(offer.key, offer.heads)
+        answer = Answer(
+            snapshot.heads, records + snapshot.list_evidence(), diverged_origins, self._is_verified(offer.key)
+        )
+        if snapshot.record_index <= self._log.synced_index:
+            return answer
+        if len(self._unsent_answers) >= MAX_UNSENT_ANSWER_COUNT:
+            raise UnavailableError(f"{MAX_UNSENT_ANSWER_COUNT} answers are waiting for this replica's disk")
+        self._unsent_answers.append((snapshot.record_index, peer, call_id, answer))
+        return None
+
+    async def send_answers_forever(self) -> None:
+        while True:
+            await self._log.wait_for_sync()
+            synced_index = self._log.synced_index
+            for record_index, peer, call_id, answer in self._unsent_answers:
+                if record_index <= synced_index:
+                    peer.send_message(call_id, answer)
+            self._unsent_answers = [each for each in self._unsent_answers if each[0] > synced_index]
+
+    def _store_records(self, records: list[bytes]) -> None:
+        self._log.require_loaded()
+        for encoded in records:
+            try:
+                self.store_record(decode_record(encoded), encoded=encoded)
+            except VerificationError:
+                continue  # It follows a gap or another branch. The comparison of the heads finds out which.
+
+    def _compare_heads(self, key: str, peer_heads: Heads) -> tuple[list[bytes], list[str]]:
+        """Return a page of the records that the peer lacks, and the origins whose heads contradict ours."""
+        snapshot = self._store.get_snapshot(key)
+        if snapshot.heads == peer_heads:
+            return [], []
+        if snapshot.proposal is not None:
+            return ([encode_record(snapshot.proposal)] if snapshot.heads > peer_heads else []), []
+        records: list[bytes] = []
+        diverged_origins = []
+        peer_heads_by_origin = {head.origin: head for head in peer_heads}
+        for mirror in snapshot.mirrors:
+            head = peer_heads_by_origin.get(mirror.origin)
+            if head is not None and head.size > mirror.ledger.size:
+                continue
+            if head is not None and head.root != self._store.segments.compute_root(mirror, head.size):
+                diverged_origins.append(mirror.origin)
+            elif not records:
+                records = self._read_page(mirror, head.size if head else 0)
+        return records, diverged_origins
+
+    def _read_page(self, mirror: MirrorState[LogState], start: int) -> list[bytes]:
+        records: list[bytes] = []
+        size_bytes = 0
+        for segment in self._store.segments.iterate_segments(mirror, start):
+            if (size_bytes := size_bytes + segment.record_size_bytes) > PAGE_SIZE_BYTES and records:
+                break
+            records.append(self._log.read_record(segment.record_index))
+        return records
+
+    def _keep_evidence(self, diverged_origins: list[str]) -> None:
+        """Store this replica's checkpoint, which is the evidence for the members on the other branch."""
+        for mirror in filter(None, map(self._store.find_mirror, diverged_origins)):
+            if len(self._store.segments.list_conflicts(mirror)) == len(mirror.conflicts):
+                self.store_record(StoreConflict(mirror.origin, mirror.checkpoint))

@@ -1,0 +1,63 @@
+"""The messages between replicas. A frame is a version byte, then a MessagePack list of calls."""
+
+import msgspec
+
+from egressgate.shard.snapshot import Heads
+
+FRAME_VERSION = 2  # Version 1 is Raft, which a shard of release 0.1.0 speaks.
+
+
+class _Message(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
+    pass
+
+
+class Offer(_Message, frozen=True, tag=0):
+    """The sender's heads for `key`, with records that the receiver may lack."""
+
+    key: str
+    heads: Heads
+    records: list[bytes]
+
+
+class Answer(_Message, frozen=True, tag=1):
+    """The receiver's heads after an offer, sent once they are synced, with records that the sender lacks."""
+
+    heads: Heads
+    records: list[bytes]
+    diverged_origins: list[str]  # The offered heads that contradict the receiver's longer or equal ones.
+    is_verified: bool  # For this key.
+
+
+class Restart(_Message, frozen=True, tag=2):
+    """The sender has started, or has lost data. Its earlier answers must no longer count."""
+
+    incarnation: int
+
+
+class ChangesRequest(_Message, frozen=True, tag=3):
+    """A cursor from the last `Changes`. One from another incarnation selects every key."""
+
+    incarnation: int
+    change_count: int
+
+
+class Changes(_Message, frozen=True, tag=4):
+    """The keys that changed after a cursor, oldest change first."""
+
+    heads_by_key: dict[str, Heads]
+    cursor: ChangesRequest
+    is_last_page: bool
+    is_verified: bool  # For every key.
+
+
+class Done(_Message, frozen=True, tag=5):
+    pass
+
+
+class Refusal(_Message, frozen=True, tag=6):
+    reason: str
+
+
+PeerRequest = Offer | Restart | ChangesRequest
+PeerReply = Answer | Changes | Done | Refusal
+Call = tuple[int, PeerRequest | PeerReply]  # A reply repeats the call ID of its request.

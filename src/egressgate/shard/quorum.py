@@ -1,0 +1,162 @@
+"""The one operation of a shard, for reads and writes alike: find a state that a majority holds exactly.
+
+Each member of that majority held the state at some moment after the call began, and held nothing beyond it.
+Any two majorities share a member. So the state includes all that was ever confirmed, and it cannot disappear.
+"""
+
+import asyncio
+import logging
+from collections import Counter
+from collections.abc import Callable
+
+from egressgate.errors import EgressGateError, UnavailableError
+from egressgate.node.waiting import ChangeSignal
+from egressgate.shard.exchange import Exchanger, Outcome
+from egressgate.shard.peers import Peer, PeerGroup
+from egressgate.shard.record_log import RecordLog
+from egressgate.shard.records import DropBranch
+from egressgate.shard.snapshot import Snapshot
+from egressgate.shard.store import ShardStore
+
+# After this time the client is told to retry. The records that were exchanged stay, so retries add up.
+CONFIRM_TIMEOUT_SECONDS = 2.0
+
+logger = logging.getLogger(__name__)
+
+
+class DivergedError(UnavailableError):
+    """Members hold conflicting branches of a site's log, and no majority holds either."""
+
+
+class Quorum:
+    def __init__(
+        self,
+        group: PeerGroup,
+        store: ShardStore,
+        log: RecordLog,
+        exchanger: Exchanger,
+        get_incarnation: Callable[[], int],
+    ) -> None:
+        self.group = group
+        self.store = store
+        self.log = log
+        self.exchanger = exchanger
+        self.get_incarnation = get_incarnation
+        self.rounds: dict[_Round, None] = {}
+
+    async def finish_rounds_forever(self) -> None:
+        """Wake the rounds that lack only this replica's own sync."""
+        while True:
+            await self.log.wait_for_sync()
+            for each in self.rounds:
+                each.changes.notify_waiters()
+
+    async def confirm_state(self, key: str, new_record: bytes | None = None) -> Snapshot:
+        """Return the current state of `key`. `new_record` is one that this replica has just appended."""
+        deadline = asyncio.get_running_loop().time() + CONFIRM_TIMEOUT_SECONDS
+        records = [new_record] if new_record else []
+        while True:
+            attempt = _Round(self, key)
+            if (snapshot := await attempt.collect_outcomes(records, deadline)) is not None:
+                return snapshot
+            can_progress = attempt.drop_minority_branches() or attempt.is_outdated()
+            if not can_progress or asyncio.get_running_loop().time() >= deadline:
+                raise attempt.describe_failure()
+            records = []
+
+
+class _Round:
+    """One exchange with each peer, all at the same time."""
+
+    def __init__(self, quorum: Quorum, key: str) -> None:
+        self.changes = ChangeSignal()
+        self._quorum = quorum
+        self._key = key
+        self._incarnation = quorum.get_incarnation()
+        self._rebuild_count = quorum.log.derived.rebuild_count
+        self._outcomes: dict[Peer, Outcome] = {}
+        self._errors: list[EgressGateError] = []
+
+    async def collect_outcomes(self, records: list[bytes], deadline: float) -> Snapshot | None:
+        loop, log = asyncio.get_running_loop(), self._quorum.log
+        tasks = [
+            loop.create_task(self._run_exchange(peer, records)) for peer in self._quorum.group.peers.values()
+        ]
+        self._quorum.rounds[self] = None
+        try:
+            await self.changes.wait_until(self._is_finished, deadline - loop.time())
+        finally:
+            del self._quorum.rounds[self]
+            for task in tasks:
+                task.cancel()
+        log.require_loaded()
+        return self._find_majority(log.synced_index)
+
+    def is_outdated(self) -> bool:
+        """Return whether enough members answered, but on successive states. Another round then succeeds."""
+        agreements = self._list_agreements()
+        own_count = any(outcome.is_verified for outcome in agreements)
+        return len(agreements) + own_count >= self._quorum.group.majority and not self._find_majority(None)
+
+    def drop_minority_branches(self) -> bool:
+        """Drop each own branch that contradicts a majority's. It cannot have been confirmed, nor ever be."""
+        diverged = [outcome for outcome in self._list_valid_outcomes() if outcome.diverged_origins]
+        heads_counts = Counter(outcome.peer_heads for outcome in diverged)
+        is_dropped = False
+        for outcome in diverged:
+            for mirror in outcome.snapshot.mirrors:
+                is_majority = heads_counts[outcome.peer_heads] >= self._quorum.group.majority
+                if is_majority and mirror.origin in outcome.diverged_origins:
+                    logger.warning("a majority holds another branch of %s than this replica", mirror.origin)
+                    self._quorum.exchanger.store_record(DropBranch(mirror.origin, mirror.checkpoint))
+                    is_dropped = True
+        return is_dropped
+
+    def describe_failure(self) -> UnavailableError:
+        if any(outcome.diverged_origins for outcome in self._outcomes.values()):
+            return DivergedError("the shard's replicas hold conflicting branches of this site's log")
+        reasons = "".join(f"; {error}" for error in self._errors)
+        return UnavailableError(f"no majority of the shard's verified replicas answered{reasons}")
+
+    async def _run_exchange(self, peer: Peer, records: list[bytes]) -> None:
+        try:
+            self._outcomes[peer] = await self._quorum.exchanger.agree_with(peer, self._key, records)
+        except EgressGateError as error:
+            self._errors.append(error)
+        self.changes.notify_waiters()
+
+    def _is_finished(self) -> bool:
+        if not self._outcomes and not self._errors:
+            return False
+        if self._find_majority(self._quorum.log.synced_index) is not None or self.is_outdated():
+            return True
+        has_ended = len(self._outcomes) + len(self._errors) == len(self._quorum.group.peers)
+        return has_ended and self._find_majority(None) is None
+
+    def _find_majority(self, synced_index: int | None) -> Snapshot | None:
+        """Count this replica up to `synced_index`; with None, as if it had synced everything."""
+        agreements = self._list_agreements()
+        for outcome in agreements:
+            snapshot = outcome.snapshot
+            peer_count = sum(other.snapshot.heads == snapshot.heads for other in agreements)
+            is_synced = synced_index is None or snapshot.record_index <= synced_index
+            if peer_count + (outcome.is_verified and is_synced) >= self._quorum.group.majority:
+                return snapshot
+        return None
+
+    def _list_agreements(self) -> list[Outcome]:
+        return [outcome for outcome in self._list_valid_outcomes() if not outcome.diverged_origins]
+
+    def _list_valid_outcomes(self) -> list[Outcome]:
+        """Leave out the answers of a peer that may have lost its disk since, and all if this replica has."""
+        quorum = self._quorum
+        if (self._incarnation, self._rebuild_count) != (
+            quorum.get_incarnation(),
+            quorum.log.derived.rebuild_count,
+        ):
+            return []
+        return [
+            outcome
+            for peer, outcome in self._outcomes.items()
+            if outcome.is_peer_verified and outcome.peer_restart_count == peer.restart_count
+        ]

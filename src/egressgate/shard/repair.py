@@ -1,0 +1,131 @@
+"""Keeps this replica level with one peer in the background, and takes it through `verification`'s steps."""
+
+import asyncio
+import contextlib
+import math
+
+from egressgate.errors import EgressGateError, UnavailableError
+from egressgate.node.waiting import ChangeSignal
+from egressgate.shard.peer_messages import Changes, ChangesRequest, Restart
+from egressgate.shard.peers import Peer
+from egressgate.shard.quorum import Quorum
+from egressgate.shard.verification import Verification
+
+REPAIR_INTERVAL_SECONDS = 1.0
+# After a failure, the timeout doubles between these. It starts short, because a link may just be opening.
+MIN_CALL_TIMEOUT_SECONDS = 0.05
+MAX_CALL_TIMEOUT_SECONDS = 2.0
+# One key's exchange is started again after this time, from where it got to. It doubles while it expires.
+MIN_EXCHANGE_TIMEOUT_SECONDS = 2.0
+MAX_EXCHANGE_TIMEOUT_SECONDS = 128.0
+MAX_CONCURRENT_EXCHANGE_COUNT = 16
+_FIRST_CURSOR = ChangesRequest(incarnation=0, change_count=0)
+
+
+class Repairer:
+    """Lives for one incarnation. `changes` signals each step of any peer's repairer, and each `Restart`."""
+
+    def __init__(self, peer: Peer, quorum: Quorum, verification: Verification, changes: ChangeSignal) -> None:
+        self.differing_keys: dict[str, None] = {}  # In the order of their next exchange.
+        self.last_verified_reply_time = -math.inf
+        self._peer = peer
+        self._quorum = quorum
+        self._verification = verification
+        self._changes = changes
+        self._cursor = _FIRST_CURSOR
+        self._call_timeout_seconds = MIN_CALL_TIMEOUT_SECONDS
+        self._exchange_timeout_seconds = MIN_EXCHANGE_TIMEOUT_SECONDS
+
+    async def repair_forever(self) -> None:
+        while True:
+            restart_count = self._peer.restart_count
+            try:
+                await self._notify_peer()
+                await self._list_differences()
+            except UnavailableError:
+                await self._wait_for_restart(restart_count, min(self._call_timeout_seconds, 0.5) / 2)
+                self._call_timeout_seconds = min(2 * self._call_timeout_seconds, MAX_CALL_TIMEOUT_SECONDS)
+                continue
+            await self._exchange_differences()
+            # A peer that is catching up is asked more often, so that this replica soon reports readiness.
+            is_urgent = (
+                asyncio.get_running_loop().time() - self.last_verified_reply_time > REPAIR_INTERVAL_SECONDS
+            )
+            await self._wait_for_restart(
+                restart_count, REPAIR_INTERVAL_SECONDS / (10 if is_urgent else 1), True
+            )
+
+    async def _wait_for_restart(
+        self, restart_count: int, timeout_seconds: float, or_listing: bool = False
+    ) -> None:
+        peer, verification = self._peer, self._verification
+        await self._changes.wait_until(
+            lambda: (
+                peer.restart_count != restart_count
+                or (or_listing and verification.needs_listing(peer.member_id))
+            ),
+            timeout_seconds,
+        )
+
+    async def _notify_peer(self) -> None:
+        if self._peer.member_id in self._verification.unnotified_ids:
+            await self._call_peer(Restart(self._verification.incarnation))
+            self._verification.unnotified_ids.remove(self._peer.member_id)
+            self._changes.notify_waiters()
+
+    async def _list_differences(self) -> None:
+        is_full_listing = self._verification.needs_listing(self._peer.member_id)
+        cursor = _FIRST_CURSOR if is_full_listing else self._cursor
+        is_last_page = False
+        while not is_last_page:
+            page: Changes = await self._call_peer(cursor)
+            self._quorum.log.require_loaded()
+            for key, heads in page.heads_by_key.items():
+                if heads != self._quorum.store.get_snapshot(key).heads:
+                    self.differing_keys[key] = None
+            cursor = self._cursor = page.cursor
+            is_last_page = page.is_last_page
+        if page.is_verified:
+            self.last_verified_reply_time = asyncio.get_running_loop().time()
+        if is_full_listing:
+            self._verification.record_listing(self._peer.member_id, self.differing_keys)
+            self._changes.notify_waiters()
+
+    async def _call_peer(self, request: Restart | ChangesRequest) -> Changes:
+        try:
+            async with asyncio.timeout(self._call_timeout_seconds):
+                reply: Changes = await self._peer.call(request)
+        except TimeoutError:
+            raise UnavailableError(f"member {self._peer.member_id} did not reply") from None
+        return reply
+
+    async def _exchange_differences(self) -> None:
+        keys = list(reversed(self.differing_keys))
+
+        async def exchange_keys() -> None:
+            while keys:
+                try:
+                    async with asyncio.timeout(self._exchange_timeout_seconds):
+                        await self._exchange_key(keys.pop())
+                except TimeoutError:
+                    keys.clear()  # The peer is gone or slow, and the other keys would wait as long.
+                    timeouts.append(2 * self._exchange_timeout_seconds)
+
+        timeouts: list[float] = []
+        await asyncio.gather(*[exchange_keys() for _ in keys[:MAX_CONCURRENT_EXCHANGE_COUNT]])
+        timeout_seconds = max(timeouts, default=MIN_EXCHANGE_TIMEOUT_SECONDS)
+        self._exchange_timeout_seconds = min(timeout_seconds, MAX_EXCHANGE_TIMEOUT_SECONDS)
+
+    async def _exchange_key(self, key: str) -> None:
+        """Leave `key` for the next pass unless both replicas end up with the same heads."""
+        with contextlib.suppress(EgressGateError):
+            if (await self._quorum.exchanger.agree_with(self._peer, key, [])).diverged_origins:
+                self._verification.diverged_keys.add(key)
+                await self._quorum.confirm_state(
+                    key
+                )  # It drops this replica's branch, if that is the minority.
+            else:
+                del self.differing_keys[key]
+                self._verification.diverged_keys.discard(key)
+                self._verification.record_agreement(self._peer.member_id, key)
+                self._changes.notify_waiters()

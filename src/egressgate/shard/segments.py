@@ -1,0 +1,88 @@
+"""Reads a mirror's leaves. They stay in the replica's log, and a table maps their ranges to its records."""
+
+from collections.abc import Callable, Iterator
+
+import msgspec
+from msgspec.structs import replace
+
+from egressgate.ledger.log_state import Leaf, LogState
+from egressgate.shard.records import AppendLeaves, decode_record
+from egressgate.shard.snapshot import MirrorState
+from egressgate.storage.tables import ReportDamage, Table
+from egressgate.tlog.checkpoint import parse_checkpoint
+from egressgate.tlog.merkle import Frontier, hash_leaf
+from egressgate.tlog.note import parse_note
+
+_SEGMENT_PAGE_COUNT = 64
+
+Mirror = MirrorState[LogState]
+
+
+class Segment(msgspec.Struct, frozen=True, array_like=True):
+    """The leaves that one `AppendLeaves` record added."""
+
+    start_frontier: Frontier
+    end: int
+    record_index: int
+    record_size_bytes: int
+
+
+class SegmentReader:
+    def __init__(
+        self, table: Table[Segment], read_record: Callable[[int], bytes], report_damage: ReportDamage
+    ) -> None:
+        self.table = table  # By log ID and end.
+        self._read_record = read_record
+        self._report_damage = report_damage
+
+    def iterate_segments(self, mirror: Mirror, start: int) -> Iterator[Segment]:
+        """Yield the segment that holds leaf `start`, and all later ones of `mirror`."""
+        while start < mirror.ledger.size:
+            segments = self.table.list_values_after(mirror.log_id, start, _SEGMENT_PAGE_COUNT)
+            if not segments:
+                raise self._report_damage(f"the derived state has no segment for leaf {start}")
+            for segment in segments:
+                if not segment.start_frontier.size <= start < segment.end:
+                    raise self._report_damage(f"the derived state has no segment for leaf {start}")
+                yield segment
+                if (start := segment.end) == mirror.ledger.size:
+                    return  # The table can be ahead of `mirror`, with leaves that no majority holds.
+
+    def read_segment(self, segment: Segment) -> AppendLeaves:
+        record, start = decode_record(self._read_record(segment.record_index)), segment.start_frontier.size
+        if not isinstance(record, AppendLeaves) or record.start + len(record.leaves) != segment.end:
+            raise self._report_damage(f"the segment that ends at leaf {segment.end} names the wrong record")
+        return replace(record, start=start, leaves=record.leaves[start - record.start :])
+
+    def read_leaves(
+        self, mirror: Mirror, start: int, end: int, max_size_bytes: int
+    ) -> tuple[list[Leaf], int]:
+        """Return leaves from `start`, up to `end` or about `max_size_bytes`, and the bytes that were read."""
+        leaves: list[Leaf] = []
+        size_bytes = 0
+        for segment in self.iterate_segments(mirror, start):
+            record = self.read_segment(segment)
+            leaves += record.leaves[max(start - record.start, 0) : end - record.start]
+            size_bytes += segment.record_size_bytes
+            if segment.end >= end or size_bytes >= max_size_bytes:
+                break
+        return leaves, size_bytes
+
+    def compute_root(self, mirror: Mirror, size: int) -> bytes:
+        """Return the root of the mirror's first `size` leaves."""
+        if size == mirror.ledger.size:
+            return mirror.ledger.frontier.compute_root()
+        segment = next(self.iterate_segments(mirror, size))
+        frontier = segment.start_frontier.copy()
+        for leaf in self.read_segment(segment).leaves[: size - frontier.size] if size > frontier.size else ():
+            frontier.append(hash_leaf(leaf.entry))
+        return frontier.compute_root()
+
+    def list_conflicts(self, mirror: Mirror) -> list[bytes]:
+        """Return the checkpoints that were kept as evidence, except those that are of this mirror's tree."""
+        return [
+            note
+            for note in mirror.conflicts
+            for head in [parse_checkpoint(parse_note(note).text)]
+            if head.size > mirror.ledger.size or head.root != self.compute_root(mirror, head.size)
+        ]

@@ -1,0 +1,97 @@
+"""One defect for each rule of the shard's protocol. The simulator must catch each of them."""
+
+import asyncio
+
+from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
+from egressgate.shard import quorum, repair
+from egressgate.shard.exchange import Exchanger
+from egressgate.shard.peer_messages import Answer, Offer
+from egressgate.shard.peers import Peer
+from egressgate.shard.record_log import RecordLog
+from egressgate.shard.records import DropBranch
+from egressgate.shard.replica import ShardReplica
+from egressgate.shard.site_endpoints import SiteEndpoints
+from egressgate.shard.snapshot import Snapshot
+from egressgate.shard.verification import Verification
+from tests.simulation.mutation_registry import MutationRegistry
+
+MUTATIONS = MutationRegistry()
+_confirm_state = ShardReplica.confirm_state
+_answer_offer = Exchanger.answer_offer
+_find_majority = quorum._Round._find_majority
+_confirm_site = SiteEndpoints._confirm_site
+_record_listing = Verification.record_listing
+
+
+async def write_alone(replica: ShardReplica, key: str, new_record: bytes | None = None) -> Snapshot:
+    if new_record is None:
+        return await _confirm_state(replica, key)
+    snapshot = replica.store.get_snapshot(key)
+    await replica.log.wait_until_synced()
+    return snapshot
+
+
+async def read_alone(replica: ShardReplica, key: str, new_record: bytes | None = None) -> Snapshot:
+    replica.require_verified(key)
+    return await _confirm_state(replica, key, new_record) if new_record else replica.store.get_snapshot(key)
+
+
+def answer_at_once(exchanger: Exchanger, peer: Peer, call_id: int, offer: Offer) -> Answer:
+    return _answer_offer(exchanger, peer, call_id, offer) or exchanger._unsent_answers.pop()[-1]
+
+
+def drop_any_diverged_branch(attempt: quorum._Round) -> bool:
+    mirrors = [
+        mirror
+        for outcome in attempt._list_valid_outcomes()
+        for mirror in outcome.snapshot.mirrors
+        if mirror.origin in outcome.diverged_origins
+    ]
+    for mirror in mirrors:
+        attempt._quorum.exchanger.store_record(DropBranch(mirror.origin, mirror.checkpoint))
+    return bool(mirrors)
+
+
+async def confirm_with_stale_chain(
+    endpoints: SiteEndpoints, notes: RosterNotes, record: bytes | None
+) -> tuple[Snapshot, RosterChain]:
+    chain = endpoints._select_chain(
+        notes, endpoints._store.get_snapshot(verify_chain(notes).enrolment.origin)
+    )
+    return (await _confirm_site(endpoints, notes, record))[0], chain
+
+
+def trust_first_listing(verification: Verification, peer_id: int, keys: list[str]) -> None:
+    verification._peer_count = 1
+    verification._pending_keys.clear()
+    _record_listing(verification, peer_id, keys)
+
+
+def list_without_barrier(verification: Verification, peer_id: int) -> bool:
+    return not (verification.is_complete or peer_id in verification._pending_keys)
+
+
+MUTATIONS.add_mutation("shard-write-without-majority", (ShardReplica, "confirm_state", write_alone))
+MUTATIONS.add_mutation("shard-read-without-majority", (ShardReplica, "confirm_state", read_alone))
+MUTATIONS.add_mutation(
+    "shard-answer-before-sync",
+    (Exchanger, "answer_offer", answer_at_once),
+    (quorum._Round, "_find_majority", lambda attempt, _: _find_majority(attempt, None)),
+)
+MUTATIONS.add_mutation("shard-unverified-replica-counts", (Verification, "is_verified", lambda *_: True))
+MUTATIONS.add_mutation("shard-without-marker", (RecordLog, "_contains_marker", lambda _: True))
+MUTATIONS.add_mutation("shard-damage-keeps-verification", (ShardReplica, "_handle_loss", lambda _: None))
+MUTATIONS.add_mutation("shard-catch-up-from-one-peer", (Verification, "record_listing", trust_first_listing))
+MUTATIONS.add_mutation(
+    "shard-drops-branch-without-majority", (quorum._Round, "drop_minority_branches", drop_any_diverged_branch)
+)
+MUTATIONS.add_mutation(
+    "shard-authorises-by-stale-roster", (SiteEndpoints, "_confirm_site", confirm_with_stale_chain)
+)
+MUTATIONS.add_mutation(
+    "shard-without-repair", (repair.Repairer, "_exchange_differences", lambda _: asyncio.sleep(0))
+)
+MUTATIONS.add_mutation("shard-counts-earlier-incarnation", (Peer, "handle_restart", lambda *_: None))
+MUTATIONS.add_mutation(
+    "shard-lists-before-all-are-notified", (Verification, "needs_listing", list_without_barrier)
+)

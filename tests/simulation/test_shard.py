@@ -1,0 +1,154 @@
+"""A shard under seeded faults, with and without mutations, and the time that one faulty member may cost."""
+
+import asyncio
+import functools
+from collections.abc import Callable
+
+import pytest
+
+from egressgate.api import vendor
+from egressgate.errors import UnavailableError, VerificationError
+from egressgate.shard.peer_messages import ChangesRequest, Restart
+from tests.simulation.outcome import ViolationError
+from tests.simulation.runtime.disk import EMPTY_BACKUP
+from tests.simulation.runtime.loop import get_loop_seconds, run_simulation, wait_until
+from tests.simulation.shard import scripted_schedules as scripts
+from tests.simulation.shard.fleet import SimulatedShard, build_branches
+from tests.simulation.shard.mutations import MUTATIONS
+from tests.simulation.shard.schedule import run_shard_seed
+from tests.support.site_log import START_DATE
+
+SEED_COUNT = 100
+SCRIPTED_MUTATIONS = {
+    "shard-counts-earlier-incarnation": functools.partial(scripts.run_answer_from_lost_disk, ChangesRequest),
+    "shard-lists-before-all-are-notified": functools.partial(scripts.run_answer_from_lost_disk, Restart),
+    "shard-catch-up-from-one-peer": scripts.run_empty_disk_beside_lagging_member,
+    "shard-authorises-by-stale-roster": scripts.run_revoked_key_at_lagging_member,
+    "shard-drops-branch-without-majority": scripts.run_receipted_branch_beside_minority_branch,
+}
+
+
+def test_receipts_are_kept_under_random_faults() -> None:
+    assert sum(run_shard_seed(seed).counts["deliver"] for seed in range(SEED_COUNT)) > 10 * SEED_COUNT
+
+
+@pytest.mark.parametrize("name", sorted(MUTATIONS.keys() - SCRIPTED_MUTATIONS.keys()))
+def test_mutation_is_caught_by_random_faults(name: str) -> None:
+    with MUTATIONS[name](), pytest.raises(ViolationError) as caught:
+        for seed in range(2 * SEED_COUNT):
+            run_shard_seed(seed)
+    assert caught.value.check != "unexpected-error"
+
+
+@pytest.mark.parametrize("name", SCRIPTED_MUTATIONS)
+def test_scripted_schedule_passes_and_catches_its_mutation(name: str) -> None:
+    run_simulation(SCRIPTED_MUTATIONS[name]())
+    with MUTATIONS[name](), pytest.raises(ViolationError):
+        run_simulation(SCRIPTED_MUTATIONS[name]())
+
+
+def slow_disk(shard: SimulatedShard, member_id: int) -> None:
+    shard.hosts[member_id].drive.max_sync_seconds = 8.0
+
+
+def isolate_member(shard: SimulatedShard, member_id: int) -> None:
+    shard.world.network.block_links([shard.names[member_id]], shard.names)
+
+
+def pause_member(shard: SimulatedShard, member_id: int) -> None:
+    shard.hosts[member_id].process.pause()
+
+
+def cut_power(shard: SimulatedShard, member_id: int) -> None:
+    shard.hosts[member_id].cut_power()
+
+
+@pytest.mark.parametrize("faulty_id", range(3))
+@pytest.mark.parametrize("inject_fault", [slow_disk, isolate_member, pause_member, cut_power])
+def test_one_faulty_member_costs_a_delivery_no_time(
+    inject_fault: Callable[[SimulatedShard, int], None], faulty_id: int
+) -> None:
+    async def run_scenario() -> None:
+        shard, branch = SimulatedShard(0, 3), build_branches(0)[0]
+        await shard.start_hosts()
+        inject_fault(shard, faulty_id)
+        # A replica with a slow disk still serves, from the syncs of the other two.
+        member_ids = [each for each in range(3) if each != faulty_id or inject_fault is slow_disk]
+        for index, (start, end) in enumerate(zip([0, *branch.sizes], branch.sizes, strict=False)):
+            start_seconds = get_loop_seconds()
+            assert (
+                await shard.deliver_range(member_ids[index % len(member_ids)], branch, start, end)
+            ).size == end
+            assert get_loop_seconds() - start_seconds < 0.02
+
+    run_simulation(run_scenario())
+
+
+async def store_conflicting_branches(shard: SimulatedShard) -> int:
+    """Leave the fork on member 0 alone, and the other branch with a receipt on the others, of that size."""
+    branch, fork = build_branches(0)
+    await shard.start_hosts()
+    await shard.deliver_range(0, branch, 0, branch.sizes[2])
+    await asyncio.sleep(2)
+    isolate_member(shard, 0)
+    with pytest.raises(UnavailableError):
+        await shard.deliver_range(0, fork, fork.sizes[2], fork.sizes[3])
+    return (await shard.deliver_range(1, branch, branch.sizes[2], branch.sizes[3])).size
+
+
+async def list_refused_checkpoints(shard: SimulatedShard, member_id: int) -> list[bytes]:
+    request = vendor.StatusRequest(origins=[build_branches(0)[0].origin], window=START_DATE)
+    reply = await shard.call_as_operator(member_id, vendor.READ_STATUS, request)
+    return [conflict.refused_checkpoint.encode() for conflict in reply.sites[0].conflicts]
+
+
+def test_branch_of_a_minority_is_dropped_and_kept_as_evidence() -> None:
+    async def run_scenario() -> None:
+        shard, (branch, fork) = SimulatedShard(0, 3), build_branches(0)
+        size = await store_conflicting_branches(shard)
+        shard.world.network.heal_links()
+        await wait_until(lambda: shard.get_stored_size(0, branch) == size)
+        shard.hosts[0].start_process()
+        await shard.start_hosts()
+        for member_id in range(3):
+            assert branch.has_checkpoint(size, (await shard.read_head(member_id, branch)).checkpoint)
+            assert await list_refused_checkpoints(shard, member_id) == [fork.checkpoints[fork.sizes[3]][0]]
+        with pytest.raises(VerificationError, match="checkpoint-root"):
+            await shard.deliver_range(0, fork, fork.sizes[2], fork.sizes[3])
+
+    run_simulation(run_scenario())
+
+
+def test_branches_that_no_majority_decides_stop_that_site_alone() -> None:
+    async def run_scenario() -> None:
+        shard, branch, other = SimulatedShard(0, 3), build_branches(0)[0], build_branches(1)[0]
+        await store_conflicting_branches(shard)
+        shard.hosts[1].restore_backup(EMPTY_BACKUP)
+        shard.world.network.heal_links()
+        await shard.start_hosts()
+        for member_id in range(3):
+            with pytest.raises(UnavailableError):
+                await shard.read_head(member_id, branch)
+        await shard.deliver_range(1, other, 0, other.sizes[0])
+        request = vendor.SitesRequest(origins=[branch.origin, other.origin])
+        reply = await shard.call_as_operator(2, vendor.READ_MIRRORED_LOGS, request)
+        assert [log.origin for log in reply.logs] == [other.origin]
+        assert await list_refused_checkpoints(shard, 2)
+
+    run_simulation(run_scenario())
+
+
+def test_replicas_that_each_took_one_delivery_sign_the_same_tree() -> None:
+    async def run_scenario() -> None:
+        shard, branch = SimulatedShard(0, 3), build_branches(0)[0]
+        await shard.start_hosts()
+        shard.hosts[1].clock_skew_seconds = 5
+        deliveries = [shard.deliver_range(member_id, branch, 0, branch.sizes[0]) for member_id in (0, 1)]
+        first, second = await asyncio.gather(*deliveries)
+        assert first.checkpoint == second.checkpoint and first.receipt != second.receipt
+        # Each replica repeats its own receipt, also after a restart.
+        shard.hosts[1].start_process()
+        await shard.start_hosts()
+        assert [await shard.read_head(member_id, branch) for member_id in (0, 1)] == [first, second]
+
+    run_simulation(run_scenario())
