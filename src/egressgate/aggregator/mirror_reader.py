@@ -15,8 +15,8 @@ from egressgate.ledger.log_state import Leaf
 from egressgate.lineage.releases import read_site_releases
 from egressgate.privacy.plan import Plan, decode_plan
 from egressgate.tlog.merkle import Frontier
+from egressgate.transport.hedged_client import HedgedClient
 from egressgate.transport.interfaces import HttpClient
-from egressgate.transport.rpc import GroupClient
 
 # While one batch is hashed here, the shard reads the next.
 _WORKERS_PER_SHARD = 3
@@ -59,7 +59,7 @@ async def read_mirrors(
     ).items():
         queue = deque([reads_by_slot[slot] for slot in batch] for batch in batches)
         reader = _ShardReader(
-            GroupClient(http, mirror.urls), mirror.shard, plans, memory_limit, witnesses, timeout_seconds
+            HedgedClient(http, mirror.urls), mirror.shard, plans, memory_limit, witnesses, timeout_seconds
         )
         workers += [asyncio.create_task(reader.read_batches(queue)) for _ in range(_WORKERS_PER_SHARD)]
     try:
@@ -73,7 +73,7 @@ async def read_mirrors(
 class _ShardReader:
     def __init__(
         self,
-        group: GroupClient,
+        group: HedgedClient,
         shard: str,
         plans: dict[str, Plan],
         memory_limit: _MemoryLimit,

@@ -22,12 +22,14 @@ from egressgate.signedlog.records import StoreCheckpoint
 from egressgate.signedlog.send_journal import SendJournal
 from egressgate.storage.tables import ReportDamage
 from egressgate.tlog.checkpoint import Checkpoint
-from egressgate.tlog.keys import parse_verifier_key
+from egressgate.tlog.keys import SigningKey, parse_verifier_key
 from egressgate.tlog.merkle import Frontier, hash_leaf
 from egressgate.tlog.note import Note, parse_note
 from egressgate.tlog.witness_protocol import AddCheckpoint
+from egressgate.transport.hedge_schedule import MemberRanking
+from egressgate.transport.hedged_client import HedgedClient
 from egressgate.transport.interfaces import Request, Response
-from egressgate.transport.rpc import Endpoint, GroupClient, Reply, call_endpoint
+from egressgate.transport.rpc import Endpoint, Reply, call_endpoint
 from egressgate.transport.signed import Credentials
 
 QUERY_TIMEOUT_SECONDS = 5.0
@@ -75,7 +77,10 @@ class Outbound:
         self._keyring = keyring
         self._get_chain = get_chain
         self._report_damage = report_damage
-        self._mirror_leader_id = 0
+        self._rankings: dict[tuple[str, ...], MemberRanking] = {}  # By the URLs of each shard of the chain.
+
+    def count_hedges(self) -> int:
+        return sum(ranking.hedge_count for ranking in self._rankings.values())
 
     async def send_checkpoint(
         self, target: Witness, note: Note, old_size: int, proof: list[bytes]
@@ -110,24 +115,15 @@ class Outbound:
         )
 
     async def fetch_mirror_head(self, generation: int, chain: RosterChain) -> shard.MirrorHead:
-        """Ask each member only once, so that a long outage adds few records to the journal."""
-        mirror, client = get_mirror(chain), self._create_client(generation)
+        """Ask two members at once, which ranks them and keeps a connection open for a delivery's hedge."""
         message = shard.MirrorRequest(roster_notes=chain.notes, generation=generation)
-        errors = []
-        for _ in mirror.urls:
-            url = mirror.urls[self._mirror_leader_id % len(mirror.urls)]
-            credentials = self._create_credentials(chain, mirror.shard, mirror.key)
-            try:
-                return await call_endpoint(
-                    client, url, shard.READ_MIRROR_HEAD, message, QUERY_TIMEOUT_SECONDS, credentials
-                )
-            except UnavailableError as error:
-                errors.append(str(error))
-                self._mirror_leader_id += 1
-            except AuthorizationError:
-                self._keyring.refused_keys.add(credentials.signing_key.verifier)
-                raise
-        raise UnavailableError(f"no member of {mirror.shard} answered as leader: {'; '.join(errors)}")
+        group = self._create_mirror_client(chain, self._create_client(generation))
+        signing_key = self._select_request_key(chain)
+        try:
+            return await group.call(shard.READ_MIRROR_HEAD, message, QUERY_TIMEOUT_SECONDS, is_probe=True)
+        except AuthorizationError:
+            self._keyring.refused_keys.add(signing_key.verifier)
+            raise
 
     async def fetch_mirror_page(self, chain: RosterChain, generation: int, start: int) -> shard.MirrorPage:
         """Read from the mirror that `chain` names, which may be newer than a restored log's own chain."""
@@ -188,20 +184,26 @@ class Outbound:
     async def _call_mirror(
         self, endpoint: Endpoint[SiteRequest, Reply], message: SiteRequest, client: _JournalledClient
     ) -> Reply:
-        mirror = get_mirror(chain := verify_chain(message.roster_notes))
-        group = GroupClient(client, mirror.urls, self._create_credentials(chain, mirror.shard, mirror.key))
-        group.leader_id = self._mirror_leader_id % len(mirror.urls)
-        try:
-            return await group.call(endpoint, message, MIRROR_TIMEOUT_SECONDS)
-        finally:
-            self._mirror_leader_id = group.leader_id
+        group = self._create_mirror_client(verify_chain(message.roster_notes), client)
+        return await group.call(endpoint, message, MIRROR_TIMEOUT_SECONDS)
+
+    def _create_mirror_client(self, chain: RosterChain, client: _JournalledClient) -> HedgedClient:
+        """Each caller has a backoff of its own, so a call ends once every member has failed."""
+        mirror = get_mirror(chain)
+        if mirror.urls not in self._rankings:
+            self._rankings[mirror.urls] = MemberRanking(len(mirror.urls), self._environment.random)
+        credentials = self._create_credentials(chain, mirror.shard, mirror.key)
+        return HedgedClient(client, mirror.urls, credentials, self._rankings[mirror.urls], fails_fast=True)
 
     def _create_client(self, generation: int, **description: Any) -> _JournalledClient:
         return _JournalledClient(self._environment, self.journal, generation=generation, **description)
 
     def _create_credentials(self, chain: RosterChain, audience: str, reply_key: str) -> Credentials:
-        key = self._keyring.select_request_key(chain.roster.replicas[self._member_id].key)
+        key = self._select_request_key(chain)
         return Credentials(key, audience, parse_verifier_key(reply_key), self._environment.random)
+
+    def _select_request_key(self, chain: RosterChain) -> SigningKey:
+        return self._keyring.select_request_key(chain.roster.replicas[self._member_id].key)
 
 
 def get_mirror(chain: RosterChain) -> Mirror:

@@ -39,6 +39,7 @@ class _Member:
     backoff_seconds: float = MIN_BACKOFF_SECONDS
     failure_count: int = 0
     error: EgressGateError | None = None
+    cause: EgressGateError | None = None  # The last error; a redirect does not replace a failure.
 
 
 class RetrySchedule:
@@ -83,6 +84,8 @@ class RetrySchedule:
         if latency_seconds > member.attempt_timeout_seconds / 2:
             member.attempt_timeout_seconds *= 2
         member.error = error
+        if not isinstance(error, NotLeaderError) or isinstance(member.cause, NotLeaderError | None):
+            member.cause = error
         member.failure_count += 1
         if member.failure_count > FAST_RETRY_COUNT:
             member.backoff_seconds = min(member.backoff_seconds * BACKOFF_GROWTH_FACTOR, MAX_BACKOFF_SECONDS)
@@ -108,7 +111,7 @@ class RetrySchedule:
     def describe_failure(self) -> str:
         """Return the last cause at each member that was asked."""
         return "; ".join(
-            f"{member.url}: {member.error or 'no reply'}"
+            f"{member.url}: {member.cause or 'no reply'}"
             for member in self._members
             if member.error is not None or member.attempt_start_time is not None
         )

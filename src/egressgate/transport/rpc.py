@@ -215,7 +215,7 @@ def decode_body(body: bytes, struct_type: type[Message], *, is_json: bool) -> Me
         ) from None
 
 
-class _Call(Generic[Reply]):
+class Call(Generic[Reply]):
     """One request, encoded and signed once however many times it is sent."""
 
     def __init__(
@@ -247,11 +247,11 @@ async def call_endpoint(
     credentials: Credentials | None = None,
 ) -> Reply:
     """Send `message` once, and return the reply or raise the server's error."""
-    call = _Call(endpoint, message, credentials)
+    call = Call(endpoint, message, credentials)
     return call.decode_reply(await http.send_request(base_url, call.request, timeout_seconds))
 
 
-class _Attempts:
+class Attempts:
     """The requests of one call that are in flight, at most one to each member."""
 
     def __init__(self, http: HttpClient, urls: Sequence[str], request: Request) -> None:
@@ -264,7 +264,7 @@ class _Attempts:
         self._fatal_error: Exception | None = None
         self._wakeup: asyncio.Future[None] = self._loop.create_future()
 
-    def start_attempt(self, member_id: int, timeout_seconds: float, overdue_id: int | None) -> None:
+    def start_attempt(self, member_id: int, timeout_seconds: float, overdue_id: int | None = None) -> None:
         request = self._request
         if overdue_id is not None:
             headers = {**request.headers, OVERDUE_MEMBER_HEADER: str(overdue_id)}
@@ -287,6 +287,9 @@ class _Attempts:
             raise self._fatal_error
         outcomes, self._outcomes = self._outcomes, []
         return outcomes
+
+    def has_pending_attempts(self) -> bool:
+        return bool(self._outcomes) or not all(task.done() for task in self._tasks.values())
 
     def cancel_attempts(self) -> None:
         for task in self._tasks.values():
@@ -335,13 +338,13 @@ class GroupClient:
         self, endpoint: Endpoint[Message, Reply], message: Message, timeout_seconds: float
     ) -> Reply:
         """Return the first reply, or raise the first error that a retry cannot resolve."""
-        call = _Call(endpoint, message, self._credentials)
+        call = Call(endpoint, message, self._credentials)
         if timeout_seconds <= 0:
             raise UnavailableError(f"{endpoint.path} was not sent, because its timeout had expired")
         loop = asyncio.get_running_loop()
         start_time, first_id = loop.time(), self.leader_id
         deadline = start_time + timeout_seconds
-        attempts = _Attempts(self.http, self.urls, call.request)
+        attempts = Attempts(self.http, self.urls, call.request)
         schedule = None
         try:
             # Most calls end with their first attempt, and so need no schedule.
