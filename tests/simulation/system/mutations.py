@@ -35,7 +35,7 @@ async def end_stop_at_any_command(log, _note):
 
 async def sign_then_commit(replica, draft):
     """Act as if the followers cosigned whichever tree the leader proposes, and submit it to a witness."""
-    if draft.base_state.size > 0:
+    if isinstance(draft.state, SiteLedger) and draft.base_state.size > 0:
         state, roster = draft.state, draft.state.chain.roster
         text = state.build_checkpoint().encode()
         cosignatures = [
