@@ -10,12 +10,12 @@ from egressgate.transport.interfaces import Request
 async def get_roster_view(log: GateLog) -> RosterView:
     """Return the committed chain. An unverified replica may have lost a replacement, so it has no vote."""
     log.check_serving()
-    return RosterView(roster_notes=log.store.state.roster_notes, leader_id=log.node.leader_id)
+    return RosterView(roster_notes=log.store.state.roster_notes, leader_id=log.leader_id)
 
 
 def check_client_certificate(log: GateLog, request: Request) -> None:
     """Refuse a revoked certificate. Each request is checked, so a revocation covers open connections."""
-    if not log.node.is_loaded:
+    if not log.is_loaded:
         raise UnavailableError("this replica is loading its log and serves nothing yet")
     if (peer := request.peer) is None:
         return

@@ -1,26 +1,25 @@
 """Logs the owner's signed commands."""
 
-import asyncio
 import contextlib
 
 import msgspec
 
 from egressgate.api.log import Acknowledgement, Bootstrap
-from egressgate.errors import ConflictError, InputError, NotLeaderError, RefusedError, UnavailableError
+from egressgate.errors import ConflictError, InputError, RefusedError, UnavailableError
 from egressgate.gate.periods import GateLog, update_time
 from egressgate.gate.stop import drop_pause, end_stop, get_held_pause, get_stop, hold_pause
 from egressgate.gate.withdrawals import find_command_index
 from egressgate.ledger.commands import ActivateFormat, Command, Pause, Resume, Withdraw
 from egressgate.ledger.entries import CommandEntry
 from egressgate.ledger.statement import parse_statement
-from egressgate.signedlog.features import FeatureNegotiator
+from egressgate.node.backoff import Backoff
 from egressgate.signedlog.log import WAIT_TIMEOUT_SECONDS, refuse_invalid_entry
 
 FORMAT_2_FEATURE = "format-2"
 
 
 async def submit_command(
-    log: GateLog, features: FeatureNegotiator, bootstrap: Bootstrap, command_note: str, payload: bytes
+    log: GateLog, bootstrap: Bootstrap, command_note: str, payload: bytes
 ) -> Acknowledgement:
     """Log a command, unless it is logged already. It commits even while the clocks disagree."""
     await log.confirm_leadership()
@@ -28,7 +27,7 @@ async def submit_command(
     with refuse_invalid_entry():
         command = parse_statement(command_note, Command).body
     if isinstance(command.action, ActivateFormat) and command.action.format > 1:
-        await features.require_feature(FORMAT_2_FEATURE)
+        await log.features.require_feature(FORMAT_2_FEATURE)
     sequence = command.sequence
     if sequence >= log.store.state.next_sequence:
         if isinstance(command.action, Pause):
@@ -56,21 +55,20 @@ async def submit_command(
     return await log.acknowledge_leaf(index)
 
 
-async def submit_held_pauses(log: GateLog, features: FeatureNegotiator, bootstrap: Bootstrap) -> None:
+async def submit_held_pauses(log: GateLog, bootstrap: Bootstrap) -> None:
     """Log the signed pause of each stop, with no client to prompt it."""
-    failure_count = 0
+    backoff = Backoff(log.environment.random)
     while True:
         if (pause_note := get_held_pause(log)) is None:
-            failure_count = 0
+            backoff.reset_delay()
             await log.wait_as_leader(lambda: get_held_pause(log) is not None)
             continue
         # The client that supplied the pause is still submitting it, so even the first attempt waits.
-        failure_count += 1
-        await asyncio.sleep(log.draw_backoff_seconds(failure_count))
+        await backoff.wait_after_failure()
         with contextlib.suppress(UnavailableError):
             try:
                 if get_held_pause(log) == pause_note:
-                    await submit_command(log, features, bootstrap, pause_note, b"")
+                    await submit_command(log, bootstrap, pause_note, b"")
             except (InputError, RefusedError):  # Its sequence number is used, or the owner's key has changed.
                 await drop_pause(log, pause_note)
 
@@ -88,15 +86,13 @@ def _is_bootstrap_pending(log: GateLog, bootstrap: Bootstrap) -> bool:
 
 async def submit_bootstrap(log: GateLog, bootstrap: Bootstrap) -> None:
     """Log the commands that the owner signed before the gate first started."""
-    failure_count = 0
+
+    async def commit_commands() -> None:
+        async with log.open_draft() as draft:
+            if log.store.generation == 0:
+                for command_note, payload in bootstrap.commands[draft.state.next_sequence :]:
+                    draft.add_entry(CommandEntry(time=draft.time_seconds, command=command_note), payload)
+
+    backoff = Backoff(log.environment.random)
     while _is_bootstrap_pending(log, bootstrap):
-        try:
-            async with log.open_draft() as draft:
-                if log.store.generation == 0:
-                    for command_note, payload in bootstrap.commands[draft.state.next_sequence :]:
-                        draft.add_entry(CommandEntry(time=draft.time_seconds, command=command_note), payload)
-        except NotLeaderError:
-            raise
-        except UnavailableError:
-            failure_count += 1
-            await asyncio.sleep(log.draw_backoff_seconds(failure_count))
+        await backoff.run_attempt(commit_commands)

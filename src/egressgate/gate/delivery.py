@@ -1,6 +1,5 @@
 """Step 5 of a release: replicates the witnessed log to the shard's mirror, with no client to prompt it."""
 
-import asyncio
 import logging
 
 from egressgate.api.log import MAX_BATCH_BYTES
@@ -8,42 +7,43 @@ from egressgate.api.shard import MirrorHead
 from egressgate.errors import EgressGateError, NotLeaderError, UnavailableError, VerificationError
 from egressgate.gate.periods import GateLog
 from egressgate.ledger.log_state import Leaf
-from egressgate.signedlog.receipts import commit_receipt
+from egressgate.node.backoff import Backoff
 from egressgate.signedlog.records import StoreCheckpoint
-from egressgate.tlog.merkle import read_frontier
 
 logger = logging.getLogger(__name__)
 
 
 class Deliverer:
     def __init__(self, log: GateLog) -> None:
-        self.delay_reason: str | None = None
         self._log = log
-        self._failure_count = 0  # Kept across terms, so that the backoff lasts through a long outage.
+        self._backoff = Backoff(log.environment.random)  # Kept across terms, to last through a long outage.
         self._abandoned_generations: set[int] = set()  # Ended logs whose mirror holds another history.
         self._mirror_sizes: dict[int, int] = {}  # By generation, since the last recheck or failure.
 
+    @property
+    def delay_reason(self) -> str | None:
+        return self._backoff.delay_reason
+
     async def deliver_forever(self) -> None:
-        log = self._log
         # A new leader first reads the mirror's head, which also opens its connection.
         self._mirror_sizes.clear()
         while True:
-            try:
-                await self._complete_mirrors()
-            except NotLeaderError:
-                raise
-            except EgressGateError as error:
-                if (reason := f"delivery is delayed: {error}") != self.delay_reason:
-                    logger.warning("%s", reason)
-                self._failure_count, self.delay_reason = self._failure_count + 1, reason
+            is_delivered = await self._backoff.run_attempt(
+                self._attempt_delivery, EgressGateError, "delivery is delayed: "
+            )
+            if not is_delivered or not await self._log.wait_until_recheck(self._has_backlog):
                 self._mirror_sizes.clear()
-                log.isolation.record_attempt("mirror", is_reached=not isinstance(error, UnavailableError))
-                await asyncio.sleep(log.draw_backoff_seconds(self._failure_count))
-            else:
-                self._failure_count, self.delay_reason = 0, None
-                log.isolation.record_attempt("mirror", is_reached=True)
-                if not await log.wait_as_leader(self._has_backlog, log.draw_recheck_delay_seconds()):
-                    self._mirror_sizes.clear()
+
+    async def _attempt_delivery(self) -> None:
+        mirror = self._log.get_mirror()
+        try:
+            await self._complete_mirrors()
+        except NotLeaderError:
+            raise
+        except EgressGateError as error:
+            mirror.record_attempt(is_reached=not isinstance(error, UnavailableError))
+            raise
+        mirror.record_attempt(is_reached=True)
 
     def _has_backlog(self) -> bool:
         return any(
@@ -73,14 +73,10 @@ class Deliverer:
         """Send what the mirror lacks. No leaf goes to a mirror whose head is not a prefix of the log."""
         log = self._log
         if (mirror_size := self._mirror_sizes.get(generation)) is None:
-            mirror_size = await self._accept_head(
-                generation, await log.get_mirror_check().read_head(generation)
-            )
+            mirror_size = await self._accept_head(generation, await log.get_mirror().read_head(generation))
         while self._may_send(generation, mirror_size):
             leaves, checkpoint = self._read_batch(generation, mirror_size)
-            frontier = read_frontier(mirror_size, log.store.get_subtree_reader(generation))
-            reply = await log.outbound.send_leaves(frontier, leaves, checkpoint)
-            await log.get_mirror_check().verify_head(generation, reply)
+            reply = await log.get_mirror().send_leaves(mirror_size, leaves, checkpoint)
             previous_size, mirror_size = mirror_size, await self._accept_head(generation, reply)
             if mirror_size == previous_size:
                 raise UnavailableError(f"the shard stored nothing beyond size {mirror_size}")
@@ -96,7 +92,7 @@ class Deliverer:
             return leaves, head.checkpoint
         checkpoints = store.list_checkpoints(generation, after_size=start)
         if not checkpoints:
-            raise self._log.report_damage(f"the derived state has no checkpoint above size {start}")
+            raise self._log.schedule_rebuild(f"the derived state has no checkpoint above size {start}")
         checkpoint = next((each for each in reversed(checkpoints) if each.size <= end), checkpoints[0])
         if checkpoint.size > max_end:
             raise VerificationError("mirror-size", f"no checkpoint has a size from {start} to {max_end}")
@@ -106,7 +102,7 @@ class Deliverer:
     async def _accept_head(self, generation: int, mirror: MirrorHead) -> int:
         """Commit the receipt of `mirror`, a prefix of the log, and return the size from which to deliver."""
         if mirror.receipt is not None:
-            await commit_receipt(self._log, generation, mirror.receipt)
+            await self._log.get_mirror().commit_receipt(generation, mirror.receipt)
         head = self._log.store.heads[generation]
         if head.delivered_size < min(mirror.size, head.witnessed_size):
             if mirror.size > head.witnessed_size:

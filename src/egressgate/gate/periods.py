@@ -20,7 +20,7 @@ async def update_time(log: GateLog, draft: Draft[SiteLedger], *, is_forced: bool
         draft.agreed_time_seconds is None or not draft.state.needs_period(draft.time_seconds)
     ):
         return
-    result = await log.get_publisher().request_round()
+    result = await log.request_round()
     if result is None or result.time_seconds is None:
         raise UnavailableError(log.delay_reason or "the time is not confirmed yet")
     draft.agreed_time_seconds = result.time_seconds

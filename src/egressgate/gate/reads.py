@@ -59,7 +59,7 @@ class ReadEndpoints:
         return gate.Receipts(receipts=self._log.store.list_receipts(message.generation, message.after_size))
 
     async def _read_journal(self, message: gate.JournalRequest, _: Request) -> gate.JournalReply:
-        return self._log.outbound.journal.read_page(message.offset)
+        return self._log.read_send_journal(message.offset)
 
     async def _read_tiled_log(self, request: Request) -> Response:
         self._log.check_serving()

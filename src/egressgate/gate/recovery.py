@@ -11,19 +11,18 @@ from egressgate.ledger.roster import TreeHead
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.signedlog.draft import Draft
 from egressgate.signedlog.log import WAIT_TIMEOUT_SECONDS, refuse_invalid_entry
-from egressgate.signedlog.refill import inspect_mirror, recheck_log, refill_log, select_chain
 from egressgate.signedlog.rollback_check import MIRROR_SOURCE, Rollback, describe_difference
 from egressgate.tlog.merkle import EMPTY_ROOT
 
 
 async def recover_log(log: GateLog) -> RecoveryReply:
     """Copy the missing leaves back from the mirror, and report whether the log needs a successor."""
-    refilled_count = await refill_log(log)
-    rollback = await recheck_log(log)
+    refilled_count = await log.refiller.refill_log()
+    rollback = await log.refiller.recheck_log()
     return RecoveryReply(
         refilled_count=refilled_count,
         last_witnessed=_select_last_witnessed(log, rollback) if rollback else None,
-        roster_notes=select_chain(log).notes,
+        roster_notes=log.refiller.select_chain().notes,
     )
 
 
@@ -31,10 +30,10 @@ async def start_successor(log: GateLog, bootstrap: Bootstrap) -> Acknowledgement
     """Start the next generation. Its ledger counts the open period as spent and closes earlier windows."""
     await log.confirm_leadership()
     if log.store.state.roster_notes[: len(bootstrap.roster_notes)] != bootstrap.roster_notes:
-        await inspect_mirror(log)
-        if (rollback := await recheck_log(log)) is None:
+        await log.refiller.inspect_mirror()
+        if (rollback := await log.refiller.recheck_log()) is None:
             raise RefusedError("the log is complete, so it needs no successor")
-        chain, last_witnessed = select_chain(log), _select_last_witnessed(log, rollback)
+        chain, last_witnessed = log.refiller.select_chain(), _select_last_witnessed(log, rollback)
         draft = Draft(SiteLedger())
         with refuse_invalid_entry():
             roster = verify_chain(bootstrap.roster_notes).roster
@@ -50,8 +49,7 @@ async def start_successor(log: GateLog, bootstrap: Bootstrap) -> Acknowledgement
             )
         if not rollback.blocks_delivery:
             await _wait_for_delivery(log)
-        await log.commit_draft(draft)
-        log.get_publisher().start_round()
+        await log.start_generation(draft)
     # The forfeited period is the first to open, so the recovery is not finished until it has.
     if not await log.wait_as_leader(lambda: not log.store.state.needs_period(0), WAIT_TIMEOUT_SECONDS):
         raise UnavailableError(log.delay_reason or "the successor log has not opened its period yet")
@@ -69,7 +67,7 @@ async def _wait_for_delivery(log: GateLog) -> None:
 
 def _select_last_witnessed(log: GateLog, rollback: Rollback) -> TreeHead:
     """Return the newest generation's largest checkpoint, or the mirror's if the log has diverged from it."""
-    origin = select_chain(log).roster.origin
+    origin = log.refiller.select_chain().roster.origin
     is_current = origin == log.store.state.chain.roster.origin
     heads = [log.get_last_witnessed() if is_current else TreeHead(0, EMPTY_ROOT.hex())]
     for report in rollback.reports:

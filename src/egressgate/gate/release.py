@@ -27,7 +27,7 @@ async def run_release(
 ) -> ReleaseReply:
     """Take a request through the steps of a release. After step 2, they also run with no client waiting."""
     # 1. The releaser has clipped and summed its rows. The totals exist in memory only.
-    log.get_publisher()
+    log.require_leadership()
     loop = asyncio.get_running_loop()
     deadline = loop.time() + request.wait_seconds
 
@@ -76,7 +76,7 @@ def _find_releases(log: GateLog, request: ReleaseRequest, queries: Iterable[str]
                 break
         else:
             if store.state.is_released(request.window, query):
-                raise log.report_damage(f"the index lacks the logged key {key}")
+                raise log.schedule_rebuild(f"the index lacks the logged key {key}")
     return positions
 
 
@@ -144,5 +144,5 @@ def _sort_in_plan_order(log: GateLog, queries: Collection[str]) -> list[str]:
 def _read_plan(log: GateLog, generation: int, plan_sha256: str) -> bytes:
     index = log.store.find_index(generation, format_plan_key(plan_sha256))
     if index is None:
-        raise log.report_damage(f"the index lacks plan {plan_sha256}")
+        raise log.schedule_rebuild(f"the index lacks plan {plan_sha256}")
     return log.store.read_leaf(generation, index)[0].payload

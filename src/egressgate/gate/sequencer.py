@@ -1,6 +1,5 @@
 """Step 2 of a release: checks the budget, draws noise, and commits charge, entry and payload together."""
 
-import asyncio
 import collections
 import functools
 from collections.abc import Callable, Sequence
@@ -11,7 +10,6 @@ from egressgate.errors import (
     ConflictError,
     EgressGateError,
     InputError,
-    NotLeaderError,
     UnavailableError,
     VerificationError,
 )
@@ -22,6 +20,7 @@ from egressgate.ledger.entries import ReleaseEntry
 from egressgate.ledger.period import convert_to_date
 from egressgate.ledger.schedule import Charge, Schedule
 from egressgate.ledger.site_ledger import SiteLedger
+from egressgate.node.backoff import Backoff
 from egressgate.privacy.plan import VALUE_SIZE_BYTES
 from egressgate.signedlog.draft import Draft
 
@@ -51,12 +50,16 @@ class Sequencer:
     """Commits the queued requests in one record, while the next batch queues behind it."""
 
     def __init__(self, log: GateLog, add_noise: AddNoise) -> None:
-        self.delay_reason: str | None = None
+        self._backoff = Backoff(log.environment.random)
         self._log = log
         self._add_noise = add_noise
         self._withdrawals = WithdrawalIndex(log)
         self._prepared_schedule: Schedule | None = None
         self._queue: collections.deque[_Submission] = collections.deque()
+
+    @property
+    def delay_reason(self) -> str | None:
+        return self._backoff.delay_reason
 
     @property
     def queue_length(self) -> int:
@@ -73,7 +76,7 @@ class Sequencer:
         if len(self._queue) >= MAX_QUEUED_REQUEST_COUNT or queued_bytes > MAX_QUEUED_BYTES:
             raise UnavailableError("the gate's release queue is full; nothing was charged")
         self._queue.append(submission)
-        self._log.changes.notify_waiters()
+        self._log.notify_waiters()
         try:
             await self._log.wait_as_leader(lambda: submission.is_finished, request.wait_seconds)
         finally:
@@ -85,19 +88,11 @@ class Sequencer:
 
     async def sequence_forever(self) -> None:
         log = self._log
-        failure_count = 0
         while True:
             if not self._queue:
                 await self._prepare_sampler()
             await log.wait_as_leader(lambda: bool(self._queue) or is_period_due(log))
-            try:
-                await self._commit_batch()
-                failure_count, self.delay_reason = 0, None
-            except NotLeaderError:
-                raise
-            except UnavailableError as error:
-                failure_count, self.delay_reason = failure_count + 1, str(error)
-                await asyncio.sleep(log.draw_backoff_seconds(failure_count))
+            await self._backoff.run_attempt(self._commit_batch)
 
     async def _prepare_sampler(self) -> None:
         """Draw and discard one value for each new sigma, so that no release has to build the sampler."""
@@ -126,7 +121,7 @@ class Sequencer:
             submission.is_finished = True
             if submission in self._queue:
                 self._queue.remove(submission)
-        self._log.changes.notify_waiters()
+        self._log.notify_waiters()
 
     async def _add_releases(self, draft: Draft[SiteLedger], submission: _Submission) -> None:
         request, time_seconds = submission.request, draft.time_seconds

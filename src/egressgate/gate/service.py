@@ -1,4 +1,4 @@
-"""A gate replica as a service: its routes, its roles and its leader duties."""
+"""A gate replica as a service: its routes, its roles and its leader tasks."""
 
 import functools
 from collections.abc import Mapping
@@ -29,7 +29,6 @@ from egressgate.gate.stop import STOP_FEATURE, get_stop, read_stop_state, stop_r
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.node.environment import Environment
 from egressgate.privacy import noise
-from egressgate.signedlog.features import FeatureNegotiator
 from egressgate.signedlog.replica import ReplicaSettings, load_settings
 from egressgate.transport.interfaces import PeerNetwork, Request, Response
 from egressgate.transport.rpc import Router, parse_overdue_member
@@ -43,11 +42,10 @@ class GateService:
         peers: PeerNetwork,
         add_noise: AddNoise = noise.add_noise,
     ) -> None:
-        self.log = log = GateLog(settings, SiteLedger, environment, peers)
+        self.log = log = GateLog(settings, SiteLedger, environment, peers, [STOP_FEATURE, FORMAT_2_FEATURE])
         self._bootstrap = settings.bootstrap
         self._sequencer = Sequencer(log, add_noise)
         self._deliverer = Deliverer(log)
-        self._features = FeatureNegotiator(log, [STOP_FEATURE, FORMAT_2_FEATURE])
         self._router = router = Router()
 
         site_roles, owner = ("releaser", "auditor", "owner"), ("owner",)
@@ -61,9 +59,7 @@ class GateService:
         )
         router.add_endpoint(
             gate.SUBMIT_COMMAND,
-            lambda message, _: submit_command(
-                log, self._features, settings.bootstrap, message.command, message.payload
-            ),
+            lambda message, _: submit_command(log, settings.bootstrap, message.command, message.payload),
             owner,
         )
         router.add_endpoint(STOP, self._stop_releases, owner)
@@ -79,9 +75,8 @@ class GateService:
     async def run(self) -> None:
         await self.log.run(
             [
-                self._features.enable_features,
                 functools.partial(submit_bootstrap, self.log, self._bootstrap),
-                functools.partial(submit_held_pauses, self.log, self._features, self._bootstrap),
+                functools.partial(submit_held_pauses, self.log, self._bootstrap),
                 self._sequencer.sequence_forever,
                 self._deliverer.deliver_forever,
             ]
@@ -93,12 +88,12 @@ class GateService:
 
     async def handle_request(self, request: Request) -> Response:
         if (overdue_id := parse_overdue_member(request)) is not None:
-            await self.log.node.wait_for_successor(overdue_id)
+            await self.log.wait_for_successor(overdue_id)
         check_client_certificate(self.log, request)  # Again, because the body may have arrived slowly.
         return await self._router.handle_request(request)
 
     async def prepare_shutdown(self) -> None:
-        await self.log.node.transfer_leadership()
+        await self.log.transfer_leadership()
 
     def is_ready(self) -> bool:
         ledger, head = self.log.store.state, self.log.store.head
@@ -113,7 +108,7 @@ class GateService:
             "log_delivered_size": self.log.store.head.delivered_size,
             "release_queue_length": self._sequencer.queue_length,
             "is_paused": float(self._is_paused()),
-            "is_stop_enabled": float(self._features.is_enabled(STOP_FEATURE)),
+            "is_stop_enabled": float(self.log.features.is_enabled(STOP_FEATURE)),
             "rho_spent": ledger.period.rho_spent if ledger.period else 0,
             "rho_cap": ledger.period.rho_cap if ledger.period else 0,
         }
@@ -122,7 +117,7 @@ class GateService:
         return self.log.store.state.is_paused or get_stop(self.log) is not None
 
     async def _stop_releases(self, message: Empty, request: Request) -> StopReply:
-        return await stop_releases(self.log, self._features, request.peer.name if request.peer else "owner")
+        return await stop_releases(self.log, request.peer.name if request.peer else "owner")
 
     async def _get_plan(self, message: Empty, _: Request) -> gate.PlanReply:
         await self.log.confirm_leadership()
@@ -138,8 +133,7 @@ class GateService:
         )
 
     async def _get_proposal(self, message: Empty, _: Request) -> Proposal:
-        self.log.get_publisher()
-        return await self.log.outbound.fetch_proposal()
+        return await self.log.get_mirror().fetch_proposal()
 
 
 def create_service(config: GateConfig, environment: Environment, peers: PeerNetwork | None) -> GateService:

@@ -27,9 +27,8 @@ from egressgate.ledger.commands import Command
 from egressgate.ledger.entries import ReleaseEntry
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.ledger.statement import parse_statement
-from egressgate.signedlog.features import FeatureNegotiator
 from egressgate.signedlog.log import refuse_invalid_entry
-from egressgate.signedlog.records import STOP_SETTING, StoreSetting
+from egressgate.signedlog.records import STOP_SETTING
 
 STOP_FEATURE = "stop"
 STOP_REFUSAL = "paused: the owner stopped releases"
@@ -49,16 +48,16 @@ def get_held_pause(log: GateLog) -> str | None:
 
 async def read_stop_state(log: GateLog) -> StopState:
     await log.confirm_leadership()
-    unchecked_reason = None if log.get_publisher().is_checked else "the witnesses have not answered yet"
+    unchecked_reason = None if log.is_checked else "the witnesses have not answered yet"
     return StopState(stop=get_stop(log), delay_reason=log.delay_reason or unchecked_reason)
 
 
-async def stop_releases(log: GateLog, features: FeatureNegotiator, requester: str) -> StopReply:
+async def stop_releases(log: GateLog, requester: str) -> StopReply:
     """Commit a stop. It takes no lock and needs no rollback check, so a halted or isolated leader can."""
     await log.confirm_leadership()
     if log.store.state.is_closed:
         raise RefusedError("the owner closed this site")
-    await features.require_feature(STOP_FEATURE)
+    await log.features.require_feature(STOP_FEATURE)
     # A held pause is dropped. After a restore, the refill may bring back the resume that followed it.
     earlier = get_stop(log) or Stop(time=int(log.environment.get_time_seconds()), requester=requester)
     stop = msgspec.structs.replace(earlier, pause=None)
@@ -98,7 +97,7 @@ async def end_stop(log: GateLog, logged_note: str) -> None:
 
 async def _commit_stop(log: GateLog, stop: Stop | None) -> None:
     value = None if stop is None else msgspec.msgpack.encode(stop)
-    await log.commit_record(StoreSetting(STOP_SETTING, log.store.settings.get(STOP_SETTING), value))
+    await log.commit_setting(STOP_SETTING, value)
 
 
 def _read_undelivered_releases(log: GateLog) -> Iterator[UndeliveredRelease]:

@@ -74,5 +74,5 @@ class WithdrawalIndex:
 def find_command_index(log: GateLog, sequence: int) -> int:
     """Return the index of a command that the newest generation has."""
     if (index := log.store.find_index(log.store.generation, format_command_key(sequence))) is None:
-        raise log.report_damage(f"the index lacks command {sequence}")
+        raise log.schedule_rebuild(f"the index lacks command {sequence}")
     return index

@@ -13,14 +13,15 @@ from egressgate.ledger.chain import RosterNotes, verify_chain
 from egressgate.lineage.manifest import decode_manifest
 from egressgate.lineage.model_ledger import (
     LoggedVersion,
+    ModelLedger,
     UsageTree,
     build_version_leaf,
     decode_version_payload,
 )
 from egressgate.lineage.site_lineage import LineageItem
-from egressgate.modellog.mirror import GENERATION, ModelLog
+from egressgate.modellog.mirror import GENERATION, ModelMirror
 from egressgate.node.environment import Environment
-from egressgate.signedlog.log import refuse_invalid_entry
+from egressgate.signedlog.log import SignedLog, refuse_invalid_entry
 from egressgate.signedlog.records import StoreCheckpoint
 from egressgate.signedlog.replica import ReplicaSettings
 from egressgate.tlog.keys import VerifierKey
@@ -39,7 +40,8 @@ class _Routes:
 
 class ModelLogService:
     def __init__(self, settings: ReplicaSettings, environment: Environment, peers: PeerNetwork) -> None:
-        self.log = ModelLog(settings, environment, peers)
+        self.log = SignedLog(settings, ModelLedger, environment, peers)
+        self._mirror = ModelMirror(self.log)
         self._first_chain = verify_chain(settings.bootstrap.roster_notes)
         self._admission = SiteAdmission(
             self._first_chain.enrolment.vendor_key,
@@ -51,7 +53,7 @@ class ModelLogService:
         self._get_usage_tree = functools.lru_cache(_CACHED_TREE_COUNT)(self._build_usage_tree)
 
     async def run(self) -> None:
-        await self.log.run([self.log.refill_mirror_forever])
+        await self.log.run([self._mirror.refill_mirror_forever], self._mirror.prepare_witnessing)
 
     def get_max_request_bytes(self, request: Request) -> int:
         return self._get_router().get_max_request_bytes(request)
@@ -60,7 +62,7 @@ class ModelLogService:
         return await self._get_router().handle_request(request)
 
     async def prepare_shutdown(self) -> None:
-        await self.log.node.transfer_leadership()
+        await self.log.transfer_leadership()
 
     def is_ready(self) -> bool:
         return self.log.is_ready()
@@ -68,8 +70,8 @@ class ModelLogService:
     def collect_metrics(self) -> Mapping[str, float]:
         versions = self.log.store.state.versions
         return self.log.collect_metrics() | {
-            "model_log_has_mirror": float(self.log.has_mirror),
-            "model_log_mirror_size": self.log.mirror_size,
+            "model_log_has_mirror": float(self._mirror.has_mirror),
+            "model_log_mirror_size": self._mirror.mirror_size,
             "model_version": len(versions),
             "model_version_timestamp_seconds": versions[-1].entry.time if versions else 0,
         }
@@ -87,9 +89,11 @@ class ModelLogService:
         router.add_endpoint(vendor.READ_VERSION, self._read_version, roles)
         router.add_endpoint(vendor.SUBMIT_VERSION, self._submit_version, roles)
         router.add_endpoint(vendor.RECOVER_MODEL_LOG, self._recover_log, roles)
-        router.add_endpoint(CHANGE_ROSTER, lambda message, _: self.log.change_roster(message.roster), roles)
+        router.add_endpoint(
+            CHANGE_ROSTER, lambda message, _: self._mirror.change_roster(message.roster), roles
+        )
         router.add_endpoint(model_log.READ_MODEL_HEAD, self._read_head, None)
-        if (reply_key := self.log.keyring.find_key(log_key)) is not None:
+        if (reply_key := self.log.find_signing_key(log_key)) is not None:
             options = (self._first_chain.anchor.origin, reply_key, self._admission)
             router.add_signed(model_log.READ_LINEAGE, self._read_lineage, *options)
             router.add_signed(model_log.READ_MODEL, self._read_model, *options)
@@ -97,7 +101,7 @@ class ModelLogService:
 
     async def _submit_version(self, request: vendor.EncodedVersion, _: Request) -> Acknowledgement:
         manifest = decode_manifest(decode_version_payload(request.payload).manifest)
-        async with self.log.open_draft() as draft:
+        async with self._mirror.open_draft() as draft:
             if (earlier := draft.state.find_label(manifest.label)) is not None:
                 index = earlier.index
             elif manifest.version != len(draft.state.versions) + 1:
@@ -112,9 +116,9 @@ class ModelLogService:
 
     async def _recover_log(self, request: vendor.RecoveryRequest, _: Request) -> vendor.RecoveryResult:
         return vendor.RecoveryResult(
-            refilled_count=await self.log.recover_log(request.roster_notes),
+            refilled_count=await self._mirror.recover_log(request.roster_notes),
             version_count=len(self.log.store.state.versions),
-            has_mirror=self.log.has_mirror,
+            has_mirror=self._mirror.has_mirror,
         )
 
     async def _list_versions(self, request: Empty, _: Request) -> vendor.VersionList:

@@ -1,4 +1,4 @@
-"""The two ways in which a signed log's tasks wait: for a condition, and for enough replies."""
+"""The two ways in which a node's tasks wait: for a condition, and for enough replies."""
 
 import asyncio
 from collections.abc import Awaitable, Callable, Coroutine, Iterable
@@ -8,7 +8,7 @@ from egressgate.errors import EgressGateError
 
 
 class ChangeSignal:
-    """Wakes every waiter whenever the log's state may have changed."""
+    """Wakes every waiter whenever the owner's state may have changed."""
 
     def __init__(self) -> None:
         self._waiters: dict[asyncio.Future[None], Callable[[], bool]] = {}

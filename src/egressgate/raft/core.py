@@ -30,7 +30,7 @@ from egressgate.raft.messages import (
     VoteRequest,
 )
 from egressgate.raft.quorum import QuorumLevel, count_votes
-from egressgate.raft.replica import NO_MEMBER, Ready, Replica, Vote, Write
+from egressgate.raft.replica import NO_MEMBER, MemberState, Ready, Vote, Write
 from egressgate.raft.timing import RaftTiming
 
 # Messages that wait for a vote to become durable. Beyond this, the oldest are dropped, as a network might.
@@ -52,7 +52,7 @@ class Candidacy:
 
 
 class RaftCore:
-    def __init__(self, replica: Replica, timing: RaftTiming, now_seconds: float) -> None:
+    def __init__(self, replica: MemberState, timing: RaftTiming, now_seconds: float) -> None:
         self.replica = replica
         self._timing = timing
         self.role: Leadership | Followership | Candidacy | None = None  # None: waiting for a leader.

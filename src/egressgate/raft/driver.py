@@ -18,7 +18,7 @@ from egressgate.raft.messages import (
     encode_frame,
 )
 from egressgate.raft.repair import LogRepairer
-from egressgate.raft.replica import Replica, Write
+from egressgate.raft.replica import MemberState, Write
 from egressgate.raft.requests import PendingRequests
 from egressgate.raft.storage import RaftStorage
 from egressgate.raft.timing import RaftTiming
@@ -60,7 +60,7 @@ class RaftDriver:
         self._derived = derived
         self._requests = requests
         self._calls = calls
-        self.replica = Replica(
+        self.replica = MemberState(
             member_id=member_id,
             member_count=member_count,
             incarnation=self._random.randrange(1, MAX_NUMBER),
@@ -122,7 +122,7 @@ class RaftDriver:
             self._is_flush_scheduled = True
             self._loop.call_soon(self._run_step, self._clear_scheduled_flush)
 
-    def report_damage(self, index: int) -> None:
+    def schedule_repair(self, index: int) -> None:
         if index not in self._damaged_indexes:
             logger.warning("log entry %d is damaged; repairing it from another member", index)
             self._damaged_indexes.append(index)
@@ -146,7 +146,7 @@ class RaftDriver:
             if not self._is_flush_scheduled:
                 self._flush_effects()
         except DamagedEntryError as error:
-            self.report_damage(error.index)
+            self.schedule_repair(error.index)
         except Exception as error:
             self._stopped.set_exception(error)
 
@@ -211,7 +211,7 @@ class RaftDriver:
         requests.track_leadership(core)
         if not self._damaged_indexes:
             self._apply_batch()
-        requests.release_waiters()
+        requests.changes.notify_waiters()
 
     def _move_timer(self) -> None:
         """Move the timer to the core's deadline, so that an idle follower's never fires."""
@@ -264,7 +264,7 @@ class RaftDriver:
         self.replica.commit_index = max(self.replica.commit_index, self._derived.applied_index)
 
     def _discard_derived_state(self, cause: Exception | None) -> None:
-        # A replay can be long, and a leader's duty relies on the state that is about to be reset.
+        # A replay can be long, and a leader's task relies on the state that is about to be reset.
         self._replay_index = max(self._replay_index, self.storage.exposed_index)
         self.core.step_down(self._loop.time())
         self._requests.track_leadership(self.core)
@@ -313,7 +313,7 @@ class RaftDriver:
                 # Damage often spans neighbouring entries.
                 self.repairer.check_batch(index + 1)
             except DamagedEntryError as error:
-                self.report_damage(error.index)
+                self.schedule_repair(error.index)
             if not self._damaged_indexes:
                 self._has_damage.clear()
                 self.core.is_damaged = False
@@ -340,5 +340,5 @@ class RaftDriver:
             try:
                 index = self.repairer.check_batch(index if index <= self.replica.log.durable_index else 1)
             except DamagedEntryError as error:
-                self.report_damage(error.index)
+                self.schedule_repair(error.index)
                 index = error.index + 1

@@ -2,14 +2,14 @@
 
 from egressgate.errors import FormatError, VerificationError
 from egressgate.raft.messages import AppendReply, AppendRequest
-from egressgate.raft.replica import Replica
+from egressgate.raft.replica import MemberState
 from egressgate.storage.entries import Entry, decode_entry
 
 
 class Followership:
     """A follower's link to one incarnation of one leader in one term."""
 
-    def __init__(self, replica: Replica, leader_id: int, leader_incarnation: int) -> None:
+    def __init__(self, replica: MemberState, leader_id: int, leader_incarnation: int) -> None:
         self._replica = replica
         self.leader_id = leader_id
         self.leader_incarnation = leader_incarnation

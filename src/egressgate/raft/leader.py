@@ -13,7 +13,7 @@ from egressgate.raft.messages import (
     TransferRequest,
 )
 from egressgate.raft.quorum import QuorumLevel, find_quorum_level
-from egressgate.raft.replica import Replica
+from egressgate.raft.replica import MemberState
 from egressgate.raft.timing import RaftTiming
 from egressgate.storage.entries import MAX_BATCH_SIZE_BYTES, EntryKind, create_entry
 
@@ -65,7 +65,7 @@ class Progress:
 class Leadership:
     """It is discarded when the term's leadership ends, so no acknowledgement counts in a later term."""
 
-    def __init__(self, replica: Replica, timing: RaftTiming, voters: dict[int, tuple[int, bool]]) -> None:
+    def __init__(self, replica: MemberState, timing: RaftTiming, voters: dict[int, tuple[int, bool]]) -> None:
         """`voters` maps the members that elected this leader to their incarnation and verified flag."""
         self._replica = replica
         self._timing = timing

@@ -2,7 +2,8 @@
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable, Coroutine
+from typing import Any
 
 from egressgate.errors import CorruptStateError, NotLeaderError, UnavailableError
 from egressgate.node.environment import Environment
@@ -17,7 +18,9 @@ from egressgate.storage.derived_state import DerivedState, StateMachine
 from egressgate.storage.entries import DamagedEntryError, EntryKind
 from egressgate.transport.interfaces import PeerNetwork
 
-__all__ = ["RaftNode", "RaftTiming", "StateMachine"]
+__all__ = ["LeaderTask", "RaftNode", "RaftTiming", "StateMachine"]
+
+LeaderTask = Callable[[], Coroutine[Any, Any, None]]
 
 _DEFAULT_TIMING = RaftTiming()
 MAX_SUCCESSOR_WAIT_SECONDS = 2.0
@@ -119,7 +122,7 @@ class RaftNode:
         sequence, index = leadership.request_read()
         driver.schedule_flush()
         requests = self._requests
-        await requests.wait_until(
+        await requests.changes.wait_until(
             lambda: (
                 requests.leadership is not leadership
                 or (leadership.confirmed_read_sequence >= sequence and self._has_applied(index))
@@ -128,26 +131,26 @@ class RaftNode:
         if requests.leadership is not leadership:
             raise NotLeaderError(self.leader_id)
 
-    async def run_while_leader(self, duty: Callable[[], Awaitable[None]]) -> None:
-        """Run `duty` once in each term that this node leads, and cancel it when the leadership ends.
+    async def run_while_leader(self, leader_task: LeaderTask) -> None:
+        """Run `leader_task` once in each term that this node leads, and cancel it when that ends.
 
         It starts once the node is verified and has applied all earlier terms. Its errors propagate,
         except `NotLeaderError`, after which it starts again if a leadership transfer has failed.
         """
         while True:
-            await self._requests.wait_until(self._is_ready_to_lead)
-            await self._run_duty(duty, self._require_leadership()[1])
+            await self._requests.changes.wait_until(self._is_ready_to_lead)
+            await self._run_leader_task(leader_task, self._require_leadership()[1])
 
-    def add_duty_task(self, task: asyncio.Task[None]) -> None:
-        """Cancel a duty's child `task` in the step that ends the leadership.
+    def add_leader_task(self, task: asyncio.Task[None]) -> None:
+        """Cancel a leader task's child `task` in the step that ends the leadership.
 
         Through its parent, the cancellation would arrive one loop iteration later, and the child could
         meanwhile run on a state machine that a rebuild has reset.
         """
-        self._requests.add_duty(task)
+        self._requests.add_leader_task(task)
 
     async def wait_until_applied(self, index: int) -> None:
-        await self._requests.wait_until(lambda: self._has_applied(index))
+        await self._requests.changes.wait_until(lambda: self._has_applied(index))
 
     async def wait_for_successor(self, member_id: int) -> None:
         """Wait up to `MAX_SUCCESSOR_WAIT_SECONDS` for a known leader other than `member_id`."""
@@ -155,9 +158,7 @@ class RaftNode:
         def has_successor() -> bool:
             return self._is_ready_to_lead() or self.leader_id not in (None, member_id, self.member_id)
 
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(MAX_SUCCESSOR_WAIT_SECONDS):
-                await self._requests.wait_until(has_successor)
+        await self._requests.changes.wait_until(has_successor, MAX_SUCCESSOR_WAIT_SECONDS)
 
     def read_record(self, index: int) -> bytes:
         """Return the committed application record at `index`, verified against its digest."""
@@ -170,7 +171,7 @@ class RaftNode:
         try:
             entry = replica.log.get_entries(index, index)[0]
         except DamagedEntryError as error:
-            self._driver.report_damage(error.index)
+            self._driver.schedule_repair(error.index)
             raise
         if entry.kind != EntryKind.APPLICATION:
             raise CorruptStateError(f"log entry {index} is not an application record")
@@ -209,10 +210,10 @@ class RaftNode:
         leadership.start_transfer()
         driver.schedule_flush()
         try:
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(self._timing.election_timeout_seconds):
-                    # The successor may need this member's vote, so wait for its first request.
-                    await self._requests.wait_until(lambda: self.leader_id not in (None, self.member_id))
+            # The successor may need this member's vote, so wait for its first request.
+            await self._requests.changes.wait_until(
+                lambda: self.leader_id not in (None, self.member_id), self._timing.election_timeout_seconds
+            )
         finally:
             leadership.cancel_transfer()
 
@@ -255,16 +256,16 @@ class RaftNode:
             and self.is_verified
         )
 
-    async def _run_duty(self, duty: Callable[[], Awaitable[None]], leadership: Leadership) -> None:
-        async def run_duty() -> None:
+    async def _run_leader_task(self, leader_task: LeaderTask, leadership: Leadership) -> None:
+        async def repeat_task() -> None:
             while self._requests.leadership is leadership:
                 with contextlib.suppress(NotLeaderError):
-                    await duty()
+                    await leader_task()
                     return
                 await asyncio.sleep(self._timing.heartbeat_seconds)
 
-        task = asyncio.create_task(run_duty())
-        self._requests.add_duty(task)
+        task = asyncio.create_task(repeat_task())
+        self._requests.add_leader_task(task)
         try:
             await asyncio.wait((task,))
         finally:
@@ -272,4 +273,4 @@ class RaftNode:
             await asyncio.wait((task,))
         if not task.cancelled():
             task.result()
-        await self._requests.wait_until(lambda: self._requests.leadership is not leadership)
+        await self._requests.changes.wait_until(lambda: self._requests.leadership is not leadership)

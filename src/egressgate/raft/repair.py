@@ -9,7 +9,7 @@ import struct
 from egressgate.errors import FormatError, UnavailableError
 from egressgate.raft.calls import CallChannel
 from egressgate.raft.messages import CallKind
-from egressgate.raft.replica import Replica
+from egressgate.raft.replica import MemberState
 from egressgate.storage.entries import DamagedEntryError, LogPosition, decode_entry
 from egressgate.storage.log_file import LogFile
 
@@ -18,7 +18,7 @@ _REQUEST = struct.Struct(">Q32s")
 
 
 class LogRepairer:
-    def __init__(self, replica: Replica, log_file: LogFile, calls: CallChannel) -> None:
+    def __init__(self, replica: MemberState, log_file: LogFile, calls: CallChannel) -> None:
         self._replica = replica
         self._log_file = log_file
         self._calls = calls

@@ -36,7 +36,7 @@ class Ready(msgspec.Struct, frozen=True, gc=False):
 
 
 @dataclass(slots=True)
-class Replica:
+class MemberState:
     member_id: int
     member_count: int
     incarnation: int  # Random; new at each start, and whenever stored data turns out to be damaged.

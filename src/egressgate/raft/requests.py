@@ -2,9 +2,9 @@
 
 import asyncio
 import logging
-from collections.abc import Callable
 
 from egressgate.errors import InputError, NotLeaderError, UnavailableError
+from egressgate.node.waiting import ChangeSignal
 from egressgate.raft.core import RaftCore
 from egressgate.raft.leader import Leadership
 from egressgate.storage.entries import MAX_DATA_SIZE_BYTES, EntryKind
@@ -21,8 +21,8 @@ class PendingRequests:
         # By log index. A cancelled proposal counts until it is applied, because its entry stays in memory.
         self._proposals: dict[int, tuple[asyncio.Future[object], int]] = {}
         self._proposal_size_bytes = 0
-        self._duties: list[asyncio.Task[None]] = []
-        self._conditions: dict[asyncio.Future[None], Callable[[], bool]] = {}
+        self._leader_tasks: list[asyncio.Task[None]] = []
+        self.changes = ChangeSignal()  # Notified after each step of the node.
 
     @property
     def proposal_count(self) -> int:
@@ -41,9 +41,9 @@ class PendingRequests:
         self._proposal_size_bytes = size_bytes
         return future
 
-    def add_duty(self, task: asyncio.Task[None]) -> None:
+    def add_leader_task(self, task: asyncio.Task[None]) -> None:
         """Cancel `task` in the step that ends the current leadership, before any state changes under it."""
-        self._duties = [*(duty for duty in self._duties if not duty.done()), task]
+        self._leader_tasks = [*(each for each in self._leader_tasks if not each.done()), task]
 
     def resolve_proposals(self, results: list[tuple[int, object]]) -> None:
         for index, result in results:
@@ -63,26 +63,11 @@ class PendingRequests:
 
     def change_leadership(self, leadership: Leadership | None, leader_id: int | None) -> None:
         self.leadership = leadership
-        while self._duties:
-            self._duties.pop().cancel()
+        while self._leader_tasks:
+            self._leader_tasks.pop().cancel()
         for future, _ in self._proposals.values():
             if not future.done():
                 future.set_exception(NotLeaderError(leader_id))
         self._proposals.clear()
         self._proposal_size_bytes = 0
-        self.release_waiters()
-
-    async def wait_until(self, condition: Callable[[], bool]) -> None:
-        """Return at a moment when `condition` holds. It is evaluated after each step of the node."""
-        while not condition():
-            future = asyncio.get_running_loop().create_future()
-            self._conditions[future] = condition
-            try:
-                await future
-            finally:
-                del self._conditions[future]
-
-    def release_waiters(self) -> None:
-        for future, condition in self._conditions.items():
-            if not future.done() and condition():
-                future.set_result(None)
+        self.changes.notify_waiters()

@@ -23,7 +23,7 @@ INDEX_FILE_NAME = "raft.index"
 _MARKER = struct.Struct(">B32sQ32sQ")
 
 
-class Marker(msgspec.Struct, frozen=True, gc=False):
+class StorageMarker(msgspec.Struct, frozen=True, gc=False):
     vote_digest: bytes
     log_index: int
     log_digest: bytes
@@ -91,11 +91,11 @@ class RaftStorage:
         if self.is_verified:
             self._disk.write_marker(seal(_MARKER.pack(STORAGE_VERSION, *astuple(self._create_marker()))))
 
-    def _create_marker(self) -> Marker:
+    def _create_marker(self) -> StorageMarker:
         last = self.log.last
-        return Marker(self.votes.head_digest, last.log_index, last.digest, self.exposed_index)
+        return StorageMarker(self.votes.head_digest, last.log_index, last.digest, self.exposed_index)
 
-    def _read_marker(self) -> Marker | None:
+    def _read_marker(self) -> StorageMarker | None:
         try:
             content = unseal(self._disk.read_marker() or b"")
         except CorruptStateError:
@@ -104,9 +104,9 @@ class RaftStorage:
             raise UpgradeNeededError(
                 f"the marker has version {content[:1].hex()}, expected {STORAGE_VERSION}"
             )
-        return Marker(*_MARKER.unpack(content)[1:])
+        return StorageMarker(*_MARKER.unpack(content)[1:])
 
-    def _contains_marker(self, marker: Marker) -> bool:
+    def _contains_marker(self, marker: StorageMarker) -> bool:
         if not self.votes.contains_digest(marker.vote_digest) or marker.log_index > self.log.last.log_index:
             return False
         try:

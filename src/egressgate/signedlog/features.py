@@ -13,7 +13,7 @@ import msgspec
 
 from egressgate.errors import UnavailableError, UpgradeNeededError
 from egressgate.signedlog.records import StoreSetting
-from egressgate.signedlog.replica import Replica
+from egressgate.signedlog.replica import LogReplica
 
 PROBE_INTERVAL_SECONDS = 0.25
 PROBE_TIMEOUT_SECONDS = 2.0
@@ -25,7 +25,7 @@ _NAMES_DECODER = msgspec.msgpack.Decoder(frozenset[str])
 
 
 class FeatureNegotiator:
-    def __init__(self, replica: Replica[Any], supported_names: Collection[str]) -> None:
+    def __init__(self, replica: LogReplica[Any], supported_names: Collection[str]) -> None:
         self._replica = replica
         self._supported_names = frozenset(supported_names)
         replica.node.set_call_handler(self._handle_call)
@@ -45,7 +45,7 @@ class FeatureNegotiator:
                 )
 
     async def enable_features(self) -> None:
-        """A leader's duty, which ends when every supported feature is enabled."""
+        """A leader task, which ends when every supported feature is enabled."""
         while not all(map(self.is_enabled, self._supported_names)):
             with contextlib.suppress(UnavailableError):
                 await self._negotiate()

@@ -2,13 +2,15 @@
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Callable, Coroutine, Iterator, Sequence
+from collections.abc import AsyncIterator, Callable, Collection, Coroutine, Iterator, Sequence
 from typing import Any, Generic
 
+from egressgate.api.gate import JournalReply
 from egressgate.api.log import Acknowledgement
 from egressgate.errors import (
     AuthorizationError,
     ConflictError,
+    CorruptStateError,
     FormatError,
     InputError,
     NotLeaderError,
@@ -20,15 +22,18 @@ from egressgate.ledger.log_state import RosterEntry, build_genesis_leaf
 from egressgate.ledger.roster import Roster, TreeHead
 from egressgate.ledger.statement import parse_statement
 from egressgate.node.environment import Environment
+from egressgate.raft.node import LeaderTask
 from egressgate.signedlog.draft import Draft, State
-from egressgate.signedlog.mirror_check import MirrorCheck
-from egressgate.signedlog.publisher import Publisher
-from egressgate.signedlog.replica import Replica, ReplicaSettings
+from egressgate.signedlog.features import FeatureNegotiator
+from egressgate.signedlog.mirror_link import MirrorLink
+from egressgate.signedlog.publisher import PrepareWitnessing, Publisher, Round
+from egressgate.signedlog.records import StoreSetting
+from egressgate.signedlog.refill import Refiller
+from egressgate.signedlog.replica import LogReplica, ReplicaSettings
 from egressgate.signedlog.rollback_check import describe_recovery
+from egressgate.tlog.keys import SigningKey
 from egressgate.tlog.merkle import build_inclusion_proof
 from egressgate.transport.interfaces import PeerNetwork
-
-Duty = Callable[[], Coroutine[Any, Any, None]]
 
 # A request waits this long for a quorum before its client is told to retry.
 WAIT_TIMEOUT_SECONDS = 5.0
@@ -36,28 +41,45 @@ WAIT_TIMEOUT_SECONDS = 5.0
 _MAX_UNWITNESSED_BYTES = 16 * 2**20
 
 
-class SignedLog(Replica[State], Generic[State]):
-    """A replica, with the operations that its service offers.
+class SignedLog(Generic[State]):
+    """The operations that one replica offers to its service.
 
     To append: `async with log.open_draft() as draft: index = draft.add_entry(...)`, and then
     `await log.acknowledge_leaf(index)`. To read: `log.check_serving()`, then `log.store`.
     """
 
     def __init__(
-        self, settings: ReplicaSettings, state_type: type[State], environment: Environment, peers: PeerNetwork
+        self,
+        settings: ReplicaSettings,
+        state_type: type[State],
+        environment: Environment,
+        peers: PeerNetwork,
+        feature_names: Collection[str] = (),
     ) -> None:
-        super().__init__(settings, state_type, environment, peers)
+        self._replica = replica = LogReplica(settings, state_type, environment, peers)
+        self._node = replica.node
+        self.environment = environment
+        self.store = replica.store  # Only committed records change it.
+        self.features = FeatureNegotiator(replica, feature_names)
+        self.refiller = Refiller(replica, self._get_publisher, self.get_mirror)
         self._bootstrap = settings.bootstrap
         self._publisher: Publisher[State] | None = None
         self._append_lock = asyncio.Lock()
 
-    async def run(self, duties: Sequence[Duty] = ()) -> None:
-        """Run until cancelled. Each of `duties` runs for as long as this replica leads."""
+    async def run(
+        self, leader_tasks: Sequence[LeaderTask], prepare_witnessing: PrepareWitnessing | None = None
+    ) -> None:
+        """Run until cancelled. Each of `leader_tasks` runs for as long as this replica leads."""
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self.node.run())
-            tasks.create_task(self.node.run_while_leader(lambda: self._run_leader(duties)))
+            tasks.create_task(self._node.run())
+            tasks.create_task(
+                self._node.run_while_leader(lambda: self._run_leader(leader_tasks, prepare_witnessing))
+            )
 
-    async def _run_leader(self, duties: Sequence[Duty]) -> None:
+    async def _run_leader(
+        self, leader_tasks: Sequence[LeaderTask], prepare_witnessing: PrepareWitnessing | None
+    ) -> None:
+        replica = self._replica
         try:
             if self.store.state.size == 0:
                 draft = Draft(self.store.state)
@@ -66,31 +88,52 @@ class SignedLog(Replica[State], Generic[State]):
             async with asyncio.TaskGroup() as tasks:
 
                 def spawn_task(coroutine: Coroutine[Any, Any, None]) -> None:
-                    self.node.add_duty_task(tasks.create_task(coroutine))
+                    self._node.add_leader_task(tasks.create_task(coroutine))
 
-                self._publisher = Publisher(self, spawn_task)
-                self._mirror_check = MirrorCheck(self, self._publisher)
-                self.leader_term = self.node.term
-                self.changes.notify_waiters()
-                for duty in (self.isolation.monitor_forever, self._publisher.publish_forever, *duties):
-                    spawn_task(duty())
+                self._publisher = Publisher(replica, spawn_task, prepare_witnessing)
+                self._mirror = MirrorLink(replica, self._publisher)
+                replica.leader_term = self._node.term
+                self.notify_waiters()
+                own_tasks = (
+                    replica.isolation.monitor_forever,
+                    self._publisher.publish_forever,
+                    self.features.enable_features,
+                )
+                for leader_task in (*own_tasks, *leader_tasks):
+                    spawn_task(leader_task())
         except* NotLeaderError:
-            # Raft runs the duties again if this replica still leads, as it does after a failed transfer.
-            raise NotLeaderError(self.node.leader_id) from None
+            # Raft runs the tasks again if this replica still leads, as it does after a failed transfer.
+            raise NotLeaderError(self.leader_id) from None
         finally:
-            self._publisher = self.leader_term = None
-            self.changes.notify_waiters()
+            self._publisher = replica.leader_term = None
+            self.notify_waiters()
 
-    def get_publisher(self) -> Publisher[State]:
-        """Return the current term's publisher, or raise `NotLeaderError`."""
-        if self._publisher is None or not self.node.is_leader:
-            raise NotLeaderError(self.node.leader_id)
+    def _get_publisher(self) -> Publisher[State]:
+        if self._publisher is None or not self._node.is_leader:
+            raise NotLeaderError(self.leader_id)
         return self._publisher
 
-    def get_mirror_check(self) -> MirrorCheck:
-        """Return the current term's check, or raise `NotLeaderError`."""
-        self.get_publisher()
-        return self._mirror_check
+    def require_leadership(self) -> None:
+        """Raise `NotLeaderError` unless the leader tasks run here. It asks no other replica."""
+        self._get_publisher()
+
+    def get_mirror(self) -> MirrorLink:
+        """Return the current term's link, or raise `NotLeaderError`."""
+        self.require_leadership()
+        return self._mirror
+
+    @property
+    def leader_id(self) -> int | None:
+        return self._node.leader_id
+
+    @property
+    def is_loaded(self) -> bool:
+        return self._node.is_loaded
+
+    @property
+    def is_checked(self) -> bool:
+        """Whether this replica leads, and the log has passed the rollback check."""
+        return self._publisher is not None and self._publisher.is_checked
 
     @property
     def halt_reason(self) -> str | None:
@@ -110,18 +153,67 @@ class SignedLog(Replica[State], Generic[State]):
 
     def check_serving(self) -> None:
         """Raise unless this replica may serve its witnessed state."""
-        if not self.node.is_loaded or not self.node.is_verified or self.store.state.size == 0:
+        if not self._node.is_loaded or not self._node.is_verified or self.store.state.size == 0:
             raise UnavailableError("this replica is catching up and serves nothing yet")
 
     async def confirm_leadership(self) -> None:
         """Return once `store` reflects everything that was committed before the call."""
-        self.get_publisher()
-        await self.node.confirm_leadership()
+        self.require_leadership()
+        await self._node.confirm_leadership()
+
+    async def transfer_leadership(self) -> None:
+        await self._node.transfer_leadership()
+
+    async def wait_for_successor(self, member_id: int) -> None:
+        await self._node.wait_for_successor(member_id)
+
+    async def wait_as_leader(
+        self, is_satisfied: Callable[[], bool], timeout_seconds: float | None = None
+    ) -> bool:
+        """Return `is_satisfied()` once it holds or the timeout expires, or raise `NotLeaderError`.
+
+        It is evaluated after each change of the log, and after `notify_waiters`.
+        """
+        return await self._replica.wait_as_leader(is_satisfied, timeout_seconds)
+
+    async def wait_until_recheck(self, is_satisfied: Callable[[], bool]) -> bool:
+        """Like `wait_as_leader`, with the time until an idle leader's next recheck as the timeout."""
+        return await self.wait_as_leader(is_satisfied, self._replica.draw_recheck_delay_seconds())
+
+    def notify_waiters(self) -> None:
+        self._replica.changes.notify_waiters()
+
+    async def request_round(self) -> Round | None:
+        """Return the outcome of a round of cosignatures that starts after this call; None if it failed."""
+        return await self._get_publisher().request_round()
+
+    def schedule_rebuild(self, detail: str) -> CorruptStateError:
+        """Schedule a rebuild of the derived state from the Raft log, and return the error to raise."""
+        return self._replica.schedule_rebuild(detail)
+
+    def find_signing_key(self, verifier_key: str) -> SigningKey | None:
+        return self._replica.keyring.find_key(verifier_key)
+
+    def read_send_journal(self, offset: int) -> JournalReply:
+        return self._replica.outbound.journal.read_page(offset)
+
+    async def commit_setting(self, name: str, value: bytes | None) -> None:
+        """Replace a replicated value outside the tree. None removes it."""
+        await self._replica.commit_record(StoreSetting(name, self.store.settings.get(name), value))
+
+    async def commit_draft(self, draft: Draft[State]) -> None:
+        """Commit `draft` without the admission checks of `open_draft`."""
+        await self._replica.commit_draft(draft)
+
+    async def start_generation(self, draft: Draft[State]) -> None:
+        """Commit the first leaves of a successor log, and repeat the rollback check."""
+        await self.commit_draft(draft)
+        self._get_publisher().start_round()
 
     @contextlib.asynccontextmanager
     async def open_draft(self, *, is_time_required: bool = True) -> AsyncIterator[Draft[State]]:
         """Yield a draft under the append lock, and commit its leaves in one record when the block ends."""
-        publisher = self.get_publisher()
+        publisher = self._get_publisher()
         async with self._append_lock:
             if not await self.wait_as_leader(lambda: self._may_admit(publisher), WAIT_TIMEOUT_SECONDS):
                 raise UnavailableError(publisher.delay_reason or "earlier entries are not witnessed yet")
@@ -132,7 +224,7 @@ class SignedLog(Replica[State], Generic[State]):
                 raise UnavailableError(publisher.delay_reason or "the time is not confirmed yet")
             yield draft
             if draft.leaves:
-                if self.get_publisher() is not publisher or not publisher.is_checked:
+                if self._get_publisher() is not publisher or not publisher.is_checked:
                     raise UnavailableError("the log must pass the rollback check again")
                 await self.commit_draft(draft)
 
@@ -188,9 +280,9 @@ class SignedLog(Replica[State], Generic[State]):
         # New witnesses know nothing, so the mirror, which holds all that left, stands in for them.
         chain = self.store.state.chain
         if chain.enrolment.mirror is not None:
-            is_prefix = await self.get_mirror_check().inspect_mirror(chain)
+            is_prefix = await self.get_mirror().inspect_mirror(chain)
             # A shard of version 0.1.0 shows a successor only to a log that asks for it.
-            successor = await self.outbound.fetch_mirror_head(chain.roster.generation + 1, chain)
+            successor = await self._replica.outbound.fetch_mirror_head(chain.roster.generation + 1, chain)
             if not is_prefix or successor.size > 0:
                 raise RefusedError(
                     f"the mirror has entries that this log lacks; {describe_recovery(chain)} first"
@@ -209,11 +301,11 @@ class SignedLog(Replica[State], Generic[State]):
 
     def is_ready(self) -> bool:
         is_working = self._publisher is None or (self._publisher.is_checked and self.delay_reason is None)
-        has_leader = self.node.is_loaded and self.node.is_verified and self.node.leader_id is not None
+        has_leader = self._node.is_loaded and self._node.is_verified and self._node.leader_id is not None
         return has_leader and is_working and self.store.head.witnessed_size > 0
 
     def collect_metrics(self) -> dict[str, float]:
-        return self.node.collect_metrics() | {
+        return self._node.collect_metrics() | {
             "log_size": self.store.head.size,
             "log_witnessed_size": self.store.head.witnessed_size,
             "log_generation": self.store.generation,

@@ -11,7 +11,7 @@ from egressgate.errors import ConflictError, UnavailableError, VerificationError
 from egressgate.ledger.chain import RosterChain, verify_chain
 from egressgate.ledger.log_state import GenesisEntry, Leaf, LogState, RosterEntry
 from egressgate.signedlog.publisher import Publisher
-from egressgate.signedlog.replica import Replica
+from egressgate.signedlog.replica import LogReplica
 from egressgate.signedlog.rollback_check import MIRROR_SOURCE, Report, describe_recovery, find_own_checkpoint
 from egressgate.signedlog.store import LogStore
 from egressgate.tlog.checkpoint import Checkpoint
@@ -24,7 +24,7 @@ _MAX_SEARCHED_PAGE_COUNT = 4096
 class MirrorCheck:
     """Lives for one term of leadership."""
 
-    def __init__(self, replica: Replica[Any], publisher: Publisher[Any]) -> None:
+    def __init__(self, replica: LogReplica[Any], publisher: Publisher[Any]) -> None:
         self._replica = replica
         self._publisher = publisher
         self._proven_notes: set[bytes] = set()

@@ -69,14 +69,14 @@ class Outbound:
         member_id: int,
         keyring: Keyring,
         get_chain: Callable[[], RosterChain],
-        report_damage: ReportDamage,
+        schedule_rebuild: ReportDamage,
     ) -> None:
         self.journal = SendJournal(environment.disk, environment.random)
         self._environment = environment
         self._member_id = member_id
         self._keyring = keyring
         self._get_chain = get_chain
-        self._report_damage = report_damage
+        self._schedule_rebuild = schedule_rebuild
         self._rankings: dict[tuple[str, ...], MemberRanking] = {}  # By the URLs of each shard of the chain.
 
     def count_hedges(self) -> int:
@@ -160,7 +160,7 @@ class Outbound:
         try:
             yield
         except VerificationError as error:
-            raise self._report_damage(
+            raise self._schedule_rebuild(
                 f"stored leaves failed verification before delivery: {error}"
             ) from error
 

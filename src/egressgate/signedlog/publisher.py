@@ -1,20 +1,24 @@
 """The leader's task that turns committed leaves into a witnessed checkpoint, with no client to prompt it."""
 
-import asyncio
 import logging
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from typing import Generic
 
 from egressgate.errors import NotLeaderError, UnavailableError
 from egressgate.ledger.log_state import HandoverEntry, LogState
 from egressgate.ledger.roster import CLOCK_TOLERANCE_SECONDS
+from egressgate.node.backoff import Backoff
 from egressgate.node.waiting import Spawn
 from egressgate.signedlog.draft import Draft, State
 from egressgate.signedlog.log_clock import LogClock
 from egressgate.signedlog.records import StoreCheckpoint
-from egressgate.signedlog.replica import Replica
+from egressgate.signedlog.replica import LogReplica
 from egressgate.signedlog.rollback_check import Report, Rollback, collect_reports, find_rollback
 from egressgate.signedlog.witness_signing import WitnessClient
+
+# Finishes what must precede the witnesses' cosignatures of a state, or raises `UnavailableError`.
+PrepareWitnessing = Callable[[LogState], Awaitable[None]]
 
 logger = logging.getLogger(__name__)
 
@@ -31,7 +35,10 @@ class Round:
 class Publisher(Generic[State]):
     """Lives for one term of leadership."""
 
-    def __init__(self, replica: Replica[State], spawn: Spawn) -> None:
+    def __init__(
+        self, replica: LogReplica[State], spawn: Spawn, prepare_witnessing: PrepareWitnessing | None
+    ) -> None:
+        self._prepare_witnessing = prepare_witnessing
         self.clock = LogClock(replica.environment.get_time_seconds, 2 * replica.recheck_interval_seconds)
         self.rollback: Rollback | None = None
         self.delay_reason: str | None = None  # Why the last round failed or gave no time.
@@ -79,7 +86,7 @@ class Publisher(Generic[State]):
 
     async def publish_forever(self) -> None:
         replica = self._replica
-        failure_count = 0
+        backoff = Backoff(replica.environment.random)
         self.start_round()
         while True:
             await replica.changes.wait_until(self._has_work, replica.draw_recheck_delay_seconds())
@@ -96,10 +103,9 @@ class Publisher(Generic[State]):
             replica.isolation.record_attempt("witnesses", is_reached=is_reached)
             replica.changes.notify_waiters()
             if self._last_round is None or self._last_round.time_seconds is None:
-                failure_count += 1
-                await asyncio.sleep(replica.draw_backoff_seconds(failure_count))
+                await backoff.wait_after_failure()
             else:
-                failure_count = 0
+                backoff.reset_delay()
 
     def _has_work(self) -> bool:
         if self._requested_count > self._started_count:
@@ -115,7 +121,8 @@ class Publisher(Generic[State]):
         # `store.state` holds committed leaves only, and nothing is awaited between the check and this read.
         state = replica.store.state
         roster = state.chain.roster
-        await replica.prepare_witnessing(state)
+        if self._prepare_witnessing is not None:
+            await self._prepare_witnessing(state)
         # New leaves need only a quorum. A recheck or a handover asks everyone, and finds the fastest quorum.
         is_broadcast = replica.store.head.witnessed_size == state.size or state.outgoing_epoch is not None
         note = await replica.signer.collect_cosignatures(state, self.spawn, is_broadcast=is_broadcast)

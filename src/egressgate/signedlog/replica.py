@@ -25,11 +25,6 @@ from egressgate.tlog.keys import SigningKey
 from egressgate.transport.config import load_signing_keys
 from egressgate.transport.interfaces import PeerNetwork
 
-_MIN_BACKOFF_SECONDS = 0.02
-# The backoff doubles up to 1 s. An outage that lasts for this many failures is long, and gets the maximum.
-_LONG_OUTAGE_FAILURE_COUNT = 60
-_MAX_BACKOFF_SECONDS = 5.0
-
 
 @dataclass(frozen=True, slots=True)
 class ReplicaSettings:
@@ -58,7 +53,7 @@ def load_settings(config: SignedLogConfig) -> ReplicaSettings:
     )
 
 
-class Replica(Generic[State]):
+class LogReplica(Generic[State]):
     def __init__(
         self, settings: ReplicaSettings, state_type: type[State], environment: Environment, peers: PeerNetwork
     ) -> None:
@@ -67,19 +62,19 @@ class Replica(Generic[State]):
         self.recheck_interval_seconds = settings.recheck_interval_seconds
         self.changes = ChangeSignal()
         self.store = LogStore(
-            state_type, lambda index: self.node.read_record(index), self._handle_change, self.report_damage
+            state_type, lambda index: self.node.read_record(index), self._handle_change, self.schedule_rebuild
         )
         self.node: RaftNode = RaftNode(
             member_id, settings.member_count, environment, peers, self.store, settings.timing
         )
         self.keyring = keyring = Keyring(settings.load_keys)
         self.outbound = Outbound(
-            environment, member_id, keyring, lambda: self.store.state.chain, self.report_damage
+            environment, member_id, keyring, lambda: self.store.state.chain, self.schedule_rebuild
         )
         self.signer = ReplicaSigner(member_id, self.node, self.store, keyring, environment)
         self.node.set_call_handler(self.signer.handle_cosign_request)
         self.isolation = IsolationMonitor(self.node, self.changes)
-        self.leader_term: int | None = None  # The term whose leader duties are running.
+        self.leader_term: int | None = None  # The term whose leader tasks are running.
         self._peers = peers
         self._enforced_epoch_count = 1
 
@@ -97,9 +92,6 @@ class Replica(Generic[State]):
         finally:
             self.store.proposed_draft = None
 
-    async def prepare_witnessing(self, state: State) -> None:
-        """Finish what must precede the witnesses' cosignatures of `state`, or raise `UnavailableError`."""
-
     async def wait_as_leader(
         self, is_satisfied: Callable[[], bool], timeout_seconds: float | None = None
     ) -> bool:
@@ -114,17 +106,11 @@ class Replica(Generic[State]):
             raise NotLeaderError(self.node.leader_id)
         return is_satisfied()
 
-    def report_damage(self, detail: str) -> CorruptStateError:
+    def schedule_rebuild(self, detail: str) -> CorruptStateError:
         return schedule_rebuild(self.node, detail)
 
     def draw_recheck_delay_seconds(self) -> float:
         return self.recheck_interval_seconds * self.environment.random.uniform(0.5, 1.0)
-
-    def draw_backoff_seconds(self, failure_count: int) -> float:
-        backoff_seconds = _MAX_BACKOFF_SECONDS
-        if failure_count < _LONG_OUTAGE_FAILURE_COUNT:
-            backoff_seconds = min(1.0, _MIN_BACKOFF_SECONDS * 2.0 ** (failure_count - 1))
-        return backoff_seconds * self.environment.random.uniform(0.5, 1.0)
 
     def _handle_change(self) -> None:
         state = self.store.state

@@ -23,7 +23,7 @@ from egressgate.signedlog.records import (
 from egressgate.storage.tables import ReportDamage, Table
 from egressgate.tlog.checkpoint import Checkpoint
 from egressgate.tlog.encoding import HASH_SIZE_BYTES
-from egressgate.tlog.merkle import SubtreeReader, compute_root
+from egressgate.tlog.merkle import SubtreeReader, compute_root, count_subtrees, locate_subtree
 
 _CACHED_SUBTREE_COUNT = 512
 _PAGE_ROW_COUNT = 2048
@@ -70,12 +70,12 @@ class LogStore(Generic[State]):
         state_type: type[State],
         read_record: Callable[[int], bytes],
         notify_change: Callable[[], None],
-        report_damage: ReportDamage,
+        schedule_rebuild: ReportDamage,
     ) -> None:
         self._state_type = state_type
         self._read_record = read_record
         self._notify_change = notify_change
-        self._report_damage = report_damage
+        self._schedule_rebuild = schedule_rebuild
         # `state` is replaced, never mutated, so a task can keep one across an `await`.
         self.state = state_type()
         self.heads: list[Head] = []  # By generation.
@@ -100,7 +100,7 @@ class LogStore(Generic[State]):
         return self.heads[generation]
 
     def load_state(self, database: sqlite3.Connection) -> None:
-        create_table = functools.partial(Table, database, self._report_damage)
+        create_table = functools.partial(Table, database, self._schedule_rebuild)
         self._states: Table[State] = create_table("states", self._state_type)
         self._heads: Table[list[Head]] = create_table("heads", list[Head])
         self._segments: Table[_Segment] = create_table("segments", _Segment)  # By end.
@@ -225,7 +225,7 @@ class LogStore(Generic[State]):
         if epoch == 0 or chain.rosters[epoch - 1].generation < self.generation:
             return None
         if (index := self.find_index(self.generation, format_roster_key(chain.notes[epoch]))) is None:
-            raise self._report_damage(f"the index lacks roster epoch {epoch}")
+            raise self._schedule_rebuild(f"the index lacks roster epoch {epoch}")
         return index
 
     def find_epoch(self, size: int) -> int:
@@ -264,7 +264,7 @@ class LogStore(Generic[State]):
         ends = [after_size, *(row.size for row in rows)]
         has_gap = any(row.previous_size > end for row, end in zip(rows, ends, strict=False))
         if has_gap or (len(rows) < _PAGE_ROW_COUNT and ends[-1] < self.get_head(generation).delivered_size):
-            raise self._report_damage(f"the derived state lacks a receipt above size {after_size}")
+            raise self._schedule_rebuild(f"the derived state lacks a receipt above size {after_size}")
         return [row.note for row in rows]
 
     def _find_segment(self, generation: int, index: int) -> _Segment:
@@ -273,7 +273,7 @@ class LogStore(Generic[State]):
             return recent[1]
         segments = self._segments.list_values_after(generation, index, 1)
         if not segments or not segments[0].start <= index < segments[0].end:
-            raise self._report_damage(f"the derived state has no segment for leaf {index}")
+            raise self._schedule_rebuild(f"the derived state has no segment for leaf {index}")
         self._recent_segment = (generation, segments[0])
         return segments[0]
 
@@ -282,17 +282,12 @@ class LogStore(Generic[State]):
         if self._recent_record is None or self._recent_record[0] != record_index:
             record = decode_record(self._read_record(record_index))
             if not isinstance(record, AppendLeaves):
-                raise self._report_damage(f"the segment of leaf {index} names the wrong record")
+                raise self._schedule_rebuild(f"the segment of leaf {index} names the wrong record")
             self._recent_record = (record_index, record)
         return self._recent_record[1]
 
     def _read_uncached_subtree(self, generation: int, level: int, index: int) -> bytes:
-        last_leaf_index = ((index + 1) << level) - 1
-        segment = self._find_segment(generation, last_leaf_index)
-        offset = (_count_hashes(last_leaf_index) - _count_hashes(segment.start) + level) * HASH_SIZE_BYTES
+        leaf_index, hash_index = locate_subtree(level, index)
+        segment = self._find_segment(generation, leaf_index)
+        offset = (hash_index - count_subtrees(segment.start)) * HASH_SIZE_BYTES
         return segment.hashes[offset : offset + HASH_SIZE_BYTES]
-
-
-def _count_hashes(leaf_count: int) -> int:
-    """Return the number of complete subtrees, leaves included, in a tree of `leaf_count` leaves."""
-    return 2 * leaf_count - leaf_count.bit_count()

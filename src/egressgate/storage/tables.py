@@ -24,13 +24,13 @@ class Table(Generic[Value]):
     """An ordered map from `(generation, key)` to a value."""
 
     def __init__(
-        self, database: sqlite3.Connection, report_damage: ReportDamage, name: str, value_type: Any
+        self, database: sqlite3.Connection, schedule_rebuild: ReportDamage, name: str, value_type: Any
     ) -> None:
         database.execute(
             f"CREATE TABLE IF NOT EXISTS {name} (generation, key, value, PRIMARY KEY (generation, key))"
         )
         self._database = database
-        self._report_damage = report_damage
+        self._schedule_rebuild = schedule_rebuild
         self._name = name
         self._unwritten: list[tuple[int, Iterable[tuple[Key, Value]]]] = []
         self._decoder = msgspec.msgpack.Decoder(tuple[int, Key, value_type])
@@ -78,5 +78,5 @@ class Table(Generic[Value]):
                     raise CorruptStateError(f"a query for key {comparison} {key} returned key {stored_key}")
                 values.append(value)
         except (CorruptStateError, sqlite3.DatabaseError, msgspec.DecodeError, TypeError) as error:
-            raise self._report_damage(f"table {self._name} is unreadable: {error}") from error
+            raise self._schedule_rebuild(f"table {self._name} is unreadable: {error}") from error
         return values

@@ -102,6 +102,17 @@ class MemoryTree:
         return compute_root(self.size if size is None else size, self.read_subtree)
 
 
+def count_subtrees(leaf_count: int) -> int:
+    """Return the number of complete subtrees, leaves included, in a tree of `leaf_count` leaves."""
+    return 2 * leaf_count - leaf_count.bit_count()
+
+
+def locate_subtree(level: int, index: int) -> tuple[int, int]:
+    """Return the index of the leaf that completes a subtree, and the subtree's index in post-order."""
+    leaf_index = ((index + 1) << level) - 1
+    return leaf_index, count_subtrees(leaf_index) + level
+
+
 def read_frontier(size: int, read: SubtreeReader) -> Frontier:
     return Frontier(size, _read_range(0, size, read))
 

@@ -11,7 +11,7 @@ from egressgate.errors import VerificationError
 from egressgate.raft.core import RaftCore
 from egressgate.raft.leader import Leadership
 from egressgate.raft.messages import Message
-from egressgate.raft.replica import Replica
+from egressgate.raft.replica import MemberState
 from egressgate.raft.storage import RaftStorage
 from egressgate.raft.timing import RaftTiming
 from egressgate.storage.entries import EntryKind
@@ -70,7 +70,7 @@ class Member:
             pass
         incarnation = self._random.randrange(1, 2**62)
         vote, log = storage.votes.head.vote, LogWindow(storage.log)
-        self.replica = Replica(
+        self.replica = MemberState(
             self.member_id, self._member_count, incarnation, storage.is_verified, vote, log, 0
         )
         self.core = RaftCore(self.replica, RaftTiming(), self.now_seconds)

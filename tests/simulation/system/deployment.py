@@ -161,7 +161,7 @@ class Deployment:
 
     def list_fault_domains(self) -> list[FaultDomain]:
         def get_log_node(host: Host):
-            return host.program.log.node
+            return host.program.log._replica.node
 
         return [
             *(FaultDomain(site.hosts, len(site.hosts) // 2, get_log_node, weight=4) for site in self.sites),

@@ -12,7 +12,7 @@ from egressgate.ledger.roster import Roster
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.lineage import model_ledger
 from egressgate.signedlog import outbound
-from egressgate.signedlog.replica import Replica
+from egressgate.signedlog.replica import LogReplica
 from egressgate.tlog.checkpoint import parse_checkpoint
 from egressgate.tlog.keys import KeyType
 from egressgate.tlog.note import Note, cosign_text, parse_note, sign_text
@@ -21,7 +21,7 @@ from tests.simulation.system.deployment import derive_key
 
 MUTATIONS = MutationRegistry()
 _find_releases = release._find_releases
-_commit_draft = Replica.commit_draft
+_commit_draft = LogReplica.commit_draft
 _start_attempt = version_attempt.start_attempt
 
 
@@ -77,10 +77,10 @@ MUTATIONS.add_mutation(
     (commands, "get_stop", lambda _: None),
     (commands, "end_stop", end_stop_at_any_command),
 )
-MUTATIONS.add_mutation("signing-before-commit", (Replica, "commit_draft", sign_then_commit))
+MUTATIONS.add_mutation("signing-before-commit", (LogReplica, "commit_draft", sign_then_commit))
 MUTATIONS.add_mutation(
     "sending-before-quorum",
-    (Replica, "commit_draft", send_then_commit),
+    (LogReplica, "commit_draft", send_then_commit),
     (outbound, "_verify_leaves", skip_leaf_verification),
 )
 MUTATIONS.add_mutation(

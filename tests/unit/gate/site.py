@@ -106,7 +106,9 @@ class SimulatedSite:
         )
 
     def find_leader(self) -> Host | None:
-        return next((host for host in self.gates if host.is_running and host.program.log.leader_term), None)
+        return next(
+            (host for host in self.gates if host.is_running and host.program.log._replica.leader_term), None
+        )
 
     def get_mirror_size(self) -> int:
         return max(host.program.replica.store.totals.leaf_count for host in self.shards)

@@ -56,7 +56,7 @@ def test_held_release_completes_within_100_ms_of_the_election(fault, fault_delay
         old_leader.process.pause() if fault == "pause" else old_leader.kill_process()
         for host in site.shards:
             host.process.resume()
-        await wait_until(lambda: any(host.program.log.node.is_leader for host in followers))
+        await wait_until(lambda: any(host.program.log._replica.node.is_leader for host in followers))
         election_seconds = get_loop_seconds()
         reply = await release
         assert reply.receipt is not None

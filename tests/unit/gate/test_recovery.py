@@ -224,17 +224,17 @@ async def test_revoked_replica_keys_and_one_lying_witness_cannot_halt_the_log(si
 async def test_delivery_that_is_about_to_resume_does_not_run_on_a_discarded_state(site):
     leader = site.find_leader()
     log = leader.program.log
-    send_leaves = log.outbound.send_leaves
+    send_leaves = log._replica.outbound.send_leaves
 
     async def rebuild_before_returning(*arguments):
-        log.outbound.send_leaves = send_leaves
+        log._replica.outbound.send_leaves = send_leaves
         reply = await send_leaves(*arguments)
-        asyncio.get_running_loop().call_soon(log.node.rebuild_derived_state)
+        asyncio.get_running_loop().call_soon(log._replica.node.rebuild_derived_state)
         await asyncio.sleep(0)
         return reply
 
-    log.outbound.send_leaves = rebuild_before_returning
+    log._replica.outbound.send_leaves = rebuild_before_returning
     await site.release_window()
     await wait_until(lambda: not leader.is_running or leader.program.is_ready())
     assert leader.is_running
-    assert log.node.collect_metrics()["raft_rebuilds_total"] == 1
+    assert log._replica.node.collect_metrics()["raft_rebuilds_total"] == 1

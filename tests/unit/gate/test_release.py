@@ -171,7 +171,7 @@ async def test_lost_index_row_is_rebuilt_instead_of_released_again(site):
 
 @simulate_site()
 async def test_follower_cannot_add_text_to_a_checkpoint_or_stop_the_leader(site):
-    first, second = (host.program.log for host in site.gates if host is not site.find_leader())
+    first, second = (host.program.log._replica for host in site.gates if host is not site.find_leader())
 
     async def add_text(leader_id, request):
         extra_line = NoteSignature("free-text", bytes(4), b"secret").encode()
@@ -196,7 +196,7 @@ async def test_long_outage_causes_few_requests(site):
     site.sent_paths.clear()
     await asyncio.sleep(600)
     assert 0 < len(site.sent_paths) < 600
-    assert max(host.program.log.node.term for host in site.gates) < 25
+    assert max(host.program.log._replica.node.term for host in site.gates) < 25
 
 
 @simulate_site()
@@ -220,12 +220,12 @@ async def test_leadership_moves_to_the_one_replica_that_reaches_the_shard(site):
 
 
 @simulate_site()
-async def test_leader_resumes_its_duties_after_a_failed_transfer(site):
+async def test_leader_resumes_its_tasks_after_a_failed_transfer(site):
     leader = site.find_leader()
     followers = [host for host in site.gates if host is not leader]
     for host in followers:
         host.process.pause()
-    transfer = leader.process.create_task(leader.program.log.node.transfer_leadership())
+    transfer = leader.process.create_task(leader.program.log._replica.node.transfer_leadership())
     release = asyncio.create_task(site.release_window())
     await transfer
     for host in followers:

@@ -47,7 +47,7 @@ async def test_unchecked_leader_with_a_bare_majority_stops_and_later_logs_the_pa
     for host in (*site.witnesses, *site.shards, old_leader):
         host.kill_process()
     await wait_until(site.find_leader)
-    assert not site.find_leader().program.log.get_publisher().is_checked
+    assert not site.find_leader().program.log.is_checked
     assert (await stop_releases(site)).undelivered_releases == []
     assert list_statuses(await site.release_window()) == REFUSED
     with pytest.raises(UnavailableError):

@@ -177,12 +177,12 @@ async def test_concurrent_read_barriers_share_one_round():
     assert group.network.frame_count - frame_count == 4
 
 
-async def test_transfer_moves_leadership_and_duty_to_a_follower():
+async def test_transfer_moves_leadership_and_leader_task_to_a_follower():
     group = RaftGroup()
     leader = await group.start_members()
     active_ids = []
 
-    async def run_duty(member_id: int) -> None:
+    async def run_leader_task(member_id: int) -> None:
         active_ids.append(member_id)
         try:
             await asyncio.Event().wait()
@@ -190,7 +190,7 @@ async def test_transfer_moves_leadership_and_duty_to_a_follower():
             active_ids.remove(member_id)
 
     for host, node in zip(group.hosts, group.nodes, strict=True):
-        host.process.create_task(node.run_while_leader(lambda node=node: run_duty(node.member_id)))
+        host.process.create_task(node.run_while_leader(lambda node=node: run_leader_task(node.member_id)))
     await wait_until(lambda: active_ids == [0])
     await leader.transfer_leadership()
     assert leader.leader_id in (1, 2)

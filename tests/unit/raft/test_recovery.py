@@ -96,7 +96,7 @@ async def test_empty_replica_is_not_verified_until_it_has_applied_the_history():
     await asyncio.gather(*(leader.propose(bytes(2000)) for _ in range(5000)))
     group.hosts[2].restore_backup(EMPTY_BACKUP)
     node = group.hosts[2].start_process()
-    await node._requests.wait_until(lambda: node.is_verified)
+    await node._requests.changes.wait_until(lambda: node.is_verified)
     assert len(node.machine.records) == 5000
 
 

@@ -1,0 +1,77 @@
+"""The leader's operations on the log's mirror. Each head that they return is a prefix of the log."""
+
+from typing import Any
+
+from egressgate.api.shard import MirrorHead, Proposal
+from egressgate.errors import UnavailableError, VerificationError
+from egressgate.ledger.chain import RosterChain
+from egressgate.ledger.commands import Receipt
+from egressgate.ledger.log_state import Leaf, LogState
+from egressgate.ledger.statement import parse_statement
+from egressgate.signedlog.mirror_check import MirrorCheck
+from egressgate.signedlog.outbound import get_mirror
+from egressgate.signedlog.publisher import Publisher
+from egressgate.signedlog.records import StoreCheckpoint, StoreReceipt
+from egressgate.signedlog.replica import LogReplica
+from egressgate.tlog.merkle import compute_root, read_frontier
+
+
+class MirrorLink:
+    """Lives for one term of leadership."""
+
+    def __init__(self, replica: LogReplica[Any], publisher: Publisher[Any]) -> None:
+        self._replica = replica
+        self._publisher = publisher
+        self._check = MirrorCheck(replica, publisher)
+
+    async def read_head(self, generation: int) -> MirrorHead:
+        return await self._check.read_head(generation)
+
+    async def inspect_mirror(self, chain: RosterChain, *, accepts_revoked_keys: bool = False) -> bool:
+        """See `MirrorCheck.inspect_mirror`."""
+        return await self._check.inspect_mirror(chain, accepts_revoked_keys=accepts_revoked_keys)
+
+    async def probe_mirror(self, chain: RosterChain) -> None:
+        """Raise unless the mirror that `chain` names answers."""
+        await self._replica.outbound.fetch_mirror_head(chain.roster.generation, chain)
+
+    async def fetch_proposal(self) -> Proposal:
+        return await self._replica.outbound.fetch_proposal()
+
+    async def send_leaves(self, start: int, leaves: list[Leaf], witnessed: StoreCheckpoint) -> MirrorHead:
+        """Deliver a site's `leaves`, from index `start` up to the checkpoint `witnessed`."""
+        frontier = read_frontier(start, self._replica.store.get_subtree_reader(witnessed.generation))
+        head = await self._replica.outbound.send_leaves(frontier, leaves, witnessed)
+        await self._check.verify_head(witnessed.generation, head)
+        return head
+
+    async def send_model_leaves(self, state: LogState, start: int, leaves: list[Leaf]) -> MirrorHead:
+        """Deliver the model log's `leaves` from index `start`, cosigned by the replicas of `state`."""
+        replica = self._replica
+        if not self._publisher.is_checked:
+            raise UnavailableError("the log has not passed the rollback check yet")
+        note = await replica.signer.collect_cosignatures(
+            state, self._publisher.spawn, is_broadcast=True, size=start + len(leaves)
+        )
+        frontier = read_frontier(start, replica.store.get_subtree_reader(0))
+        head = await replica.outbound.send_model_leaves(frontier, leaves, note)
+        await self._check.verify_head(0, head)
+        return head
+
+    def record_attempt(self, *, is_reached: bool) -> None:
+        """Take note of whether a delivery reached the shard. A leader that cannot reach it hands over."""
+        self._replica.isolation.record_attempt("mirror", is_reached=is_reached)
+
+    async def commit_receipt(self, generation: int, receipt_note: str) -> None:
+        """Verify a receipt against this log's tree and commit it, unless it is old or beyond the log."""
+        store = self._replica.store
+        head = store.heads[generation]
+        signed = parse_statement(receipt_note, Receipt)
+        if not head.delivered_size < signed.body.size <= head.witnessed_size:
+            return
+        receipt = signed.verify_signer(get_mirror(store.state.chain).key)
+        origin = store.state.chain.enrolment.format_origin(generation)
+        root = compute_root(receipt.size, store.get_subtree_reader(generation))
+        if (receipt.origin, receipt.root) != (origin, root.hex()):
+            raise VerificationError("receipt", f"the receipt for size {receipt.size} is not for this log")
+        await self._replica.commit_record(StoreReceipt(generation, receipt.size, receipt_note))
