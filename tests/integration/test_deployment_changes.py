@@ -135,7 +135,7 @@ def test_shard_is_added_under_load_and_serves_the_next_site(cluster):
 
         addresses = ",".join(address.format_socket(0) for address in allocate_addresses(3))
         assert cluster.run_as("operator", "vendor", "add-shard", addresses)["shard"] == "shard-1"
-        serve_nodes("aggregator", (cluster.directory / "vendor").glob("shard-1-*"))
+        serve_nodes("shard", (cluster.directory / "vendor").glob("shard-1-*"))
 
         site_directory = cluster.directory / "sites" / "late"
         settings = load_vendor_record(cluster.directory / "vendor").layout.settings
