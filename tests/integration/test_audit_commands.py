@@ -15,11 +15,11 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from egressgate.admin.roster_changes import RosterEditor
 from egressgate.audit.sources.journal_reader import JournalReader
 from egressgate.audit.sources.model_reader import ModelReader
 from egressgate.cli.main import run_command
 from egressgate.ledger.chain import Trust
-from egressgate.provision.roster_changes import RosterEditor
 from egressgate.tlog.merkle import hash_leaf, verify_inclusion
 from egressgate.tlog.note import parse_note
 from egressgate.tlog.policy import parse_policy

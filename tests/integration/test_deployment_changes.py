@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import msgspec
 import pytest
 
+from egressgate.admin.roster_changes import RosterEditor
 from egressgate.aggregator.config import OperatorConfig
 from egressgate.cluster.clock import compute_clock_offset, get_shared_clock_file
 from egressgate.cluster.control import Cluster
@@ -17,7 +18,6 @@ from egressgate.cluster.provisioning import SiteDefinition, provision_cluster
 from egressgate.cluster.runtime import generate_runtime_root
 from egressgate.owner.policy import build_budget
 from egressgate.provision.layout import Address, NodeSettings, SiteLayout, VendorLayout
-from egressgate.provision.roster_changes import RosterEditor
 from egressgate.provision.site import initialize_site, join_site
 from egressgate.provision.vendor import enrol_sites, load_vendor_record
 from egressgate.transport.config import load_config

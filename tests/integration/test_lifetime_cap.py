@@ -11,10 +11,10 @@ from typing import Any
 
 import pytest
 
+from egressgate.admin import formats
 from egressgate.api.log import Empty
 from egressgate.errors import RefusedError
 from egressgate.owner.client import Owner
-from egressgate.provision import formats
 from egressgate.transport.rpc import Endpoint
 from tests.integration.test_recovery import lose_undelivered_entries
 from tests.support.cluster import START_TIME, RunningCluster, run_cli

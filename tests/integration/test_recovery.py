@@ -4,8 +4,8 @@ import shutil
 
 import pytest
 
+from egressgate.admin.roster_changes import RosterEditor
 from egressgate.errors import RefusedError
-from egressgate.provision.roster_changes import RosterEditor
 from tests.support.cluster import run_cli, wait_until
 
 GATE = "site-0000-gate"

@@ -6,13 +6,13 @@ import random
 import pytest
 from msgspec.structs import replace
 
+from egressgate.admin.roster_changes import RosterEditor
 from egressgate.aggregator.config import OperatorConfig
 from egressgate.api import gate, log, model_log, shard
 from egressgate.audit.config import AuditorConfig
 from egressgate.errors import AuthorizationError
 from egressgate.ledger.commands import Command, Pause, SetBudget
 from egressgate.owner.client import Owner
-from egressgate.provision.roster_changes import RosterEditor
 from egressgate.releaser.config import ReleaserConfig
 from egressgate.tlog.keys import parse_verifier_key
 from egressgate.transport.config import load_config, load_signing_key, load_signing_keys, write_config

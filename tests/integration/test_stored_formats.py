@@ -7,11 +7,11 @@ from pathlib import Path
 
 import pytest
 
+from egressgate.admin.renewal import replace_authority
 from egressgate.cluster.runtime import generate_runtime_root, get_shared_directory
 from egressgate.ledger.log_state import ENTRY_FORMAT
 from egressgate.owner.files import hold_lock
 from egressgate.provision.organisation import OUTBOUND_CA_FILE_NAME, Organisation
-from egressgate.provision.renewal import replace_authority
 from egressgate.provision.site import load_site_record
 from egressgate.provision.vendor import load_vendor_record
 from tests.support.cluster import SITE, START_TIME, RunningCluster, run_cli

@@ -15,9 +15,9 @@ import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
 
+from egressgate.admin.roster_changes import RosterEditor
 from egressgate.cluster.ports import LOOPBACK_HOST, allocate_ports
 from egressgate.ledger.roster import Roster, Witness
-from egressgate.provision.roster_changes import RosterEditor
 from egressgate.tlog.checkpoint import parse_checkpoint
 from egressgate.tlog.keys import KeyType, VerifierKey, parse_verifier_key
 from egressgate.tlog.merkle import MemoryTree, build_consistency_proof, hash_leaf

@@ -23,7 +23,7 @@ def recover_model(
     The log is refilled from its mirror on a shard. A healthy log is left unchanged, except that one from
     version 0.1.0 gets its mirror.
     """
-    from egressgate.provision.model_mirror import recover_model_log
+    from egressgate.admin.model_mirror import recover_model_log
 
     result = recover_model_log(config, timeout_seconds)
     text = (
@@ -35,7 +35,7 @@ def recover_model(
 
 def migrate_model_log(config_file: Path, timeout_seconds: float) -> None:
     """Run after a new version is logged, which a failure here does not undo."""
-    from egressgate.provision.model_mirror import add_missing_mirror
+    from egressgate.admin.model_mirror import add_missing_mirror
 
     try:
         if (mirror := add_missing_mirror(config_file, timeout_seconds)) is not None:

@@ -9,6 +9,8 @@ from typing import Annotated, Any
 import msgspec
 import typer
 
+from egressgate.admin.formats import audit_earlier_rho, create_shard_verifier
+from egressgate.admin.withdrawal import audit_withdrawal
 from egressgate.api.log import Acknowledgement
 from egressgate.api.stop import StopReply
 from egressgate.cli.budget_options import (
@@ -48,8 +50,6 @@ from egressgate.owner.policy import (
 )
 from egressgate.owner.token_key import TokenConfig, link_token_key, load_message_signer
 from egressgate.privacy.plan import DEFAULT_MAX_QUERY_COUNT
-from egressgate.provision.formats import audit_earlier_rho, create_shard_verifier
-from egressgate.provision.withdrawal import audit_withdrawal
 from egressgate.transport.site_config import read_time_seconds
 
 app = create_app("Show and change a site's policy. Each change is signed by the owner, logged and witnessed.")

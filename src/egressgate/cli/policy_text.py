@@ -2,6 +2,7 @@
 
 import datetime
 
+from egressgate.admin.withdrawal import WithdrawalEffect
 from egressgate.api.stop import Stop, StopReply
 from egressgate.cli.common import (
     format_table,
@@ -11,7 +12,6 @@ from egressgate.owner.policy import (
     Policy,
 )
 from egressgate.privacy.accounting import compute_epsilon, compute_rho_cap
-from egressgate.provision.withdrawal import WithdrawalEffect
 
 
 def format_effect(effect: WithdrawalEffect) -> str:

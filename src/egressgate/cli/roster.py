@@ -7,6 +7,7 @@ import msgspec
 import tomli_w
 import typer
 
+from egressgate.admin.roster_changes import KeyKind, RosterEditor, RosterResult
 from egressgate.cli.common import (
     DEFAULT_TIMEOUT_SECONDS,
     ConfigOption,
@@ -22,7 +23,6 @@ from egressgate.errors import NotFoundError
 from egressgate.ledger.chain import RosterNotes
 from egressgate.ledger.revocation import ClientRole, compute_minimum_serials, list_auditor_keys
 from egressgate.ledger.roster import Roster, Witness
-from egressgate.provision.roster_changes import KeyKind, RosterEditor, RosterResult
 from egressgate.transport.config import Config, load_config
 
 app = create_app(

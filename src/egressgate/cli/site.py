@@ -5,6 +5,7 @@ from typing import Annotated
 
 import typer
 
+from egressgate.admin import doctor, renewal
 from egressgate.cli import budget_options
 from egressgate.cli import node_options as options
 from egressgate.cli.common import (
@@ -22,7 +23,7 @@ from egressgate.owner.files import read_text_file
 from egressgate.owner.plan_file import read_plan_file
 from egressgate.owner.policy import build_budget
 from egressgate.privacy.plan import DEFAULT_MAX_QUERY_COUNT
-from egressgate.provision import doctor, renewal, site
+from egressgate.provision import site
 from egressgate.provision.layout import Address, SiteLayout
 from egressgate.provision.organisation import Organisation
 
@@ -158,7 +159,7 @@ def close_site(
 
     Releases that are not merged yet stay usable; run `policy withdraw --all` to exclude them.
     """
-    from egressgate.provision import closure  # Only this command needs the auditor.
+    from egressgate.admin import closure
 
     report = closure.close_site(config, site_name, bundle_file, timeout_seconds)
     verdict = "passed" if report.ok else f"did not pass ({report.state}); run `egressgate audit`"

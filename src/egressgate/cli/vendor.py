@@ -5,11 +5,12 @@ from typing import Annotated
 
 import typer
 
+from egressgate.admin import renewal
 from egressgate.cli import node_options as options
 from egressgate.cli.common import ConfigOption, JsonOption, create_app, format_example, print_result
 from egressgate.owner.files import read_json_file
 from egressgate.owner.token_key import load_token_key
-from egressgate.provision import renewal, vendor
+from egressgate.provision import vendor
 from egressgate.provision.enrolment import EnrolmentRequest
 from egressgate.provision.layout import VendorLayout
 from egressgate.provision.organisation import Organisation

@@ -4,12 +4,12 @@ from pathlib import Path
 
 import msgspec
 
+from egressgate.admin.owner_audit import run_owner_audit
 from egressgate.api.log import Acknowledgement
 from egressgate.audit.reports.report import ReleaseRow
 from egressgate.errors import EgressGateError
 from egressgate.ledger.chain import verify_chain
 from egressgate.ledger.commands import Withdraw
-from egressgate.provision.owner_audit import run_owner_audit
 
 
 class WithdrawalEffect(msgspec.Struct, frozen=True, kw_only=True):

@@ -8,6 +8,8 @@ from urllib.parse import urlsplit
 
 import msgspec
 
+from egressgate.admin import doctor_checks
+from egressgate.admin.doctor_checks import PROBE_TIMEOUT_SECONDS, Check
 from egressgate.api import gate
 from egressgate.api.log import Bootstrap, Empty
 from egressgate.api.replica_serials import refuse_replaced_replicas
@@ -17,9 +19,7 @@ from egressgate.gate.config import GateConfig
 from egressgate.ledger.chain import RosterChain, verify_chain
 from egressgate.owner.client import Owner
 from egressgate.owner.files import read_json_file
-from egressgate.provision import probes
 from egressgate.provision.layout import NODE_CONFIG_FILE_NAME, Address
-from egressgate.provision.probes import PROBE_TIMEOUT_SECONDS, Check
 from egressgate.provision.site import AUDITOR_CONFIG_FILE_NAME, RELEASER_CONFIG_FILE_NAME, load_site_record
 from egressgate.releaser.config import ReleaserConfig
 from egressgate.transport.config import NodeConfig, OutboundConfig, TlsConfig, load_config, parse_address
@@ -93,14 +93,14 @@ class _Findings:
             self.add_destinations(source, chain.enrolment.mirror.urls, "aggregator shard")
 
     def add_local_node(self, config: NodeConfig) -> None:
-        self.checks += [probes.check_certificate_file(config.tls), *probes.check_disks(config)]
+        self.checks += [doctor_checks.check_certificate_file(config.tls), *doctor_checks.check_disks(config)]
 
     def complete_diagnosis(self) -> Diagnosis:
         """Probe every destination from this machine."""
         checks, proxy_url = self.checks, None
         if self._outbound is not None:
             is_standard_by_url = {url: target.is_standard for url, target in self._destinations.items()}
-            checks = checks + asyncio.run(probes.check_outbound(self._outbound, is_standard_by_url))
+            checks = checks + asyncio.run(doctor_checks.check_outbound(self._outbound, is_standard_by_url))
             proxy_url = self._outbound.proxy_url
         return Diagnosis(
             ok=all(check.status != "failed" for check in checks),
@@ -135,7 +135,9 @@ def _examine_site(owner_config_file: Path) -> _Findings:
     auditor = load_config(directory / AUDITOR_CONFIG_FILE_NAME, AuditorConfig)
     releaser = load_config(directory / RELEASER_CONFIG_FILE_NAME, ReleaserConfig)
     findings = _Findings(auditor.outbound)
-    findings.checks += [probes.check_certificate_file(each.tls) for each in (owner.config, releaser, auditor)]
+    findings.checks += [
+        doctor_checks.check_certificate_file(each.tls) for each in (owner.config, releaser, auditor)
+    ]
     findings.not_checked += [RELEASER_CONFIG_FILE_NAME, AUDITOR_CONFIG_FILE_NAME]
     findings.checks.append(_check_quorum(owner))  # It also brings the archive's chain up to date.
     findings.checks += asyncio.run(_check_replicas(owner))
@@ -147,7 +149,7 @@ def _examine_site(owner_config_file: Path) -> _Findings:
         config_name = f"{node.directory_name}/{NODE_CONFIG_FILE_NAME}"
         config = load_config(directory / config_name, GateConfig if node.role == "gate" else WitnessConfig)
         findings.checks.append(
-            asyncio.run(probes.check_served_certificate(owner.config.tls, node.address.url))
+            asyncio.run(doctor_checks.check_served_certificate(owner.config.tls, node.address.url))
         )
         if config.data_directory.exists():
             findings.add_local_node(config)
@@ -162,10 +164,12 @@ def _examine_site(owner_config_file: Path) -> _Findings:
 def _examine_replica(config: GateConfig) -> _Findings:
     findings = _Findings(config.outbound)
     findings.add_local_node(config)
-    findings.checks += [asyncio.run(probes.check_peer_port(address)) for address in config.peer_addresses]
+    findings.checks += [
+        asyncio.run(doctor_checks.check_peer_port(address)) for address in config.peer_addresses
+    ]
     host, _ = parse_address(config.peer_addresses[config.member_id])
     url = Address(host, parse_address(config.listen)[1]).url
-    findings.checks.append(asyncio.run(probes.check_served_certificate(config.tls, url)))
+    findings.checks.append(asyncio.run(doctor_checks.check_served_certificate(config.tls, url)))
     # A replica that is not serving yet has only the roster that the site joined with.
     chain = _fetch_chain(findings, config.tls, [url]) or verify_chain(
         read_json_file(config.bootstrap_file, Bootstrap).roster_notes
@@ -178,7 +182,7 @@ def _examine_witness(config: WitnessConfig) -> _Findings:
     findings = _Findings(config.outbound)
     findings.add_local_node(config)
     findings.checks.append(
-        asyncio.run(probes.check_served_certificate(config.tls, f"https://{config.listen}"))
+        asyncio.run(doctor_checks.check_served_certificate(config.tls, f"https://{config.listen}"))
     )
     findings.add_destinations(SITE_WITNESS_SOURCE, config.peer_urls, "witness")
     for record in read_stored_records(config.data_directory):
@@ -189,7 +193,7 @@ def _examine_witness(config: WitnessConfig) -> _Findings:
 
 def _examine_client(config: SiteClientConfig) -> _Findings:
     findings = _Findings(config.outbound if isinstance(config, AuditorConfig) else None)
-    findings.checks.append(probes.check_certificate_file(config.tls))
+    findings.checks.append(doctor_checks.check_certificate_file(config.tls))
     chain = _fetch_chain(findings, config.tls, config.gate_urls)
     if isinstance(config, AuditorConfig):
         if chain is not None:
@@ -231,7 +235,7 @@ async def _check_replicas(owner: Owner) -> list[Check]:
         try:
             request = gate.HeadRequest(is_linearizable=False)
             await call_endpoint(http, url, gate.READ_HEAD, request, PROBE_TIMEOUT_SECONDS)
-            clock_check = probes.check_clock(url, await probes.send_probe(http, url))
+            clock_check = doctor_checks.check_clock(url, await doctor_checks.send_probe(http, url))
         except EgressGateError as error:
             return [Check("peer", url, "failed", str(error))]
         return [Check("peer", url, "ok", "verified and serving"), clock_check]

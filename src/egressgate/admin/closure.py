@@ -4,12 +4,12 @@ import asyncio
 import time
 from pathlib import Path
 
+from egressgate.admin.owner_audit import load_auditor_config
 from egressgate.audit.auditor import open_auditor
 from egressgate.audit.config import AuditorConfig
 from egressgate.audit.reports.report import AuditReport
 from egressgate.errors import InputError, UnavailableError
 from egressgate.owner.client import DEFAULT_TIMEOUT_SECONDS, Owner
-from egressgate.provision.owner_audit import load_auditor_config
 
 POLL_INTERVAL_SECONDS = 0.5
 

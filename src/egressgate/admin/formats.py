@@ -9,13 +9,13 @@ import random
 from http import HTTPStatus
 from pathlib import Path
 
+from egressgate.admin.owner_audit import load_auditor_config, run_owner_audit
 from egressgate.api.log import Empty
 from egressgate.api.shard import READ_LOG_FORMAT
 from egressgate.errors import RefusedError, UnavailableError
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.site_ledger import LOG_FORMAT
 from egressgate.owner.lifetime import VerifyShard
-from egressgate.provision.owner_audit import load_auditor_config, run_owner_audit
 from egressgate.tlog.keys import parse_verifier_key
 from egressgate.transport.config import load_signing_key
 from egressgate.transport.http_client import create_outbound_client

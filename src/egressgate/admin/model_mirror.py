@@ -5,6 +5,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from egressgate.admin.roster_changes import RosterEditor
 from egressgate.aggregator.config import OperatorConfig
 from egressgate.aggregator.session import DEFAULT_TIMEOUT_SECONDS, Session, run_operation
 from egressgate.api import vendor
@@ -15,7 +16,6 @@ from egressgate.ledger.chain import RosterChain, verify_chain
 from egressgate.ledger.roster import Mirror
 from egressgate.owner.archive import Archive
 from egressgate.provision.organisation import Organisation
-from egressgate.provision.roster_changes import RosterEditor
 from egressgate.provision.vendor import VENDOR_FILE_NAME, load_vendor_key, load_vendor_record
 from egressgate.transport.config import load_config
 from egressgate.transport.rpc import GroupClient, call_endpoint
