@@ -60,6 +60,8 @@ CASES = [
     (Cause.INVALID_ENCODING, "csv", build_csv(f"c,4,{SECRET}\udcc3\nd\udce9,8,\ne,16,\0"), 23),
     (Cause.INVALID_ENCODING, "jsonl", build_jsonl('{"unit": "c\\ud83d", "x": 4}'), 3),
     (Cause.OVERSIZED_ROW, "csv", build_csv(f'c,4,"{LONG_TEXT * 2}""\nd,8,\n"'), 3),
+    (Cause.OVERSIZED_ROW, "tsv", build_tsv(f'c,4,"text\n{LONG_TEXT}\nd,8,\n"'), 3),
+    (Cause.STRAY_QUOTE, "tsv", build_tsv('c,4,"text' + f"\nd,1,{LONG_TEXT[: 2**20]}" * 32), 39),
     (Cause.OVERSIZED_ROW, "tsv", build_tsv(f"c,4,{LONG_TEXT}"), 3),
     (Cause.OVERSIZED_ROW, "jsonl", build_jsonl(f'{{"unit": "c", "x": 4, "note": "{LONG_TEXT * 2}"}}'), 3),
 ]

@@ -133,7 +133,9 @@ class RowSplitter:
         if not dialect.may_lack_quoting:
             return False
         lines = self._data[self._offset : self._offset + MAX_ROW_SIZE_BYTES + 1].splitlines()[:-1]
-        return {line.count(b"\t") + 1 for line in lines if line} == {dialect.field_count}
+        field_counts = [line.count(b"\t") + 1 for line in lines if line]
+        # One line proves nothing: it is complete whenever the quoted field is the last.
+        return len(field_counts) > 1 and set(field_counts) == {dialect.field_count}
 
     def _skip_row(self, dialect: Dialect) -> None:
         """Discard a row of any length, in bounded memory."""
