@@ -1,6 +1,7 @@
 """The options that `site init` and `vendor init` share."""
 
 from collections.abc import Sequence
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Annotated
 
@@ -11,23 +12,42 @@ from egressgate.owner.token_key import TOKEN_KEY_SUFFIX, TokenKey, load_token_ke
 from egressgate.provision.layout import Address, NodeSettings
 from egressgate.transport.certificates import load_certificates
 
-DEFAULT_SETTINGS = NodeSettings()
+_DEFAULTS = NodeSettings()
 
 DirectoryOption = Annotated[Path, typer.Option("--dir", metavar="DIR", help="The organisation's directory.")]
-ListenHostOption = Annotated[
-    str | None, typer.Option("--listen-host", help="Bind to this host instead of each node's own.")
-]
-MetricsHostOption = Annotated[
-    str, typer.Option("--metrics-host", help="Serve metrics, without authentication, on this host.")
-]
-RuntimeRootOption = Annotated[
-    str, typer.Option("--runtime-root", metavar="DIR", help="Must be on tmpfs on every node's machine.")
-]
-ProxyOption = Annotated[str | None, typer.Option("--proxy", metavar="URL", help="For outbound HTTPS.")]
-OutboundCaOption = Annotated[
-    Path | None,
-    typer.Option("--outbound-ca", metavar="FILE", help="More PEM authorities to trust, such as the proxy's."),
-]
+
+
+@dataclass(frozen=True)
+class NodeOptions:
+    listen_host: Annotated[str | None, typer.Option(help="Bind to this host instead of each node's own.")] = (
+        None
+    )
+    metrics_host: Annotated[
+        str, typer.Option(help="Serve metrics, without authentication, on this host.")
+    ] = _DEFAULTS.metrics_host
+    runtime_root: Annotated[
+        str, typer.Option(metavar="DIR", help="Must be on tmpfs on every node's machine.")
+    ] = _DEFAULTS.runtime_root
+    proxy_url: Annotated[str | None, typer.Option("--proxy", metavar="URL", help="For outbound HTTPS.")] = (
+        None
+    )
+    ca_file: Annotated[
+        Path | None,
+        typer.Option(
+            "--outbound-ca", metavar="FILE", help="More PEM authorities to trust, such as the proxy's."
+        ),
+    ] = None
+
+    def build_settings(self) -> NodeSettings:
+        if self.ca_file is not None:
+            load_certificates(self.ca_file)
+        return NodeSettings(
+            listen_host=self.listen_host,
+            metrics_host=self.metrics_host,
+            runtime_root=self.runtime_root,
+            proxy_url=self.proxy_url,
+            outbound_ca=read_text_file(self.ca_file) if self.ca_file else "",
+        )
 
 
 def parse_addresses(texts: Sequence[str]) -> tuple[Address, ...]:
@@ -38,20 +58,6 @@ def parse_addresses(texts: Sequence[str]) -> tuple[Address, ...]:
 def parse_owner_key(text: str | None) -> str | TokenKey | None:
     """Load a `*.pkcs11` file. Other text is a verifier key, which ends in base64 and so has no suffix."""
     return load_token_key(Path(text)) if text and text.endswith(TOKEN_KEY_SUFFIX) else text
-
-
-def build_settings(
-    listen_host: str | None, metrics_host: str, runtime_root: str, proxy_url: str | None, ca_file: Path | None
-) -> NodeSettings:
-    if ca_file is not None:
-        load_certificates(ca_file)
-    return NodeSettings(
-        listen_host=listen_host,
-        metrics_host=metrics_host,
-        runtime_root=runtime_root,
-        proxy_url=proxy_url,
-        outbound_ca=read_text_file(ca_file) if ca_file else "",
-    )
 
 
 def describe_renewal(certificate_files: Sequence[Path]) -> str:

@@ -6,11 +6,8 @@ from typing import Annotated
 import typer
 
 from egressgate.cli.budget_options import (
-    DeltaOption,
-    EpsilonOption,
+    BudgetOptions,
     MaxQueryCountOption,
-    PeriodOption,
-    RunCountOption,
 )
 from egressgate.cli.common import (
     DEFAULT_TIMEOUT_SECONDS,
@@ -20,13 +17,13 @@ from egressgate.cli.common import (
     format_example,
     print_result,
 )
+from egressgate.cli.option_groups import expand_option_groups
 from egressgate.cli.plan_vendor import publish_proposal, simulate_plan
 from egressgate.errors import InputError
 from egressgate.ledger import plan_text
-from egressgate.ledger.commands import SetBudget
 from egressgate.owner.client import Owner
 from egressgate.owner.plan_file import read_plan_file
-from egressgate.owner.policy import DEFAULT_BUDGET, Policy, build_budget, count_period_days
+from egressgate.owner.policy import DEFAULT_BUDGET, Policy, count_period_days
 from egressgate.privacy.plan import DEFAULT_MAX_QUERY_COUNT, Plan
 from egressgate.transport.site_config import read_time_seconds
 
@@ -49,13 +46,12 @@ OwnerConfigOption = Annotated[
         "egressgate plan explain plan.toml --epsilon 4", "egressgate plan explain --config acme/owner.toml"
     ),
 )
+@expand_option_groups
 def explain_plan(
     plan_file: Annotated[Path | None, typer.Argument(metavar="[PLAN]")] = None,
     config: OwnerConfigOption = None,
-    epsilon: EpsilonOption = None,
-    delta: DeltaOption = None,
-    period_length: PeriodOption = None,
-    runs_per_period: RunCountOption = None,
+    *,
+    budget_options: BudgetOptions,
     max_query_count: MaxQueryCountOption = DEFAULT_MAX_QUERY_COUNT,
     timeout_seconds: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
     is_json: JsonOption = False,
@@ -63,7 +59,7 @@ def explain_plan(
     """Say which columns a plan reads, what it sends, how much noise it gets and what a year adds up to."""
     policy, time_seconds = _fetch_policy(config, timeout_seconds)
     plan = read_plan_file(plan_file, max_query_count) if plan_file else _get_approved_plan(policy)
-    budget = _select_budget(policy, time_seconds, epsilon, delta, period_length, runs_per_period)
+    budget = budget_options.build_budget(policy.get_budget(time_seconds) if policy else DEFAULT_BUDGET)
     explanation = plan_text.explain_plan(plan, budget, count_period_days(budget, time_seconds, policy))
     print_result(explanation, plan_text.format_explanation(explanation), is_json)
 
@@ -74,13 +70,12 @@ def explain_plan(
         "egressgate plan diff old.toml new.toml", "egressgate plan diff new.toml --config acme/owner.toml"
     ),
 )
+@expand_option_groups
 def compare_plans(
     plan_files: Annotated[list[Path], typer.Argument(metavar="[OLD] NEW")],
     config: OwnerConfigOption = None,
-    epsilon: EpsilonOption = None,
-    delta: DeltaOption = None,
-    period_length: PeriodOption = None,
-    runs_per_period: RunCountOption = None,
+    *,
+    budget_options: BudgetOptions,
     max_query_count: MaxQueryCountOption = DEFAULT_MAX_QUERY_COUNT,
     timeout_seconds: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
     is_json: JsonOption = False,
@@ -91,7 +86,7 @@ def compare_plans(
     plans = [read_plan_file(plan_file, max_query_count) for plan_file in plan_files]
     policy, time_seconds = _fetch_policy(config, timeout_seconds)
     old_plan = plans[0] if len(plans) == 2 else _get_approved_plan(policy)
-    budget = _select_budget(policy, time_seconds, epsilon, delta, period_length, runs_per_period)
+    budget = budget_options.build_budget(policy.get_budget(time_seconds) if policy else DEFAULT_BUDGET)
     day_count = count_period_days(budget, time_seconds, policy)
     changes = plan_text.list_plan_changes(old_plan, plans[-1], budget, day_count)
     print_result({"changes": changes}, "\n".join(changes) or "The plans are the same.", is_json)
@@ -117,20 +112,3 @@ def _get_approved_plan(policy: Policy | None) -> Plan:
     if policy is None or policy.plan is None:
         raise InputError("name a plan file, or with --config a site that has an approved plan")
     return policy.plan
-
-
-def _select_budget(
-    policy: Policy | None,
-    time_seconds: float,
-    epsilon: str | None,
-    delta: str | None,
-    period_length: str | None,
-    runs_per_period: int | None,
-) -> SetBudget:
-    return build_budget(
-        policy.get_budget(time_seconds) if policy else DEFAULT_BUDGET,
-        epsilon=epsilon,
-        delta=delta,
-        period_length=period_length,
-        runs_per_period=runs_per_period,
-    )

@@ -9,11 +9,8 @@ from egressgate.aggregator.config import OperatorConfig
 from egressgate.aggregator.fleet import propose_plan
 from egressgate.aggregator.session import run_operation
 from egressgate.cli.budget_options import (
-    DeltaOption,
-    EpsilonOption,
+    BudgetOptions,
     MaxQueryCountOption,
-    PeriodOption,
-    RunCountOption,
 )
 from egressgate.cli.common import (
     DEFAULT_TIMEOUT_SECONDS,
@@ -23,10 +20,11 @@ from egressgate.cli.common import (
     format_table,
     print_result,
 )
+from egressgate.cli.option_groups import expand_option_groups
 from egressgate.errors import InputError
 from egressgate.ledger.plan_text import compute_budget_shares, list_plan_warnings
 from egressgate.owner.plan_file import read_plan_file
-from egressgate.owner.policy import build_budget, count_period_days
+from egressgate.owner.policy import count_period_days
 from egressgate.owner.token_key import load_message_signer
 from egressgate.privacy.plan import DEFAULT_MAX_QUERY_COUNT
 from egressgate.transport.config import load_config
@@ -41,6 +39,7 @@ DEFAULT_UNIT_COUNT = 1000
 PlanArgument = Annotated[Path, typer.Argument(metavar="PLAN")]
 
 
+@expand_option_groups
 def simulate_plan(
     plan_file: PlanArgument,
     site_count: Annotated[
@@ -59,10 +58,8 @@ def simulate_plan(
     runs_per_version: Annotated[
         int, typer.Option(min=1, max=10**9, help="The runs that one merge covers.")
     ] = 7,
-    epsilon: EpsilonOption = None,
-    delta: DeltaOption = None,
-    period_length: PeriodOption = None,
-    runs_per_period: RunCountOption = None,
+    *,
+    budget_options: BudgetOptions,
     max_query_count: MaxQueryCountOption = DEFAULT_MAX_QUERY_COUNT,
     is_json: JsonOption = False,
 ) -> None:
@@ -70,13 +67,11 @@ def simulate_plan(
     from egressgate.aggregator.forecast import Fleet, SiteGroup, forecast_noise  # It needs NumPy.
 
     plan = read_plan_file(plan_file, max_query_count)
-    budget = build_budget(
-        epsilon=epsilon, delta=delta, period_length=period_length, runs_per_period=runs_per_period
-    )
+    budget = budget_options.build_budget()
     if fleet_file is None:
         sites, units = site_count or DEFAULT_SITE_COUNT, unit_count or DEFAULT_UNIT_COUNT
         fleet = Fleet(group=(SiteGroup(sites=sites, units=units, epsilon=float(budget.epsilon)),))
-    elif (site_count, unit_count, epsilon) == (None, None, None):
+    elif (site_count, unit_count, budget_options.epsilon) == (None, None, None):
         fleet = load_config(fleet_file, Fleet)
     else:
         raise InputError("--fleet replaces --sites, --units and --epsilon")

@@ -3,6 +3,7 @@
 import datetime
 import sys
 import time
+from dataclasses import asdict
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -14,11 +15,8 @@ from egressgate.admin.withdrawal import audit_withdrawal
 from egressgate.api.log import Acknowledgement
 from egressgate.api.stop import StopReply
 from egressgate.cli.budget_options import (
-    DeltaOption,
-    EpsilonOption,
+    BudgetOptions,
     MaxQueryCountOption,
-    PeriodOption,
-    RunCountOption,
 )
 from egressgate.cli.common import (
     DEFAULT_TIMEOUT_SECONDS,
@@ -31,6 +29,7 @@ from egressgate.cli.common import (
     print_result,
     print_text,
 )
+from egressgate.cli.option_groups import expand_option_groups
 from egressgate.cli.policy_text import format_effect, format_policy, format_stop_reply
 from egressgate.errors import ConflictError, InputError
 from egressgate.ledger import plan_text
@@ -72,12 +71,11 @@ def show_policy(
 
 
 @app.command("set-budget", epilog=format_example(f"egressgate policy set-budget --epsilon 4 {_CONFIG}"))
+@expand_option_groups
 def set_budget(
     config: ConfigOption,
-    epsilon: EpsilonOption = None,
-    delta: DeltaOption = None,
-    period_length: PeriodOption = None,
-    runs_per_period: RunCountOption = None,
+    *,
+    budget_options: BudgetOptions,
     lookback_days: Annotated[int | None, typer.Option(help="The greatest age of a new window.")] = None,
     payload_cap_bytes: Annotated[int | None, typer.Option(help="The most payload bytes in a period.")] = None,
     lifetime_epsilon: Annotated[str | None, typer.Option(help="The budget of all periods together.")] = None,
@@ -90,11 +88,7 @@ def set_budget(
     A change of --delta or --period takes effect, as a whole, when the next period opens.
     The first --lifetime-epsilon activates format 2, as `policy activate-format` does.
     """
-    changes = {
-        "epsilon": epsilon,
-        "delta": delta,
-        "period_length": period_length,
-        "runs_per_period": runs_per_period,
+    changes = asdict(budget_options) | {
         "lookback_days": lookback_days,
         "payload_cap_bytes": payload_cap_bytes,
     }

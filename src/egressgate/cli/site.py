@@ -6,8 +6,8 @@ from typing import Annotated
 import typer
 
 from egressgate.admin import doctor, renewal
-from egressgate.cli import budget_options
 from egressgate.cli import node_options as options
+from egressgate.cli.budget_options import BudgetOptions, MaxQueryCountOption
 from egressgate.cli.common import (
     DEFAULT_TIMEOUT_SECONDS,
     ConfigOption,
@@ -19,9 +19,9 @@ from egressgate.cli.common import (
     format_table,
     print_result,
 )
+from egressgate.cli.option_groups import expand_option_groups
 from egressgate.owner.files import read_text_file
 from egressgate.owner.plan_file import read_plan_file
-from egressgate.owner.policy import build_budget
 from egressgate.privacy.plan import DEFAULT_MAX_QUERY_COUNT
 from egressgate.provision import site
 from egressgate.provision.layout import Address, SiteLayout
@@ -39,6 +39,7 @@ _CONFIG = "--config acme/owner.toml"
         "  --replicas g0:7400,g1:7400,g2:7400 --witness w:7400",
     ),
 )
+@expand_option_groups
 def initialize_site(
     directory: options.DirectoryOption,
     name: Annotated[str, typer.Option(help="The site's name at the vendor.")],
@@ -53,11 +54,8 @@ def initialize_site(
             metavar="KEY", help="A .pkcs11 file, or an offline key as `policy create-key` prints it."
         ),
     ] = None,
-    listen_host: options.ListenHostOption = None,
-    metrics_host: options.MetricsHostOption = options.DEFAULT_SETTINGS.metrics_host,
-    runtime_root: options.RuntimeRootOption = options.DEFAULT_SETTINGS.runtime_root,
-    proxy_url: options.ProxyOption = None,
-    ca_file: options.OutboundCaOption = None,
+    *,
+    node_options: options.NodeOptions,
     is_json: JsonOption = False,
 ) -> None:
     """Create the site's authority, keys and certificates, and a public request for the vendor."""
@@ -65,7 +63,7 @@ def initialize_site(
         name=name,
         replicas=options.parse_addresses(replicas),
         witness=None if witness is None else Address.parse_text(witness),
-        settings=options.build_settings(listen_host, metrics_host, runtime_root, proxy_url, ca_file),
+        settings=node_options.build_settings(),
     )
     request, request_file = (
         site.initialize_site(directory, layout, options.parse_owner_key(owner_key)),
@@ -81,6 +79,7 @@ def initialize_site(
     "join",
     epilog=format_example("egressgate site join response.txt --dir acme --vendor-key KEY --plan plan.toml"),
 )
+@expand_option_groups
 def join_site(
     response_file: Annotated[Path, typer.Argument(metavar="RESPONSE")],
     directory: options.DirectoryOption,
@@ -90,17 +89,13 @@ def join_site(
     plan_file: Annotated[
         Path | None, typer.Option("--plan", metavar="FILE", help="Without a plan, nothing is released.")
     ] = None,
-    epsilon: budget_options.EpsilonOption = "8",
-    delta: budget_options.DeltaOption = "1e-6",
-    period_length: budget_options.PeriodOption = "quarter",
-    runs_per_period: budget_options.RunCountOption = None,
-    max_query_count: budget_options.MaxQueryCountOption = DEFAULT_MAX_QUERY_COUNT,
+    *,
+    budget_options: BudgetOptions,
+    max_query_count: MaxQueryCountOption = DEFAULT_MAX_QUERY_COUNT,
     is_json: JsonOption = False,
 ) -> None:
     """Sign the site's first roster, budget and plan, and write every node's and client's configuration."""
-    budget = build_budget(
-        epsilon=epsilon, delta=delta, period_length=period_length, runs_per_period=runs_per_period
-    )
+    budget = budget_options.build_budget()
     plan = read_plan_file(plan_file, max_query_count) if plan_file else None
     chain = site.join_site(directory, read_text_file(response_file), vendor_key, budget, plan)
     nodes = {

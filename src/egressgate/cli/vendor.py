@@ -8,6 +8,7 @@ import typer
 from egressgate.admin import renewal
 from egressgate.cli import node_options as options
 from egressgate.cli.common import ConfigOption, JsonOption, create_app, format_example, print_result
+from egressgate.cli.option_groups import expand_option_groups
 from egressgate.owner.files import read_json_file
 from egressgate.owner.token_key import load_token_key
 from egressgate.provision import vendor
@@ -32,6 +33,7 @@ _ADDRESSES = "HOST:PORT,..."
         "  --shard a0:7410,a1:7410,a2:7410 --model-log a0:7420,a1:7420,a2:7420",
     ),
 )
+@expand_option_groups
 def initialize_vendor(
     directory: options.DirectoryOption,
     name: Annotated[str, typer.Option(help="The first part of every log's origin.")],
@@ -48,11 +50,8 @@ def initialize_vendor(
     owner_key_file: Annotated[
         Path | None, typer.Option("--owner-key", metavar="FILE.pkcs11", help="The model log's, in a token.")
     ] = None,
-    listen_host: options.ListenHostOption = None,
-    metrics_host: options.MetricsHostOption = options.DEFAULT_SETTINGS.metrics_host,
-    runtime_root: options.RuntimeRootOption = options.DEFAULT_SETTINGS.runtime_root,
-    proxy_url: options.ProxyOption = None,
-    ca_file: options.OutboundCaOption = None,
+    *,
+    node_options: options.NodeOptions,
     is_json: JsonOption = False,
 ) -> None:
     """Create the vendor's keys, a directory for each of its nodes, and operator.toml."""
@@ -61,7 +60,7 @@ def initialize_vendor(
         witness_groups=tuple(options.parse_addresses([group]) for group in witness_groups),
         shards=tuple(options.parse_addresses([shard]) for shard in shards),
         model_log=options.parse_addresses(model_log),
-        settings=options.build_settings(listen_host, metrics_host, runtime_root, proxy_url, ca_file),
+        settings=node_options.build_settings(),
     )
     vendor_key = vendor.initialize_vendor(
         directory,
