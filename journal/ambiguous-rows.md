@@ -5,7 +5,7 @@ row with some JSON key made the day unreadable, and the vendor saw it go missing
 `7.0`, or swallow 90 other rows with a stray quote. [outcome-files.md](outcome-files.md) had called `1,5` a fault of the file. That
 is right for a person who can fix the file, and a leak for a scheduler.
 
-**Rule.** Readers never fail for a row. They report a `Finding` and go on, and one class decides whether that is an error. A seeded test
+**Rule.** Readers never fail for a row. They report an `Anomaly` and go on, and one class decides whether that is an error. A seeded test
 writes tables with arbitrary cells in seven formats and dialects, and requires that a table with a unit, less the table without it,
 equals that unit alone, exactly. It found a bug in the new code at its third seed: rows after an oversized row in the last chunk were lost.
 

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import pyarrow as pa
 
-from egressgate.releaser.causes import Finding
+from egressgate.releaser.causes import Anomaly
 from egressgate.releaser.keys import encode_labels
 from egressgate.releaser.layout import Layout, ValueColumn
 from egressgate.releaser.numbers import encode_numbers
@@ -19,7 +19,7 @@ class EncodedBatch(NamedTuple):
     units: Units
     labels: tuple[Labels, ...]
     numbers: tuple[tuple[Rows, ...], ...]  # Each column is consecutive chunks of rows.
-    findings: list[Finding]
+    anomalies: list[Anomaly]
 
     @property
     def size_bytes(self) -> int:
@@ -34,30 +34,30 @@ class EncodedBatch(NamedTuple):
 def encode_batch(
     columns: Mapping[str, pa.Array | list[pa.Array]],
     layout: Layout,
-    reader_findings: Iterable[Finding] = (),
+    reader_anomalies: Iterable[Anomaly] = (),
     has_typed_nulls: bool = True,
 ) -> EncodedBatch:
     """Encode `columns`, by normalized name. One of `layout.vector_only_names` may be a list of chunks.
 
     Only a column's type can make this raise. How a cell is read never depends on other cells.
     """
-    findings = list(reader_findings)
+    anomalies = list(reader_anomalies)
 
     def encode_chunks(column: ValueColumn) -> tuple[Rows, ...]:
         cells = columns[column.name]
         chunks = cells if isinstance(cells, list) else [cells]
-        return tuple(encode_numbers(chunk, column, findings) for chunk in chunks)
+        return tuple(encode_numbers(chunk, column, anomalies) for chunk in chunks)
 
     return EncodedBatch(
-        units=encode_units(columns[layout.unit_column], layout, findings, has_typed_nulls),
+        units=encode_units(columns[layout.unit_column], layout, anomalies, has_typed_nulls),
         labels=tuple(
-            encode_labels(columns[column.name], column, findings) for column in layout.label_columns
+            encode_labels(columns[column.name], column, anomalies) for column in layout.label_columns
         ),
         numbers=tuple(map(encode_chunks, layout.value_columns)),
-        findings=findings,
+        anomalies=anomalies,
     )
 
 
-def encode_findings(findings: Iterable[Finding], layout: Layout) -> EncodedBatch:
+def encode_anomalies(anomalies: Iterable[Anomaly], layout: Layout) -> EncodedBatch:
     """Return a batch with no rows."""
-    return encode_batch(dict.fromkeys(layout.column_names, pa.nulls(0)), layout, findings)
+    return encode_batch(dict.fromkeys(layout.column_names, pa.nulls(0)), layout, anomalies)

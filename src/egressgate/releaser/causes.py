@@ -1,7 +1,7 @@
 """The ways in which the content of rows can make an input ambiguous.
 
-One unit can produce any of these, so none may delay an unattended release. Readers therefore report a
-Finding and continue, and only `CauseCounter` decides what follows. A fault that no well-formed row can
+One unit can produce any of these, so none may delay an unattended release. Readers therefore report an
+Anomaly and continue, and only `CauseCounter` decides what follows. A fault that no well-formed row can
 produce, such as a missing header or a truncated file, is an InputError on both paths.
 """
 
@@ -65,7 +65,7 @@ class Cause(Enum):
     )
 
 
-class Finding(NamedTuple):
+class Anomaly(NamedTuple):
     """`location` names a line, a column or a query, and never holds a cell."""
 
     cause: Cause
@@ -80,9 +80,9 @@ class CauseCounter:
         self._is_unattended = is_unattended
         self._counts: Counter[Cause] = Counter()
 
-    def add_findings(self, findings: Iterable[Finding], path: str | None = None) -> None:
-        """Count `findings`, or raise InputError for the first if the pass is attended."""
-        for cause, location, occurrence_count in findings:
+    def add_anomalies(self, anomalies: Iterable[Anomaly], path: str | None = None) -> None:
+        """Count `anomalies`, or raise InputError for the first if the pass is attended."""
+        for cause, location, occurrence_count in anomalies:
             if not self._is_unattended:
                 raise InputError(": ".join(filter(None, (path, location, cause.value))))
             self._counts[cause] += occurrence_count

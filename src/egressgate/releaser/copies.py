@@ -6,7 +6,7 @@ from collections import defaultdict
 from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping, Sequence
 
 from egressgate.errors import InputError
-from egressgate.releaser.causes import Cause, Finding
+from egressgate.releaser.causes import Anomaly, Cause
 from egressgate.releaser.file_names import remove_copy_affix, split_file_name
 from egressgate.releaser.outcome_file import OutcomeFile
 
@@ -20,7 +20,7 @@ def check_copy_names(files: Sequence[OutcomeFile]) -> None:
         _check_related_names(group)
 
 
-def find_equal_files(row_counts: Mapping[OutcomeFile, int]) -> Iterator[Finding]:
+def find_equal_files(row_counts: Mapping[OutcomeFile, int]) -> Iterator[Anomaly]:
     """Yield a finding for each group of files with the same bytes.
 
     One unit's rows can decide whether two files are equal, so an unattended pass can neither refuse the day
@@ -31,7 +31,7 @@ def find_equal_files(row_counts: Mapping[OutcomeFile, int]) -> Iterator[Finding]
         lambda file: (file.size_bytes, row_counts[file], frozenset(file.partition_values.items())),
     )
     for group in _group_files(_group_files(groups, _hash_sample), _hash_content):
-        yield Finding(Cause.EQUAL_FILES, _join_paths(group), len(group) - 1)
+        yield Anomaly(Cause.EQUAL_FILES, _join_paths(group), len(group) - 1)
 
 
 def _check_related_names(files: list[OutcomeFile]) -> None:

@@ -6,7 +6,7 @@ import struct
 import pyarrow as pa
 
 from egressgate.errors import InputError
-from egressgate.releaser.causes import Cause, Finding
+from egressgate.releaser.causes import Anomaly, Cause
 from egressgate.releaser.layout import NULL_CODE, UNLISTED_CODE, LabelColumn
 from egressgate.releaser.rows import TEXT_OFFSET_TYPES, Labels, view_values
 from egressgate.releaser.unit_text import EPOCH, format_cell, format_timestamp
@@ -15,7 +15,7 @@ _NANOSECONDS_BY_UNIT = {"s": 10**9, "ms": 10**6, "us": 10**3, "ns": 1}
 _NANOSECONDS_BY_DATE_TYPE = {pa.date32(): 86_400 * 10**9, pa.date64(): 10**6}
 
 
-def encode_labels(array: pa.Array, column: LabelColumn, findings: list[Finding]) -> Labels:
+def encode_labels(array: pa.Array, column: LabelColumn, anomalies: list[Anomaly]) -> Labels:
     if pa.types.is_dictionary(array.type) and len(array.dictionary) > len(array):
         array = array.dictionary_decode()
     if not pa.types.is_dictionary(array.type):
@@ -33,7 +33,7 @@ def encode_labels(array: pa.Array, column: LabelColumn, findings: list[Finding])
     indexes = array.indices
     # A dictionary may hold labels that no row uses.
     if similar_indexes and (row_count := sum(map(similar_indexes.__contains__, indexes.to_pylist()))):
-        findings.append(Finding(Cause.SIMILAR_LABEL, f"column {column.name!r}", row_count))
+        anomalies.append(Anomaly(Cause.SIMILAR_LABEL, f"column {column.name!r}", row_count))
     if indexes.type != pa.int32() or indexes.null_count:
         indexes = indexes.cast(pa.int32()).fill_null(len(codes))
         codes.append(NULL_CODE)

@@ -3,7 +3,7 @@
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from egressgate.releaser.causes import Cause, Finding
+from egressgate.releaser.causes import Anomaly, Cause
 from egressgate.releaser.results import RowStatus
 
 _PADDING_CHARACTERS = ' \t\r\n"'
@@ -31,7 +31,7 @@ def split_vectors(texts: pa.Array) -> pa.Array:
 
 
 def parse_numbers(
-    texts: pa.Array, name: str, findings: list[Finding]
+    texts: pa.Array, name: str, anomalies: list[Anomaly]
 ) -> tuple[pa.Array, dict[int, RowStatus]]:
     """Parse `texts` as float64. Also return, by index, the cause for each that is not a number."""
     try:
@@ -47,7 +47,7 @@ def parse_numbers(
     if formatted_count := pc.and_not(
         is_formatted, pc.match_substring_regex(others, _DATE_PATTERN)
     ).true_count:
-        findings.append(Finding(Cause.DISPLAY_FORMAT, f"column {name!r}", formatted_count))
+        anomalies.append(Anomaly(Cause.DISPLAY_FORMAT, f"column {name!r}", formatted_count))
     booleans = pc.index_in(others, pa.array(["false", "true"], others.type))
     is_skipped = booleans.is_null()
     indexes = pc.indices_nonzero(is_other).filter(is_skipped).to_pylist()

@@ -6,7 +6,7 @@ from bisect import bisect_right
 import pyarrow as pa
 
 from egressgate.errors import InputError
-from egressgate.releaser.causes import Finding
+from egressgate.releaser.causes import Anomaly
 from egressgate.releaser.layout import ValueColumn
 from egressgate.releaser.results import RowStatus
 from egressgate.releaser.rows import FORMAT_CODES, Rows, build_statuses, view_values
@@ -14,7 +14,7 @@ from egressgate.releaser.rows import FORMAT_CODES, Rows, build_statuses, view_va
 _TEXT_TYPES = frozenset((pa.string(), pa.large_string(), pa.string_view()))
 
 
-def encode_numbers(array: pa.Array, column: ValueColumn, findings: list[Finding]) -> Rows:
+def encode_numbers(array: pa.Array, column: ValueColumn, anomalies: list[Anomaly]) -> Rows:
     """Return rows of a type in FORMAT_CODES. A scalar is a row of length 1, and a null element is NaN."""
     array = _unwrap_array(array)
     statuses = build_statuses(array)
@@ -27,7 +27,7 @@ def encode_numbers(array: pa.Array, column: ValueColumn, findings: list[Finding]
         elements = elements.cast(pa.large_string())
         if column.is_vector and array.type in _TEXT_TYPES:
             elements, offsets = _flatten_rows(split_vectors(elements))
-        elements, causes = parse_numbers(elements, column.name, findings)
+        elements, causes = parse_numbers(elements, column.name, anomalies)
         if causes:
             statuses = _record_causes(bytearray(statuses or len(array)), offsets, causes)
     if elements.type not in FORMAT_CODES:

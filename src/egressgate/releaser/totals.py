@@ -15,7 +15,7 @@ from egressgate.errors import InputError, UnavailableError
 from egressgate.privacy.plan import Plan, encode_plan
 from egressgate.releaser.accumulator import Accumulator
 from egressgate.releaser.batches import EncodedBatch
-from egressgate.releaser.causes import Cause, CauseCounter, Finding
+from egressgate.releaser.causes import Anomaly, Cause, CauseCounter
 from egressgate.releaser.copies import find_equal_files
 from egressgate.releaser.files import (
     FileFormat,
@@ -110,15 +110,17 @@ def compute_file_totals(
         for file, batch in batches:
             if cancellation is not None and cancellation.is_set():
                 raise UnavailableError("reading was cancelled")
-            causes.add_findings(batch.findings, file.path)
+            causes.add_anomalies(batch.anomalies, file.path)
             accumulator.add_batch(batch)
             row_counts[file] += batch.units.keys.row_count
             null_unit_row_count += (batch.units.keys.statuses or b"").count(RowStatus.NULL_VALUE)
         results = accumulator.clip_and_sum()
     with convert_file_errors("cannot compare the outcome files"):
-        causes.add_findings(find_equal_files(row_counts))
+        causes.add_anomalies(find_equal_files(row_counts))
     query_diagnostics = {query.name: results[query.name][1] for query in layout.queries}
-    causes.add_findings(_list_table_findings(layout, accumulator.count_ambiguous_units(), query_diagnostics))
+    causes.add_anomalies(
+        _list_table_anomalies(layout, accumulator.count_ambiguous_units(), query_diagnostics)
+    )
     return Totals(
         payloads={query.name: results[query.name][0] for query in layout.queries},
         diagnostics=Diagnostics(
@@ -132,16 +134,16 @@ def compute_file_totals(
     )
 
 
-def _list_table_findings(
+def _list_table_anomalies(
     layout: Layout, ambiguous_unit_count: int, query_diagnostics: dict[str, QueryDiagnostics]
-) -> Iterator[Finding]:
+) -> Iterator[Anomaly]:
     """Yield the causes that only the whole table shows."""
     if ambiguous_unit_count:
-        yield Finding(Cause.AMBIGUOUS_UNIT, f"column {layout.unit_column!r}", ambiguous_unit_count)
+        yield Anomaly(Cause.AMBIGUOUS_UNIT, f"column {layout.unit_column!r}", ambiguous_unit_count)
     for query in layout.queries:
         diagnostics = query_diagnostics[query.name]
         if diagnostics.used_row_count == 0 and "not_a_number" in diagnostics.skipped_rows:
-            yield Finding(Cause.NO_READABLE_VALUE, f"query {query.name!r}, column {query.column!r}")
+            yield Anomaly(Cause.NO_READABLE_VALUE, f"query {query.name!r}, column {query.column!r}")
 
 
 def choose_thread_count(files: Sequence[OutcomeFile], segment_count: int) -> int:

@@ -14,7 +14,7 @@ import pyarrow as pa
 
 from egressgate.privacy.plan import normalize_label
 from egressgate.releaser._kernel import fold_labels, hash_keys
-from egressgate.releaser.causes import Cause, Finding
+from egressgate.releaser.causes import Anomaly, Cause
 from egressgate.releaser.keys import convert_to_text
 from egressgate.releaser.layout import Layout
 from egressgate.releaser.rows import Rows, view_texts
@@ -33,15 +33,15 @@ class Units(NamedTuple):
     spelling_hashes: bytes
 
 
-def encode_units(array: pa.Array, layout: Layout, findings: list[Finding], has_typed_nulls: bool) -> Units:
-    """Return each row's unit. An unusable label becomes null, and is added to `findings`."""
+def encode_units(array: pa.Array, layout: Layout, anomalies: list[Anomaly], has_typed_nulls: bool) -> Units:
+    """Return each row's unit. An unusable label becomes null, and is added to `anomalies`."""
     spellings = keys = _convert_to_labels(array, layout.unit_column)
     if not pa.types.is_integer(array.type) and (folded := _fold_labels(spellings)):
         keys, is_irregular = folded
         if is_irregular is not None:
             allows_markers = has_typed_nulls and layout.unit_matching == "exact"
             spellings, keys, counts = _read_irregular_labels(spellings, keys, is_irregular, allows_markers)
-            findings += [Finding(cause, f"column {layout.unit_column!r}", counts[cause]) for cause in counts]
+            anomalies += [Anomaly(cause, f"column {layout.unit_column!r}", counts[cause]) for cause in counts]
     if layout.unit_matching is not None:
         spellings = keys = spellings if layout.unit_matching == "exact" else keys
     rows = view_texts(keys)

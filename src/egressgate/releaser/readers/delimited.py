@@ -15,7 +15,7 @@ from pyarrow import csv as arrow_csv
 
 from egressgate.errors import InputError
 from egressgate.privacy.plan import normalize_label
-from egressgate.releaser.batches import EncodedBatch, encode_batch, encode_findings
+from egressgate.releaser.batches import EncodedBatch, encode_anomalies, encode_batch
 from egressgate.releaser.causes import MAX_ROW_SIZE_BYTES
 from egressgate.releaser.layout import Layout
 from egressgate.releaser.outcome_file import OutcomeFile
@@ -83,9 +83,9 @@ def _parse_block(
     block: Block, dialect: Dialect, indexes: dict[str, int], file: OutcomeFile, layout: Layout
 ) -> EncodedBatch:
     # The leading newline stops pyarrow from taking a cell's U+FEFF for a byte-order mark.
-    text = repair_encoding(b"".join([b"\n", *block.pieces]), block.first_line_number - 1, block.findings)
+    text = repair_encoding(b"".join([b"\n", *block.pieces]), block.first_line_number - 1, block.anomalies)
     if not _ROW_CHARACTER_PATTERN.search(text):
-        return encode_findings(block.findings, layout)
+        return encode_anomalies(block.anomalies, layout)
     selected_names = [str(index) for index in indexes.values() or [0]]
     table = arrow_csv.read_csv(
         pa.BufferReader(text),
@@ -107,4 +107,4 @@ def _parse_block(
     (batch,) = table.combine_chunks().to_batches()
     columns = build_partition_columns(file, layout, batch.num_rows)
     columns |= {name: batch[str(index)] for name, index in indexes.items()}
-    return encode_batch(columns, layout, block.findings, has_typed_nulls=False)
+    return encode_batch(columns, layout, block.anomalies, has_typed_nulls=False)

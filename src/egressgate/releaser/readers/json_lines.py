@@ -14,8 +14,8 @@ import pyarrow as pa
 from egressgate.errors import InputError
 from egressgate.privacy.plan import normalize_label
 from egressgate.releaser._kernel import split_json_lines
-from egressgate.releaser.batches import EncodedBatch, encode_batch, encode_findings
-from egressgate.releaser.causes import MAX_ROW_SIZE_BYTES, Cause, Finding
+from egressgate.releaser.batches import EncodedBatch, encode_anomalies, encode_batch
+from egressgate.releaser.causes import MAX_ROW_SIZE_BYTES, Anomaly, Cause
 from egressgate.releaser.layout import Layout
 from egressgate.releaser.outcome_file import OutcomeFile
 from egressgate.releaser.readers.base import Batches, Segment, get_partition_values
@@ -49,8 +49,8 @@ def _read_batches(file: OutcomeFile, layout: Layout, workers: Workers) -> Batche
             has_rows |= batch.units.keys.row_count > 0
             yield batch
     if has_rows and missing_names:
-        findings = [Finding(Cause.MISSING_KEY, f"missing column {name!r}") for name in sorted(missing_names)]
-        yield encode_findings(findings, layout)
+        anomalies = [Anomaly(Cause.MISSING_KEY, f"missing column {name!r}") for name in sorted(missing_names)]
+        yield encode_anomalies(anomalies, layout)
 
 
 def _number_blocks(chunks: Iterator[bytes]) -> Iterator[tuple[int, bytes]]:
@@ -79,9 +79,9 @@ def _parse_block(
     block: tuple[int, bytes], layout: Layout, default_cells: tuple[bytes, ...]
 ) -> tuple[EncodedBatch, set[str]]:
     """Return the block's rows, and the columns whose key some row has."""
-    (first_line_number, text), findings = block, list[Finding]()
+    (first_line_number, text), anomalies = block, list[Anomaly]()
     text = repair_encoding(
-        _blank_oversized_lines(text, first_line_number, findings), first_line_number, findings
+        _blank_oversized_lines(text, first_line_number, anomalies), first_line_number, anomalies
     )
     statuses, scanned_columns = split_json_lines(text, default_cells, partial(_find_column, layout=layout))
     if statuses[-1] == _LINE_MALFORMED and not text.endswith((b"\r", b"\n")):
@@ -90,8 +90,8 @@ def _parse_block(
     row_count = statuses.count(_LINE_ROW)
     if match := _UNUSABLE_STATUS_PATTERN.search(statuses):
         line_count = len(statuses) - row_count - statuses.count(_LINE_BLANK)
-        findings.append(
-            Finding(Cause.MALFORMED_JSON, f"line {first_line_number + match.start()}", line_count)
+        anomalies.append(
+            Anomaly(Cause.MALFORMED_JSON, f"line {first_line_number + match.start()}", line_count)
         )
     columns, present_names = {}, set()
     for name, scanned_column in zip(layout.column_names, scanned_columns, strict=True):
@@ -99,21 +99,21 @@ def _parse_block(
         if present_row_count:
             present_names.add(name)
         if duplicate_row_count:
-            findings.append(Finding(Cause.DUPLICATE_KEY, f"column {name!r}", duplicate_row_count))
+            anomalies.append(Anomaly(Cause.DUPLICATE_KEY, f"column {name!r}", duplicate_row_count))
         cells = pa.Array.from_buffers(
             pa.large_string(), row_count, [None, *map(pa.py_buffer, (offsets, data))]
         )
-        columns[name] = _convert_column(cells, data, name, layout, findings)
-    return encode_batch(columns, layout, findings), present_names
+        columns[name] = _convert_column(cells, data, name, layout, anomalies)
+    return encode_batch(columns, layout, anomalies), present_names
 
 
-def _blank_oversized_lines(text: bytes, first_line_number: int, findings: list[Finding]) -> bytes:
+def _blank_oversized_lines(text: bytes, first_line_number: int, anomalies: list[Anomaly]) -> bytes:
     if len(text) <= MAX_ROW_SIZE_BYTES:
         return text
     lines = text.splitlines(keepends=True)
     for index, line in enumerate(lines):
         if len(line.rstrip(b"\r\n")) > MAX_ROW_SIZE_BYTES:
-            findings.append(Finding(Cause.OVERSIZED_ROW, f"line {first_line_number + index}"))
+            anomalies.append(Anomaly(Cause.OVERSIZED_ROW, f"line {first_line_number + index}"))
             lines[index] = b" \n"
     return b"".join(lines)
 
@@ -124,7 +124,7 @@ def _find_column(quoted_key: bytes, layout: Layout) -> int:
 
 
 def _convert_column(
-    cells: pa.Array, data: bytes, name: str, layout: Layout, findings: list[Finding]
+    cells: pa.Array, data: bytes, name: str, layout: Layout, anomalies: list[Anomaly]
 ) -> pa.Array:
     """Convert `cells`, which are JSON text and whose concatenation is `data`."""
     import pyarrow.compute as pc  # It takes 30 ms to import, and typed files do not need it.
@@ -133,7 +133,7 @@ def _convert_column(
         if b"[" in data or b"{" in data:
             is_nested = pc.match_substring_regex(cells, r"^[\[{]")
             if is_nested.true_count:
-                findings.append(Finding(Cause.NESTED_UNIT, f"column {name!r}", is_nested.true_count))
+                anomalies.append(Anomaly(Cause.NESTED_UNIT, f"column {name!r}", is_nested.true_count))
                 cells = pc.if_else(is_nested, "null", cells)
         is_irregular = pc.invert(pc.match_substring_regex(cells, _PLAIN_KEY_PATTERN))
         return _replace_cells(pc.ascii_trim(cells, '"'), cells, is_irregular, format_unit)

@@ -14,7 +14,7 @@ from typing import NamedTuple
 
 from egressgate.errors import InputError
 from egressgate.releaser._kernel import find_irregular_row
-from egressgate.releaser.causes import MAX_ROW_SIZE_BYTES, Cause, Finding
+from egressgate.releaser.causes import MAX_ROW_SIZE_BYTES, Anomaly, Cause
 from egressgate.releaser.readers.text import LINE_ENDING_PATTERN, TRUNCATED_MESSAGE, count_lines
 
 DELIMITERS = ",;\t|"
@@ -45,7 +45,7 @@ class Block(NamedTuple):
 
     pieces: list[bytes | memoryview]
     first_line_number: int
-    findings: list[Finding]
+    anomalies: list[Anomaly]
 
 
 def is_blank(row: bytes) -> bool:
@@ -78,8 +78,8 @@ class RowSplitter:
                 pass
             is_oversized = len(self._data) - self._offset > MAX_ROW_SIZE_BYTES
             if is_oversized:
-                block.findings.append(Finding(Cause.OVERSIZED_ROW, f"line {self._line_number}"))
-            if block.pieces or block.findings:
+                block.anomalies.append(Anomaly(Cause.OVERSIZED_ROW, f"line {self._line_number}"))
+            if block.pieces or block.anomalies:
                 yield block
             if is_oversized:
                 self._skip_row(dialect)
@@ -124,7 +124,7 @@ class RowSplitter:
             is_cut = not row or (status == _Status.INCOMPLETE and not dialect.may_lack_quoting)
             if is_cut and self._is_final_line_unterminated and self._offset == len(self._data):
                 raise InputError(f"{location}: {TRUNCATED_MESSAGE}, or {cause.value}")
-            block.findings.append(Finding(cause, location))
+            block.anomalies.append(Anomaly(cause, location))
         block.pieces.append(row + b"\n")
         return True
 

@@ -7,7 +7,7 @@ from itertools import chain
 
 import pyarrow as pa
 
-from egressgate.releaser.causes import Cause, Finding
+from egressgate.releaser.causes import Anomaly, Cause
 
 BLOCK_SIZE_BYTES = 4 * 2**20  # With 1 MiB, waiting for the GIL doubled the time on four threads.
 LINE_ENDING_PATTERN = re.compile(rb"\r\n?|\n")
@@ -35,13 +35,13 @@ def count_lines(text: bytes) -> int:
     return text.count(b"\n") + (text.count(b"\r") - text.count(b"\r\n") if b"\r" in text else 0)
 
 
-def repair_encoding(block: bytes, first_line_number: int, findings: list[Finding]) -> bytes:
+def repair_encoding(block: bytes, first_line_number: int, anomalies: list[Anomaly]) -> bytes:
     """Replace each NUL and each invalid UTF-8 sequence with U+FFFD, and report their lines."""
     if _is_text(block):
         return block
     lines = enumerate(block.splitlines(), first_line_number)
     line_numbers = [number for number, line in lines if not _is_text(line)]
-    findings.append(Finding(Cause.INVALID_ENCODING, f"line {line_numbers[0]}", len(line_numbers)))
+    anomalies.append(Anomaly(Cause.INVALID_ENCODING, f"line {line_numbers[0]}", len(line_numbers)))
     return block.decode(errors="replace").replace("\0", "\ufffd").encode()
 
 
