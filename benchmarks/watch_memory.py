@@ -83,7 +83,7 @@ async def measure_memory(directory: Path, release_count: int, nights_per_step: i
                 f"{count:>9,} releases {read_resident_mib(process.pid):7.1f} MiB {seconds:5.0f} s", flush=True
             )
     process.terminate()
-    report = site.run_audit()
+    report = await asyncio.to_thread(site.run_audit)
     if (report.verdict, len(report.releases)) != ("proven", release_count):
         raise SystemExit(f"the audit is {report.verdict}, with {len(report.releases)} releases")
 

@@ -52,6 +52,15 @@ class Browser:
         while not self.list_events("Page.loadEventFired"):
             self.events.append(self._read_message())
 
+    def navigate_back(self) -> None:
+        history = self.call("Page.getNavigationHistory")
+        self.events.clear()
+        self.call(
+            "Page.navigateToHistoryEntry", entryId=history["entries"][history["currentIndex"] - 1]["id"]
+        )
+        while not self.list_events("Page.frameStoppedLoading"):
+            self.events.append(self._read_message())
+
     def list_events(self, *methods: str) -> list[Any]:
         return [event["params"] for event in self.events if event["method"] in methods]
 

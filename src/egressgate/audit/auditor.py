@@ -10,7 +10,7 @@ moments cannot produce a false violation.
 import asyncio
 import os
 import random
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Iterator
 from contextlib import asynccontextmanager, closing
 from pathlib import Path
 
@@ -151,6 +151,11 @@ class Auditor:
         report = self.build_report()
         generation = report.generation if generation is None else generation
         return describe_release(self._records, self._store, report, index, generation)
+
+    def read_payloads(self) -> Iterator[bytes]:
+        """Yield the stored payloads of the site log. Their digests identify them in a report."""
+        for generation, log in self._records.site.copies.items():
+            yield from (leaf.payload for leaf in self._store.read_leaves("site", generation, 0, log.size))
 
     def export_bundle(self, path: Path) -> None:
         """Write everything that has been verified so far as an evidence bundle, with its verdict."""

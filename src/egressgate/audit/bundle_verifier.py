@@ -2,7 +2,7 @@
 
 import hashlib
 import itertools
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any, BinaryIO
 
@@ -35,6 +35,8 @@ from egressgate.tlog.note import verify_signatures
 
 BLOCK_SIZE_BYTES = 2**16
 
+PayloadHandler = Callable[[bytes], None]
+
 _record_decoder = msgspec.json.Decoder(records.Record)
 
 
@@ -43,18 +45,21 @@ class _FirstLine(msgspec.Struct):
     format: int
 
 
-def verify_file(path: Path, trust: Trust) -> AuditReport:
-    """Return the report that the file proves. A file that fails a check yields a violation and no records."""
+def verify_file(path: Path, trust: Trust, handle_payload: PayloadHandler | None = None) -> AuditReport:
+    """Return the report that the file proves. A file that fails a check yields a violation and no records.
+
+    `handle_payload` gets each payload of the site log as it is read, and so before it is verified.
+    """
     try:
         with path.open("rb") as file:
-            return _verify_stream(file, trust)
+            return _verify_stream(file, trust, handle_payload)
     except OSError as error:
         raise InputError(f"cannot read {path}: {error.strerror}") from error
     except VerificationError as error:
         return summarize_findings(Assessment(violations=[Finding(error.check, error.detail)]))
 
 
-def _verify_stream(file: BinaryIO, trust: Trust) -> AuditReport:
+def _verify_stream(file: BinaryIO, trust: Trust, handle_payload: PayloadHandler | None) -> AuditReport:
     first_line = file.readline(records.MAX_LINE_BYTES)
     try:
         header = msgspec.json.decode(first_line, type=_FirstLine)
@@ -67,7 +72,7 @@ def _verify_stream(file: BinaryIO, trust: Trust) -> AuditReport:
         return summarize_findings(Assessment(violations=[verify_evidence(evidence, trust)]))
     if header.format < 1 or first_line != records.encode_record(records.HeaderRecord(header.format)):
         raise FormatError("the first line is not the header of an evidence bundle")
-    return _BundleVerifier(file, first_line, trust).verify_bundle(header.format)
+    return _BundleVerifier(file, first_line, trust, handle_payload).verify_bundle(header.format)
 
 
 def _create_unknown_verdict() -> records.VerdictRecord:
@@ -80,7 +85,10 @@ def _create_unknown_verdict() -> records.VerdictRecord:
 class _BundleVerifier:
     """Reads the bundle once, and holds one block of payloads at a time."""
 
-    def __init__(self, file: BinaryIO, first_line: bytes, trust: Trust) -> None:
+    def __init__(
+        self, file: BinaryIO, first_line: bytes, trust: Trust, handle_payload: PayloadHandler | None
+    ) -> None:
+        self._handle_payload = handle_payload
         self._trust = trust
         self._digest = hashlib.sha256(first_line)
         self._last_line = b""
@@ -227,4 +235,8 @@ class _BundleVerifier:
                 decoded = _record_decoder.decode_lines(lines)
             except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
                 raise FormatError(f"a line is not a record of the bundle: {error}") from error
+            if self._handle_payload is not None:
+                for record in decoded:
+                    if isinstance(record, records.LeafRecord):
+                        self._handle_payload(record.payload)
             yield decoded

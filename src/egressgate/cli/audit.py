@@ -97,7 +97,7 @@ def audit_site(
                 report = auditor.build_report()
             else:
                 report = await run_limited_audit(auditor, timeout_seconds)
-            output.write_files(report)
+            output.write_audit_files(auditor, report)
             # A failed audit with no records has nothing to export, and its verdict is the result.
             if bundle_file is not None and report.tree_size:
                 auditor.export_bundle(bundle_file)
@@ -131,7 +131,7 @@ async def _watch_site(
         now = format_time(datetime.datetime.now(datetime.UTC))
         print_progress(f"{now} [{report.state}] {format_verdict(report)}")
         if output.has_files:
-            output.write_files(auditor.build_report())
+            output.write_audit_files(auditor, auditor.build_report())
 
     watcher = Watcher(auditor, handle_change)
     async with AsyncExitStack() as stack:

@@ -7,7 +7,9 @@ from typing import Annotated
 
 import typer
 
+from egressgate.audit.auditor import Auditor
 from egressgate.audit.reports.csv_report import render_csv
+from egressgate.audit.reports.payloads import PayloadPrefixes
 from egressgate.audit.reports.report import AuditReport, ReleaseFilter
 from egressgate.cli.audit_text import format_report
 from egressgate.cli.common import print_json, print_text
@@ -72,12 +74,18 @@ class ReportOutput:
     def has_files(self) -> bool:
         return self.html_file is not None or self.csv_file is not None
 
-    def write_files(self, report: AuditReport) -> None:
+    def write_audit_files(self, auditor: Auditor, report: AuditReport) -> None:
+        payloads = PayloadPrefixes()
+        for payload in auditor.read_payloads() if self.html_file else ():
+            payloads.add_payload(payload)
+        self.write_files(report, payloads)
+
+    def write_files(self, report: AuditReport, payloads: PayloadPrefixes) -> None:
         if self.html_file is not None:
             # Imported on use: the template engine would lengthen the start of every audit.
             from egressgate.audit.reports.html_report import render_html
 
-            write_output_file(self.html_file, render_html(report, self.selection).encode())
+            write_output_file(self.html_file, render_html(report, self.selection, payloads).encode())
         if self.csv_file is not None:
             write_output_file(self.csv_file, render_csv(self.selection.filter_report(report)).encode())
 

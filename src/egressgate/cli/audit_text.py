@@ -9,6 +9,8 @@ from egressgate.cli.common import escape_text, format_table
 
 SUMMARY_ROW_COUNT = 8
 SUMMARY_VALUE_COUNT = 16
+SUMMARY_CHANGE_COUNT = 3
+SUMMARY_DIFFERENCE_COUNT = 4
 
 
 def format_verdict(report: AuditReport) -> str:
@@ -44,6 +46,7 @@ def format_report(report: AuditReport, selection: ReleaseFilter, has_all_rows: b
         ("When", _describe_times(releases, is_complete)),
         *_list_budget_answers(report),
         ("Models", _describe_models(report, releases, is_complete)),
+        *_list_policy_answers(report, has_all_rows),
     ]
     sections = [format_verdict(report), _format_fields(answers)]
     if releases:
@@ -164,22 +167,39 @@ def _list_budget_answers(report: AuditReport) -> list[tuple[str, str]]:
         is_known = report.is_site_log_current
         return [("Budget", "no period is open, so nothing can be released" if is_known else "unknown")]
     period, budget, lifetime = report.periods[-1], report.budget, report.lifetime
-    at_least, at_most = ("", "") if report.is_site_log_current else ("at least ", "at most ")
+    at_least = "" if report.is_site_log_current else "at least "
     text = f"{at_least}{period.used_ratio:.1%} used of epsilon {formatting.describe_cap(period)}"
     text += f", {period.start} to {period.last_date}"
+    answers = [("Budget", text)]
     if budget is not None:
-        state = "; the site is closed" if budget.is_closed else "; releases are paused" * budget.is_paused
-        # Periods open on demand, so the newest logged one may be over.
-        if report.witnessed_at is not None and report.witnessed_at.date() >= period.end:
-            text += f"; that period has ended, and the next release opens a new one{state}"
-        else:
-            text += f"; enough for {at_most}{format_count(budget.remaining_run_count, 'more run')}{state}"
+        cap = format_size(budget.payload_cap_bytes)
+        sizes = f"{format_size(period.payload_size_bytes)} of the byte cap of {cap}"
+        answers = [
+            ("Budget", f"{text}; {sizes}"),
+            ("Remaining", formatting.describe_forecast(report) or "unknown"),
+        ]
     bound = "at least " if lifetime.is_lower_bound else at_least
     loss = f"{bound}epsilon {format_epsilon(lifetime.epsilon)} at delta {lifetime.delta:g}"
     loss += f", over {format_count(len(report.periods), 'period')}"
     if lifetime.cap_epsilon is not None:
         loss += f"; capped at epsilon {lifetime.cap_epsilon:g}, delta {lifetime.cap_delta:g}"
-    return [("Budget", text), ("Lifetime", loss)]
+    return [*answers, ("Lifetime", loss)]
+
+
+def _list_policy_answers(report: AuditReport, has_all_rows: bool) -> list[tuple[str, str]]:
+    """Return the changes with their old and new values. One screen has the latest that replaced a value."""
+    changes = [change for change in report.policy_changes if has_all_rows or change.differences]
+    lines = []
+    for change in changes if has_all_rows else changes[-SUMMARY_CHANGE_COUNT:]:
+        sentences = [f"{change.description}."] * has_all_rows + change.differences
+        if not has_all_rows and len(sentences) > SUMMARY_DIFFERENCE_COUNT:
+            omitted_count = len(sentences) - SUMMARY_DIFFERENCE_COUNT
+            sentences[SUMMARY_DIFFERENCE_COUNT:] = [f"--all lists {omitted_count:,} more."]
+        date = f"{change.logged_at.date()}, " if change.logged_at else ""
+        lines.append(
+            f"{date}index {change.index}{', WEAKER' * bool(change.weakenings)}: {' '.join(sentences)}"
+        )
+    return [("" if number else "Policy", line) for number, line in enumerate(lines)]
 
 
 def _describe_models(report: AuditReport, releases: list[ReleaseRow], is_complete: bool) -> str:

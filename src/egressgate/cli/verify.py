@@ -6,6 +6,7 @@ from typing import Annotated
 import typer
 
 from egressgate.audit.bundle_verifier import verify_file
+from egressgate.audit.reports.payloads import PayloadPrefixes
 from egressgate.cli import audit_options as options
 from egressgate.cli.common import JsonOption, create_app, format_example
 from egressgate.ledger.chain import Trust
@@ -40,7 +41,10 @@ def verify_bundle(
     """
     selection = options.create_filter(since, until, queries, model_version, includes_inherited)
     output = options.ReportOutput(selection, html_file, csv_file, has_all_rows, is_json)
-    report = verify_file(bundle_file, load_config(trust_file, Trust))
-    output.write_files(report)
+    payloads = PayloadPrefixes()
+    report = verify_file(
+        bundle_file, load_config(trust_file, Trust), payloads.add_payload if html_file else None
+    )
+    output.write_files(report, payloads)
     output.print_report(report)
     raise typer.Exit(report.exit_code)

@@ -52,7 +52,7 @@ def explain_plan(plan: Plan, budget: SetBudget, period_day_count: int) -> PlanEx
     queries = [
         QueryExplanation(
             name=query.name,
-            description=_describe_query(query),
+            description=describe_query(query),
             value_count=query.size,
             payload_size_bytes=charge.payload_size_bytes,
             clip_norm=query.clip_norm,
@@ -66,7 +66,7 @@ def explain_plan(plan: Plan, budget: SetBudget, period_day_count: int) -> PlanEx
     return PlanExplanation(
         plan_sha256=schedule.plan_sha256,
         privacy_unit=plan.privacy_unit,
-        columns=_list_columns(plan),
+        columns=list_columns(plan),
         queries=queries,
         budget=budget,
         runs_per_period=run_count,
@@ -146,7 +146,7 @@ def list_plan_changes(old: Plan, new: Plan, budget: SetBudget, period_day_count:
             f"The protected unit changes from {_quote_value(old.privacy_unit)} "
             f"to {_quote_value(new.privacy_unit)}, from the next period if this one has any spend."
         )
-    old_columns, new_columns = _list_columns(old), _list_columns(new)
+    old_columns, new_columns = list_columns(old), list_columns(new)
     changes += [
         f"Column {_quote_value(name)} is now read." for name in new_columns if name not in old_columns
     ]
@@ -195,7 +195,7 @@ def _describe_noise(query: QueryExplanation) -> str:
     return "no budget" if query.sigma is None else f"noise of standard deviation {query.sigma:.4g}"
 
 
-def _describe_query(query: Query) -> str:
+def describe_query(query: Query) -> str:
     column = _quote_value(query.column)
     match query.kind:
         case "count":
@@ -214,7 +214,7 @@ def _describe_query(query: Query) -> str:
     return text + (f"; a merge divides it by {query.denominator}" if query.denominator else "")
 
 
-def _list_columns(plan: Plan) -> list[str]:
+def list_columns(plan: Plan) -> list[str]:
     names = [plan.privacy_unit, *(name for query in plan.queries for name in (query.column, *query.where))]
     return [name for name in dict.fromkeys(names) if name is not None]
 

@@ -1,5 +1,6 @@
 """The terminal summary and the page state the same facts, and state what is unknown as unknown."""
 
+import html
 import re
 from pathlib import Path
 from typing import Any
@@ -7,11 +8,14 @@ from typing import Any
 import pytest
 
 from egressgate.audit.reports.html_report import render_html
+from egressgate.audit.reports.payloads import PayloadPrefixes
 from egressgate.audit.reports.report import AuditReport, ReleaseFilter
 from egressgate.cli.audit_text import format_budget, format_report
-from egressgate.ledger.commands import Close, SetBudget, Withdraw
+from egressgate.errors import VerificationError
+from egressgate.ledger.commands import ActivateFormat, Close, SetBudget, SetLifetimeCap, Withdraw
 from egressgate.ledger.period import SECONDS_PER_DAY
 from tests.support.audit_site import GATE_URLS, MODEL_URL, FakeSite, list_checks
+from tests.support.site_log import PLAN_TOML
 
 
 def render_text(report: AuditReport, **conditions: Any) -> str:
@@ -19,11 +23,11 @@ def render_text(report: AuditReport, **conditions: Any) -> str:
 
 
 def render_page_text(report: AuditReport) -> str:
-    return " ".join(re.sub(r"<[^>]*>", " ", render_html(report, ReleaseFilter())).split())
+    return " ".join(re.sub(r"<[^>]*>", " ", render_html(report, ReleaseFilter(), PayloadPrefixes())).split())
 
 
 def is_page_green(report: AuditReport) -> bool:
-    return '<section id="verdict" class="ok">' in render_html(report, ReleaseFilter())
+    return '<section id="verdict" class="ok">' in render_html(report, ReleaseFilter(), PayloadPrefixes())
 
 
 def test_releases_that_were_never_sent_did_not_leave_and_warn_after_an_hour(site: FakeSite) -> None:
@@ -61,6 +65,54 @@ def test_exhausted_cap_warns_until_the_period_ends(
     site.log.time_seconds = site.log.ledger.period.end
     site.publish_checkpoint()
     assert site.run_audit().warnings == []
+
+
+@pytest.mark.parametrize(
+    ("action", "cap"),
+    [
+        (SetBudget(epsilon="8", delta="1e-6", runs_per_period=9), "period"),
+        (SetBudget(epsilon="8", delta="1e-6", payload_cap_bytes=300), "bytes"),
+        (SetLifetimeCap(epsilon="2.5", delta="1e-6"), "lifetime"),
+    ],
+)
+def test_forecast_names_the_first_day_that_the_ledger_refuses(
+    site: FakeSite, action: SetBudget | SetLifetimeCap, cap: str
+) -> None:
+    assert "covers every remaining day; it renews on 2027-04-01" in render_text(site.run_audit())
+    site.log.append_command(ActivateFormat(format=2))
+    site.log.append_command(action)
+    report = site.run_nights().run_audit()
+    with pytest.raises(VerificationError):
+        site.run_nights(40)
+    assert report.budget and (report.budget.exhausted_on, report.budget.exhausted_cap) == (site.today, cap)
+    assert all(
+        f"runs out on {site.today}" in text for text in (render_text(report), render_page_text(report))
+    )
+
+
+def test_each_policy_change_has_its_old_and_new_values(site: FakeSite) -> None:
+    site.log.append_command(SetBudget(epsilon="1000000", delta="1e-6"))
+    site.log.append_command(SetBudget(epsilon="1000000", delta="1e-6", payload_cap_bytes=500))
+    site.log.approve_plan(PLAN_TOML.replace(b'column = "update"', b'column = "salary"'))
+    report = site.run_nights().run_audit()
+    assert [bool(change.weakenings) for change in report.policy_changes[3:]] == [True, False, False]
+    for text in (
+        format_report(report, ReleaseFilter(), has_all_rows=False),
+        html.unescape(render_page_text(report)),
+    ):
+        assert "Epsilon changes from 8 to 1000000." in text
+        assert "The byte cap changes from the default to 500." in text
+        assert 'column changes from "update" to "salary"' in text
+
+
+def test_roster_that_needs_fewer_witnesses_is_a_weakening(site: FakeSite) -> None:
+    site.log.append_roster(witness_threshold=4)
+    site.log.append_handover()
+    site.log.append_roster(witness_threshold=3)
+    site.log.append_handover()
+    stronger, weaker = site.run_nights().run_audit().policy_changes[-2:]
+    assert (stronger.differences, stronger.weakenings) == (["The witness threshold changes from 3 to 4."], [])
+    assert weaker.weakenings == ["A release needs 3 witnesses instead of 4."]
 
 
 def test_share_of_a_lowered_cap_names_that_cap(site: FakeSite) -> None:

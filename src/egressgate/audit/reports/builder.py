@@ -16,10 +16,11 @@ from egressgate.audit.checks.usage import (
     list_versions,
 )
 from egressgate.audit.findings import Assessment, AuditState, Coverage, Verdict
-from egressgate.audit.reports.policy_changes import list_policy_changes
+from egressgate.audit.reports.policy_changes import list_plans, list_policy_changes
 from egressgate.audit.reports.report import (
     AuditReport,
     Budget,
+    Cap,
     Lifetime,
     ReleaseRow,
     Traffic,
@@ -29,6 +30,7 @@ from egressgate.audit.reports.report import (
 )
 from egressgate.errors import UnavailableError, UpgradeNeededError, VerificationError
 from egressgate.ledger.entries import ReleaseEntry
+from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.lineage.manifest import list_inheriting_versions
 from egressgate.privacy.accounting import compute_epsilon
@@ -105,12 +107,13 @@ def build_summary(
         witnessed_at=convert_to_datetime(log.read_witness_time()),
         model_witnessed_at=convert_to_datetime(model_log.read_witness_time()) if model_log else None,
         periods=periods,
-        budget=describe_budget(log.state),
+        budget=describe_budget(log),
         lifetime=_compute_lifetime(site, periods),
         payload_size_bytes=sum(period.payload_size_bytes for period in periods),
         journalled_request_count=traffic.request_count if traffic else None,
         journalled_size_bytes=traffic.size_bytes if traffic else None,
         policy_changes=list_policy_changes(site),
+        plans=list_plans(site),
         witness_threshold=roster.witness_threshold,
         witnesses=[
             WitnessRow(
@@ -173,6 +176,7 @@ def _create_rows(log: SiteCopy, generation: int) -> list[ReleaseRow | None]:
             size,
             entry.rho,
             convert_time(entry.time),
+            entry.plan_sha256,
         )
         if isinstance(entry, ReleaseEntry)
         else None
@@ -203,28 +207,42 @@ def _list_version_rows(model: ModelHistory, merged_counts: collections.Counter[i
     ]
 
 
-def describe_budget(ledger: SiteLedger) -> Budget | None:
-    if (schedule := ledger.get_schedule()) is None or ledger.period is None:
+def describe_budget(log: SiteCopy) -> Budget | None:
+    ledger = log.state
+    if (schedule := ledger.get_schedule()) is None or (period := ledger.period) is None:
         return None
-    rho_remaining = ledger.period.rho_cap - ledger.period.rho_spent
+    rho_limits: dict[Cap, int] = {"period": period.rho_cap - period.rho_spent}
     if (lifetime_rho := ledger.compute_remaining_lifetime_rho()) is not None:
-        rho_remaining = min(rho_remaining, lifetime_rho)
+        rho_limits = {"lifetime": lifetime_rho, **rho_limits}  # It wins a tie, because it never renews.
     rho_per_run = sum(charge.rho for charge in schedule.charges.values())
-    bytes_remaining = max(0, schedule.payload_cap_bytes - ledger.period.payload_size_bytes)
-    run_count = (
-        min(rho_remaining // rho_per_run, bytes_remaining // schedule.plan.payload_size_bytes)
-        if rho_per_run
-        else 0
-    )
+    run_counts = {cap: rho // rho_per_run if rho_per_run else 0 for cap, rho in rho_limits.items()}
+    bytes_remaining = max(0, schedule.payload_cap_bytes - period.payload_size_bytes)
+    run_counts["bytes"] = bytes_remaining // schedule.plan.payload_size_bytes
+    cap = min(run_counts, key=run_counts.__getitem__)
+    next_run_day = _find_next_run_day(log)
+    is_covered = next_run_day + run_counts[cap] >= period.end // SECONDS_PER_DAY
+    if cap == "lifetime" and run_counts[cap] == 0:
+        is_covered = False
     return Budget(
         is_paused=ledger.is_paused,
         is_closed=ledger.is_closed,
-        rho_remaining=rho_remaining,
+        rho_remaining=min(rho_limits.values()),
         rho_per_run=rho_per_run,
-        remaining_run_count=run_count,
+        remaining_run_count=run_counts[cap],
         payload_cap_bytes=schedule.payload_cap_bytes,
         privacy_unit=schedule.plan.privacy_unit,
+        exhausted_on=None
+        if is_covered
+        else convert_to_date((next_run_day + run_counts[cap]) * SECONDS_PER_DAY),
+        exhausted_cap=None if is_covered else cap,
     )
+
+
+def _find_next_run_day(log: SiteCopy) -> int:
+    """Return the witnesses' day, in days since 1970, or the next one if it has a release already."""
+    index = next((index for index in reversed(range(log.size)) if index not in log.control_entries), None)
+    last_run_day = -1 if index is None else log.entries.read_entry(index).time // SECONDS_PER_DAY
+    return max(log.read_witness_time() // SECONDS_PER_DAY, last_run_day + 1)
 
 
 def _compute_lifetime(site: SiteHistory, periods: list[PeriodRow]) -> Lifetime | None:

@@ -5,7 +5,7 @@ import datetime
 
 from egressgate.audit.checks.periods import PeriodRow
 from egressgate.audit.findings import AuditState
-from egressgate.audit.reports.report import AuditReport, Delivery, ReleaseRow, Usage
+from egressgate.audit.reports.report import AuditReport, Cap, Delivery, ReleaseRow, Usage
 
 _VERDICTS: dict[AuditState, tuple[str, str]] = {
     "ok": ("Verified", "Every release is logged, witnessed and within the approved budget."),
@@ -26,6 +26,12 @@ USAGE_DESCRIPTIONS: dict[Usage, str] = {
     "withdrawn": "withdrawn, not merged yet",
     "not-merged": "not merged yet",
     "unknown": "use unknown",
+}
+
+_CAP_NAMES: dict[Cap, str] = {
+    "period": "the period's budget",
+    "lifetime": "the lifetime cap",
+    "bytes": "the period's byte cap",
 }
 
 
@@ -89,6 +95,32 @@ def describe_cap(period: PeriodRow) -> str:
     text = format_epsilon(period.cap_epsilon)
     is_lowered = period.rho_cap < period.highest_rho_cap
     return f"{text} (lowered from {format_epsilon(period.epsilon)})" if is_lowered else text
+
+
+def describe_forecast(report: AuditReport) -> str | None:
+    """Return when the budget runs out and when it renews, or None if nothing can be released."""
+    if (budget := report.budget) is None or report.witnessed_at is None or not report.periods:
+        return None
+    if budget.is_closed:
+        return "the site is closed"
+    period, cap = report.periods[-1], budget.exhausted_cap
+    renewal = "it never renews" if cap == "lifetime" else f"it renews on {period.end}"
+    at_most = "" if report.is_site_log_current else "at most "
+    runs = f"enough for {at_most}{format_count(budget.remaining_run_count, 'more run')}"
+    # Periods open on demand, so the newest logged one may be over.
+    if cap != "lifetime" and report.witnessed_at.date() >= period.end:
+        text = "that period has ended, and the next release opens a new one"
+    elif cap is None:
+        text = f"{runs}, which covers every remaining day; {renewal}"
+    elif budget.remaining_run_count:
+        text = f"{runs}; at one a day, {_CAP_NAMES[cap]} runs out on {budget.exhausted_on}, and {renewal}"
+    else:
+        text = f"{_CAP_NAMES[cap]} has run out, and {renewal}"
+    return text + "; releases are paused" * budget.is_paused
+
+
+def format_rho(rho: int) -> str:
+    return f"{rho / 1e12:.3g}"
 
 
 def format_time(time: datetime.datetime | None) -> str:

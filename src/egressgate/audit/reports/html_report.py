@@ -7,60 +7,57 @@ from importlib import resources
 import jinja2
 
 from egressgate.audit.reports import formatting
+from egressgate.audit.reports.advice import group_by_advice
 from egressgate.audit.reports.budget_chart import build_budget_chart
+from egressgate.audit.reports.payloads import MAX_VALUE_COUNT, PayloadPrefixes
+from egressgate.audit.reports.release_table import build_release_table
 from egressgate.audit.reports.report import AuditReport, ReleaseFilter
 
 
-def render_html(report: AuditReport, selection: ReleaseFilter) -> str:
-    """Return the page. `selection` applies to the release table only."""
+def render_html(report: AuditReport, selection: ReleaseFilter, payloads: PayloadPrefixes) -> str:
+    """Return the page. `selection` applies to the releases and their totals, but not to the budget."""
     directory = resources.files("egressgate.audit.reports") / "templates"
-    template, style, script = (
-        (directory / name).read_text("utf-8") for name in ("report.html", "report.css", "report.js")
-    )
+    style, script = ((directory / name).read_text("utf-8") for name in ("report.css", "report.js"))
     environment = jinja2.Environment(
-        autoescape=True, undefined=jinja2.StrictUndefined, trim_blocks=True, lstrip_blocks=True
+        loader=jinja2.PackageLoader("egressgate.audit.reports"),
+        autoescape=True,
+        undefined=jinja2.StrictUndefined,
+        trim_blocks=True,
+        lstrip_blocks=True,
     )
     environment.policies["json.dumps_kwargs"] = {"separators": (",", ":")}
     environment.filters |= {
         "time": formatting.format_time,
         "size": formatting.format_size,
         "epsilon": formatting.format_epsilon,
+        "rho": formatting.format_rho,
         "versions": formatting.format_versions,
         "counted": formatting.format_count,
         "cap": formatting.describe_cap,
     }
-    rows = [
-        (
-            f"{row.generation}/{row.index}" if report.generation else str(row.index),
-            str(row.window),
-            row.query,
-            formatting.format_time(row.logged_at),
-            formatting.format_time(row.delivered_at)
-            if row.delivered_at
-            else formatting.DELIVERY_DESCRIPTIONS[row.delivery],
-            f"{row.size_bytes:,}",
-            f"{row.rho / 1e12:.3g}",
-            formatting.describe_usage(row),
-            row.payload_sha256,
-        )
-        for row in reversed(selection.filter_report(report).releases)
-    ]
-    delivered = [row for row in report.releases if row.delivery == "delivered"]
-    return environment.from_string(template).render(
+    releases = selection.filter_report(report).releases
+    version = selection.model_version
+    return environment.get_template("report.html").render(
         report=report,
         verdict=formatting.describe_verdict(report),
+        violations=group_by_advice(report.violations, is_violation=True),
+        warnings=group_by_advice(report.warnings, is_violation=False),
         chart=build_budget_chart(report),
+        forecast=formatting.describe_forecast(report),
         selection=selection.describe_selection(),
-        rows=rows,
-        delivered=delivered,
-        undelivered_counts=formatting.list_undelivered_counts(report.releases),
-        unmerged_counts=formatting.list_unmerged_counts(report.releases),
-        origins={
-            row.version: formatting.describe_supplied_weights(report, row.version)
+        is_complete=report.is_site_log_current and (version is None or version <= len(report.versions)),
+        releases=releases,
+        table=build_release_table(report, releases, payloads),
+        max_value_count=MAX_VALUE_COUNT,
+        delivered=[row for row in releases if row.delivery == "delivered"],
+        undelivered_counts=formatting.list_undelivered_counts(releases),
+        unmerged_counts=formatting.list_unmerged_counts(releases),
+        merging_versions=[row.model_version for row in releases if row.model_version is not None],
+        origins=[
+            formatting.describe_supplied_weights(report, row.version)
             for row in report.versions
             if row.supplied_in_version == row.version
-        },
-        merged_count=sum(row.release_count for row in report.versions),
+        ],
         view_sizes={(view.log, view.name): view.size for view in report.views},
         style=style,
         script=script,

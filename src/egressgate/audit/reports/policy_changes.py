@@ -1,16 +1,24 @@
 """The owner's signed changes, in plain words."""
 
+from dataclasses import dataclass
+
 from msgspec.structs import replace
 
 from egressgate.audit.checks.log_copy import SiteHistory
-from egressgate.audit.reports.report import PolicyChange, convert_to_datetime
+from egressgate.audit.checks.receipts import list_mirrors
+from egressgate.audit.reports.report import PlanRow, PolicyChange, convert_to_datetime
 from egressgate.ledger import commands
+from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.entries import CommandEntry
 from egressgate.ledger.log_state import GenesisEntry, RosterEntry
+from egressgate.ledger.period import SECONDS_PER_DAY, compute_period_bounds
+from egressgate.ledger.plan_text import describe_query, list_columns, list_plan_changes
 from egressgate.ledger.revocation import compute_minimum_serials, list_auditor_keys
+from egressgate.ledger.roster import Roster
 from egressgate.ledger.site_ledger import SiteLedger
-from egressgate.privacy.plan import decode_plan
+from egressgate.ledger.weakening import list_weakenings
+from egressgate.privacy.plan import Plan, decode_plan
 
 _ROSTER_FIELD_NAMES = {
     "owner_key": "the owner's key",
@@ -21,10 +29,47 @@ _ROSTER_FIELD_NAMES = {
     "auditor_keys": "the auditor keys",
     "enrolment": "the vendor's shard",
 }
+_BUDGET_FIELD_NAMES = {
+    "epsilon": "Epsilon",
+    "delta": "Delta",
+    "period_length": "The period",
+    "runs_per_period": "The number of runs in a period",
+    "lookback_days": "The oldest window, in days,",
+    "payload_cap_bytes": "The byte cap",
+}
+
+
+@dataclass(slots=True)
+class _SignedLimits:
+    """The newest values that the owner has signed, in any generation."""
+
+    budget: commands.SetBudget | None = None
+    plan: Plan | None = None
+    lifetime_cap: commands.SetLifetimeCap | None = None
+
+    def apply_action(self, action: commands.Action, state: SiteLedger) -> tuple[list[str], list[str]]:
+        """Return the differences and the weakenings. `state` is the one right after `action`."""
+        differences, weakenings = [], []
+        match action:
+            case commands.SetBudget():
+                differences = _compare_fields(self.budget, action, _BUDGET_FIELD_NAMES)
+                weakenings, self.budget = list_weakenings(self, state.time, budget=action), action
+            case commands.SetLifetimeCap():
+                names = {"epsilon": "The lifetime epsilon", "delta": "The lifetime delta"}
+                differences = _compare_fields(self.lifetime_cap, action, names)
+                weakenings, self.lifetime_cap = list_weakenings(self, state.time, lifetime_cap=action), action
+            case commands.ApprovePlan():
+                plan = decode_plan(state.next_plan or state.plan or b"")
+                # Without a budget, no earlier plan has released anything.
+                if self.plan is not None and (budget := self.budget) is not None:
+                    start, end = compute_period_bounds(state.time, budget.period_length)
+                    differences = list_plan_changes(self.plan, plan, budget, (end - start) // SECONDS_PER_DAY)
+                weakenings, self.plan = list_weakenings(self, state.time, plan=plan), plan
+        return differences, weakenings
 
 
 def list_policy_changes(history: SiteHistory) -> list[PolicyChange]:
-    changes = []
+    changes, limits = [], _SignedLimits()
     for generation, log in history.copies.items():
         for index, state in log.snapshots.items():
             entry, chain = log.control_entries[index], state.chain
@@ -32,9 +77,13 @@ def list_policy_changes(history: SiteHistory) -> list[PolicyChange]:
                 action = entry.parse_command().action
                 change_type, signer = str(action.__struct_config__.tag), chain.roster.owner_key
                 description = _describe_action(action, state)
+                differences, weakenings = limits.apply_action(action, state)
             elif isinstance(entry, GenesisEntry | RosterEntry):
                 change_type, description = _describe_roster(chain)
                 signer = chain.rosters[-2].owner_key if chain.roster.epoch else chain.enrolment.owner_key
+                differences, weakenings = (
+                    _compare_rosters(*chain.rosters[-2:]) if chain.roster.epoch else ([], [])
+                )
             else:
                 continue
             changes.append(
@@ -45,9 +94,87 @@ def list_policy_changes(history: SiteHistory) -> list[PolicyChange]:
                     type=change_type,
                     description=description,
                     signer=signer,
+                    differences=differences,
+                    weakenings=weakenings,
                 )
             )
     return changes
+
+
+def list_plans(history: SiteHistory) -> list[PlanRow]:
+    states = [state for log in history.copies.values() for state in log.snapshots.values()]
+    approved = dict.fromkeys(data for state in states for data in (state.plan, state.next_plan) if data)
+    return [
+        PlanRow(
+            sha256=compute_digest(data),
+            plan=plan,
+            status="current"
+            if data == states[-1].plan
+            else "next-period"
+            if data == states[-1].next_plan
+            else "replaced",
+            columns=list_columns(plan),
+            descriptions={query.name: describe_query(query) for query in plan.queries},
+        )
+        for data in approved
+        for plan in [decode_plan(data)]
+    ]
+
+
+def _compare_fields(old: object, new: object, names: dict[str, str]) -> list[str]:
+    if old is None:
+        return []
+    values = ((name, getattr(old, field), getattr(new, field)) for field, name in names.items())
+    return [
+        f"{name} changes from {_format_value(old_value)} to {_format_value(new_value)}."
+        for name, old_value, new_value in values
+        if old_value != new_value
+    ]
+
+
+def _format_value(value: object) -> str:
+    return "the default" if value is None else f"{value:,}" if isinstance(value, int) else str(value)
+
+
+def _compare_rosters(old: Roster, new: Roster) -> tuple[list[str], list[str]]:
+    """Return the differences and the weakenings."""
+    old_members, new_members = _list_members(old), _list_members(new)
+    differences = [f"Removed {member}." for member in old_members if member not in new_members]
+    differences += [f"Added {member}." for member in new_members if member not in old_members]
+    differences += _compare_fields(old, new, {"witness_threshold": "The witness threshold"})
+    old_keys, new_keys = ({each.key for each in link.witnesses if each.is_mandatory} for link in (old, new))
+    weakenings = [
+        f"The witness {_format_key(key)} is no longer mandatory." for key in sorted(old_keys - new_keys)
+    ]
+    old_count, new_count = old.witness_threshold + len(old_keys), new.witness_threshold + len(new_keys)
+    if new_count < old_count:
+        weakenings.append(f"A release needs {new_count} witnesses instead of {old_count}.")
+    if new.last_witnessed is not None:
+        weakenings.append("The previous quorums did not sign this change.")
+    return differences, weakenings
+
+
+def _list_members(roster: Roster) -> list[str]:
+    return [
+        f"the owner's key {_format_key(roster.owner_key)}",
+        f"the log key {_format_key(roster.log_key)}",
+        *(f"the replica key {_format_key(replica.key)}" for replica in roster.replicas),
+        *(f"the auditor key {_format_key(key)}" for key in list_auditor_keys(roster)),
+        *(
+            f"the {'mandatory ' * witness.is_mandatory}witness {_format_key(witness.key)} at {witness.url}, "
+            f"run by {witness.operator!r}"
+            for witness in roster.witnesses
+        ),
+        *(
+            f"the shard {_format_key(mirror.key)} at {', '.join(mirror.urls)}"
+            for mirror in list_mirrors([roster.enrolment])
+        ),
+    ]
+
+
+def _format_key(key: str) -> str:
+    """Return the name and the ID of a verifier key."""
+    return "+".join(key.split("+")[:2])
 
 
 def _describe_action(action: commands.Action, state: SiteLedger) -> str:

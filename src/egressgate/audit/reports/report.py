@@ -10,6 +10,7 @@ from egressgate.audit.checks.log_copy import Position
 from egressgate.audit.checks.periods import PeriodRow
 from egressgate.audit.findings import AuditState, Finding, Verdict, View
 from egressgate.lineage.usage import ExclusionReason
+from egressgate.privacy.plan import Plan
 
 _MAX_TIME_SECONDS = 253_402_300_799  # The end of the year 9999.
 
@@ -19,6 +20,7 @@ Delivery = Literal["delivered", "sent", "not-sent", "no-receipt"]
 # "not-merged" and "withdrawn" hold as of `AuditReport.model_witnessed_at`. The next version may merge the
 # first, and must exclude the second. "unknown" means that a version which was not verified may have used it.
 Usage = Literal["merged", "excluded", "not-merged", "withdrawn", "unknown"]
+Cap = Literal["period", "lifetime", "bytes"]
 
 
 class ReleaseRow(msgspec.Struct, gc=False):
@@ -30,6 +32,7 @@ class ReleaseRow(msgspec.Struct, gc=False):
     size_bytes: int
     rho: int  # In units of 1e-12.
     logged_at: datetime.datetime
+    plan_sha256: str
     delivery: Delivery = "no-receipt"
     delivered_at: datetime.datetime | None = None  # By the shard's clock.
     model_version: int | None = None  # The version that merged it.
@@ -67,6 +70,16 @@ class PolicyChange(msgspec.Struct, frozen=True, kw_only=True):
     type: str
     description: str
     signer: str  # The owner's verifier key.
+    differences: list[str] = []  # One sentence for each value that changed, with its old and new value.
+    weakenings: list[str] = []  # One sentence for each way in which the site is now less protected.
+
+
+class PlanRow(msgspec.Struct, frozen=True, kw_only=True):
+    sha256: str
+    plan: Plan
+    status: Literal["current", "next-period", "replaced"]
+    columns: list[str]  # All that the plan reads.
+    descriptions: dict[str, str]  # By query name.
 
 
 class WitnessRow(msgspec.Struct, frozen=True, kw_only=True):
@@ -87,6 +100,10 @@ class Budget(msgspec.Struct, frozen=True, kw_only=True):
     remaining_run_count: int
     payload_cap_bytes: int
     privacy_unit: str
+    # At one run a day, the first day whose run is refused, and the cap that refuses it. None if every day
+    # of the period is covered.
+    exhausted_on: datetime.date | None = None
+    exhausted_cap: Cap | None = None
 
 
 class Lifetime(msgspec.Struct, frozen=True, kw_only=True):
@@ -128,6 +145,7 @@ class AuditReport(msgspec.Struct, frozen=True, kw_only=True):
     releases: list[ReleaseRow] = []
     versions: list[VersionRow] = []
     policy_changes: list[PolicyChange] = []
+    plans: list[PlanRow] = []  # In the order of their first approval.
     witness_threshold: int = 0
     witnesses: list[WitnessRow] = []
     views: list[View] = []
@@ -160,7 +178,7 @@ class Traffic:
 
 @dataclass(frozen=True, slots=True, kw_only=True)
 class ReleaseFilter:
-    """Selects rows of a report. Verification and totals always cover the whole log."""
+    """Selects rows of a report. Verification and the budget always cover the whole log."""
 
     first_window: datetime.date = datetime.date.min
     last_window: datetime.date = datetime.date.max

@@ -38,7 +38,7 @@ def _find_overdue_releases(log: SiteCopy, delivered_size: int) -> Finding | None
 
 
 def _find_exhausted_cap(log: SiteCopy) -> Finding | None:
-    budget, period = describe_budget(log.state), log.state.period
+    budget, period = describe_budget(log), log.state.period
     if budget is None or period is None or budget.remaining_run_count or budget.is_closed:
         return None
     # A forfeit has its own warning, and a site that releases daily spends the last run on the last day.

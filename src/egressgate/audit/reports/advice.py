@@ -1,0 +1,144 @@
+"""What each finding means and what to do about it, as in the runbooks of `docs/operations.md`."""
+
+from dataclasses import dataclass
+
+from egressgate.audit.findings import Finding
+
+
+@dataclass(frozen=True, slots=True)
+class Advice:
+    problem: str
+    action: str
+    has_raw_detail: bool = False  # The finding's detail quotes a connection error.
+
+
+_INCIDENT_ACTION = (
+    "Run `egressgate policy pause`, keep the bundle of `egressgate audit --export` and the auditor's state "
+    "directory, and block the gate's outbound access until the cause is known."
+)
+_VENDOR_ACTION = (
+    "Keep the bundle of `egressgate audit --export`, which verifies offline, and send it to the vendor. "
+    "Run `egressgate policy pause` until the vendor has explained it."
+)
+_UNREAD_ACTION = (
+    "Restore the log's quorum and its path to the witnesses, and audit again. If the gate is halted, run "
+    "`egressgate gate recover`. If the log is healthy and this persists, treat it as a violation."
+)
+_REVIEW_ACTION = "Confirm that the site's owner intended this recovery. Every later audit shows it."
+
+# A key is a check, or a check and the party that failed it.
+_ADVICE = {
+    "fork": Advice(
+        "A log signed two different histories, so its keys have misled someone.", _INCIDENT_ACTION
+    ),
+    "unjustified-send": Advice(
+        "A gate replica sent a request that the log does not justify.", _INCIDENT_ACTION
+    ),
+    "usage": Advice("The vendor's record of what a model used contradicts this site's log.", _VENDOR_ACTION),
+    "receipt": Advice("A receipt of the vendor does not match this site's log.", _VENDOR_ACTION),
+    "bundle": Advice("The evidence bundle was changed after it was sealed.", "Ask for a new export."),
+    "unavailable gate": Advice(
+        "The site's gate did not answer, so newer releases may be missing from this report.",
+        "Run `egressgate site doctor`, start the gate's replicas, and audit again.",
+        has_raw_detail=True,
+    ),
+    "unavailable model-log": Advice(
+        "The vendor's model log did not answer, so newer model versions may have used these releases.",
+        "Check the auditor's firewall and proxy, then ask the vendor, and audit again.",
+        has_raw_detail=True,
+    ),
+    "unavailable": Advice(
+        "The vendor's aggregator did not answer, so its copy of the log was not compared with the site's.",
+        "Check the auditor's firewall and proxy, then ask the vendor. The gate keeps undelivered releases.",
+        has_raw_detail=True,
+    ),
+    "no-quorum gate": Advice(
+        "Too few gate replicas are running to confirm that the log is complete. Nothing leaves meanwhile.",
+        "Start the missing replicas, all of them if one has rebooted, or replace a lost one.",
+        has_raw_detail=True,
+    ),
+    "no-quorum": Advice(
+        "Too few replicas of the vendor's model log are running to confirm that it is complete.",
+        "Ask the vendor to restore it, and audit again.",
+        has_raw_detail=True,
+    ),
+    "witness-quorum-unavailable": Advice(
+        "Too few witnesses answered to confirm that no entry is hidden.",
+        "Check the firewall and proxy, then ask the witnesses' operators, and audit again.",
+    ),
+    "witness-report": Advice(
+        "A witness gave no valid report. The Witnesses table shows which.",
+        "Tell its operator. Releases and audits continue while a quorum of witnesses answers.",
+        has_raw_detail=True,
+    ),
+    "journal-unavailable": Advice(
+        "A gate replica's record of its outbound requests could not be read, so they were not all checked.",
+        "Restart that replica, which `egressgate site doctor` names, and audit again.",
+        has_raw_detail=True,
+    ),
+    "stop-unknown": Advice(
+        "The gate did not say whether releases are stopped.",
+        "Run `egressgate policy show`, or audit again.",
+        has_raw_detail=True,
+    ),
+    "journal-gap": Advice(
+        "Records of outbound requests are missing, as after a disk replacement, and cannot be checked.",
+        "If the cause is known, the owner runs `egressgate policy acknowledge-gap`. Otherwise investigate.",
+    ),
+    "gate-halted": Advice(
+        "The gate has lost data, and releases nothing until it is recovered.",
+        "Start all its replicas, and run `egressgate gate recover`.",
+    ),
+    "unread-entries": Advice("Log entries exist that no party would serve.", _UNREAD_ACTION),
+    "stale-view": Advice("A log serves fewer entries than are known to exist.", _UNREAD_ACTION),
+    "unfinished": Advice("The audit was interrupted.", "Run it again, with a longer `--timeout`."),
+    "upgrade-needed": Advice("This auditor is older than the records.", "Upgrade it, and audit again."),
+    "model-log-missing": Advice("The bundle has no model log.", "Ask for an export of a complete audit."),
+    "no-verdict": Advice("An older auditor exported this bundle.", "Ask for an export by a current auditor."),
+    "successor-log": Advice("The owner started a new log after a loss of data.", _REVIEW_ACTION),
+    "roster-override": Advice("The owner replaced a quorum without its consent.", _REVIEW_ACTION),
+    "usage-lost": Advice("A model used releases whose entries the site has lost.", _REVIEW_ACTION),
+    "lifetime-understated": Advice(
+        "The lifetime cap does not count all that earlier logs spent.",
+        "Run `egressgate policy set-budget --lifetime-epsilon` again.",
+    ),
+    "stopped": Advice(
+        "Releases are stopped, and the log does not record that yet.", "Run `egressgate policy pause` again."
+    ),
+    "mirror-behind": Advice(
+        "The vendor's aggregator has lost entries that it signed for.",
+        "The gate sends them again by itself. Ask the vendor if this persists.",
+    ),
+    "undelivered": Advice(
+        "Releases have waited over an hour for the vendor's receipt.",
+        "Check the gate's firewall and proxy, then ask the vendor. The gate keeps retrying by itself.",
+    ),
+    "budget-exhausted": Advice(
+        "The privacy budget is spent, so the gate refuses releases.",
+        "No action is needed for privacy. Only the owner can raise it, with `egressgate policy set-budget`.",
+    ),
+    "payload-cap-exhausted": Advice(
+        "The period's byte cap is reached, so the gate refuses releases.",
+        "Check the policy changes for a plan that grew, before the owner raises the cap.",
+    ),
+    "still-mergeable": Advice(
+        "The site is closed, but the vendor may still train on some of its releases.",
+        "Run `egressgate policy withdraw --all`.",
+    ),
+}
+_DEFAULT_VIOLATION = Advice(
+    "A record breaks the log's rules, or its signatures do not verify.", _INCIDENT_ACTION
+)
+_DEFAULT_WARNING = Advice("The audit reported a warning.", "Run `egressgate site doctor`.")
+
+
+def group_by_advice(findings: list[Finding], is_violation: bool) -> dict[Advice, list[Finding]]:
+    """Group the findings that have one explanation, in the order of their first occurrence."""
+    groups: dict[Advice, list[Finding]] = {}
+    for finding in findings:
+        # A detail starts with its party. Bundles carry findings as text, so there is no field for it.
+        party = finding.detail.removeprefix("the ").partition(" ")[0].rstrip(":")
+        keys = (f"{finding.check} {party}", finding.check, finding.check.partition("-")[0])
+        default = _DEFAULT_VIOLATION if is_violation else _DEFAULT_WARNING
+        groups.setdefault(next((_ADVICE[key] for key in keys if key in _ADVICE), default), []).append(finding)
+    return groups

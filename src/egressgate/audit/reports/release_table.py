@@ -1,0 +1,61 @@
+"""The data of the HTML page's release table. `templates/report.js` reads it."""
+
+import bisect
+import functools
+from typing import Any
+
+from egressgate.audit.reports import formatting
+from egressgate.audit.reports.payloads import MAX_VALUE_COUNT, PayloadPrefixes
+from egressgate.audit.reports.report import AuditReport, ReleaseRow
+from egressgate.privacy.accounting import compute_grid_sigma, get_grid_step
+from egressgate.privacy.payload import decode_grid_values
+
+
+def build_release_table(
+    report: AuditReport, releases: list[ReleaseRow], payloads: PayloadPrefixes
+) -> dict[str, Any]:
+    """Return the rows, newest first. What many rows share is in `charges`, to which each has an index."""
+    plans = {row.sha256: row.plan for row in report.plans}
+    supplied = [row for row in report.versions if row.supplied_in_version == row.version]
+    format_time = functools.cache(formatting.format_time)
+    charges: dict[tuple[str, str, int], int] = {}
+    rows = []
+    for row in reversed(releases):
+        grid_step = get_grid_step(plans[row.plan_sha256].get_query(row.query))
+        grid_values = decode_grid_values(payloads.get(row.payload_sha256, b""))
+        # Versions are logged in order, so all that follow the first one may derive from the release too.
+        heir_index = bisect.bisect_left(supplied, True, key=lambda version: version.may_derive_from(row))
+        rows.append(
+            (
+                f"{row.generation}/{row.index}" if report.generation else str(row.index),
+                str(row.window),
+                charges.setdefault((row.plan_sha256, row.query, row.rho), len(charges)),
+                format_time(row.logged_at),
+                format_time(row.delivered_at)
+                if row.delivered_at
+                else formatting.DELIVERY_DESCRIPTIONS[row.delivery],
+                row.model_version or formatting.describe_usage(row),
+                supplied[heir_index].version if heir_index < len(supplied) else None,
+                row.payload_sha256,
+                [float(f"{value * grid_step:.6g}") for value in grid_values],
+            )
+        )
+    return {
+        "rows": rows,
+        "charges": [
+            {
+                "query": name,
+                "plan": plan_sha256,
+                "rho": rho / 1e12,
+                "sigma": compute_grid_sigma(rho) * get_grid_step(query),
+                "sizeBytes": query.payload_size_bytes,
+                "valueCount": query.size,
+                "labels": query.categories and query.categories[:MAX_VALUE_COUNT],
+            }
+            for plan_sha256, name, rho in charges
+            for query in [plans[plan_sha256].get_query(name)]
+        ],
+        "versions": [
+            {"parent": row.parent_version, "suppliedIn": row.supplied_in_version} for row in report.versions
+        ],
+    }
