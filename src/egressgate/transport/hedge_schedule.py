@@ -21,7 +21,8 @@ from egressgate.transport.retry_schedule import (
 # A hedge follows after twice the usual latency. Below this minimum, scheduling noise would trigger it.
 MIN_HEDGE_DELAY_SECONDS = 0.2
 LATENCY_SAMPLE_COUNT = 5
-# The budget is a token bucket: a hedge costs one token, and each completed call earns a fraction of one.
+# The budget is a token bucket. A hedge costs one token, unless its reply is the first, and each completed
+# call earns a fraction of one. A failed call empties the bucket, so the end of an outage causes no hedges.
 MAX_HEDGE_TOKENS = 3.0
 HEDGE_TOKENS_PER_CALL = 0.2
 # Without a token the delay grows by this factor, so a dead member still does not cost the whole timeout.
@@ -68,13 +69,20 @@ class MemberRanking:
         self.hedge_count += 1
         self._hedge_tokens = max(0.0, self._hedge_tokens - 1)
 
+    def add_tokens(self, token_count: float) -> None:
+        self._hedge_tokens = min(MAX_HEDGE_TOKENS, self._hedge_tokens + token_count)
+
+    def record_failed_call(self) -> None:
+        self.has_reply, self._hedge_tokens = False, 0.0
+
     def record_lag(self, member_id: int, lag_seconds: float) -> None:
         self._lags_seconds[member_id] = lag_seconds if lag_seconds >= MIN_SIGNIFICANT_LAG_SECONDS else 0.0
 
     def record_latency(self, path: str, latency_seconds: float) -> None:
         self._latencies_seconds[path].append(latency_seconds)
         self._last_latency_seconds = latency_seconds
-        self._hedge_tokens = min(MAX_HEDGE_TOKENS, self._hedge_tokens + HEDGE_TOKENS_PER_CALL)
+        self.has_reply = True
+        self.add_tokens(HEDGE_TOKENS_PER_CALL)
 
 
 @dataclass(slots=True)
@@ -109,17 +117,18 @@ class HedgeSchedule:
         self._path = path
         self._request_size_bytes = request_size_bytes
         self._unasked_ids = ranking.rank_members()
+        self._hedged_ids: list[int] = []
         self._hedge_time = math.inf
         # A group that is recovering from an outage gets one request from each client, not several.
         is_concurrent = is_probe and ranking.has_reply
         for member_id in ranking.list_probed_members() if is_concurrent else self._unasked_ids[:1]:
             self._add_member(member_id, start_time)
-        ranking.has_reply = False
 
     def start_due_attempts(self, now: float) -> list[tuple[int, float]]:
         """Return the member ID and the timeout of each attempt to start now."""
         if self._hedge_time <= now:
             self._ranking.charge_hedge()
+            self._hedged_ids.append(self._unasked_ids[0])
             self._add_member(self._unasked_ids[0], now)
         attempts = []
         for member_id, member in enumerate(self._members):
@@ -157,7 +166,8 @@ class HedgeSchedule:
     def record_replies(self, member_ids: Sequence[int], now: float) -> None:
         """End the call with the replies of `member_ids`, and demote each member that the first overtook."""
         start_time = self._members[member_ids[0]].start_time or 0.0
-        self._ranking.has_reply = True
+        if member_ids[0] in self._hedged_ids:
+            self._ranking.add_tokens(1)
         self._ranking.record_latency(self._path, now - start_time)
         for member_id, member in enumerate(self._members):
             if member_id in member_ids:
@@ -165,8 +175,9 @@ class HedgeSchedule:
             elif member.start_time is not None and member.start_time <= start_time:
                 self._ranking.record_lag(member_id, math.inf)
 
-    def record_timeout(self) -> None:
-        """Calls with short timeouts would otherwise all start, and end, at the same unresponsive member."""
+    def record_failed_call(self) -> None:
+        """Demote the silent members. Otherwise calls with short timeouts would all end at the same one."""
+        self._ranking.record_failed_call()
         for member_id, member in enumerate(self._members):
             if member.start_time is not None:
                 self._ranking.record_lag(member_id, math.inf)

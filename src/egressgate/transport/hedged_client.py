@@ -80,11 +80,10 @@ class HedgedClient:
                         task.add_done_callback(_probe_tasks.discard)
                     return next(iter(replies.values()))
                 if self._fails_fast and schedule.has_failed_everywhere():
-                    raise UnavailableError(f"{endpoint.path} failed: {schedule.describe_failure()}")
-        schedule.record_timeout()
-        raise UnavailableError(
-            f"{endpoint.path} did not complete within {timeout_seconds:.3g} s: {schedule.describe_failure()}"
-        )
+                    break
+        schedule.record_failed_call()
+        outcome = "failed" if now < deadline else f"did not complete within {timeout_seconds:.3g} s"
+        raise UnavailableError(f"{endpoint.path} {outcome}: {schedule.describe_failure()}")
 
     async def _rank_slower_members(
         self, call: Call[Reply], attempts: Attempts, reply_time: float, deadline: float

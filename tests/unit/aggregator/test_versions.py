@@ -1,6 +1,7 @@
 """Each release is used at most once, whatever fails, and each site can prove how."""
 
 import asyncio
+import functools
 
 import pytest
 from msgspec.structs import replace
@@ -182,16 +183,16 @@ async def test_payload_that_a_shard_altered_is_not_merged(vendor):
     await vendor.deliver_updates()
     await merge_releases(vendor.session, "first")
     await vendor.deliver_updates(1)
-    store = vendor.shards[0][0].program.replica.store.segments
-    read_leaves = store.read_leaves
 
-    def read_altered_leaves(mirror, *arguments):
+    def read_altered_leaves(read_leaves, mirror, *arguments):
         leaves, size_bytes = read_leaves(mirror, *arguments)
         if mirror.ledger.chain.enrolment.site == "site-0001":
             leaves[-1] = Leaf(leaves[-1].entry, bytes(32))
         return leaves, size_bytes
 
-    store.read_leaves = read_altered_leaves
+    for host in vendor.shards[0]:
+        segments = host.program.replica.store.segments
+        segments.read_leaves = functools.partial(read_altered_leaves, segments.read_leaves)
     result = await merge_releases(vendor.session, "second")
     assert result.release_count == 2
     assert "payload-digest" in result.deferred_sites["site-0001"]

@@ -89,6 +89,15 @@ def test_faulty_member_costs_one_hedge_delay_once(fault: Outcome) -> None:
     run_simulation(run_scenario())
 
 
+@simulate
+async def test_successful_hedges_do_not_use_up_the_budget() -> None:
+    shard = ScriptedShard()
+    for _ in range(10):
+        shard.outcomes = [HEALTHY] * 3
+        shard.outcomes[shard.ranking.rank_members()[0]] = FAULTS["silent"]
+        assert await shard.measure_call_seconds() < ROUND_TRIP_SECONDS + MIN_HEDGE_DELAY_SECONDS + 0.01
+
+
 @parametrize_faults
 def test_first_probe_and_the_next_call_do_not_wait_for_a_faulty_member(fault: Outcome) -> None:
     async def run_scenario() -> None:
@@ -146,7 +155,7 @@ async def test_outage_costs_one_request_to_each_member_and_recovery_one_in_all()
     with pytest.raises(UnavailableError, match="0: connection refused; 1: connection refused; 2: conn"):
         await shard.measure_call_seconds()
     assert sorted(shard.asked_ids) == [0, 1, 2]
-    shard.outcomes = [HEALTHY] * 3
+    shard.outcomes = [(1.5, REPLY)] * 3  # The whole fleet is reconnecting.
     await shard.run_probe()
     assert len(shard.asked_ids) == 1
 

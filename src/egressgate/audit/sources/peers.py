@@ -16,7 +16,9 @@ from egressgate.errors import (
     UpgradeNeededError,
     VerificationError,
 )
+from egressgate.ledger.roster import Mirror
 from egressgate.tlog.keys import SigningKey, parse_verifier_key
+from egressgate.transport.hedged_client import HedgedClient
 from egressgate.transport.interfaces import HttpClient
 from egressgate.transport.rpc import GroupClient
 from egressgate.transport.signed import Credentials
@@ -34,6 +36,7 @@ class Peers:
     signing_key: SigningKey
     random: random.Random
     _clients: dict[tuple[object, ...], GroupClient] = field(default_factory=dict)
+    _shard_clients: dict[Mirror, HedgedClient] = field(default_factory=dict)
 
     def create_credentials(self, audience: str, reply_key: str) -> Credentials:
         return Credentials(self.signing_key, audience, parse_verifier_key(reply_key), self.random)
@@ -44,6 +47,13 @@ class Peers:
             credentials = self.create_credentials(audience, reply_key)
             self._clients[key] = GroupClient(self.outbound_http, urls, credentials)
         return self._clients[key]
+
+    def get_shard_client(self, mirror: Mirror) -> HedgedClient:
+        """Return one client for each shard, so that it remembers which replicas are slow."""
+        if mirror not in self._shard_clients:
+            credentials = self.create_credentials(mirror.shard, mirror.key)
+            self._shard_clients[mirror] = HedgedClient(self.outbound_http, mirror.urls, credentials)
+        return self._shard_clients[mirror]
 
 
 async def await_reply(call: Awaitable[Reply]) -> Reply:

@@ -17,6 +17,7 @@ from egressgate.audit.store import AuditStore
 from egressgate.errors import EgressGateError, InputError, NotFoundError, UnavailableError
 from egressgate.ledger.chain import RosterChain, verify_chain
 from egressgate.ledger.log_state import Leaf
+from egressgate.transport.hedged_client import HedgedClient
 from egressgate.transport.rpc import GroupClient
 
 
@@ -72,7 +73,7 @@ class SiteReader(LogReader[SiteCopy, gate.HeadReply]):
         chain = self.history.chain
         if chain is None or (mirror := chain.enrolment.mirror) is None:
             return assessment
-        client = self._peers.get_signed_client(mirror.urls, mirror.shard, mirror.key)
+        client = self._peers.get_shard_client(mirror)
         size = None
         with record_failure(assessment, mirror.shard, self._store):
             for generation in range(chain.roster.generation + 1):
@@ -88,7 +89,7 @@ class SiteReader(LogReader[SiteCopy, gate.HeadReply]):
         return assessment
 
     async def _follow_mirror(
-        self, client: GroupClient, chain: RosterChain, generation: int, timeout_seconds: float
+        self, client: HedgedClient, chain: RosterChain, generation: int, timeout_seconds: float
     ) -> int:
         notes: list[str] = []
 
@@ -99,7 +100,7 @@ class SiteReader(LogReader[SiteCopy, gate.HeadReply]):
             return page.leaves
 
         request = shard.MirrorRequest(roster_notes=chain.notes, generation=generation)
-        head = await await_reply(client.call(shard.READ_MIRROR_HEAD, request, timeout_seconds))
+        head = await await_reply(client.call(shard.READ_MIRROR_HEAD, request, timeout_seconds, is_probe=True))
         if head.checkpoint is None:
             return 0
         start, copied_size = self.receipts.get_delivered_size(generation), self.history.get_size(generation)
