@@ -13,7 +13,7 @@ from egressgate.owner.files import read_json_file
 from egressgate.owner.token_key import load_token_key
 from egressgate.provision import vendor
 from egressgate.provision.enrolment import EnrolmentRequest
-from egressgate.provision.layout import VendorLayout
+from egressgate.provision.layout import VendorLayout, repeat_groups
 from egressgate.provision.organisation import Organisation
 from egressgate.storage.files import write_file
 
@@ -44,6 +44,15 @@ def initialize_vendor(
         list[str], typer.Option("--shard", metavar=_ADDRESSES, help="3 or 5; repeat for more shards.")
     ],
     model_log: Annotated[list[str], typer.Option("--model-log", metavar=_ADDRESSES, help="3 or 5.")],
+    process_count: Annotated[
+        int,
+        typer.Option(
+            "--processes",
+            min=1,
+            max=64,
+            help="Run this many shards, or witness groups, on each list's machines. Each uses one core.",
+        ),
+    ] = 1,
     vendor_key_file: Annotated[
         Path | None, typer.Option("--vendor-key", metavar="FILE.pkcs11", help="Enrol with a key in a token.")
     ] = None,
@@ -57,8 +66,10 @@ def initialize_vendor(
     """Create the vendor's keys, a directory for each of its nodes, and operator.toml."""
     layout = VendorLayout(
         name=name,
-        witness_groups=tuple(options.parse_addresses([group]) for group in witness_groups),
-        shards=tuple(options.parse_addresses([shard]) for shard in shards),
+        witness_groups=repeat_groups(
+            [options.parse_addresses([group]) for group in witness_groups], process_count
+        ),
+        shards=repeat_groups([options.parse_addresses([shard]) for shard in shards], process_count),
         model_log=options.parse_addresses(model_log),
         settings=node_options.build_settings(),
     )

@@ -156,6 +156,15 @@ class VendorLayout(Config, frozen=True, kw_only=True):
         ]
 
 
+def repeat_groups(groups: Sequence[tuple[Address, ...]], copy_count: int) -> tuple[tuple[Address, ...], ...]:
+    """Return `copy_count` groups on each group's machines. Each takes the ports after the previous one."""
+    return tuple(
+        tuple(Address(address.host, address.port + index * PORTS_PER_NODE) for address in group)
+        for index in range(copy_count)
+        for group in groups
+    )
+
+
 def check_site_name(name: str) -> None:
     if not _SITE_PATTERN.fullmatch(name) or name == MODEL_LOG_NAME:
         raise InputError(
