@@ -1,26 +1,24 @@
-"""Builds the releaser's native kernel. Everything else about the package is in pyproject.toml."""
+"""Builds the native modules. Everything else about the package is in pyproject.toml."""
 
 from pathlib import Path
 
 from setuptools import Extension, setup
 
-SOURCE_DIRECTORY = Path("src/egressgate/releaser/native")
+
+def create_extension(package: str, module: str, *options: str) -> Extension:
+    source_directory = Path("src/egressgate", package, "native")
+    return Extension(
+        f"egressgate.{package}.{module}",
+        sources=sorted(map(str, source_directory.glob("*.c"))),
+        depends=sorted(map(str, source_directory.glob("*.h"))),
+        extra_compile_args=["-std=c11", "-O3", "-fvisibility=hidden", "-Wextra", *options],
+    )
+
 
 setup(
     ext_modules=[
-        Extension(
-            "egressgate.releaser._kernel",
-            sources=sorted(map(str, SOURCE_DIRECTORY.glob("*.c"))),
-            depends=sorted(map(str, SOURCE_DIRECTORY.glob("*.h"))),
-            # Without fused multiply-add, every processor computes the same totals.
-            extra_compile_args=[
-                "-std=c11",
-                "-O3",
-                "-ffp-contract=off",
-                "-fno-math-errno",
-                "-fvisibility=hidden",
-                "-Wextra",
-            ],
-        )
+        # Without fused multiply-add, every processor computes the same totals.
+        create_extension("releaser", "_kernel", "-ffp-contract=off", "-fno-math-errno"),
+        create_extension("privacy", "_sampler"),
     ]
 )

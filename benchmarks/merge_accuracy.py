@@ -22,7 +22,7 @@ from msgspec.structs import replace
 from egressgate.demo import task
 from egressgate.demo.offline_training import Training, skip_noise, train_offline
 from egressgate.privacy.accounting import allocate_charges, compute_grid_sigma, compute_rho_cap
-from egressgate.privacy.noise import add_noise
+from egressgate.privacy.noise import SAMPLERS, add_noise
 
 RUNS_PER_QUARTER = 90
 FIRST_WINDOW = datetime.date(2030, 1, 1)
@@ -50,7 +50,8 @@ def measure_case(arguments: argparse.Namespace, case: Case) -> list[float]:
 
     def release_payload(site_index: int, query_name: str, payload: bytes) -> tuple[bytes, int]:
         grid_sigma = compute_grid_sigma(charges[site_index][query_name])
-        return add_noise([(payload, grid_sigma)])[0], grid_sigma
+        (noise,) = SAMPLERS["opendp"].draw_noise([(len(payload) // 8, grid_sigma)])
+        return add_noise(payload, noise), grid_sigma
 
     training = Training(
         [max(1, arguments.contracts // (index + 1)) for index in range(arguments.sites)],

@@ -22,7 +22,7 @@ import numpy as np
 from benchmarks.network_primitives import KEY, MESSAGE_BYTES, measure_network
 from egressgate.node.disk import open_disk
 from egressgate.privacy.accounting import compute_grid_sigma
-from egressgate.privacy.noise import add_noise
+from egressgate.privacy.noise import SAMPLERS
 
 Results = dict[str, dict[str, float]]
 
@@ -58,9 +58,14 @@ def measure_cryptography(count: int) -> Results:
 
 def measure_noise(count: int) -> Results:
     sigma = compute_grid_sigma(NOISE_RHO)
-    call_us = measure_cpu_us(partial(add_noise, [(bytes(8), sigma)]), count // 20 + 1)
-    value_us = measure_cpu_us(partial(add_noise, [(bytes(8 * 4096), sigma)]), count // 1000 + 1) / 4096
-    return {"opendp_gaussian": {"call_cpu_us": call_us, "value_cpu_us": value_us}}
+    return {
+        f"{name}_gaussian": {
+            "call_cpu_us": measure_cpu_us(partial(sampler.draw_noise, [(1, sigma)]), count // 20 + 1),
+            "value_cpu_us": measure_cpu_us(partial(sampler.draw_noise, [(2000, sigma)]), count // 500 + 1)
+            / 2000,
+        }
+        for name, sampler in SAMPLERS.items()
+    }
 
 
 def append_records(path: Path, start_time: float, end_time: float) -> None:

@@ -139,7 +139,7 @@ CPU time between timestamps in each process, as the median of 340 requests on a 
 ### A sampler of our own: built, and rejected
 
 OpenDP calls OpenSSL, and through it `getpid`, for every few random bytes, and reduces fractions as it goes.
-`benchmarks/alternatives/python_sampler.py` is the same exact algorithm in 45 lines of Python. It draws a night's 712 values in
+`benchmarks/alternatives/python_sampler.py` at `2fd0444` is the same exact algorithm in 45 lines of Python. It draws a night's 712 values in
 2.3 ms against OpenDP's 7.5-8.6, which would remove about a sixth of the night's CPU time. It was not timed in a fleet. It would
 lower the roofline by a larger share than the night, so the target would still be missed. It holds the GIL, so wide vectors would
 gain nothing over OpenDP on eight threads. And the privacy guarantee would rest on a sampler that nobody outside has reviewed.

@@ -2,7 +2,6 @@
 
 import collections
 import functools
-from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
 from egressgate.api.gate import ReleaseRequest
@@ -21,10 +20,9 @@ from egressgate.ledger.period import convert_to_date
 from egressgate.ledger.schedule import Charge, Schedule
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.node.backoff import Backoff
+from egressgate.privacy.noise import DrawNoise, add_noise
 from egressgate.privacy.plan import VALUE_SIZE_BYTES
 from egressgate.signedlog.draft import Draft
-
-AddNoise = Callable[[Sequence[tuple[bytes, int]]], list[bytes]]
 
 MAX_QUEUED_REQUEST_COUNT = 256
 MAX_QUEUED_BYTES = 16 * 2**20  # Of totals. It also bounds a record, because a batch is the whole queue.
@@ -49,10 +47,10 @@ class _Submission:
 class Sequencer:
     """Commits the queued requests in one record, while the next batch queues behind it."""
 
-    def __init__(self, log: GateLog, add_noise: AddNoise) -> None:
+    def __init__(self, log: GateLog, draw_noise: DrawNoise) -> None:
         self._backoff = Backoff(log.environment.random)
         self._log = log
-        self._add_noise = add_noise
+        self._draw_noise = draw_noise
         self._withdrawals = WithdrawalIndex(log)
         self._prepared_schedule: Schedule | None = None
         self._queue: collections.deque[_Submission] = collections.deque()
@@ -100,8 +98,8 @@ class Sequencer:
         if schedule is not None and schedule is not self._prepared_schedule:
             self._prepared_schedule = schedule
             sigmas = {charge.grid_sigma for charge in schedule.charges.values() if charge.rho}
-            totals = [(bytes(VALUE_SIZE_BYTES), sigma) for sigma in sorted(sigmas)]
-            await self._log.environment.run_in_worker(functools.partial(self._add_noise, totals))
+            shapes = [(1, sigma) for sigma in sorted(sigmas)]
+            await self._log.environment.run_in_worker(functools.partial(self._draw_noise, shapes))
 
     async def _commit_batch(self) -> None:
         async with self._log.open_draft() as draft:
@@ -134,14 +132,16 @@ class Sequencer:
             draft, request, [each for each in queries if each not in withdrawn]
         )
         submission.refusals = withdrawn | refusals
-        totals = [(request.totals[query], charge.grid_sigma) for query, charge in charges.items()]
+        shapes = [(each.payload_size_bytes // VALUE_SIZE_BYTES, each.grid_sigma) for each in charges.values()]
         if sum(charge.payload_size_bytes for charge in charges.values()) <= _MAX_INLINE_NOISE_BYTES:
-            payloads = self._add_noise(totals)
+            draws = self._draw_noise(shapes)
         else:
-            payloads = await self._log.environment.run_in_worker(functools.partial(self._add_noise, totals))
+            draws = await self._log.environment.run_in_worker(functools.partial(self._draw_noise, shapes))
         leaves = [
-            _build_entry(request, query, charge, time_seconds).build_leaf(payload)
-            for (query, charge), payload in zip(charges.items(), payloads, strict=True)
+            _build_entry(request, query, charge, time_seconds).build_leaf(
+                add_noise(request.totals[query], noise)
+            )
+            for (query, charge), noise in zip(charges.items(), draws, strict=True)
         ]
         draft.add_leaves(leaves, request.attempt_id)
 

@@ -24,11 +24,11 @@ from egressgate.gate.delivery import Deliverer
 from egressgate.gate.periods import GateLog
 from egressgate.gate.reads import ReadEndpoints
 from egressgate.gate.release import run_release
-from egressgate.gate.sequencer import AddNoise, Sequencer
+from egressgate.gate.sequencer import Sequencer
 from egressgate.gate.stop import STOP_FEATURE, get_stop, read_stop_state, stop_releases
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.node.environment import Environment
-from egressgate.privacy import noise
+from egressgate.privacy.noise import SAMPLERS, DrawNoise
 from egressgate.signedlog.replica import ReplicaSettings, load_settings
 from egressgate.transport.interfaces import PeerNetwork, Request, Response
 from egressgate.transport.rpc import Router, parse_overdue_member
@@ -40,11 +40,11 @@ class GateService:
         settings: ReplicaSettings,
         environment: Environment,
         peers: PeerNetwork,
-        add_noise: AddNoise = noise.add_noise,
+        draw_noise: DrawNoise,
     ) -> None:
         self.log = log = GateLog(settings, SiteLedger, environment, peers, [STOP_FEATURE, FORMAT_2_FEATURE])
         self._bootstrap = settings.bootstrap
-        self._sequencer = Sequencer(log, add_noise)
+        self._sequencer = Sequencer(log, draw_noise)
         self._deliverer = Deliverer(log)
         self._router = router = Router()
 
@@ -139,4 +139,4 @@ class GateService:
 def create_service(config: GateConfig, environment: Environment, peers: PeerNetwork | None) -> GateService:
     if peers is None:
         raise InputError("a gate replica needs peer_addresses")
-    return GateService(load_settings(config), environment, peers)
+    return GateService(load_settings(config), environment, peers, SAMPLERS[config.noise_sampler].draw_noise)

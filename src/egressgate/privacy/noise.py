@@ -1,13 +1,14 @@
-"""Exact discrete Gaussian noise from OpenDP.
+"""Exact discrete Gaussian noise, from OpenDP or from the native sampler in `native/`.
 
-OpenDP draws from a cryptographic generator that cannot be seeded and does not repeat after a fork. It
-releases the GIL while it samples, and its measurements are immutable, so threads may share them. Importing
+Both draw from a cryptographic generator that cannot be seeded and does not repeat after a fork, and both
+release the GIL. Neither receives the totals: noise is drawn first, and then added in integers. Importing
 OpenDP also imports numpy, so only processes that draw noise should import this module.
 """
 
 import os
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
 from functools import lru_cache
 
 import numpy as np
@@ -16,63 +17,88 @@ from opendp import domains, measurements, metrics
 from opendp.mod import enable_features
 
 from egressgate.errors import InputError
+from egressgate.privacy._sampler import fill_gaussian
 from egressgate.privacy.accounting import MAX_GRID_TOTAL, compute_grid_sigma
-from egressgate.privacy.payload import decode_grid_values, encode_grid_values
 from egressgate.privacy.plan import VALUE_SIZE_BYTES
 
+Noise = NDArray[np.int64]
+NoiseShape = tuple[int, int]  # The value count and the grid sigma of one payload.
+DrawNoise = Callable[[Sequence[NoiseShape]], list[Noise]]
+
 MAX_GRID_SIGMA = compute_grid_sigma(1)
-_MIN_THREAD_VALUE_COUNT = 1024
-_MAX_THREAD_COUNT = min(os.cpu_count() or 1, 16)
+_PAYLOAD_DTYPE = np.dtype("<i8")
 
 enable_features("contrib")  # OpenDP keeps make_gaussian behind this flag.
 
 
-def add_noise(totals: Sequence[tuple[bytes, int]]) -> list[bytes]:
-    """Return the noised payload for each pair of exact totals and grid sigma, in the same order."""
-    indexes_by_sigma: dict[int, list[int]] = {}
-    for index, (payload, sigma) in enumerate(totals):
-        if not payload or len(payload) % VALUE_SIZE_BYTES:
-            raise InputError(f"totals of {len(payload)} bytes are not a sequence of int64 values")
-        indexes_by_sigma.setdefault(sigma, []).append(index)
+@dataclass(frozen=True, slots=True)
+class Sampler:
+    fill_array: Callable[[Noise, int], None]
+    min_thread_value_count: int  # Fewer values do not repay the start of a thread.
 
-    # Coordinates are noised independently, so payloads with equal sigma can share one call.
-    payloads = [b""] * len(totals)
-    for sigma, indexes in indexes_by_sigma.items():
-        exact_values = _decode_totals(b"".join(totals[index][0] for index in indexes))
-        noised = _apply_measurement(exact_values, sigma)
-        offset = 0
-        for index in indexes:
-            end_offset = offset + len(totals[index][0])
-            payloads[index] = noised[offset:end_offset]
-            offset = end_offset
-    return payloads
+    def draw_noise(self, shapes: Sequence[NoiseShape]) -> list[Noise]:
+        """Return independent noise for each shape, in the same order. A wide draw uses every core."""
+        indexes_by_sigma: dict[int, list[int]] = {}
+        for index, (_, sigma) in enumerate(shapes):
+            if not 1 <= sigma <= MAX_GRID_SIGMA:
+                raise InputError(f"grid sigma must be between 1 and {MAX_GRID_SIGMA}, not {sigma}")
+            indexes_by_sigma.setdefault(sigma, []).append(index)
 
+        # Values are independent, so shapes with equal sigma are slices of one array.
+        arrays: dict[int, Noise] = {}
+        slices: dict[int, Noise] = {}
+        for sigma, indexes in indexes_by_sigma.items():
+            arrays[sigma] = remainder = np.empty(sum(shapes[index][0] for index in indexes), np.int64)
+            for index in indexes:
+                slices[index], remainder = remainder[: shapes[index][0]], remainder[shapes[index][0] :]
+        self._fill_arrays(arrays)
+        return [slices[index] for index in range(len(shapes))]
 
-def _apply_measurement(exact_values: NDArray[np.int64], sigma: int) -> bytes:
-    """Noise a long vector in consecutive chunks on several threads, because a value takes about 15 µs."""
-    measurement = _build_measurement(sigma)
-    thread_count = min(len(exact_values) // _MIN_THREAD_VALUE_COUNT, _MAX_THREAD_COUNT)
-    if thread_count <= 1:
-        chunks = [measurement(exact_values)]
-    else:
+    def _fill_arrays(self, arrays: dict[int, Noise]) -> None:
+        value_count = sum(map(len, arrays.values()))
+        thread_count = min(value_count // self.min_thread_value_count, len(os.sched_getaffinity(0)))
+        if thread_count <= 1:
+            for sigma, array in arrays.items():
+                self.fill_array(array, sigma)
+            return
+        chunk_length = -(-value_count // thread_count)
         with ThreadPoolExecutor(thread_count, "noise") as executor:
-            chunks = list(executor.map(measurement, np.array_split(exact_values, thread_count)))
-    return b"".join(map(encode_grid_values, chunks))
+            futures = [
+                executor.submit(self.fill_array, array[start : start + chunk_length], sigma)
+                for sigma, array in arrays.items()
+                for start in range(0, len(array), chunk_length)
+            ]
+        for future in futures:
+            future.result()
 
 
-def _decode_totals(totals: bytes) -> NDArray[np.int64]:
-    values = decode_grid_values(totals)
-    if min(values) < -MAX_GRID_TOTAL or max(values) > MAX_GRID_TOTAL:
+def add_noise(totals: bytes, noise: Noise) -> bytes:
+    """Return the payload for the exact `totals`. The sum overwrites `noise`, which would reveal them."""
+    if len(totals) != len(noise) * VALUE_SIZE_BYTES:
+        raise InputError(f"totals of {len(totals)} bytes are not {len(noise)} int64 values")
+    values = np.frombuffer(totals, _PAYLOAD_DTYPE)
+    if values.min() < -MAX_GRID_TOTAL or values.max() > MAX_GRID_TOTAL:
         raise InputError(f"a total exceeds the limit of {MAX_GRID_TOTAL} grid units")
-    return np.array(values, dtype=np.int64)
+    noise += values
+    noise.flags.writeable = False  # A second use of this draw raises.
+    return noise.astype(_PAYLOAD_DTYPE, copy=False).tobytes()
+
+
+def _fill_with_opendp(output: Noise, sigma: int) -> None:
+    output[:] = _build_measurement(sigma)(np.zeros_like(output))
 
 
 @lru_cache(maxsize=1024)
-def _build_measurement(sigma: int) -> Callable[[NDArray[np.int64]], list[int]]:
-    if not 1 <= sigma <= MAX_GRID_SIGMA:
-        raise InputError(f"grid sigma must be between 1 and {MAX_GRID_SIGMA}, not {sigma}")
+def _build_measurement(sigma: int) -> Callable[[Noise], list[int]]:
+    """Measurements are immutable, so threads may share them."""
     input_domain = domains.vector_domain(domains.atom_domain(T="i64"))
-    measurement: Callable[[NDArray[np.int64]], list[int]] = measurements.make_gaussian(
+    measurement: Callable[[Noise], list[int]] = measurements.make_gaussian(
         input_domain, metrics.l2_distance(T="i64"), scale=float(sigma)
     )
     return measurement
+
+
+SAMPLERS = {
+    "opendp": Sampler(_fill_with_opendp, min_thread_value_count=1024),
+    "native": Sampler(fill_gaussian, min_thread_value_count=16_384),
+}

@@ -6,6 +6,7 @@ Trees, quorums and spend are recomputed here, so that a defect in the product's 
 import hashlib
 import itertools
 import math
+import operator
 from collections import Counter
 from collections.abc import Sequence
 
@@ -15,6 +16,7 @@ from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.roster import CLOCK_TOLERANCE_SECONDS
 from egressgate.lineage.model_ledger import VersionPayload
 from egressgate.privacy.accounting import compute_rho_cap
+from egressgate.privacy.payload import decode_grid_values
 from egressgate.tlog.note import parse_note, verify_signatures
 from tests.simulation.outcome import ViolationError
 from tests.simulation.system.clients import ClientHistory
@@ -84,8 +86,9 @@ def check_deliveries(deployment: Deployment, site: LogGroup, leaves: list[Leaf],
 
 
 def check_ledger(deployment: Deployment, leaves: list[Leaf]) -> None:
-    """P2: each key is charged once, for noised values, within the cap of its calendar week."""
+    """P2: each key is charged once, for totals with their own noise, within the cap of its calendar week."""
     keys: set[tuple[str, str]] = set()
+    used_draws: set[tuple[int, ...]] = set()
     spend: Counter[int] = Counter()
     rho_cap, is_paused, previous_time = 0, False, 0
     for index, leaf in enumerate(leaves):
@@ -107,7 +110,22 @@ def check_ledger(deployment: Deployment, leaves: list[Leaf]) -> None:
             spend[week] += entry["rho"]
             require(spend[week] <= rho_cap, "P2-over-cap", f"entry {index} brings the spend to {spend[week]}")
             require(not is_paused, "P2-released-while-paused", f"at entry {index}")
-            require(leaf.payload in deployment.noised_payloads, "P1-not-noised", f"at entry {index}")
+            draw = find_draw(deployment, key, leaf.payload)
+            sigma = deployment.sigmas_by_draw.get(draw)
+            require(
+                sigma == entry["grid_sigma"], "P1-not-noised", f"entry {index} has noise of sigma {sigma}"
+            )
+            require(draw not in used_draws, "P2-noise-used-twice", f"at entry {index}")
+            used_draws.add(draw)
+
+
+def find_draw(deployment: Deployment, key: tuple[str, str], payload: bytes) -> tuple[int, ...]:
+    """Return the draw that `payload` adds to some totals that were submitted for `key`, or an empty tuple."""
+    for totals in deployment.submitted_totals[key]:
+        draw = tuple(map(operator.sub, decode_grid_values(payload), decode_grid_values(totals)))
+        if draw in deployment.sigmas_by_draw:
+            return draw
+    return ()
 
 
 def check_acknowledgements(site: LogGroup, leaves: list[Leaf], history: ClientHistory) -> None:

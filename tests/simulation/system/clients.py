@@ -106,6 +106,8 @@ class SiteClients:
             )
             for query in queries
         }
+        for query, payload in totals.items():
+            self._deployment.submitted_totals[window.isoformat(), query].append(payload)
         wait_for = self._random.choice(("logged", "delivered"))
         report = await self._releaser.submit_totals(
             PLAN, totals, window, wait_for=wait_for, timeout_seconds=timeout_seconds

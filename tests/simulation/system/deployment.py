@@ -1,9 +1,11 @@
 """The production gates, witnesses, shard and model log, wired onto simulated hosts."""
 
 import functools
+from collections import defaultdict
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
+import numpy as np
 from msgspec.structs import replace
 
 from egressgate.api.log import Bootstrap
@@ -13,7 +15,7 @@ from egressgate.ledger.chain import Trust, verify_chain
 from egressgate.ledger.commands import ApprovePlan, Command, SetBudget
 from egressgate.ledger.roster import Enrolment, Mirror, Replica, Roster, Witness
 from egressgate.modellog.service import ModelLogService
-from egressgate.privacy.payload import decode_grid_values, encode_grid_values
+from egressgate.privacy.noise import Noise, NoiseShape
 from egressgate.privacy.plan import encode_plan, parse_plan_toml
 from egressgate.signedlog.replica import ReplicaSettings
 from egressgate.tlog.keys import KeyType
@@ -138,8 +140,11 @@ class Deployment:
             for index, key in enumerate(WITNESS_KEYS)
         )
         self._noise_random = world.create_generator()
-        self.noised_payloads: set[bytes] = set()
-        create_gate = functools.partial(GateService, add_noise=self._add_noise)
+        self.sigmas_by_draw: dict[tuple[int, ...], int] = {}
+        self.submitted_totals: defaultdict[tuple[str, str], list[bytes]] = defaultdict(
+            list
+        )  # By window and query.
+        create_gate = functools.partial(GateService, draw_noise=self._draw_noise)
         self.sites = [
             LogGroup(world, f"site-{slot}", replica_count, slot, create_gate, witnesses)
             for slot in range(site_count)
@@ -170,16 +175,16 @@ class Deployment:
             FaultDomain(self.witness_hosts, 1, weight=2),
         ]
 
-    def _add_noise(self, totals: Sequence[tuple[bytes, int]]) -> list[bytes]:
-        """Draw from the seed. Like real noise, no two draws are equal."""
-        payloads = [
-            encode_grid_values(
-                [value + round(self._noise_random.gauss(0, sigma)) for value in decode_grid_values(total)]
-            )
-            for total, sigma in totals
-        ]
-        self.noised_payloads.update(payloads)
-        return payloads
+    def _draw_noise(self, shapes: Sequence[NoiseShape]) -> list[Noise]:
+        return [np.array(self._draw_unique_values(*shape), np.int64) for shape in shapes]
+
+    def _draw_unique_values(self, value_count: int, sigma: int) -> tuple[int, ...]:
+        """Draw from the seed. No two draws are equal, so a payload and its totals identify their draw."""
+        while True:
+            values = tuple(round(self._noise_random.gauss(0, sigma)) for _ in range(value_count))
+            if values not in self.sigmas_by_draw:
+                self.sigmas_by_draw[values] = sigma
+                return values
 
 
 def _create_witness(witnesses: tuple[Witness, ...], index: int, standard_heads: dict, environment, _peers):

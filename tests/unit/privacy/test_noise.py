@@ -2,70 +2,170 @@
 
 import math
 import multiprocessing
+import os
+import threading
 from concurrent.futures import ThreadPoolExecutor
+from itertools import pairwise
 
 import numpy as np
 import pytest
+from numpy.typing import NDArray
 
 from egressgate.errors import InputError
 from egressgate.privacy.accounting import MAX_GRID_TOTAL
-from egressgate.privacy.noise import MAX_GRID_SIGMA, add_noise
+from egressgate.privacy.noise import MAX_GRID_SIGMA, SAMPLERS, Noise, Sampler, add_noise
 from egressgate.privacy.payload import decode_grid_values, encode_grid_values
 
+# Either side of a power of two, `draw_uniform` rejects nothing or half; from 2^32, squares exceed 64 bits.
+SIGMAS = [1, 2, 3, 40, 1000, 2**16, 45_000_000, 2**31 - 1, 2**32 + 1, 45 * 10**9, 2**43, MAX_GRID_SIGMA]
 
-def draw_payload(_: object = None) -> bytes:
-    return add_noise([(bytes(64), 10**9)])[0]
+for_each_sampler = pytest.mark.parametrize("sampler_name", SAMPLERS)
 
 
-@pytest.mark.parametrize("sigma", [1, 3, 40])
-def test_samples_pass_a_chi_square_test_against_the_discrete_gaussian(sigma: int) -> None:
-    sample_count, limit = 30_000, 3 * sigma
-    samples = np.array(decode_grid_values(add_noise([(bytes(8 * sample_count), sigma)])[0]))
-    support = np.arange(-20 * sigma, 20 * sigma + 1)
-    weights = np.exp(-(support**2) / (2 * sigma**2))
-    expected = np.bincount(support.clip(-limit, limit) + limit, weights) * sample_count / weights.sum()
-    observed = np.bincount(samples.clip(-limit, limit) + limit, minlength=len(expected))
-    degrees = len(expected) - 1
+def draw_values(sampler_name: str, value_count: int, sigma: int) -> Noise:
+    return SAMPLERS[sampler_name].draw_noise([(value_count, sigma)])[0]
+
+
+def draw_payload(sampler_name: str) -> bytes:
+    return add_noise(bytes(64), draw_values(sampler_name, 8, 10**9))
+
+
+def list_bin_edges(sigma: int, sigma_count: int) -> list[int]:
+    """Return the least value of each bin but the first. A bin is an eighth of sigma wide, or one value."""
+    return sorted({index * sigma // 8 for index in range(-8 * sigma_count + 8, 8 * sigma_count + 1)})
+
+
+def count_by_bin(values: Noise, edges: list[int]) -> NDArray[np.int64]:
+    return np.bincount(np.searchsorted(edges, values, side="right"), minlength=len(edges) + 1)
+
+
+def compute_bin_probabilities(sigma: int, edges: list[int]) -> NDArray[np.float64]:
+    if sigma <= 2**16:
+        support = np.arange(-10 * sigma, 10 * sigma + 1)
+        weights = np.exp(-(support**2) / (2 * sigma**2))
+        return np.bincount(np.searchsorted(edges, support, side="right"), weights) / weights.sum()
+    # The midpoint rule's error is below 1 / sigma^2, which float64 cannot resolve here.
+    bounds = [-math.inf, *((edge - 0.5) / (sigma * math.sqrt(2)) for edge in edges), math.inf]
+    return np.array([(math.erf(high) - math.erf(low)) / 2 for low, high in pairwise(bounds)])
+
+
+def check_chi_square(terms: NDArray[np.float64]) -> None:
+    degrees = len(terms) - 1
     # The Laurent-Massart tail bound, at probability exp(-22).
-    assert ((observed - expected) ** 2 / expected).sum() < degrees + 2 * math.sqrt(22 * degrees) + 44
+    assert terms.sum() < degrees + 2 * math.sqrt(22 * degrees) + 44
 
 
-def test_every_coordinate_of_every_payload_gets_its_own_total_and_sigma() -> None:
+@pytest.mark.parametrize("sigma", SIGMAS)
+def test_samplers_match_the_exact_probabilities_and_each_other(sigma: int) -> None:
+    edges = list_bin_edges(sigma, 3)
+    probabilities = compute_bin_probabilities(sigma, edges)
+    opendp = count_by_bin(draw_values("opendp", 30_000, sigma), edges)
+    native = count_by_bin(draw_values("native", 30_000, sigma), edges)
+    for observed in (opendp, native):
+        check_chi_square((observed - 30_000 * probabilities) ** 2 / (30_000 * probabilities))
+    check_chi_square((opendp - native) ** 2 / (opendp + native))
+
+
+@pytest.mark.parametrize("sigma", SIGMAS)
+def test_native_sampler_matches_the_exact_tails_and_has_uniform_residues(sigma: int) -> None:
+    values, edges = draw_values("native", 2_000_000, sigma), list_bin_edges(sigma, 4)
+    expected = len(values) * compute_bin_probabilities(sigma, edges)
+    check_chi_square((count_by_bin(values, edges) - expected) ** 2 / expected)
+    assert abs(np.corrcoef(values[1:], values[:-1])[0, 1]) < 6.5 / math.sqrt(len(values))
+    # A defect in any byte of a wide uniform draw would leave gaps that the bins are too wide to show.
+    for shift in range(0, sigma.bit_length() - 8, 8):
+        observed = np.bincount(values >> shift & 255, minlength=256)
+        check_chi_square((observed - len(values) / 256) ** 2 / (len(values) / 256))
+
+
+@for_each_sampler
+def test_every_coordinate_of_every_payload_gets_its_own_total_and_sigma(sampler_name: str) -> None:
     cases = [([10**12, -(10**12)], 1000), ([5 * 10**15], 10**9), ([0, 7 * 10**9, 0], 1000)]
-    payloads = add_noise([(encode_grid_values(values), sigma) for values, sigma in cases] * 1000)
+    draws = SAMPLERS[sampler_name].draw_noise([(len(values), sigma) for values, sigma in cases] * 1000)
     for index, (values, sigma) in enumerate(cases):
-        noise = np.array([decode_grid_values(payload) for payload in payloads[index::3]]) - values
+        payloads = [add_noise(encode_grid_values(values), draw) for draw in draws[index::3]]
+        noise = np.array([decode_grid_values(payload) for payload in payloads]) - values
         assert np.abs(noise.mean(axis=0)).max() < 0.25 * sigma
         assert np.abs(noise.std(axis=0) / sigma - 1).max() < 0.17
 
 
-def test_long_vector_keeps_its_order_and_gets_independent_noise_in_every_chunk() -> None:
-    totals, sigma = [index * 10**12 for index in range(20_003)], 10**9
-    noised = decode_grid_values(add_noise([(encode_grid_values(totals), sigma)])[0])
-    noise = np.array(noised) - totals
+@for_each_sampler
+def test_long_vector_keeps_its_order_and_gets_independent_noise_in_every_chunk(sampler_name: str) -> None:
+    totals, sigma = [index * 10**12 for index in range(40_003)], 10**9
+    payload = add_noise(encode_grid_values(totals), draw_values(sampler_name, len(totals), sigma))
+    noise = np.array(decode_grid_values(payload)) - totals
     assert np.abs(noise).max() < 9 * sigma
-    assert all(abs(chunk.std() / sigma - 1) < 0.17 for chunk in np.array_split(noise, 20))
-    assert len(set(noise.tolist())) > len(totals) - 20  # About 0.06 collisions are expected.
+    assert all(abs(chunk.std() / sigma - 1) < 0.17 for chunk in np.array_split(noise, 40))
+    assert len(set(noise.tolist())) > len(totals) - 20  # About 0.23 collisions are expected.
 
 
-def test_forked_processes_draw_different_noise() -> None:
-    draw_payload()  # The children inherit a generator that is already in use.
+def test_wide_draw_runs_on_every_core_and_fills_every_value(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(os, "sched_getaffinity", lambda _: range(24))
+    barrier = threading.Barrier(24, timeout=60)
+
+    def fill_with_sigma(output: Noise, sigma: int) -> None:
+        barrier.wait()
+        output[:] = sigma
+
+    shapes = [(100, sigma) for sigma in range(1, 13)] * 2 + [(2400, 13)]
+    draws = Sampler(fill_with_sigma, min_thread_value_count=10).draw_noise(shapes)
+    assert [draw.tolist() for draw in draws] == [[sigma] * count for count, sigma in shapes]
+
+
+def test_failure_of_one_thread_fails_the_draw(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(os, "sched_getaffinity", lambda _: range(4))
+
+    def fail_at_sigma_2(output: Noise, sigma: int) -> None:
+        if sigma == 2:
+            raise OSError("no entropy")
+
+    with pytest.raises(OSError, match="no entropy"):
+        Sampler(fail_at_sigma_2, min_thread_value_count=10).draw_noise([(100, 1), (1, 2)])
+
+
+@for_each_sampler
+def test_forked_processes_draw_different_noise(sampler_name: str) -> None:
+    draw_payload(sampler_name)  # The children inherit a generator that is already in use.
     with multiprocessing.get_context("fork").Pool(2, maxtasksperchild=1) as pool:
-        payloads = [*pool.map(draw_payload, range(4), chunksize=1), draw_payload()]
+        payloads = [*pool.map(draw_payload, [sampler_name] * 4, chunksize=1), draw_payload(sampler_name)]
     assert len(set(payloads)) == 5
 
 
-def test_threads_draw_different_noise() -> None:
+@for_each_sampler
+def test_threads_draw_different_noise(sampler_name: str) -> None:
     with ThreadPoolExecutor(4) as executor:
-        assert len(set(executor.map(draw_payload, range(200)))) == 200
+        assert len(set(executor.map(draw_payload, [sampler_name] * 200))) == 200
 
 
-def test_largest_totals_do_not_wrap_under_the_largest_sigma() -> None:
+def test_native_sampler_releases_the_gil() -> None:
+    def observe_partial_output() -> bool:
+        output = np.zeros(1_000_000, np.int64)
+        with ThreadPoolExecutor(1) as executor:
+            future = executor.submit(SAMPLERS["native"].fill_array, output, MAX_GRID_SIGMA)
+            while output[0] == 0 and not future.done():
+                pass
+            return bool(output[0] != 0 and output[-1] == 0)
+
+    assert any(observe_partial_output() for _ in range(50))
+
+
+@for_each_sampler
+def test_largest_totals_do_not_wrap_under_the_largest_sigma(sampler_name: str) -> None:
     totals = [MAX_GRID_TOTAL, -MAX_GRID_TOTAL]
-    noised = decode_grid_values(add_noise([(encode_grid_values(totals), MAX_GRID_SIGMA)])[0])
+    payload = add_noise(encode_grid_values(totals), draw_values(sampler_name, 2, MAX_GRID_SIGMA))
+    noised = decode_grid_values(payload)
     assert all(abs(value - total) < 10 * MAX_GRID_SIGMA for value, total in zip(noised, totals, strict=True))
 
 
+def test_draw_is_overwritten_and_cannot_be_added_twice() -> None:
+    noise = draw_values("native", 2, 1000)
+    payload = add_noise(encode_grid_values([10**9, 10**10]), noise)
+    assert tuple(noise) == decode_grid_values(payload)
+    with pytest.raises(ValueError, match="read-only"):
+        add_noise(bytes(16), noise)
+
+
+@for_each_sampler
 @pytest.mark.parametrize(
     ("totals", "sigma"),
     [
@@ -77,6 +177,6 @@ def test_largest_totals_do_not_wrap_under_the_largest_sigma() -> None:
         (bytes(8), MAX_GRID_SIGMA + 1),
     ],
 )
-def test_invalid_totals_or_sigma_are_rejected(totals: bytes, sigma: int) -> None:
+def test_invalid_totals_or_sigma_are_rejected(sampler_name: str, totals: bytes, sigma: int) -> None:
     with pytest.raises(InputError):
-        add_noise([(totals, sigma)])
+        add_noise(totals, draw_values(sampler_name, 1, sigma))
