@@ -47,6 +47,10 @@ def test_scripted_schedule_passes_and_catches_its_mutation(name: str) -> None:
         run_simulation(SCRIPTED_MUTATIONS[name]())
 
 
+def test_marker_covers_a_tail_that_was_written_before_a_crash() -> None:
+    run_simulation(scripts.run_restore_after_acknowledging_a_recovered_tail())
+
+
 def slow_disk(shard: SimulatedShard, member_id: int) -> None:
     shard.hosts[member_id].drive.max_sync_seconds = 8.0
 

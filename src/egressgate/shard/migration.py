@@ -20,16 +20,17 @@ _VOTE_SLOTS = 2 * seal(b"egg-vote\x02".ljust(4092, b"\0"))
 
 async def migrate_raft_storage(disk: Disk) -> None:
     """Each step can be repeated after a crash, and the last one marks the migration as done."""
+    # The marker is outside the data directory, so it also outlives one that was emptied.
+    with contextlib.suppress(CorruptStateError):
+        if (marker := unseal(disk.read_marker() or b""))[0] == 1:
+            _, _, log_index, log_digest, _ = _RAFT_MARKER.unpack(marker)
+            disk.write_marker(encode_marker(log_index, log_digest))
     if disk.has_file(ENTRY_FILE_NAME) or not disk.has_file("raft.log"):
         return
     with contextlib.closing(disk.open_file("raft.vote")) as vote_file:
         vote_file.truncate(0)
         vote_file.append(_VOTE_SLOTS)
         await vote_file.sync()
-    with contextlib.suppress(CorruptStateError):
-        if (marker := unseal(disk.read_marker() or b""))[0] == 1:
-            _, _, log_index, log_digest, _ = _RAFT_MARKER.unpack(marker)
-            disk.write_marker(encode_marker(log_index, log_digest))
     if disk.has_file("raft.index"):
         disk.replace_file("raft.index", INDEX_FILE_NAME)
     disk.replace_file("raft.log", ENTRY_FILE_NAME)

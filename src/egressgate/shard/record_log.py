@@ -73,6 +73,8 @@ class RecordLog:
         self._has_marker = self._contains_marker()
         if not self._has_marker:
             self._disk.delete_marker()
+        # A crash can leave records beyond the marker. They are synced now, and will be acknowledged.
+        self._write_marker()
         return self._has_marker
 
     async def run_tasks(self) -> None:

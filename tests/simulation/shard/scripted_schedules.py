@@ -128,3 +128,30 @@ async def run_receipted_branch_beside_minority_branch() -> None:
         with contextlib.suppress(UnavailableError):
             head = await shard.read_head(1, branch)
             require(branch.has_checkpoint(head.size, head.checkpoint), "P3-fork", "a second branch was read")
+
+
+async def run_restore_after_acknowledging_a_recovered_tail() -> None:
+    """Member 1 crashes between a write and its marker, acknowledges that write, and is then restored."""
+    shard, branch = SimulatedShard(0, 3), build_branches(0)[0]
+    await shard.start_hosts()
+    host, network = shard.hosts[1], shard.world.network
+    await wait_until(lambda: host.drive.marker and shard.hosts[2].drive.marker)
+    backup = host.drive.take_backup()
+    network.block_links(shard.names[2:], shard.names)
+    wait_for_sync, host.drive.wait_for_sync = host.drive.wait_for_sync, lambda: asyncio.sleep(60)
+    with contextlib.suppress(UnavailableError):
+        await shard.deliver_range(0, branch, 0, branch.sizes[0])
+    host.drive.wait_for_sync = wait_for_sync
+    host.start_process()
+    await asyncio.sleep(5)
+    receipted_size = (await shard.read_head(0, branch)).size
+    require(receipted_size == branch.sizes[0], "schedule", "the delivery got no receipt")
+
+    shard.hosts[0].kill_process()
+    host.restore_backup(backup)
+    host.start_process()
+    network.heal_links()
+    await asyncio.sleep(5)
+    with contextlib.suppress(UnavailableError):
+        size = (await shard.read_head(2, branch)).size
+        require(size >= receipted_size, "P3-rollback", f"size {size} was read after a larger receipt")
