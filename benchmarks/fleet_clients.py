@@ -45,6 +45,7 @@ class Night:
     is_single_query: bool  # Send precomputed totals, one query per request.
     request_concurrency: int = 1  # Of those requests, for each site.
     is_serial: bool = False  # The sites of one process take turns, which bounds the memory for large files.
+    wait_for: str = "delivered"
 
 
 @dataclass(frozen=True)
@@ -140,7 +141,7 @@ async def _release_site(
 ) -> list[tuple[float, float, ReleaseReport]]:
     if payloads is None:
         report = await client.release(
-            site.outcome_file, night.window, timeout_seconds=RELEASE_TIMEOUT_SECONDS
+            site.outcome_file, night.window, wait_for=night.wait_for, timeout_seconds=RELEASE_TIMEOUT_SECONDS
         )
         return [(night.start_time, time.time(), report)]
     calls = []
@@ -164,8 +165,9 @@ def _check_site(
     night: Night,
 ) -> SiteResult:
     plan = workload.build_plan()
-    delivered = [each for _, _, report in calls for each in report.releases if each.status == "delivered"]
-    for release in delivered:
+    releases = [each for _, _, report in calls for each in report.releases]
+    delivered = [each for each in releases if each.status == "delivered"]
+    for release in (each for each in releases if each.status in ("delivered", night.wait_for)):
         if release.duplicate:
             raise ValueError(f"{site.directory.name} already had {release.query} for {night.window}")
         query = plan.get_query(release.query)

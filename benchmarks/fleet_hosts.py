@@ -36,6 +36,7 @@ from tests.history.recorder import pack_histories
 from tests.load.workload import LOAD_PLAN
 
 FIRST_PORT = 10000
+MAX_NIGHT_COUNT = 366  # The budget and the lookback admit this many nights on one day.
 NightRecord = tuple[float, list[SiteResult], list[Poll]]
 
 
@@ -58,14 +59,16 @@ def provision_hosts(arguments: argparse.Namespace) -> None:
         model_log=place_group(vendor_hosts, 1, 3),
         settings=settings,
     )
-    is_load = arguments.workload == "load"
-    budget, plan = (
-        build_budget(epsilon="8" if is_load else "1e6"),
-        LOAD_PLAN if is_load else workload.build_plan(),
-    )
+    if arguments.workload == "load":
+        budget, plan = build_budget(epsilon="8"), LOAD_PLAN
+    else:
+        budget = build_budget(epsilon="1e6", runs_per_period=MAX_NIGHT_COUNT, lookback_days=MAX_NIGHT_COUNT)
+        plan = workload.build_plan()
     layouts = [
         SiteLayout(
-            name=f"site-{index:04}", replicas=place_group(arguments.gate_hosts, index, 3), settings=settings
+            name=f"site-{index:04}",
+            replicas=place_group(arguments.gate_hosts, index, arguments.replicas),
+            settings=settings,
         )
         for index in range(arguments.sites)
     ]
@@ -127,6 +130,7 @@ def main() -> None:
     provision.add_argument("--sites", type=int, required=True)
     provision.add_argument("--gate-hosts", nargs="+", required=True)
     provision.add_argument("--vendor-hosts", nargs="+", required=True)
+    provision.add_argument("--replicas", type=int, choices=(3, 5), default=3, help="of each gate")
     provision.add_argument("--witness-groups", type=int, default=1)
     provision.add_argument("--shards", type=int, default=1)
     provision.add_argument(

@@ -1,0 +1,92 @@
+"""What each host records, and the table that is computed from all hosts' records."""
+
+import collections
+import statistics
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from typing import Any
+
+from benchmarks.fleet_clients import POLL_INTERVAL_SECONDS, Poll
+from benchmarks.fleet_measurements import compute_percentile
+from benchmarks.fleet_night import QUERY_COUNT
+
+FAULT_FREE = "fault-free"
+COLUMNS = (
+    *("Row", "Fault arrives", "Nights", "p99, s", "Maximum, s", "Added to p99, s", "Added to maximum, s"),
+    *("Completed", "Elections", "Poll p99, s"),
+)
+
+
+@dataclass
+class HostNight:
+    row: str
+    arrival: str
+    start_time: float
+    timeout_seconds: float  # The fault is removed then. Later deliveries do not count as completed.
+    sites: dict[str, tuple[float, int]]  # The seconds and the delivered count of this host's sites.
+    election_count: int = 0
+
+
+@dataclass
+class HostRecord:
+    nights: list[HostNight] = field(default_factory=list)
+    polls: list[Poll] = field(default_factory=list)
+    violation_count: int | None = None  # None until the history has been checked.
+
+
+def summarize_night(parts: Sequence[HostNight], polls: Sequence[Poll]) -> dict[str, Any]:
+    night = parts[0]
+    results = [result for part in parts for result in part.sites.values()]
+    seconds = [seconds for seconds, _ in results]
+    completed_count = sum(count for seconds, count in results if seconds < night.timeout_seconds)
+    end_time = night.start_time + max(*seconds, POLL_INTERVAL_SECONDS)
+    polls = [
+        poll
+        for poll in polls
+        if poll.start_time <= end_time and poll.start_time + poll.seconds >= night.start_time
+    ]
+    return {
+        "row": night.row,
+        "arrival": night.arrival,
+        "p50_seconds": round(compute_percentile(seconds, 0.5), 3),
+        "p99_seconds": round(compute_percentile(seconds, 0.99), 3),
+        "max_seconds": round(max(seconds), 3),
+        "completed_fraction": completed_count / (QUERY_COUNT * len(results)),
+        "election_count": sum(part.election_count for part in parts),
+        "poll_p99_seconds": round(compute_percentile([poll.seconds for poll in polls] or [0], 0.99), 3),
+        "poll_states": collections.Counter(poll.state for poll in polls),
+    }
+
+
+def summarize_records(records: Sequence[HostRecord]) -> list[dict[str, Any]]:
+    polls = [poll for record in records for poll in record.polls]
+    return [summarize_night(parts, polls) for parts in zip(*(each.nights for each in records), strict=True)]
+
+
+def format_table(nights: Sequence[dict[str, Any]]) -> str:
+    """Return Markdown. A cell has the median night and, in parentheses, the worst."""
+    groups = collections.defaultdict(list)
+    for night in nights:
+        groups[night["row"], night["arrival"]].append(night)
+    baseline = {
+        key: statistics.median(night[key] for night in groups[FAULT_FREE, ""])
+        for key in ("p99_seconds", "max_seconds")
+    }
+
+    def format_cell(group: list[dict[str, Any]], key: str, style: str, offset: float = 0) -> str:
+        values = [night[key] - offset for night in group]
+        return f"{statistics.median(values):{style}} ({max(values):{style}})"
+
+    lines = [COLUMNS, ["---"] * len(COLUMNS)]
+    for (row, arrival), group in groups.items():
+        lines.append(
+            [
+                *(row, arrival, str(len(group))),
+                *(format_cell(group, key, ".2f") for key in baseline),
+                *(format_cell(group, key, "+.2f", offset) for key, offset in baseline.items()),
+                f"{min(night['completed_fraction'] for night in group):.1%}",
+                format_cell(group, "election_count", "g"),
+                format_cell(group, "poll_p99_seconds", ".2f"),
+            ]
+        )
+    return "\n".join(f"| {' | '.join(line)} |" for line in lines)

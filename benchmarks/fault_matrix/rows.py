@@ -1,0 +1,101 @@
+"""The rows of the matrix: which fault each one injects, and where. No I/O."""
+
+import collections
+from collections.abc import Callable, Collection, Sequence
+from dataclasses import dataclass
+
+from egressgate.cluster.topology import Node
+
+FAULTY_SITE_INTERVAL = 10  # A fault of gate leaders affects one site in this many, so that the p99 shows it.
+
+
+@dataclass(frozen=True)
+class PacketLoss:
+    """Between each of `hosts` and each of `other_hosts`, in both directions."""
+
+    hosts: frozenset[str]
+    other_hosts: frozenset[str]
+    percent: int = 100
+    ports: frozenset[int] = frozenset()  # If empty, those of all nodes.
+
+
+@dataclass(frozen=True)
+class Fault:
+    losses: tuple[PacketLoss, ...] = ()
+    capped_host: str | None = None
+    stopped_nodes: tuple[Node, ...] = ()
+    slow_nodes: tuple[Node, ...] = ()
+    sync_seconds: float = 0
+
+
+@dataclass(frozen=True)
+class Fleet:
+    """The fleet at the start of a trial. Successive values of `turn` aim a row at successive replicas."""
+
+    nodes: Sequence[Node]
+    leader_names: Collection[str]
+    client_hosts: frozenset[str]
+    turn: int
+
+    @property
+    def vendor_hosts(self) -> frozenset[str]:
+        return frozenset(node.host for node in self.nodes if node.site is None)
+
+    @property
+    def site_hosts(self) -> frozenset[str]:
+        return frozenset(node.host for node in self.nodes if node.site) | self.client_hosts
+
+    def choose_shard_host(self, *, is_leader: bool) -> str:
+        """Return a host of the first shard. `is_leader` applies only to a build whose shards have leaders."""
+        replicas = [node for node in self.nodes if node.group == "shard-0"]
+        matching = [node for node in replicas if (node.name in self.leader_names) == is_leader] or replicas
+        return matching[self.turn % len(matching)].host
+
+    def choose_gate_host(self) -> str:
+        """Return the host without clients that has the most gate leaders. The fault moves them to another."""
+        leaders = [node for node in self.nodes if node.site and node.name in self.leader_names]
+        counts = collections.Counter(node.host for node in leaders if node.host not in self.client_hosts)
+        if not counts:
+            raise ValueError("the row needs a gate host that has leaders and is not in --client-hosts")
+        return counts.most_common(1)[0][0]
+
+    def choose_gate_leaders(self) -> tuple[Node, ...]:
+        """Return the same sites' leaders in every turn, so that each successor is the next one affected."""
+        sites = sorted({node.site for node in self.nodes if node.site})
+        chosen = set(sites[FAULTY_SITE_INTERVAL // 2 :: FAULTY_SITE_INTERVAL])
+        return tuple(node for node in self.nodes if node.site in chosen and node.name in self.leader_names)
+
+    def cut_links(self, hosts: Collection[str], other_hosts: frozenset[str] | None = None) -> Fault:
+        """Cut `hosts` off from `other_hosts`, by default from all."""
+        return Fault(
+            losses=(PacketLoss(frozenset(hosts), other_hosts or self.site_hosts | self.vendor_hosts),)
+        )
+
+    def cut_shards(self) -> Fault:
+        ports = frozenset(
+            int(node.url.rpartition(":")[2]) for node in self.nodes if node.role == "aggregator"
+        )
+        return Fault(losses=(PacketLoss(self.vendor_hosts, self.site_hosts, ports=ports),))
+
+
+def _slow_shard_host(fleet: Fleet) -> Fault:
+    host = fleet.choose_shard_host(is_leader=True)
+    return Fault(slow_nodes=tuple(node for node in fleet.nodes if node.host == host), sync_seconds=0.4)
+
+
+ROWS: dict[str, Callable[[Fleet], Fault]] = {
+    "shard-unreachable": lambda fleet: fleet.cut_links(
+        [fleet.choose_shard_host(is_leader=True)], fleet.site_hosts
+    ),
+    "shard-link-capped": lambda fleet: Fault(capped_host=fleet.choose_shard_host(is_leader=True)),
+    "shard-slow-sync": _slow_shard_host,
+    "vendor-host-cut": lambda fleet: fleet.cut_links([fleet.choose_shard_host(is_leader=False)]),
+    "two-hosts-cut": lambda fleet: fleet.cut_links(
+        [fleet.choose_gate_host(), fleet.choose_shard_host(is_leader=True)]
+    ),
+    "gate-leader-hung": lambda fleet: Fault(stopped_nodes=fleet.choose_gate_leaders()),
+    "gate-sync-2s": lambda fleet: Fault(slow_nodes=fleet.choose_gate_leaders(), sync_seconds=2),
+    "gate-sync-8s": lambda fleet: Fault(slow_nodes=fleet.choose_gate_leaders(), sync_seconds=8),
+    "gate-outside-cut": lambda fleet: fleet.cut_links([fleet.choose_gate_host()], fleet.vendor_hosts),
+    "packet-loss": lambda fleet: Fault(losses=(PacketLoss(fleet.site_hosts, fleet.vendor_hosts, percent=2),)),
+}
