@@ -9,9 +9,11 @@ from egressgate.node.waiting import ChangeSignal
 from egressgate.shard.peer_messages import Changes, ChangesRequest, Restart
 from egressgate.shard.peers import Peer
 from egressgate.shard.quorum import Quorum
+from egressgate.shard.snapshot import Heads
 from egressgate.shard.verification import Verification
 
 REPAIR_INTERVAL_SECONDS = 1.0
+URGENT_INTERVAL_SECONDS = 0.25  # For a peer that is down or catching up, whose return changes readiness.
 # After a failure, the timeout doubles between these. It starts short, because a link may just be opening.
 MIN_CALL_TIMEOUT_SECONDS = 0.05
 MAX_CALL_TIMEOUT_SECONDS = 2.0
@@ -33,6 +35,7 @@ class Repairer:
         self._verification = verification
         self._changes = changes
         self._cursor = _FIRST_CURSOR
+        self._awaited_heads: list[tuple[str, Heads]] = []
         self._call_timeout_seconds = MIN_CALL_TIMEOUT_SECONDS
         self._exchange_timeout_seconds = MIN_EXCHANGE_TIMEOUT_SECONDS
 
@@ -43,29 +46,24 @@ class Repairer:
                 await self._notify_peer()
                 await self._list_differences()
             except UnavailableError:
-                await self._wait_for_restart(restart_count, min(self._call_timeout_seconds, 0.5) / 2)
+                delay_seconds = min(self._call_timeout_seconds / 2, URGENT_INTERVAL_SECONDS)
+                await self._wait_for_next_pass(restart_count, delay_seconds, is_reachable=False)
                 self._call_timeout_seconds = min(2 * self._call_timeout_seconds, MAX_CALL_TIMEOUT_SECONDS)
-                continue
-            await self._exchange_differences()
-            # A peer that is catching up is asked more often, so that this replica soon reports readiness.
-            is_urgent = (
-                asyncio.get_running_loop().time() - self.last_verified_reply_time > REPAIR_INTERVAL_SECONDS
-            )
-            await self._wait_for_restart(
-                restart_count, REPAIR_INTERVAL_SECONDS / (10 if is_urgent else 1), True
-            )
+            else:
+                await self._exchange_differences()
+                silence_seconds = asyncio.get_running_loop().time() - self.last_verified_reply_time
+                is_urgent = silence_seconds > REPAIR_INTERVAL_SECONDS
+                delay_seconds = URGENT_INTERVAL_SECONDS if is_urgent else REPAIR_INTERVAL_SECONDS
+                await self._wait_for_next_pass(restart_count, delay_seconds, is_reachable=True)
 
-    async def _wait_for_restart(
-        self, restart_count: int, timeout_seconds: float, or_listing: bool = False
+    async def _wait_for_next_pass(
+        self, restart_count: int, delay_seconds: float, *, is_reachable: bool
     ) -> None:
-        peer, verification = self._peer, self._verification
-        await self._changes.wait_until(
-            lambda: (
-                peer.restart_count != restart_count
-                or (or_listing and verification.needs_listing(peer.member_id))
-            ),
-            timeout_seconds,
-        )
+        def is_due() -> bool:
+            needs_listing = is_reachable and self._verification.needs_listing(self._peer.member_id)
+            return needs_listing or self._peer.restart_count != restart_count
+
+        await self._changes.wait_until(is_due, delay_seconds)
 
     async def _notify_peer(self) -> None:
         if self._peer.member_id in self._verification.unnotified_ids:
@@ -76,20 +74,32 @@ class Repairer:
     async def _list_differences(self) -> None:
         is_full_listing = self._verification.needs_listing(self._peer.member_id)
         cursor = _FIRST_CURSOR if is_full_listing else self._cursor
+        listed_heads: dict[str, Heads] = {}
         is_last_page = False
         while not is_last_page:
             page: Changes = await self._call_peer(cursor)
-            self._quorum.log.require_loaded()
-            for key, heads in page.heads_by_key.items():
-                if heads != self._quorum.store.get_snapshot(key).heads:
-                    self.differing_keys[key] = None
-            cursor = self._cursor = page.cursor
-            is_last_page = page.is_last_page
+            listed_heads |= page.heads_by_key
+            cursor, is_last_page = page.cursor, page.is_last_page
+        self._quorum.log.require_loaded()
+        self._cursor = cursor
         if page.is_verified:
             self.last_verified_reply_time = asyncio.get_running_loop().time()
+        get_snapshot = self._quorum.store.get_snapshot
         if is_full_listing:
+            self.differing_keys |= {
+                key: None for key, heads in listed_heads.items() if heads != get_snapshot(key).heads
+            }
             self._verification.record_listing(self._peer.member_id, self.differing_keys)
             self._changes.notify_waiters()
+            return
+        # A head that is ahead is usually on its way here, so it has until the next pass to arrive. A peer
+        # that is behind finds that out in its own pass.
+        self.differing_keys |= {
+            key: None for key, heads in self._awaited_heads if not get_snapshot(key).has_reached(heads)
+        }
+        self._awaited_heads = [
+            (key, heads) for key, heads in listed_heads.items() if not get_snapshot(key).has_reached(heads)
+        ]
 
     async def _call_peer(self, request: Restart | ChangesRequest) -> Changes:
         try:
@@ -121,9 +131,8 @@ class Repairer:
         with contextlib.suppress(EgressGateError):
             if (await self._quorum.exchanger.agree_with(self._peer, key, [])).diverged_origins:
                 self._verification.diverged_keys.add(key)
-                await self._quorum.confirm_state(
-                    key
-                )  # It drops this replica's branch, if that is the minority.
+                # This drops the replica's own branch, if a majority holds another.
+                await self._quorum.confirm_state(key)
             else:
                 del self.differing_keys[key]
                 self._verification.diverged_keys.discard(key)

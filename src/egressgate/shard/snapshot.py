@@ -21,7 +21,7 @@ MAX_PROPOSAL_SEQUENCE = 2**16 - 1
 Ledger = TypeVar("Ledger", bound=LogState, covariant=True)
 
 
-class MirrorState(msgspec.Struct, Generic[Ledger], frozen=True):
+class MirrorState(msgspec.Struct, Generic[Ledger], frozen=True, gc=False):
     """One generation of one log, up to its newest delivered checkpoint."""
 
     log_id: int  # From 0, in the order of first delivery to this replica.
@@ -47,7 +47,7 @@ class Head(msgspec.Struct, frozen=True, array_like=True, order=True, gc=False):
 Heads = tuple[Head, ...]  # By generation. Two replicas with equal heads hold the same leaves.
 
 
-class Snapshot(msgspec.Struct, frozen=True):
+class Snapshot(msgspec.Struct, frozen=True, gc=False):
     """One key's state on this replica."""
 
     key: str
@@ -67,6 +67,11 @@ class Snapshot(msgspec.Struct, frozen=True):
             if head.origin == origin:
                 return mirror
         return None
+
+    def has_reached(self, heads: Heads) -> bool:
+        """Return whether each of `heads` is one of this state's, or has a smaller size."""
+        sizes = {head.origin: head.size for head in self.heads}
+        return all(head.size < sizes.get(head.origin, 0) or head in self.heads for head in heads)
 
     def list_site_mirrors(self) -> list[MirrorState[SiteLedger]]:
         """The model log has none."""
