@@ -35,7 +35,7 @@ class Repairer:
         self._verification = verification
         self._changes = changes
         self._cursor = _FIRST_CURSOR
-        self._awaited_heads: list[tuple[str, Heads]] = []
+        self._unequal_heads: dict[str, Heads] = {}  # The peer's, in its last listing.
         self._call_timeout_seconds = MIN_CALL_TIMEOUT_SECONDS
         self._exchange_timeout_seconds = MIN_EXCHANGE_TIMEOUT_SECONDS
 
@@ -84,22 +84,20 @@ class Repairer:
         self._cursor = cursor
         if page.is_verified:
             self.last_verified_reply_time = asyncio.get_running_loop().time()
-        get_snapshot = self._quorum.store.get_snapshot
+        store = self._quorum.store
+        unequal = {
+            key: heads for key, heads in listed_heads.items() if heads != store.get_snapshot(key).heads
+        }
         if is_full_listing:
-            self.differing_keys |= {
-                key: None for key, heads in listed_heads.items() if heads != get_snapshot(key).heads
-            }
+            self.differing_keys |= dict.fromkeys(unequal)
             self._verification.record_listing(self._peer.member_id, self.differing_keys)
             self._changes.notify_waiters()
-            return
-        # A head that is ahead is usually on its way here, so it has until the next pass to arrive. A peer
-        # that is behind finds that out in its own pass.
-        self.differing_keys |= {
-            key: None for key, heads in self._awaited_heads if not get_snapshot(key).has_reached(heads)
-        }
-        self._awaited_heads = [
-            (key, heads) for key, heads in listed_heads.items() if not get_snapshot(key).has_reached(heads)
-        ]
+        # Most differences are deliveries in flight, so each one has until the next pass to end by itself.
+        for key, heads in self._unequal_heads.items():
+            snapshot = store.get_snapshot(key)
+            if not snapshot.has_reached(heads) or (key not in listed_heads and heads != snapshot.heads):
+                self.differing_keys[key] = None
+        self._unequal_heads = unequal
 
     async def _call_peer(self, request: Restart | ChangesRequest) -> Changes:
         try:
