@@ -53,7 +53,8 @@ def provision_hosts(arguments: argparse.Namespace) -> None:
     vendor = VendorLayout(
         name="vendor.example",
         witness_groups=tuple(
-            place_group(vendor_hosts, 4 * index, 4) for index in range(arguments.witness_groups)
+            place_group(arguments.witness_hosts or vendor_hosts, 4 * index, 4)
+            for index in range(arguments.witness_groups)
         ),
         shards=tuple(place_group(vendor_hosts, index, 3) for index in range(arguments.shards)),
         model_log=place_group(vendor_hosts, 1, 3),
@@ -130,6 +131,7 @@ def main() -> None:
     provision.add_argument("--sites", type=int, required=True)
     provision.add_argument("--gate-hosts", nargs="+", required=True)
     provision.add_argument("--vendor-hosts", nargs="+", required=True)
+    provision.add_argument("--witness-hosts", nargs="+", help="default: --vendor-hosts")
     provision.add_argument("--replicas", type=int, choices=(3, 5), default=3, help="of each gate")
     provision.add_argument("--witness-groups", type=int, default=1)
     provision.add_argument("--shards", type=int, default=1)
