@@ -11,6 +11,7 @@ import msgspec
 import typer
 
 from egressgate.audit.auditor import DEFAULT_CACHED_ENTRY_COUNT, Auditor, open_auditor
+from egressgate.audit.config import AuditorConfig
 from egressgate.audit.reports.formatting import format_time
 from egressgate.audit.reports.release_detail import ReleaseDetail
 from egressgate.audit.reports.report import AuditReport
@@ -28,7 +29,7 @@ from egressgate.cli.common import (
     print_result,
 )
 from egressgate.errors import InputError, NotFoundError
-from egressgate.transport.config import parse_address
+from egressgate.transport.config import load_config, parse_address
 from egressgate.transport.tls import ReloadableContext
 
 app = create_app()
@@ -91,7 +92,7 @@ def audit_site(
         if is_watching:
             asyncio.get_running_loop().add_signal_handler(signal.SIGHUP, _reload_certificates, tls_contexts)
         cached_count = CACHED_ENTRY_COUNT if is_watching else DEFAULT_CACHED_ENTRY_COUNT
-        async with open_auditor(config, tls_contexts, cached_count) as auditor:
+        async with open_auditor(load_config(config, AuditorConfig), tls_contexts, cached_count) as auditor:
             if is_watching:
                 await _watch_site(auditor, output, interval_seconds, metrics_address, timeout_seconds)
                 report = auditor.build_report()

@@ -111,7 +111,7 @@ def describe_forecast(report: AuditReport) -> str | None:
     if cap != "lifetime" and report.witnessed_at.date() >= period.end:
         text = "that period has ended, and the next release opens a new one"
     elif cap is None:
-        text = f"{runs}, which covers every remaining day; {renewal}"
+        text = f"{runs}, which {'may cover' if at_most else 'covers'} every remaining day; {renewal}"
     elif budget.remaining_run_count:
         text = f"{runs}; at one a day, {_CAP_NAMES[cap]} runs out on {budget.exhausted_on}, and {renewal}"
     else:

@@ -1,7 +1,7 @@
 "use strict";
 // The release table. Only one page is in the DOM, so years of releases stay responsive. Cells are set as text.
 const PAGE_ROW_COUNT = 20;
-const MAX_PRINTED_ROW_COUNT = 5000; // About 150 sheets. A printout of more states what it omits.
+const MAX_PRINTED_ROW_COUNT = 5000; // About 250 sheets. A printout of more states what it omits.
 const INLINE_VALUE_COUNT = 3;
 
 const getElement = (id) => document.getElementById(id);
@@ -58,7 +58,7 @@ function applySearch() {
   const terms = Array.from(getElement("search").value.toLowerCase().matchAll(TERM_PATTERN), parseTerm);
   matches = releases.filter((release) => terms.every((term) => term.test(release)));
   const sumCharges = (field) => matches.reduce((sum, release) => sum + release.charge[field], 0);
-  const conditions = terms.length ? `Matching ${terms.map((term) => term.describe()).join(" and ")}` : "In all";
+  const conditions = terms.length ? `Matching ${terms.map((term) => term.describe()).join(" and ")}` : "In this report";
   getElement("totals").textContent =
     `${conditions}: ${formatCount(matches.length)} release${matches.length === 1 ? "" : "s"}, ` +
     `${formatCount(sumCharges("sizeBytes"))} bytes, charge ρ ${formatNumber(sumCharges("rho"))}.`;
