@@ -27,6 +27,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The log signs nothing until its owner recovers it. The node's log gives the reason."
+      - alert: EgressgateCredentialRefused
+        expr: increase(egressgate_refused_credentials_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A client's certificate was invalid, revoked or of a forbidden role. The node's log says which."
       - alert: EgressgateAuditWarning
         expr: egressgate_audit_warnings > 0
         for: 15m

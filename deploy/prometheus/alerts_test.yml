@@ -146,3 +146,12 @@ tests:
         eval_time: 1m
         exp_samples:
           - {labels: '{alertname="EgressgateReadingSlow",instance="slow"}', value: 1}
+  - name: a refused credential alerts, and an old refusal does not
+    interval: 1m
+    input_series:
+      - {series: 'egressgate_refused_credentials_total{instance="recent"}', values: "0x80 1x10"}
+      - {series: 'egressgate_refused_credentials_total{instance="old"}', values: "0x5 3x85"}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS)
+        eval_time: 90m
+        exp_samples: [{labels: '{alertname="EgressgateCredentialRefused",instance="recent"}', value: 1}]

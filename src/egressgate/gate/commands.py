@@ -6,6 +6,7 @@ import msgspec
 
 from egressgate.api.log import Acknowledgement, Bootstrap
 from egressgate.errors import ConflictError, InputError, RefusedError, UnavailableError
+from egressgate.gate.event_log import log_command
 from egressgate.gate.periods import GateLog, update_time
 from egressgate.gate.stop import drop_pause, end_stop, get_held_pause, get_stop, hold_pause
 from egressgate.gate.withdrawals import find_command_index
@@ -29,7 +30,7 @@ async def submit_command(
     if isinstance(command.action, ActivateFormat) and command.action.format > 1:
         await log.features.require_feature(FORMAT_2_FEATURE)
     sequence = command.sequence
-    if sequence >= log.store.state.next_sequence:
+    if is_new := sequence >= log.store.state.next_sequence:
         if isinstance(command.action, Pause):
             await hold_pause(log, command_note)
         async with log.open_draft(is_time_required=False) as draft:
@@ -46,6 +47,8 @@ async def submit_command(
         != command_note
     ):
         raise ConflictError(f"another command already has sequence {sequence}")
+    if is_new:
+        log_command(command.action, index)
     await end_stop(log, command_note)
     # A merge reads only the mirror, so a withdrawal binds later merges once the shard has signed for it.
     if isinstance(command.action, Withdraw) and not await log.wait_as_leader(

@@ -8,6 +8,7 @@ import msgspec
 
 from egressgate.api.gate import ReleaseOutcome, ReleaseReply, ReleaseRequest
 from egressgate.gate.delivery import Deliverer, get_deliverable_size
+from egressgate.gate.event_log import log_release
 from egressgate.gate.periods import GateLog
 from egressgate.gate.sequencer import Sequencer
 from egressgate.ledger.entries import ReleaseEntry, format_plan_key, format_release_key
@@ -37,7 +38,9 @@ async def run_release(
     refusals: dict[str, str] = {}
     if new_queries := [query for query in request.totals if query not in positions]:
         refusals = await sequencer.submit_request(request, new_queries)
-        positions |= _find_releases(log, request, new_queries)
+        committed = _find_releases(log, request, new_queries)
+        log_release(request.window, [position.index for position in committed.values()], refusals)
+        positions |= committed
     generation = max((position.generation for position in positions.values()), default=log.store.generation)
     end = max((each.index + 1 for each in positions.values() if each.generation == generation), default=0)
 

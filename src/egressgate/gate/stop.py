@@ -62,7 +62,7 @@ async def stop_releases(log: GateLog, requester: str) -> StopReply:
     earlier = get_stop(log) or Stop(time=int(log.environment.get_time_seconds()), requester=requester)
     stop = msgspec.structs.replace(earlier, pause=None)
     await _commit_stop(log, stop)
-    logger.warning("%s stopped releases", requester)
+    logger.warning("%s stopped releases", requester, extra={"event": "stop"})
     releases = list(itertools.islice(_read_undelivered_releases(log), MAX_LISTED_RELEASE_COUNT + 1))
     return StopReply(
         stop=stop,

@@ -49,7 +49,7 @@ def open_output_file(path: Path, *, is_secret: bool = False) -> Iterator[BinaryI
     except BaseException:
         temporary_path.unlink(missing_ok=True)
         raise
-    _sync_directory(target.parent)
+    sync_directory(target.parent)
 
 
 def write_file(path: Path, data: bytes, *, is_secret: bool = False) -> None:
@@ -64,10 +64,10 @@ def create_directory(directory: Path, mode: int = 0o755) -> None:
     if not directory.exists():
         create_directory(directory.parent, mode)
         directory.mkdir(mode, exist_ok=True)
-        _sync_directory(directory.parent)
+        sync_directory(directory.parent)
 
 
-def _sync_directory(directory: Path) -> None:
+def sync_directory(directory: Path) -> None:
     """Syncing a file does not make its directory entry durable; see fsync(2)."""
     descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
     try:

@@ -11,7 +11,7 @@ import time
 from collections import OrderedDict
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
-from dataclasses import dataclass
+from dataclasses import asdict, dataclass
 from functools import lru_cache, partial
 from http import HTTPStatus
 from typing import Protocol
@@ -19,10 +19,11 @@ from wsgiref.handlers import format_date_time
 
 from httptools import HttpRequestParser
 
-from egressgate.errors import EgressGateError, FormatError, UnavailableError
+from egressgate.errors import AuthorizationError, EgressGateError, FormatError, UnavailableError
 from egressgate.transport.error_body import encode_error, encode_exception
 from egressgate.transport.http_message import MessageReader, encode_message
 from egressgate.transport.interfaces import PeerIdentity, Request, Response
+from egressgate.transport.refusal_log import handshake_refusals, request_refusals
 from egressgate.transport.rpc import check_request_size
 from egressgate.transport.sockets import HTTP_KEEPALIVE_INTERVAL_SECONDS, create_listener, enable_keepalive
 from egressgate.transport.tls import get_peer_identity
@@ -81,6 +82,7 @@ class HttpServer:
         return {
             "http_requests_total": self.request_count,
             "http_overload_rejections_total": self._overload_count,
+            "refused_credentials_total": handshake_refusals.refusal_count + request_refusals.refusal_count,
             "http_active_requests": len(self.tasks),
             "http_connections_total": self._connection_count,
             "http_open_connections": len(self.connections),
@@ -188,6 +190,11 @@ class _Connection(MessageReader[HttpRequestParser]):
             check_request_size(int(headers.get("content-length", 0)), self._max_request_bytes)
         except Exception as error:
             self._refusal = encode_exception(error)
+            if isinstance(error, AuthorizationError):
+                peer = self._peer and asdict(self._peer)
+                request_refusals.record_refusal(
+                    str(error), peer=peer, address=self.transport.get_extra_info("peername")
+                )
         else:
             if headers.get("expect", "").lower() == "100-continue":
                 self.transport.write(encode_message(_STATUS_LINES[100], {}, b""))

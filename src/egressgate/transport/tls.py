@@ -11,6 +11,7 @@ from egressgate.errors import InputError
 from egressgate.storage.files import MAX_SETTINGS_FILE_SIZE_BYTES
 from egressgate.transport.config import KeyExchangeGroup, OutboundConfig, TlsConfig
 from egressgate.transport.interfaces import PeerIdentity
+from egressgate.transport.refusal_log import handshake_refusals
 
 HANDSHAKE_TIMEOUT_SECONDS = 10.0
 
@@ -37,9 +38,25 @@ class ReloadableContext(ssl.SSLContext):
         return self._context.wrap_bio(*args, **kwargs)
 
 
+class _ServerConnection(ssl.SSLObject):
+    """Event loops close a connection whose handshake fails, and tell the server nothing."""
+
+    def do_handshake(self) -> None:
+        try:
+            super().do_handshake()
+        except ssl.SSLCertVerificationError as error:
+            handshake_refusals.record_refusal(error.verify_message)
+            raise
+        except ssl.SSLError as error:
+            if getattr(error, "reason", None) == "PEER_DID_NOT_RETURN_A_CERTIFICATE":
+                handshake_refusals.record_refusal("the client has no certificate")
+            raise
+
+
 def create_server_context(config: TlsConfig, *, require_client_certificate: bool) -> ssl.SSLContext:
     context = _create_mutual_context(ssl.PROTOCOL_TLS_SERVER, config)
     context.verify_mode = ssl.CERT_REQUIRED if require_client_certificate else ssl.CERT_OPTIONAL
+    context.sslobject_class = _ServerConnection
     context.num_tickets = 0  # Clients keep connections open instead of resuming (journal/transport.md).
     return context
 
