@@ -101,3 +101,12 @@ which would have stopped that site's gate and every replica of its shard. The fi
 The pool took every non-zero byte on a child's stdout as "valid". A `sitecustomize` module or `.pth` file that prints a line, as
 monitoring agents can, thus made the first claims valid whatever their signatures, and shifted all later results. A test with such a
 module cached three forged claims. Now any byte other than 0 or 1 stops the child, and the node verifies the signatures itself.
+
+## The tricks in the trust path are gone
+
+**Verifier processes.** A check had become a lookup in a global cache that a child's output filled. The cache is now an `lru_cache`
+around the verification itself, so it holds only what this process has verified. A shard without a leader spreads verification over
+its three replicas instead.
+
+**Predictive decoding.** Every entry of a run is parsed. Verifying a bundle of 300 nights, in four pairs of nine runs side by side,
+went from 3.77-3.85 to 4.19-4.32 times the cost of its hashes and signatures: 1.12 times, within the 1.2 that was allowed.

@@ -25,12 +25,6 @@ class Schedule:
     runs_per_period: int
     payload_cap_bytes: int
 
-    def list_charges_after(self, query: str) -> list[tuple[str, Charge]]:
-        """Return the queries that follow `query` in the plan, with their charges; none if it is unknown."""
-        if query not in self.charges:
-            return []
-        return list(self.charges.items())[list(self.charges).index(query) + 1 :]
-
 
 @functools.lru_cache(maxsize=1024)
 def compute_schedule(

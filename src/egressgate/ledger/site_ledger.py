@@ -1,15 +1,14 @@
 """The site ledger: the one state machine that the gate, the aggregator and the auditor all run."""
 
+import contextlib
 import datetime
 import decimal
 from collections.abc import Sequence
-from hashlib import sha256
 
 from msgspec.structs import replace
 
 from egressgate.errors import FormatError, InputError, UpgradeNeededError, VerificationError
 from egressgate.ledger import commands
-from egressgate.ledger.canonical import encode_canonical
 from egressgate.ledger.commands import MAX_LOOKBACK_DAYS, Command, SetBudget, SetLifetimeCap
 from egressgate.ledger.entries import CommandEntry, PeriodEntry, ReleaseEntry
 from egressgate.ledger.log_state import (
@@ -186,21 +185,19 @@ class SiteLedger(LogState, kw_only=True):
         return list(entries)
 
     def _decode_run(self, first: ReleaseEntry, leaves: Sequence[Leaf]) -> list[ReleaseEntry]:
-        """Return `first`, and the entries of the next leaves while they continue it in plan order.
-
-        Predicting an entry and comparing its encoding is quicker than parsing it, and proves as much: the
-        leaf holds this entry, in canonical form, and the entry has the digest of the leaf's payload.
-        """
-        entries, schedule = [first], self.get_schedule()
-        charges = schedule.list_charges_after(first.query) if schedule else []
-        for (query, charge), leaf in zip(charges, leaves[1:], strict=False):
-            digest = sha256(leaf.payload).hexdigest()
-            entry = replace(
-                first, payload_sha256=digest, query=query, rho=charge.rho, grid_sigma=charge.grid_sigma
-            )
-            if encode_canonical(entry) != leaf.entry:
-                break
-            entries.append(entry)
+        """Return `first`, and the entries of the next leaves while they share its time and window."""
+        entries = [first]
+        # An invalid leaf ends the run, and raises its own error as the first of the next one.
+        with contextlib.suppress(VerificationError, UpgradeNeededError):
+            for leaf in leaves[1:]:
+                entry = self.decode_entry(leaf.entry)
+                if type(entry) is not ReleaseEntry or (entry.time, entry.window) != (
+                    first.time,
+                    first.window,
+                ):
+                    break
+                self._verify_payload(entry, leaf.payload)
+                entries.append(entry)
         return entries
 
     def _apply_entry(self, entry: Entry, payload: bytes) -> None:
