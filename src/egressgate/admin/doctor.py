@@ -14,7 +14,7 @@ from egressgate.api import gate
 from egressgate.api.log import Bootstrap, Empty
 from egressgate.api.replica_serials import refuse_replaced_replicas
 from egressgate.audit.config import AuditorConfig
-from egressgate.errors import EgressGateError
+from egressgate.errors import EgressGateError, NotFoundError
 from egressgate.gate.config import GateConfig
 from egressgate.ledger.chain import RosterChain, verify_chain
 from egressgate.owner.client import Owner
@@ -206,20 +206,32 @@ def _fetch_chain(findings: _Findings, tls: TlsConfig, urls: Sequence[str]) -> Ro
     """Check that each replica accepts the certificate, and return the longest chain that any holds."""
     chains: list[RosterChain] = []
 
-    async def check_replica(http: HttpClient, url: str) -> Check:
+    async def check_replica(http: HttpClient, url: str) -> list[Check]:
         try:
             view = await call_endpoint(http, url, gate.GET_ROSTER, Empty(), PROBE_TIMEOUT_SECONDS)
             chains.append(verify_chain(view.roster_notes))
         except EgressGateError as error:
-            return Check("peer", url, "failed", str(error))
-        return Check("peer", url, "ok", f"serves roster epoch {len(view.roster_notes) - 1}")
+            return [Check("peer", url, "failed", str(error))]
+        detail = f"serves roster epoch {len(view.roster_notes) - 1}"
+        return [Check("peer", url, "ok", detail), *await _check_delivery(http, url)]
 
-    async def check_replicas() -> list[Check]:
+    async def check_replicas() -> list[list[Check]]:
         async with create_internal_client(tls, ["gate"]) as http:
             return await asyncio.gather(*(check_replica(http, url) for url in urls))
 
-    findings.checks += asyncio.run(check_replicas())
+    findings.checks += [check for checks in asyncio.run(check_replicas()) for check in checks]
     return max(chains, key=lambda chain: len(chain.notes), default=None)
+
+
+async def _check_delivery(http: HttpClient, url: str) -> list[Check]:
+    """Report a leader's failing deliveries. An empty probe would pass a proxy that limits size or rate."""
+    try:
+        state = await call_endpoint(http, url, gate.GET_DELIVERY, Empty(), PROBE_TIMEOUT_SECONDS)
+    except NotFoundError:
+        return []
+    except EgressGateError as error:
+        return [Check("gate", url, "warning", f"the state of its deliveries is unknown: {error}")]
+    return [Check("gate", url, "failed", state.delay_reason)] if state.delay_reason else []
 
 
 def _check_quorum(owner: Owner) -> Check:
@@ -238,7 +250,11 @@ async def _check_replicas(owner: Owner) -> list[Check]:
             clock_check = doctor_checks.check_clock(url, await doctor_checks.send_probe(http, url))
         except EgressGateError as error:
             return [Check("peer", url, "failed", str(error))]
-        return [Check("peer", url, "ok", "verified and serving"), clock_check]
+        return [
+            Check("peer", url, "ok", "verified and serving"),
+            clock_check,
+            *await _check_delivery(http, url),
+        ]
 
     async with create_internal_client(owner.config.tls, ["gate"]) as connections:
         http = refuse_replaced_replicas(connections, owner.archive.find_chain)

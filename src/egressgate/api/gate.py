@@ -111,7 +111,7 @@ class Receipts(Message, frozen=True, kw_only=True):
 
 
 class SendRecord(msgspec.Struct, frozen=True, array_like=True):
-    """One request that a replica was about to send across the boundary."""
+    """A request that a replica was about to send across the boundary."""
 
     sequence: int  # From 0 in each replica's journal. A record lost to damage leaves a gap.
     time: int
@@ -127,6 +127,8 @@ class SendRecord(msgspec.Struct, frozen=True, array_like=True):
     start: int | None = None
     epoch: int | None = None
     checkpoint: bytes | None = None
+    # The same body may be sent to `url` this many times, within an hour of `time`, with no further record.
+    max_send_count: int = 1
 
 
 class JournalRequest(Message, frozen=True, kw_only=True):
@@ -139,6 +141,10 @@ class JournalReply(Message, frozen=True, kw_only=True):
     next_offset: int  # Below the requested offset if the journal has shrunk.
 
 
+class DeliveryState(Message, frozen=True, kw_only=True):
+    delay_reason: str | None  # Why the last attempt to reach the shard failed; None on a follower.
+
+
 class RecoveryReply(Message, frozen=True, kw_only=True):
     refilled_count: int  # Leaves copied from the mirror.
     # None if the log is complete again. Otherwise a successor log is needed, which names this checkpoint.
@@ -148,6 +154,8 @@ class RecoveryReply(Message, frozen=True, kw_only=True):
 
 # Roles releaser, auditor and owner. Any verified replica, for itself.
 GET_ROSTER = Endpoint("/v1/roster", Empty, RosterView)
+# The same roles. Each replica, for itself; one of version 0.1.0 answers 404.
+GET_DELIVERY = Endpoint("/v1/delivery", Empty, DeliveryState)
 # Roles releaser, auditor and owner. Leader only.
 GET_PLAN = Endpoint("/v1/plan", Empty, PlanReply)
 GET_POLICY = Endpoint("/v1/policy", Empty, PolicyReply)

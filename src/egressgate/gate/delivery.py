@@ -4,11 +4,22 @@ import logging
 
 from egressgate.api.log import MAX_BATCH_BYTES
 from egressgate.api.shard import MirrorHead
-from egressgate.errors import EgressGateError, NotLeaderError, UnavailableError, VerificationError
+from egressgate.errors import (
+    CorruptStateError,
+    EgressGateError,
+    NotLeaderError,
+    UnavailableError,
+    VerificationError,
+)
 from egressgate.gate.periods import GateLog
 from egressgate.ledger.log_state import Leaf
 from egressgate.node.backoff import Backoff
 from egressgate.signedlog.records import StoreCheckpoint
+from egressgate.transport.hedged_client import UnreachableError
+from egressgate.transport.throttling import RequestTooLargeError
+
+# With the roster chain and the checkpoint, a range of this size fits nginx's default body limit of 1 MiB.
+MAX_RANGE_BYTES = 896 * 2**10
 
 logger = logging.getLogger(__name__)
 
@@ -16,23 +27,29 @@ logger = logging.getLogger(__name__)
 class Deliverer:
     def __init__(self, log: GateLog) -> None:
         self._log = log
+        self._is_running = False  # Only a leader delivers.
         self._backoff = Backoff(log.environment.random)  # Kept across terms, to last through a long outage.
         self._abandoned_generations: set[int] = set()  # Ended logs whose mirror holds another history.
         self._mirror_sizes: dict[int, int] = {}  # By generation, since the last recheck or failure.
+        self._max_range_bytes = MAX_RANGE_BYTES  # Halved by each failure, until the backlog is delivered.
 
     @property
     def delay_reason(self) -> str | None:
-        return self._backoff.delay_reason
+        return self._backoff.delay_reason if self._is_running else None
 
     async def deliver_forever(self) -> None:
         # A new leader first reads the mirror's head, which also opens its connection.
         self._mirror_sizes.clear()
-        while True:
-            is_delivered = await self._backoff.run_attempt(
-                self._attempt_delivery, EgressGateError, "delivery is delayed: "
-            )
-            if not is_delivered or not await self._log.wait_until_recheck(self._has_backlog):
-                self._mirror_sizes.clear()
+        self._is_running = True
+        try:
+            while True:
+                is_delivered = await self._backoff.run_attempt(
+                    self._attempt_delivery, EgressGateError, "delivery is delayed: "
+                )
+                if not is_delivered or not await self._log.wait_until_recheck(self._has_backlog):
+                    self._mirror_sizes.clear()
+        finally:
+            self._is_running = False
 
     async def _attempt_delivery(self) -> None:
         mirror = self._log.get_mirror()
@@ -41,7 +58,7 @@ class Deliverer:
         except NotLeaderError:
             raise
         except EgressGateError as error:
-            mirror.record_attempt(is_reached=not isinstance(error, UnavailableError))
+            mirror.record_attempt(is_reached=not isinstance(error, UnreachableError))
             raise
         mirror.record_attempt(is_reached=True)
 
@@ -75,29 +92,57 @@ class Deliverer:
         if (mirror_size := self._mirror_sizes.get(generation)) is None:
             mirror_size = await self._accept_head(generation, await log.get_mirror().read_head(generation))
         while self._may_send(generation, mirror_size):
-            leaves, checkpoint = self._read_batch(generation, mirror_size)
-            reply = await log.get_mirror().send_leaves(mirror_size, leaves, checkpoint)
+            if (reply := await self._send_range(generation, mirror_size)) is None:
+                continue
             previous_size, mirror_size = mirror_size, await self._accept_head(generation, reply)
             if mirror_size == previous_size:
                 raise UnavailableError(f"the shard stored nothing beyond size {mirror_size}")
         self._mirror_sizes[generation] = mirror_size
 
-    def _read_batch(self, generation: int, start: int) -> tuple[list[Leaf], StoreCheckpoint]:
-        """Return about one page of leaves from `start`, ending at a witnessed checkpoint."""
+    async def _send_range(self, generation: int, start: int) -> MirrorHead | None:
+        """Return None if the range was too large for a proxy, and a smaller one can be sent."""
+        leaves, checkpoint = self._read_range(generation, start)
+        try:
+            reply = await self._log.get_mirror().send_leaves(start, leaves, checkpoint)
+        except (NotLeaderError, CorruptStateError):
+            raise
+        except UnavailableError as error:
+            # Any failure counts, because a proxy may close the connection before its 413 can be read.
+            is_divisible = self._list_checkpoints(generation, start)[0].size < checkpoint.size
+            if is_divisible:
+                self._max_range_bytes = _count_bytes(leaves) // 2
+            if not isinstance(error, RequestTooLargeError):
+                raise
+            if is_divisible:
+                return None
+            raise RequestTooLargeError(
+                f"entries {start} to {checkpoint.size - 1} have one checkpoint, so they need one request; "
+                f"raise the request body limit of the proxy (client_max_body_size in nginx): {error}"
+            ) from error
+        if checkpoint.size == get_deliverable_size(self._log, generation):
+            self._max_range_bytes = MAX_RANGE_BYTES
+        return reply
+
+    def _read_range(self, generation: int, start: int) -> tuple[list[Leaf], StoreCheckpoint]:
+        """Return the leaves from `start` to the last witnessed checkpoint that fits, or else to the first."""
         store = self._log.store
         head, max_end = store.heads[generation], get_deliverable_size(self._log, generation)
-        leaves = store.read_leaves(generation, start, max_end)
-        end = start + len(leaves)
+        leaves = store.read_leaves(generation, start, max_end, self._max_range_bytes)
+        read_end = start + len(leaves)
+        end = read_end - (_count_bytes(leaves) > self._max_range_bytes)
         if head.checkpoint is not None and end == head.witnessed_size:
             return leaves, head.checkpoint
-        checkpoints = store.list_checkpoints(generation, after_size=start)
-        if not checkpoints:
-            raise self._log.schedule_rebuild(f"the derived state has no checkpoint above size {start}")
+        checkpoints = self._list_checkpoints(generation, start)
         checkpoint = next((each for each in reversed(checkpoints) if each.size <= end), checkpoints[0])
         if checkpoint.size > max_end:
             raise VerificationError("mirror-size", f"no checkpoint has a size from {start} to {max_end}")
-        leaves += store.read_leaves(generation, end, checkpoint.size, MAX_BATCH_BYTES)
+        leaves += store.read_leaves(generation, read_end, checkpoint.size, MAX_BATCH_BYTES)
         return leaves[: checkpoint.size - start], checkpoint
+
+    def _list_checkpoints(self, generation: int, start: int) -> list[StoreCheckpoint]:
+        if not (checkpoints := self._log.store.list_checkpoints(generation, after_size=start)):
+            raise self._log.schedule_rebuild(f"the derived state has no checkpoint above size {start}")
+        return checkpoints
 
     async def _accept_head(self, generation: int, mirror: MirrorHead) -> int:
         """Commit the receipt of `mirror`, a prefix of the log, and return the size from which to deliver."""
@@ -112,6 +157,10 @@ class Deliverer:
                 )
             raise VerificationError("receipt", f"the shard reported size {mirror.size} without a receipt")
         return min(mirror.size, head.delivered_size)
+
+
+def _count_bytes(leaves: list[Leaf]) -> int:
+    return sum(len(leaf.entry) + len(leaf.payload) for leaf in leaves)
 
 
 def get_deliverable_size(log: GateLog, generation: int) -> int:

@@ -50,6 +50,7 @@ class GateService:
 
         site_roles, owner = ("releaser", "auditor", "owner"), ("owner",)
         router.add_endpoint(gate.GET_ROSTER, lambda *_: get_roster_view(log), (*site_roles, "gate"))
+        router.add_endpoint(gate.GET_DELIVERY, self._get_delivery_state, (*site_roles, "gate"))
         router.add_endpoint(gate.GET_PLAN, self._get_plan, site_roles)
         router.add_endpoint(gate.GET_POLICY, self._get_policy, site_roles)
         router.add_endpoint(
@@ -118,6 +119,9 @@ class GateService:
 
     async def _stop_releases(self, message: Empty, request: Request) -> StopReply:
         return await stop_releases(self.log, request.peer.name if request.peer else "owner")
+
+    async def _get_delivery_state(self, message: Empty, _: Request) -> gate.DeliveryState:
+        return gate.DeliveryState(delay_reason=self._deliverer.delay_reason)
 
     async def _get_plan(self, message: Empty, _: Request) -> gate.PlanReply:
         await self.log.confirm_leadership()

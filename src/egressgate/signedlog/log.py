@@ -309,6 +309,7 @@ class SignedLog(Generic[State]):
             "log_size": self.store.head.size,
             "log_witnessed_size": self.store.head.witnessed_size,
             "log_generation": self.store.generation,
+            "mirror_hedges_total": self._replica.outbound.count_hedges(),
             "is_halted": float(self.halt_reason is not None),
             "is_delayed": float(self.delay_reason is not None),
         }

@@ -28,9 +28,10 @@ from egressgate.tlog.note import Note, parse_note
 from egressgate.tlog.witness_protocol import AddCheckpoint
 from egressgate.transport.hedge_schedule import MemberRanking
 from egressgate.transport.hedged_client import HedgedClient
-from egressgate.transport.interfaces import Request, Response
+from egressgate.transport.interfaces import HttpClient, Request, Response
 from egressgate.transport.rpc import Endpoint, Reply, call_endpoint
 from egressgate.transport.signed import Credentials
+from egressgate.transport.throttling import Throttle, ThrottledClient
 
 QUERY_TIMEOUT_SECONDS = 5.0
 MIRROR_TIMEOUT_SECONDS = 30.0
@@ -55,7 +56,7 @@ class _JournalledClient:
             sha256=hashlib.sha256(request.body).digest(),
             **self._description,
         )
-        self._journal.append_record(record)
+        self._journal.record_request(record)
         if record.start is not None:
             # Only a delivery carries data, so only its record must also survive power loss.
             await self._journal.sync_records()
@@ -77,6 +78,7 @@ class Outbound:
         self._keyring = keyring
         self._get_chain = get_chain
         self._schedule_rebuild = schedule_rebuild
+        self._throttle = Throttle(environment.random)
         self._rankings: dict[tuple[str, ...], MemberRanking] = {}  # By the URLs of each shard of the chain.
 
     def count_hedges(self) -> int:
@@ -182,12 +184,12 @@ class Outbound:
         return await self._call_mirror(shard.DELIVER, delivery, client)
 
     async def _call_mirror(
-        self, endpoint: Endpoint[SiteRequest, Reply], message: SiteRequest, client: _JournalledClient
+        self, endpoint: Endpoint[SiteRequest, Reply], message: SiteRequest, client: HttpClient
     ) -> Reply:
         group = self._create_mirror_client(verify_chain(message.roster_notes), client)
         return await group.call(endpoint, message, MIRROR_TIMEOUT_SECONDS)
 
-    def _create_mirror_client(self, chain: RosterChain, client: _JournalledClient) -> HedgedClient:
+    def _create_mirror_client(self, chain: RosterChain, client: HttpClient) -> HedgedClient:
         """Each caller has a backoff of its own, so a call ends once every member has failed."""
         mirror = get_mirror(chain)
         if mirror.urls not in self._rankings:
@@ -195,8 +197,9 @@ class Outbound:
         credentials = self._create_credentials(chain, mirror.shard, mirror.key)
         return HedgedClient(client, mirror.urls, credentials, self._rankings[mirror.urls], fails_fast=True)
 
-    def _create_client(self, generation: int, **description: Any) -> _JournalledClient:
-        return _JournalledClient(self._environment, self.journal, generation=generation, **description)
+    def _create_client(self, generation: int, **description: Any) -> HttpClient:
+        client = _JournalledClient(self._environment, self.journal, generation=generation, **description)
+        return ThrottledClient(client, self._throttle)
 
     def _create_credentials(self, chain: RosterChain, audience: str, reply_key: str) -> Credentials:
         key = self._select_request_key(chain)

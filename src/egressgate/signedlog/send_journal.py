@@ -3,11 +3,15 @@
 The file is text. Its first line is `egressgate-send-journal/v1 <journal ID> <CRC-32>`. Each later line is a
 CRC-32 in hexadecimal, a space, and a JSON `SendRecord`. A damaged line is skipped, which leaves a gap in the
 sequence.
+
+Rechecks and retries repeat the same bytes. So a record may cover several requests, and states the maximum
+before the first of them is sent. The journal never understates what has left.
 """
 
 import random
 import re
 import zlib
+from dataclasses import dataclass
 
 import msgspec
 
@@ -19,6 +23,16 @@ from egressgate.storage.interfaces import Disk
 JOURNAL_FILE_NAME = "send-journal"
 _HEADER_PATTERN = re.compile(rb"(egressgate-send-journal/v([0-9]+) ([0-9a-f]{32})) ([0-9a-f]{8})\n")
 _EDGE_SIZE_BYTES = 16 * 1024  # More than the longest line, so that opening reads a bounded amount.
+MAX_RECORD_AGE_SECONDS = 3600  # A request is sent within this time of the record that covers it.
+MAX_SEND_COUNT = 1024
+_MAX_OPEN_RECORD_COUNT = 64
+
+
+@dataclass(slots=True)
+class _OpenRecord:
+    time_seconds: int
+    max_send_count: int
+    send_count: int = 1
 
 
 class SendJournal:
@@ -38,8 +52,25 @@ class SendJournal:
             self._file.append(b"\n")
         records = _parse_lines(tail)
         self.next_sequence = records[-1].sequence + 1 if records else 0
+        self._open_records: dict[tuple[str, bytes], _OpenRecord] = {}  # By URL and digest, oldest first.
 
-    def append_record(self, record: SendRecord) -> None:
+    def record_request(self, record: SendRecord) -> None:
+        """Append `record`, unless an earlier record still covers the request that it describes."""
+        key, max_send_count = (record.url, record.sha256), 1
+        if (previous := self._open_records.get(key)) is not None:
+            is_recent = 0 <= record.time - previous.time_seconds < MAX_RECORD_AGE_SECONDS
+            if is_recent and previous.send_count < previous.max_send_count:
+                previous.send_count += 1
+                return
+            # The next maximum follows the observed rate, which keeps the overstatement small.
+            max_send_count = min(previous.send_count * (2 if is_recent else 1), MAX_SEND_COUNT)
+            del self._open_records[key]
+        self._append_record(msgspec.structs.replace(record, max_send_count=max_send_count))
+        self._open_records[key] = _OpenRecord(record.time, max_send_count)
+        if len(self._open_records) > _MAX_OPEN_RECORD_COUNT:
+            del self._open_records[next(iter(self._open_records))]
+
+    def _append_record(self, record: SendRecord) -> None:
         body = msgspec.json.encode(record)
         self._file.append(b"%08x %s\n" % (zlib.crc32(body), body))
         self.next_sequence = record.sequence + 1

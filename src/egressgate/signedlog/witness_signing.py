@@ -109,11 +109,15 @@ class WitnessClient:
             return await self._add_checkpoint(witness, *request)
 
     def _add_stored_cosignatures(self, state: LogState, note: Note) -> Note:
-        """Show the witnesses that an unchanged tree reached its quorum, so that they can tell their peers."""
+        """Show the witnesses that an unchanged tree reached its quorum, so that they can tell their peers.
+
+        Every recheck then has the same body, and so needs no record of its own in the send journal.
+        """
         stored = self._store.head.checkpoint
         if stored is None or stored.size != state.size:
             return note
-        return parse_note(stored.note).add_signatures(note.signatures)
+        stored_note = parse_note(stored.note)
+        return stored_note if state.outgoing_epoch is None else stored_note.add_signatures(note.signatures)
 
     async def _add_checkpoint(self, witness: Witness, state: LogState, note: Note) -> bytes:
         generation = state.chain.roster.generation

@@ -5,14 +5,19 @@ import contextlib
 import random
 from collections.abc import Sequence
 
-from egressgate.errors import EgressGateError, InputError, UnavailableError
+from egressgate.errors import AuthorizationError, EgressGateError, InputError, UnavailableError
 from egressgate.transport.hedge_schedule import MIN_BYTES_PER_SECOND, HedgeSchedule, MemberRanking
 from egressgate.transport.interfaces import HttpClient, Response
 from egressgate.transport.rpc import Attempts, Call, Endpoint, Message, Reply
 from egressgate.transport.signed import Credentials
+from egressgate.transport.throttling import RequestTooLargeError, ThrottledError
 
 # The event loop holds only weak references to tasks.
 _probe_tasks: set[asyncio.Task[None]] = set()
+
+
+class UnreachableError(UnavailableError):
+    """No member answered, not even with a refusal. The cause may be the caller's own network path."""
 
 
 class HedgedClient:
@@ -83,7 +88,8 @@ class HedgedClient:
                     break
         schedule.record_failed_call()
         outcome = "failed" if now < deadline else f"did not complete within {timeout_seconds:.3g} s"
-        raise UnavailableError(f"{endpoint.path} {outcome}: {schedule.describe_failure()}")
+        error_type = _select_error_type(schedule.list_errors())
+        raise error_type(f"{endpoint.path} {outcome}: {schedule.describe_failure()}")
 
     async def _rank_slower_members(
         self, call: Call[Reply], attempts: Attempts, reply_time: float, deadline: float
@@ -108,10 +114,23 @@ def _decode_outcomes(
     failures: dict[int, EgressGateError] = {}
     for member_id, outcome in outcomes:
         if isinstance(outcome, EgressGateError):
-            failures[member_id] = outcome
+            is_reached = isinstance(outcome, ThrottledError | AuthorizationError)
+            failures[member_id] = outcome if is_reached else UnreachableError(str(outcome))
             continue
         try:
-            replies[member_id] = call.decode_reply(outcome)
+            call.verify_response(outcome)
+        except UnavailableError as error:
+            failures[member_id] = UnreachableError(str(error))
+            continue
+        try:
+            replies[member_id] = call.decode_verified_reply(outcome)
         except UnavailableError as error:
             failures[member_id] = error
     return replies, failures
+
+
+def _select_error_type(errors: list[EgressGateError]) -> type[UnavailableError]:
+    if any(isinstance(error, RequestTooLargeError) for error in errors):
+        return RequestTooLargeError
+    is_unreachable = all(isinstance(error, UnreachableError | AuthorizationError) for error in errors)
+    return UnreachableError if is_unreachable else UnavailableError

@@ -8,7 +8,7 @@ import asyncio
 import base64
 import encodings.idna  # noqa: F401 - the first request of a process would otherwise wait for this import
 import ssl
-from collections.abc import AsyncIterator, Callable, Sequence
+from collections.abc import AsyncIterator, Sequence
 from contextlib import AbstractAsyncContextManager, asynccontextmanager
 from dataclasses import dataclass, field
 from functools import partial
@@ -21,7 +21,7 @@ from egressgate.transport.config import OutboundConfig, TlsConfig
 from egressgate.transport.http_message import MessageReader, encode_message
 from egressgate.transport.interfaces import CheckServer, Request, Response
 from egressgate.transport.redaction import redact_url
-from egressgate.transport.sockets import HTTP_KEEPALIVE_INTERVAL_SECONDS, enable_keepalive
+from egressgate.transport.sockets import HTTP_KEEPALIVE_INTERVAL_SECONDS, create_connection, enable_keepalive
 from egressgate.transport.tls import (
     ReloadableContext,
     create_client_context,
@@ -152,6 +152,13 @@ class _Connection(MessageReader[HttpResponseParser]):
 class _TunnelConnection(_Connection):
     """Sends CONNECT to a proxy. The response ends with its headers; what follows belongs to the tunnel."""
 
+    def __init__(self, server: _Server) -> None:
+        super().__init__(server)
+        self.parser.set_dangerous_leniencies(lenient_chunked_length=True)  # Both headers are ignored.
+
+    def receive_body(self, body: bytes) -> None:
+        """Keep the connection open, whatever the headers say about a body (RFC 9110, 9.3.6)."""
+
     def receive_headers(self, headers: dict[str, str]) -> None:
         if self.parser.get_status_code() >= 200:
             self._finish_exchange(Response(self.parser.get_status_code()))
@@ -269,14 +276,12 @@ class PooledHttpClient:
                 f"the certificate of {server.authority} does not have role {' or '.join(self._server_roles)}"
             )
 
-    async def _connect_directly(
-        self, server: _Server, create_connection: Callable[[_Server], _Connection]
-    ) -> _Connection:
-        transport, connection = await asyncio.get_running_loop().create_connection(
-            partial(create_connection, server),
+    async def _connect_directly(self, server: _Server, connection_type: type[_Connection]) -> _Connection:
+        transport, connection = await create_connection(
+            partial(connection_type, server),
             server.host,
             server.port,
-            ssl=self.context if server.is_https else None,
+            self.context if server.is_https else None,
         )
         if not transport.is_closing():
             enable_keepalive(transport.get_extra_info("socket"), HTTP_KEEPALIVE_INTERVAL_SECONDS)

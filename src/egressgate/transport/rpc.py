@@ -231,8 +231,14 @@ class Call(Generic[Reply]):
             self.request, self._digest = sign_request(self.request, credentials)
 
     def decode_reply(self, response: Response) -> Reply:
+        self.verify_response(response)
+        return self.decode_verified_reply(response)
+
+    def verify_response(self, response: Response) -> None:
         if self._credentials is not None:
             verify_reply(response, self._digest, self._credentials)
+
+    def decode_verified_reply(self, response: Response) -> Reply:
         if response.status != 200:
             raise decode_error(response)
         return decode_body(response.body, self._reply_type, is_json=False)

@@ -252,8 +252,17 @@ async def copy_stream(reader, writer):
             writer.write(data)
 
 
+@pytest.mark.parametrize(
+    "reply_headers",
+    [
+        b"",
+        b"Content-Length: 0\r\nConnection: close\r\n",
+        b"Content-Length: 7\r\n",
+        b"Transfer-Encoding: chunked\r\nContent-Length: 0\r\n",
+    ],
+)
 @pytest.mark.parametrize("scheme", ["http", "https"])
-def test_proxy_tunnel_needs_credentials_and_verifies_the_server(organisation, scheme):
+def test_proxy_tunnel_needs_credentials_and_verifies_the_server(organisation, scheme, reply_headers):
     tls = organisation.issue_server()
     context = create_server_context(tls, require_client_certificate=False)
 
@@ -266,7 +275,7 @@ def test_proxy_tunnel_needs_credentials_and_verifies_the_server(organisation, sc
                 return
             targets.append(head.split()[:2])
             upstream_reader, upstream_writer = await asyncio.open_connection("127.0.0.1", server.port)
-            writer.write(b"HTTP/1.1 200 Connection established\r\n\r\n")
+            writer.write(b"HTTP/1.1 200 Connection established\r\n%s\r\n" % reply_headers)
             await asyncio.gather(copy_stream(reader, upstream_writer), copy_stream(upstream_reader, writer))
 
         targets = []

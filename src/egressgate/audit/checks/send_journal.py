@@ -96,8 +96,8 @@ class SendChecker:
                 if record.sequence > state.next_sequence:
                     self._record_gap(state)
                 state.next_sequence = record.sequence + 1
-                state.request_count += 1
-                state.size_bytes += record.size_bytes
+                state.request_count += record.max_send_count
+                state.size_bytes += record.max_send_count * record.size_bytes
             self._apply_record(state, record)
         has_more = bool(page.records) and page.next_offset > state.offset
         state.journal_id, state.offset = page.journal_id, page.next_offset

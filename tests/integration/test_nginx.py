@@ -1,0 +1,127 @@
+"""Deliveries through a real nginx in front of each shard replica. Skipped where nginx is not installed."""
+
+import asyncio
+import contextlib
+import datetime
+import shutil
+import socket
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from egressgate.cluster.local import ClusterOptions, provision_local_cluster
+from egressgate.cluster.ports import LOOPBACK_HOST, allocate_ports
+from egressgate.privacy.plan import Plan, Query
+from egressgate.releaser.client import ReleaseClient
+from egressgate.shard.config import ShardConfig
+from egressgate.transport.config import load_config, parse_address
+from tests.load.proxy_setup import update_node_config
+from tests.support.cluster import SITE, START_TIME, TODAY, RunningCluster, wait_until, write_outcomes
+
+NGINX = shutil.which("nginx")
+pytestmark = pytest.mark.skipif(NGINX is None, reason="nginx is not installed")
+
+# 128 KiB a night, from the default outcomes file.
+WIDE_PLAN = Plan(
+    privacy_unit="contract_id",
+    queries=(
+        Query(
+            name="clauses",
+            kind="histogram",
+            column="clause_type",
+            categories=("indemnity", *(f"c{index}" for index in range(16383))),
+            clip_norm=1.0,
+        ),
+    ),
+)
+# A single process keeps the caller's user. `user` only replaces a default group that may not exist.
+NGINX_CONFIG = """
+user root; daemon off; master_process off; pid nginx.pid; error_log stderr; events {}
+http {
+  access_log access.log;
+  client_body_temp_path tmp; proxy_temp_path tmp; fastcgi_temp_path tmp; uwsgi_temp_path tmp;
+  scgi_temp_path tmp; proxy_ssl_protocols TLSv1.3;
+  %s
+}
+"""
+
+
+class ShardProxy:
+    """Takes over the enrolled address of each shard replica, which moves to another port."""
+
+    def __init__(self, cluster: RunningCluster) -> None:
+        self._directory = cluster.directory / "nginx"
+        self._directory.mkdir()
+        self._servers: dict[str, str] = {}  # By address.
+        nodes = [node for node in cluster.nodes if node.group == "shard-0"]
+        for node, port in zip(nodes, allocate_ports(len(nodes)), strict=True):
+            config = load_config(cluster.directory / node.config_file, ShardConfig)
+            update_node_config(cluster.directory, node, listen=f"{LOOPBACK_HOST}:{port}")
+            self._servers[config.listen] = (
+                f"server {{ listen {config.listen} ssl; ssl_protocols TLSv1.3;"
+                f" ssl_certificate {config.tls.certificate_file}; ssl_certificate_key {config.tls.key_file};"
+                f" location / {{ proxy_pass https://{LOOPBACK_HOST}:{port}; }} }}"
+            )
+
+    @contextlib.contextmanager
+    def run_nginx(self, directives: str = "") -> Iterator[None]:
+        (self._directory / "nginx.conf").write_text(
+            NGINX_CONFIG % "\n".join([directives, *self._servers.values()])
+        )
+        with subprocess.Popen(
+            [str(NGINX), "-p", self._directory, "-c", "nginx.conf", "-e", "stderr"]
+        ) as process:
+            try:
+                wait_until(lambda: process.poll() is not None or all(map(is_listening, self._servers)))
+                assert process.poll() is None
+                yield
+            finally:
+                process.terminate()
+
+    def count_refusals(self) -> int:
+        return (self._directory / "access.log").read_text().count('" 413 ')
+
+
+def is_listening(address: str) -> bool:
+    with socket.socket() as probe:
+        return probe.connect_ex(parse_address(address)) == 0
+
+
+async def log_release(cluster: RunningCluster, age_days: int) -> None:
+    outcomes = write_outcomes(cluster.directory / "outcomes.csv")
+    async with ReleaseClient.from_config_file(cluster.get_config("releaser")) as client:
+        report = await client.release(outcomes, TODAY - datetime.timedelta(days=age_days), wait_for="logged")
+    assert [release.status for release in report.releases] == ["logged"]
+
+
+def is_delivered(cluster: RunningCluster) -> bool:
+    metrics = cluster.read_metrics(cluster.wait_for_leader(f"{SITE}-gate").name)
+    return metrics["log_delivered_size"] == metrics["log_size"]
+
+
+def test_backlog_passes_the_default_body_limit_and_doctor_names_a_smaller_one(tmp_path: Path) -> None:
+    provision_local_cluster(tmp_path, ClusterOptions(site_count=1, plan=WIDE_PLAN, clock=START_TIME))
+    cluster = RunningCluster(tmp_path)
+    proxy = ShardProxy(cluster)
+    try:
+        with proxy.run_nginx():
+            cluster.restart_nodes()
+        for age_days in range(9):
+            asyncio.run(log_release(cluster, age_days))
+        with proxy.run_nginx():
+            wait_until(lambda: is_delivered(cluster))
+        assert proxy.count_refusals() == 0
+
+        with proxy.run_nginx("client_max_body_size 100k;"):
+            asyncio.run(log_release(cluster, 9))
+            wait_until(lambda: proxy.count_refusals() >= 4)
+            checks = cluster.run_as("owner", "site", "doctor", expected_exit_code=1)["checks"]
+            (failure,) = (check for check in checks if check["status"] == "failed")
+            assert "client_max_body_size" in failure["detail"] and "HTTP 413" in failure["detail"]
+        with proxy.run_nginx():
+            wait_until(lambda: is_delivered(cluster))
+            assert cluster.run_as("auditor", "audit")["state"] == "ok"
+    finally:
+        cluster.stop_nodes()

@@ -1,0 +1,37 @@
+"""Repeated requests share a record of the send journal, which never understates them."""
+
+import random
+
+import pytest
+
+from egressgate.api.gate import SendRecord
+from egressgate.signedlog.send_journal import MAX_RECORD_AGE_SECONDS, SendJournal
+from tests.simulation.runtime.disk import Drive
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_each_request_is_covered_by_an_earlier_record_through_restarts_and_clock_jumps(seed: int) -> None:
+    generator = random.Random(seed)
+    drive, time_seconds, offset = Drive(generator), 10**9, 0
+    journal = SendJournal(drive.attach_disk(), generator)
+    allowances: dict[tuple[str, bytes], tuple[int, int]] = {}  # The newest record's time and remaining count.
+    request_count = 5000
+    for _ in range(request_count):
+        if generator.random() < 0.001:
+            journal = SendJournal(drive.attach_disk(), generator)
+        time_seconds += generator.choices([0, 10, 5000, -5000], [500, 500, 1, 1])[0]
+        url, digest = (
+            generator.choice("ab"),
+            generator.randbytes(32) if generator.random() < 0.05 else b"same",
+        )
+        journal.record_request(SendRecord(journal.next_sequence, time_seconds, url, 1, digest, 0))
+        page = journal.read_page(offset)
+        offset = page.next_offset
+        allowances |= {(each.url, each.sha256): (each.time, each.max_send_count) for each in page.records}
+        record_time, remaining_count = allowances[url, digest]
+        assert remaining_count >= 1 and 0 <= time_seconds - record_time < MAX_RECORD_AGE_SECONDS
+        allowances[url, digest] = (record_time, remaining_count - 1)
+    records = journal.read_page(0).records
+    assert [record.sequence for record in records] == list(range(len(records)))
+    assert len(records) < request_count / 5
+    assert sum(record.max_send_count for record in records) < 2 * request_count
