@@ -6,19 +6,25 @@ The mirror holds all that has left. A log that goes on from an older state would
 import contextlib
 from typing import Any
 
+import msgspec
+
 from egressgate.api.shard import MirrorHead
 from egressgate.errors import ConflictError, UnavailableError, VerificationError
-from egressgate.ledger.chain import RosterChain, verify_chain
+from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
 from egressgate.ledger.log_state import GenesisEntry, Leaf, LogState, RosterEntry
 from egressgate.signedlog.publisher import Publisher
+from egressgate.signedlog.records import StoreSetting
 from egressgate.signedlog.replica import LogReplica
 from egressgate.signedlog.rollback_check import MIRROR_SOURCE, Report, describe_recovery, find_own_checkpoint
 from egressgate.signedlog.store import LogStore
-from egressgate.tlog.checkpoint import Checkpoint
+from egressgate.tlog.checkpoint import Checkpoint, parse_checkpoint
 from egressgate.tlog.merkle import compute_root
 from egressgate.tlog.note import parse_note
 
 _MAX_SEARCHED_PAGE_COUNT = 4096
+# The last proven head with its roster notes. It halts later leaders, which may be unable to reach the mirror.
+_PROOF_SETTING = "mirror-proof/1"
+_PROOF_DECODER = msgspec.msgpack.Decoder(tuple[RosterNotes, bytes])
 
 
 class MirrorCheck:
@@ -28,6 +34,11 @@ class MirrorCheck:
         self._replica = replica
         self._publisher = publisher
         self._proven_notes: set[bytes] = set()
+        self._proof = replica.store.settings.get(_PROOF_SETTING)
+        if self._proof is not None:
+            roster_notes, note_bytes = _PROOF_DECODER.decode(self._proof)
+            checkpoint = parse_checkpoint(parse_note(note_bytes).text)
+            publisher.keep_report(Report(MIRROR_SOURCE, verify_chain(roster_notes), checkpoint))
 
     async def read_head(self, generation: int) -> MirrorHead:
         """Return the mirror's current head, which has passed `verify_head`."""
@@ -55,6 +66,7 @@ class MirrorCheck:
                 is_prefix = False
                 if accepts_revoked_keys and head.checkpoint not in self._proven_notes:
                     self._keep_witnessed_head(head, chain)
+                    await self._commit_proof()
                 if head.checkpoint not in self._proven_notes:
                     raise self._build_error(generation, head)
             elif generation != own_generation:
@@ -81,6 +93,7 @@ class MirrorCheck:
         is_new = head.checkpoint not in self._proven_notes and generation >= replica.store.generation
         if is_new and head.checkpoint is not None:
             await self._prove_head(generation, head.checkpoint, chain)
+        await self._commit_proof()
         return False
 
     async def _prove_head(self, generation: int, note_bytes: bytes, chain: RosterChain) -> None:
@@ -108,7 +121,16 @@ class MirrorCheck:
 
     def _keep_report(self, note_bytes: bytes, chain: RosterChain, checkpoint: Checkpoint) -> None:
         self._proven_notes.add(note_bytes)
+        self._proof = msgspec.msgpack.encode((chain.notes, note_bytes))
         self._publisher.keep_report(Report(MIRROR_SOURCE, chain, checkpoint))
+
+    async def _commit_proof(self) -> None:
+        """Only a site's log does: the model log adds no noise, and has no successor that ends a halt."""
+        store = self._replica.store
+        previous = store.settings.get(_PROOF_SETTING)
+        # The first setting is committed once every replica can decode one.
+        if store.settings and self._proof != previous and not store.state.chain.enrolment.is_model_log:
+            await self._replica.commit_record(StoreSetting(_PROOF_SETTING, previous, self._proof))
 
     def _build_error(self, generation: int, head: MirrorHead) -> VerificationError:
         return VerificationError(

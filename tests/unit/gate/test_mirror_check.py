@@ -95,6 +95,30 @@ async def test_longer_mirror_halts_the_log_and_refills_it(site: SimulatedSite) -
     ]
 
 
+@simulate_site()
+async def test_halt_outlasts_its_leader_while_the_shard_is_down(site: SimulatedSite) -> None:
+    backups = take_backups(site.gates)
+    original = await site.release_window()
+    await restore_without_evidence(site, backups)
+    await start_shard_until_halted(site)
+    await asyncio.sleep(1)
+    for host in site.shards:
+        host.kill_process()
+    for host in site.gates:
+        host.start_process()
+    await asyncio.sleep(5)
+    assert [(each.status, each.payload) for each in await site.release_window()] == [("pending", None)] * 2
+    assert "the mirror holds" in str(get_halt_reason(site))
+
+    for host in site.shards:
+        host.start_process()
+    assert (await site.call_gate("owner", gate.RECOVER, Empty())).last_witnessed is None
+    for host in site.gates:
+        host.start_process()
+    assert [each.payload for each in await site.release_window()] == [each.payload for each in original]
+    assert list_statuses(await site.release_window(1)) == ["delivered"] * 2
+
+
 async def check_diverged_log(site: SimulatedSite, mirrored_count: int, diverged_count: int) -> None:
     sent_payloads, backups = record_sent_payloads(site), take_backups(site.gates)
     for age_days in range(mirrored_count):
@@ -108,7 +132,7 @@ async def check_diverged_log(site: SimulatedSite, mirrored_count: int, diverged_
     assert reply.last_witnessed is not None and reply.last_witnessed.size == 4 + 2 * mirrored_count
     assert list_statuses(await site.release_window()) == ["refused"] * 2
 
-    # A new leader has forgotten the mirror's history, and an emptied shard cannot show it again.
+    # An emptied shard cannot show the mirror's history to a new leader.
     for host in site.shards:
         host.restore_backup(EMPTY_BACKUP)
     for host in site.shards + site.gates:
