@@ -3,6 +3,7 @@
 import datetime
 import os
 import pty
+import shutil
 import subprocess
 import sys
 from collections.abc import Callable
@@ -17,7 +18,7 @@ from egressgate.errors import RefusedError
 from egressgate.owner.client import Owner
 from egressgate.transport.rpc import Endpoint
 from tests.integration.test_recovery import lose_undelivered_entries
-from tests.support.cluster import START_TIME, RunningCluster, run_cli
+from tests.support.cluster import SITE, START_TIME, RunningCluster, run_cli, wait_until
 
 CreateCluster = Callable[..., RunningCluster]
 PLAN = """
@@ -77,6 +78,45 @@ def test_successor_counts_the_forfeited_period(create_cluster: CreateCluster, is
     assert [each["status"] for each in release_after(cluster, 90, 3)] == ["delivered", "refused"]
     report, policy = cluster.run_as("auditor", "audit"), run_policy(cluster, "show")
     assert policy["lifetime_cap"]["earlier_rho"] == report["periods"][0]["rho_cap"]
+    assert "lifetime-understated" not in [finding["check"] for finding in report["warnings"]]
+
+
+def test_successor_of_a_log_that_diverged_across_periods_counts_each_of_them(
+    create_cluster: CreateCluster, tmp_path: Path
+) -> None:
+    cluster = create_cluster(epsilon="8", runs_per_period=1)
+    run_policy(cluster, "set-budget", "--lifetime-epsilon", 100)
+    gates, shards = cluster.list_members(f"{SITE}-gate"), cluster.list_members("shard-0")
+    witnesses = [node.name for node in cluster.nodes if node.role == "witness"]
+    directories = {
+        node.name: cluster.directory / node.data_directory for node in cluster.topology.select_by_name(gates)
+    }
+    cluster.kill_nodes(*gates)
+    for name, directory in directories.items():
+        shutil.copytree(directory, tmp_path / name)
+    cluster.start_nodes(gates)
+    cluster.run_release()
+
+    cluster.kill_nodes(*shards)
+    cluster.erase_disks(*gates, *witnesses)
+    for name, directory in directories.items():
+        shutil.copytree(tmp_path / name, directory)
+    cluster.set_clock(START_TIME + datetime.timedelta(days=90))
+    cluster.start_nodes([*witnesses, *gates])
+    wait_until(
+        lambda: (
+            cluster.run_release(-90, "--timeout", 2, expected_exit_code=75)
+            .get("releases", [{}])[0]
+            .get("index")
+        )
+    )
+    cluster.start_nodes(shards)
+    wait_until(lambda: run_policy(cluster, "show")["halt_reason"])
+    assert cluster.run_as("owner", "gate", "recover")["successor"] is not None
+
+    report, policy = cluster.run_as("auditor", "audit", expected_exit_code=1), run_policy(cluster, "show")
+    assert "fork" in [finding["check"] for finding in report["violations"]]
+    assert policy["lifetime_cap"]["earlier_rho"] == 2 * report["periods"][0]["rho_cap"]
     assert "lifetime-understated" not in [finding["check"] for finding in report["warnings"]]
 
 

@@ -4,8 +4,9 @@ from collections.abc import Awaitable, Callable, Sequence
 
 from msgspec.structs import replace
 
-from egressgate.api.log import Acknowledgement
-from egressgate.errors import RefusedError, VerificationError
+from egressgate.api import gate
+from egressgate.api.log import Acknowledgement, LeavesRequest
+from egressgate.errors import RefusedError, UnavailableError, VerificationError
 from egressgate.ledger.canonical import MAX_COUNT
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.commands import Action, ActivateFormat, Command, SetBudget, SetLifetimeCap
@@ -40,27 +41,58 @@ async def submit_lifetime_cap(
     return await submit_action(session, await fetch_current_ledger(session), cap)
 
 
-def list_successor_actions(
-    ledger: SiteLedger, lost_commands: Sequence[Command], time_seconds: int
+async def fetch_successor_actions(
+    session: LogSession, ledger: SiteLedger, lost_commands: Sequence[Command], time_seconds: int
 ) -> list[Action]:
-    """Return the commands that give a successor of `ledger` its format and its lifetime cap."""
+    """Like `list_successor_actions`, for a log that may have diverged anywhere after its last receipt."""
+    actions = list_successor_actions(ledger, lost_commands, time_seconds)
+    if ledger.period is None or not any(isinstance(action, SetLifetimeCap) for action in actions):
+        return actions
+    generation = ledger.chain.roster.generation
+    delivered = await _fetch_delivered_ledger(session, generation)
+    undelivered = [
+        copy.command for copy in session.archive.list_commands(generation, delivered.next_sequence)
+    ]
+    budget_commands = [command for command in undelivered if isinstance(command.action, SetBudget)]
+    return list_successor_actions(ledger, [*budget_commands, *lost_commands], time_seconds, delivered)
+
+
+async def _fetch_delivered_ledger(session: LogSession, generation: int) -> SiteLedger:
+    heads = (await session.call_endpoint(gate.READ_HEAD, gate.HeadRequest(is_linearizable=True))).heads
+    size = next((head.delivered_size for head in heads if head.generation == generation), 0)
+    ledger = SiteLedger()
+    while ledger.size < size:
+        request = LeavesRequest(generation=generation, start=ledger.size, end=size)
+        if not (leaves := (await session.call_endpoint(gate.READ_LEAVES, request)).leaves):
+            raise UnavailableError(f"the gate did not return entry {ledger.size} of {size} delivered entries")
+        ledger.apply_leaves(leaves)
+    return ledger
+
+
+def list_successor_actions(
+    ledger: SiteLedger, lost_commands: Sequence[Command], time_seconds: int, prefix: SiteLedger | None = None
+) -> list[Action]:
+    """Return the commands that give a successor of `ledger` its format and its lifetime cap.
+
+    The lost entries follow `prefix`, by default all of `ledger`. Each period from there on is forfeited.
+    """
+    prefix = prefix or ledger
     lost_actions = [command.action for command in lost_commands]
     formats = [ledger.log_format, *(each.format for each in lost_actions if isinstance(each, ActivateFormat))]
     activations: list[Action] = [ActivateFormat(format=max(formats))] if max(formats) > 1 else []
     caps = [each for each in (ledger.lifetime_cap, *lost_actions) if isinstance(each, SetLifetimeCap)]
     if not caps:
         return activations
-    if ledger.period is None:
+    if prefix.period is None:
         # Nothing shows when the spending began. The caps themselves are then the only bound on it.
         rho = max(compute_rho_cap(cap.epsilon, cap.delta) for cap in caps)
     else:
         own_actions = [each.action for each in lost_commands if each.origin == ledger.chain.roster.origin]
         own_caps = [each for each in (ledger.lifetime_cap, *own_actions) if isinstance(each, SetLifetimeCap)]
-        budgets = [
-            each for each in (ledger.budget, ledger.next_budget, *lost_actions) if isinstance(each, SetBudget)
-        ]
-        rho = max((cap.earlier_rho for cap in own_caps), default=0) + ledger.lifetime_rho
-        rho += _compute_forfeited_rho(ledger.period, budgets, time_seconds)
+        candidates = (prefix.budget, prefix.next_budget, ledger.budget, ledger.next_budget, *lost_actions)
+        budgets = [each for each in candidates if isinstance(each, SetBudget)]
+        rho = max((cap.earlier_rho for cap in own_caps), default=0) + prefix.lifetime_rho
+        rho += _compute_forfeited_rho(prefix.period, budgets, time_seconds)
     earlier_rho = max(rho, *(cap.earlier_rho for cap in caps))
     return [*activations, replace(caps[-1], earlier_rho=min(earlier_rho, MAX_COUNT))]
 

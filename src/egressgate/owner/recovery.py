@@ -17,7 +17,7 @@ from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.owner.acknowledgement import verify_acknowledgement
 from egressgate.owner.archive import CommandCopy
 from egressgate.owner.bootstrap import sign_bootstrap
-from egressgate.owner.lifetime import list_successor_actions
+from egressgate.owner.lifetime import fetch_successor_actions
 from egressgate.owner.policy import build_approval, summarize_policy
 from egressgate.owner.session import LogSession, fetch_policy, submit_action
 from egressgate.privacy.plan import decode_plan
@@ -58,7 +58,8 @@ async def recover_log(session: LogSession, time_seconds: int) -> Recovery:
     for generation in range(ledger.chain.roster.generation + 1, chain.roster.generation + 1):
         lost_copies += session.archive.list_commands(generation)
     actions, next_budget = select_restored_actions(ledger, lost_copies, time_seconds)
-    cap_actions = list_successor_actions(ledger, [copy.command for copy in lost_copies], time_seconds)
+    lost_commands = [copy.command for copy in lost_copies]
+    cap_actions = await fetch_successor_actions(session, ledger, lost_commands, time_seconds)
     actions = [(action, b"") for action in cap_actions] + actions
     await _start_successor(session, chain, reply.last_witnessed, actions)
 
