@@ -17,8 +17,9 @@ from egressgate.releaser import file_names, table_formats
 from egressgate.releaser.copies import check_copy_names
 from egressgate.releaser.directories import DirectoryEntry, describe_entry, list_entries
 from egressgate.releaser.file_names import FileFormat
-from egressgate.releaser.locations import Location, is_url, redact_location, resolve_location
+from egressgate.releaser.locations import Location, is_url, resolve_location
 from egressgate.releaser.outcome_file import OutcomeFile
+from egressgate.transport.redaction import redact_url
 
 __all__ = ["FileFormat", "FileListing", "Location", "OutcomeFile", "find_outcome_files", "list_outcome_files"]
 
@@ -36,7 +37,7 @@ def find_outcome_files(locations: Location | Iterable[Location]) -> FileListing:
     """List the named files and the files under the named directories. A file named twice is listed once."""
     builder = _ListingBuilder()
     for location in [locations] if isinstance(locations, str | PathLike) else locations:
-        name = redact_location(location)
+        name = redact_url(os.fspath(location)) if is_url(location) else os.fspath(location)
         with convert_file_errors(name):
             filesystem, path = resolve_location(location)
             info = filesystem.get_file_info(path)
