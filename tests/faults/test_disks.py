@@ -194,7 +194,7 @@ def test_old_or_empty_disk_cannot_form_a_quorum_with_a_lagging_member(
     else:
         scenario.release(status="pending" if group == GATE else "logged")
     assert not any(node.is_leader for node in cluster.get_status() if node.group == group)
-    assert not cluster.get_metric(restored, "ready")
+    assert cluster.get_metric(restored, "ready") == 0
     scenario.verify_history()
 
 

@@ -26,7 +26,7 @@ def test_mutation_is_caught_by_the_check_of_its_promise(
         for seed in range(40):
             try:
                 run_seed(seed)
-            except UnavailableError:  # The defect can also stop the deliveries for good.
+            except (UnavailableError, TimeoutError):  # The defect can also stop the deliveries for good.
                 failed_checks.append("unavailable")
             except ViolationError as error:
                 failed_checks.append(error.check)

@@ -19,6 +19,7 @@ def list_stored_receipts(host) -> list[str]:
 async def test_receipt_is_committed_before_the_reply(site):
     receipt = await release_with_receipt(site)
     assert list_stored_receipts(site.find_leader())[-1] == receipt
+    await wait_until(lambda: [list_stored_receipts(host)[-1] for host in site.gates] == [receipt] * 3)
 
 
 @simulate_site()
