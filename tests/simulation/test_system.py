@@ -28,6 +28,7 @@ SEEDS_PER_TEST = 50
 JOB_COUNT = min(8, len(os.sched_getaffinity(0)))
 CHECK_BY_MUTATION = {
     "re-noising-on-retry": "P2-second-payload",
+    "draw-used-twice": "P2-noise-used-twice",
     "signing-before-commit": "P1-signed-before-commit",
     "sending-before-quorum": "P1-unwitnessed-send",
     "earlier-resume-ends-stop": "released-after-stop",

@@ -1,7 +1,6 @@
 """Step 2 of a release: checks the budget, draws noise, and commits charge, entry and payload together."""
 
 import collections
-import functools
 from dataclasses import dataclass, field
 
 from egressgate.api.gate import ReleaseRequest
@@ -12,24 +11,22 @@ from egressgate.errors import (
     UnavailableError,
     VerificationError,
 )
+from egressgate.gate.noise_supply import NoiseSupply
 from egressgate.gate.periods import GateLog, is_period_due, update_time
 from egressgate.gate.stop import STOP_REFUSAL, get_stop
 from egressgate.gate.withdrawals import WithdrawalIndex
 from egressgate.ledger.entries import ReleaseEntry
 from egressgate.ledger.period import convert_to_date
-from egressgate.ledger.schedule import Charge, Schedule
+from egressgate.ledger.schedule import Charge
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.node.backoff import Backoff
-from egressgate.privacy.noise import DrawNoise, add_noise
-from egressgate.privacy.plan import VALUE_SIZE_BYTES
+from egressgate.privacy.noise import add_noise
 from egressgate.signedlog.draft import Draft
 
 MAX_QUEUED_REQUEST_COUNT = 256
 MAX_QUEUED_BYTES = 16 * 2**20  # Of totals. It also bounds a record, because a batch is the whole queue.
 # After one of these refusals, the rest of the request's queries are refused too.
 _EXHAUSTION_CHECKS = ("budget", "payload-cap")
-# This much noise takes about 1 ms. For less, waking a worker thread costs more than it saves.
-_MAX_INLINE_NOISE_BYTES = 64 * VALUE_SIZE_BYTES
 
 
 @dataclass(slots=True, eq=False)
@@ -47,12 +44,11 @@ class _Submission:
 class Sequencer:
     """Commits the queued requests in one record, while the next batch queues behind it."""
 
-    def __init__(self, log: GateLog, draw_noise: DrawNoise) -> None:
+    def __init__(self, log: GateLog, noise_supply: NoiseSupply) -> None:
         self._backoff = Backoff(log.environment.random)
         self._log = log
-        self._draw_noise = draw_noise
+        self._noise_supply = noise_supply
         self._withdrawals = WithdrawalIndex(log)
-        self._prepared_schedule: Schedule | None = None
         self._queue: collections.deque[_Submission] = collections.deque()
 
     @property
@@ -88,18 +84,9 @@ class Sequencer:
         log = self._log
         while True:
             if not self._queue:
-                await self._prepare_sampler()
+                await self._noise_supply.prepare_sampler()
             await log.wait_as_leader(lambda: bool(self._queue) or is_period_due(log))
             await self._backoff.run_attempt(self._commit_batch)
-
-    async def _prepare_sampler(self) -> None:
-        """Draw and discard one value for each new sigma, so that no release has to build the sampler."""
-        schedule = self._log.store.state.get_schedule()
-        if schedule is not None and schedule is not self._prepared_schedule:
-            self._prepared_schedule = schedule
-            sigmas = {charge.grid_sigma for charge in schedule.charges.values() if charge.rho}
-            shapes = [(1, sigma) for sigma in sorted(sigmas)]
-            await self._log.environment.run_in_worker(functools.partial(self._draw_noise, shapes))
 
     async def _commit_batch(self) -> None:
         async with self._log.open_draft() as draft:
@@ -132,16 +119,12 @@ class Sequencer:
             draft, request, [each for each in queries if each not in withdrawn]
         )
         submission.refusals = withdrawn | refusals
-        shapes = [(each.payload_size_bytes // VALUE_SIZE_BYTES, each.grid_sigma) for each in charges.values()]
-        if sum(charge.payload_size_bytes for charge in charges.values()) <= _MAX_INLINE_NOISE_BYTES:
-            draws = self._draw_noise(shapes)
-        else:
-            draws = await self._log.environment.run_in_worker(functools.partial(self._draw_noise, shapes))
+        draws = await self._noise_supply.take_noise(draft.state, charges)
         leaves = [
             _build_entry(request, query, charge, time_seconds).build_leaf(
-                add_noise(request.totals[query], noise)
+                add_noise(request.totals[query], draws[query])
             )
-            for (query, charge), noise in zip(charges.items(), draws, strict=True)
+            for query, charge in charges.items()
         ]
         draft.add_leaves(leaves, request.attempt_id)
 

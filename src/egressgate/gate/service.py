@@ -6,6 +6,7 @@ from collections.abc import Mapping
 import msgspec
 
 from egressgate.api import gate
+from egressgate.api.announcement import ANNOUNCE
 from egressgate.api.log import CHANGE_ROSTER, Empty
 from egressgate.api.shard import Proposal
 from egressgate.api.stop import GET_STOP, STOP, StopReply
@@ -21,6 +22,7 @@ from egressgate.gate.commands import (
 )
 from egressgate.gate.config import GateConfig
 from egressgate.gate.delivery import Deliverer
+from egressgate.gate.noise_supply import NoiseSupply
 from egressgate.gate.periods import GateLog
 from egressgate.gate.reads import ReadEndpoints
 from egressgate.gate.release import run_release
@@ -44,7 +46,8 @@ class GateService:
     ) -> None:
         self.log = log = GateLog(settings, SiteLedger, environment, peers, [STOP_FEATURE, FORMAT_2_FEATURE])
         self._bootstrap = settings.bootstrap
-        self._sequencer = Sequencer(log, draw_noise)
+        self._noise_supply = noise_supply = NoiseSupply(log, draw_noise)
+        self._sequencer = Sequencer(log, noise_supply)
         self._deliverer = Deliverer(log)
         self._router = router = Router()
 
@@ -53,6 +56,9 @@ class GateService:
         router.add_endpoint(gate.GET_DELIVERY, self._get_delivery_state, (*site_roles, "gate"))
         router.add_endpoint(gate.GET_PLAN, self._get_plan, site_roles)
         router.add_endpoint(gate.GET_POLICY, self._get_policy, site_roles)
+        router.add_endpoint(
+            ANNOUNCE, lambda message, _: noise_supply.announce_release(message), ("releaser",)
+        )
         router.add_endpoint(
             gate.RELEASE,
             lambda message, _: run_release(log, self._sequencer, self._deliverer, message),
@@ -79,6 +85,7 @@ class GateService:
                 functools.partial(submit_bootstrap, self.log, self._bootstrap),
                 functools.partial(submit_held_pauses, self.log, self._bootstrap),
                 self._sequencer.sequence_forever,
+                self._noise_supply.draw_forever,
                 self._deliverer.deliver_forever,
             ]
         )
@@ -108,6 +115,7 @@ class GateService:
         return self.log.collect_metrics() | {
             "log_delivered_size": self.log.store.head.delivered_size,
             "release_queue_length": self._sequencer.queue_length,
+            "reserved_noise_values": self._noise_supply.reserved_value_count,
             "is_paused": float(self._is_paused()),
             "is_stop_enabled": float(self.log.features.is_enabled(STOP_FEATURE)),
             "rho_spent": ledger.period.rho_spent if ledger.period else 0,

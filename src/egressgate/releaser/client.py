@@ -1,22 +1,24 @@
 """The Python API of `egressgate release`."""
 
 import asyncio
+import contextlib
 import datetime
 import random
 from collections.abc import Collection, Iterable, Mapping
-from contextlib import AsyncExitStack
 from os import PathLike
 from pathlib import Path
 from typing import Literal, Self
 
 import msgspec
 
+from egressgate.api.announcement import ANNOUNCE, Announcement
 from egressgate.api.gate import GET_PLAN, GET_POLICY, GET_ROSTER, RELEASE, ReleaseRequest
 from egressgate.api.log import Empty, RosterView
 from egressgate.api.replica_serials import ReplicaSerials, get_serials_file
 from egressgate.api.vouching import VouchedGroupClient
 from egressgate.errors import (
     ConflictError,
+    EgressGateError,
     InputError,
     NotFoundError,
     RefusedError,
@@ -43,6 +45,8 @@ from egressgate.transport.rpc import call_endpoint
 from egressgate.transport.site_config import read_time_seconds
 
 DEFAULT_TIMEOUT_SECONDS = 60.0
+_ANNOUNCEMENT_TIMEOUT_SECONDS = 2.0
+_MIN_ANNOUNCED_VALUE_COUNT = 2048  # OpenDP draws fewer within about 25 ms.
 _MAX_PLAN_ATTEMPT_COUNT = 3
 _MIN_POLL_INTERVAL_SECONDS = 0.05
 
@@ -70,7 +74,7 @@ class ReleaseClient:
         self._read_options = ReadOptions(unit_matching=config.unit_matching)
         self._anchor = (trust or load_config(config.trust_file, Trust)).site
         self._random = random_source or random.SystemRandom()
-        self._resources = AsyncExitStack()
+        self._resources = contextlib.AsyncExitStack()
         self._gate = None if http is None else self._create_gate(http)
 
     @classmethod
@@ -109,6 +113,31 @@ class ReleaseClient:
         """Return the gate's committed state. Unlike a release, it comes without a proof."""
         return (await self._get_gate().call(GET_POLICY, Empty(), timeout_seconds)).ledger
 
+    async def announce_release(
+        self,
+        encoded_plan: bytes,
+        window: datetime.date,
+        *,
+        query_names: Collection[str] = (),
+        timeout_seconds: float = _ANNOUNCEMENT_TIMEOUT_SECONDS,
+    ) -> None:
+        """Let the gate draw the noise for totals that will follow within 120 s. Narrow plans send nothing.
+
+        A failure, or a gate without the endpoint, only leaves the draw to the release, and raises nothing.
+        """
+        queries = [
+            each for each in decode_plan(encoded_plan).queries if not query_names or each.name in query_names
+        ]
+        if sum(query.size for query in queries) >= _MIN_ANNOUNCED_VALUE_COUNT:
+            _check_window(window)
+            announcement = Announcement(
+                window=window,
+                plan_sha256=compute_digest(encoded_plan),
+                queries=[each.name for each in queries],
+            )
+            with contextlib.suppress(EgressGateError):
+                await self._get_gate().call(ANNOUNCE, announcement, timeout_seconds)
+
     async def release(
         self,
         outcomes: Location | Iterable[Location],
@@ -130,6 +159,10 @@ class ReleaseClient:
         deadline = loop.time() + timeout_seconds
         for _ in range(_MAX_PLAN_ATTEMPT_COUNT):
             encoded_plan = await self.fetch_plan(deadline - loop.time())
+            announcement_timeout_seconds = min((deadline - loop.time()) / 2, _ANNOUNCEMENT_TIMEOUT_SECONDS)
+            await self.announce_release(
+                encoded_plan, window, query_names=query_names, timeout_seconds=announcement_timeout_seconds
+            )
             remaining_seconds = deadline - loop.time()
             totals = await compute_totals_in_thread(
                 encoded_plan, files, query_names, options=self._read_options
@@ -270,6 +303,11 @@ def _require_plan(encoded_plan: bytes | None) -> bytes:
     return encoded_plan
 
 
+def _check_window(window: datetime.date) -> None:
+    if type(window) is not datetime.date:
+        raise InputError(f"window must be a datetime.date, not {type(window).__name__}")
+
+
 def _build_request(
     encoded_plan: bytes,
     payloads: Mapping[str, bytes],
@@ -280,8 +318,7 @@ def _build_request(
 ) -> ReleaseRequest:
     if not payloads:
         raise InputError("there are no totals to release")
-    if type(window) is not datetime.date:
-        raise InputError(f"window must be a datetime.date, not {type(window).__name__}")
+    _check_window(window)
     try:
         msgspec.convert(base_version, ModelVersion | None)
     except msgspec.ValidationError as error:

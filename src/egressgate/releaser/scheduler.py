@@ -13,6 +13,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
 
+from egressgate.api.announcement import ANNOUNCEMENT_LIFETIME_SECONDS
 from egressgate.errors import EgressGateError
 from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
 from egressgate.ledger.site_ledger import SiteLedger
@@ -25,9 +26,12 @@ from egressgate.releaser.results import Diagnostics, Totals
 from egressgate.releaser.schedule_metrics import DayState, ScheduleMetrics, count_skips
 from egressgate.releaser.totals import compute_totals_in_thread
 
+_ANNOUNCEMENT_LEAD_SECONDS = ANNOUNCEMENT_LIFETIME_SECONDS / 2
 _CLOCK_POLL_INTERVAL_SECONDS = 1.0
 _CHECK_INTERVAL_SECONDS = 10.0
 _WITHDRAWN_REASON_PREFIX = "withdrawn: "
+
+_StartedDays = asyncio.Queue[tuple[bytes, datetime.date]]  # Each day's plan and window, as its read starts.
 
 logger = logging.getLogger(__name__)
 
@@ -103,14 +107,35 @@ class Scheduler:
                     await self._release_due_days(client, send_time_seconds)
 
     async def _release_due_days(self, client: ReleaseClient, send_time_seconds: int) -> None:
+        started_days = _StartedDays()
+        announcer = asyncio.create_task(self._announce_first_day(client, started_days, send_time_seconds))
+        try:
+            days = await self._read_until_send_time(client, started_days, send_time_seconds)
+        finally:
+            announcer.cancel()
+        for day in days:
+            with self._report_errors(f"window {day.window} was not released"):
+                await self._submit_day(client, day)
+
+    async def _announce_first_day(
+        self, client: ReleaseClient, started_days: _StartedDays, send_time_seconds: int
+    ) -> None:
+        """Announce at a time that no row affects: a late draw would delay the release, and so reveal it."""
+        encoded_plan, window = await started_days.get()
+        await self._sleep_until(send_time_seconds - _ANNOUNCEMENT_LEAD_SECONDS)
+        await client.announce_release(encoded_plan, window)
+
+    async def _read_until_send_time(
+        self, client: ReleaseClient, started_days: _StartedDays, send_time_seconds: int
+    ) -> list[_PreparedDay]:
         ledger = await client.fetch_ledger()
         self.metrics.start_reading()
         try:
-            days = await self._prepare_days(ledger, send_time_seconds)
+            days = await self._prepare_days(ledger, send_time_seconds, started_days)
         finally:
             read_seconds = self.metrics.finish_reading()
         if not days:
-            return
+            return []
         self.metrics.read_seconds = read_seconds
         if read_seconds > self._lead_seconds / 2:
             logger.warning(
@@ -121,11 +146,11 @@ class Scheduler:
         # If reading took too long, this is a later send time, never the moment at which reading ended.
         # Whatever depends on the rows, logging included, comes before it.
         await self._sleep_until(self._find_send_time(self._get_time_seconds()))
-        for day in days:
-            with self._report_errors(f"window {day.window} was not released"):
-                await self._submit_day(client, day)
+        return days
 
-    async def _prepare_days(self, ledger: SiteLedger, send_time_seconds: int) -> list[_PreparedDay]:
+    async def _prepare_days(
+        self, ledger: SiteLedger, send_time_seconds: int, started_days: _StartedDays
+    ) -> list[_PreparedDay]:
         """Read the due days, oldest first, and count those that cannot be sent."""
         time_seconds = max(ledger.time, send_time_seconds)
         ledger = advance_ledger(ledger, time_seconds)
@@ -142,7 +167,9 @@ class Scheduler:
                 continue
             result: _PreparedDay | DayState | None = "held_back"
             with self._report_errors(f"window {window} is held back"):
-                result = await self._prepare_day(ledger, window, time_seconds, window == newest_window)
+                result = await self._prepare_day(
+                    ledger, window, time_seconds, window == newest_window, started_days
+                )
             if isinstance(result, _PreparedDay):
                 days.append(result)
             elif result is not None:
@@ -151,7 +178,12 @@ class Scheduler:
         return days
 
     async def _prepare_day(
-        self, ledger: SiteLedger, window: datetime.date, time_seconds: int, is_newest: bool
+        self,
+        ledger: SiteLedger,
+        window: datetime.date,
+        time_seconds: int,
+        is_newest: bool,
+        started_days: _StartedDays,
     ) -> _PreparedDay | DayState | None:
         """Return the day's totals, or why it has none. An earlier day without a directory gives None."""
         if (marker := await asyncio.to_thread(self._directories.read_marker, window)) is None:
@@ -163,6 +195,7 @@ class Scheduler:
             reason = estimates[0].reason if estimates else "the owner has not set both a budget and a plan"
             logger.warning("window %s waits: %s", window, reason)
             return "waiting"
+        started_days.put_nowait((ledger.plan, window))
         files = await asyncio.to_thread(self._directories.list_files, window)
         totals = await compute_totals_in_thread(ledger.plan, files, options=self._read_options)
         self._report_diagnostics(window, totals.diagnostics)

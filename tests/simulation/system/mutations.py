@@ -7,10 +7,11 @@ from msgspec.structs import replace
 
 from egressgate.aggregator import version_attempt
 from egressgate.errors import EgressGateError
-from egressgate.gate import commands, release, stop
+from egressgate.gate import commands, noise_supply, release, stop
 from egressgate.ledger.roster import Roster
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.lineage import model_ledger
+from egressgate.privacy.noise import Noise
 from egressgate.signedlog import outbound
 from egressgate.signedlog.replica import LogReplica
 from egressgate.tlog.checkpoint import parse_checkpoint
@@ -27,6 +28,10 @@ _start_attempt = version_attempt.start_attempt
 
 def find_no_earlier_release(log, request, queries):
     return {} if queries is request.totals else _find_releases(log, request, queries)
+
+
+def copy_reserved_draw(reservation: noise_supply._Reservation, query: str, _charge: object) -> Noise | None:
+    return reservation.draws[query][1].copy() if query in reservation.draws else None
 
 
 async def end_stop_at_any_command(log, _note):
@@ -77,6 +82,7 @@ MUTATIONS.add_mutation(
     (commands, "get_stop", lambda _: None),
     (commands, "end_stop", end_stop_at_any_command),
 )
+MUTATIONS.add_mutation("draw-used-twice", (noise_supply._Reservation, "take_draw", copy_reserved_draw))
 MUTATIONS.add_mutation("signing-before-commit", (LogReplica, "commit_draft", sign_then_commit))
 MUTATIONS.add_mutation(
     "sending-before-quorum",

@@ -1,0 +1,110 @@
+"""When a releaser announces a release, and that it works without an answer. The site starts at 03:00:00."""
+
+import asyncio
+import datetime
+import json
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from egressgate.api.announcement import ANNOUNCE
+from egressgate.api.gate import RELEASE
+from egressgate.releaser.config import ScheduleConfig
+from egressgate.releaser.results import Totals
+from egressgate.releaser.scheduler import Scheduler
+from egressgate.releaser.writer import OutcomeWriter
+from egressgate.transport.interfaces import Request
+from tests.support.site_log import PLAN_TOML, START_DATE, START_TIME_SECONDS
+from tests.unit.releaser.site import ClientSite, run_scenario
+
+pytestmark = pytest.mark.usefixtures("inline_threads")
+
+DIMENSION = 2048
+WIDE_PLAN_TOML = PLAN_TOML.replace(b"dimension = 4", b"dimension = %d" % DIMENSION)
+WINDOW = START_DATE - datetime.timedelta(days=1)
+
+
+@pytest.fixture
+def day_directory(tmp_path: Path) -> Path:
+    writer = OutcomeWriter(tmp_path, WINDOW)
+    (writer.directory / "a.jsonl").write_text(
+        json.dumps({"contract_id": "a", "update": [1] * DIMENSION}) + "\n"
+    )
+    writer.mark_complete()
+    return writer.directory
+
+
+def record_request_times(site: ClientSite) -> dict[str, float]:
+    """Return a dictionary that receives the first time of each announcement and release request."""
+    times: dict[str, float] = {}
+
+    def record_request(_source: str, _destination: str, request: Request) -> None:
+        if request.path in (ANNOUNCE.path, RELEASE.path):
+            times.setdefault(request.path, site.get_time_seconds())
+
+    site.world.network.request_observers.append(record_request)
+    return times
+
+
+def delay_reading(monkeypatch: pytest.MonkeyPatch, read_seconds: float) -> None:
+    async def run_slowly(function: Callable[..., Any], *arguments: object, **options: object) -> Any:
+        result = function(*arguments, **options)
+        await asyncio.sleep(read_seconds if isinstance(result, Totals) else 0)
+        return result
+
+    monkeypatch.setattr("asyncio.to_thread", run_slowly)
+
+
+def test_wide_release_is_drawn_during_the_read(day_directory: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    async def scenario(site: ClientSite) -> None:
+        release = asyncio.create_task(site.create_client().release(day_directory, WINDOW))
+        await asyncio.sleep(5)
+        assert site.find_leader().program.collect_metrics()["reserved_noise_values"] == DIMENSION + 1
+        assert (await release).exit_code == 0
+        assert site.find_leader().program.collect_metrics()["reserved_noise_values"] == 0
+
+    delay_reading(monkeypatch, 10)
+    run_scenario(scenario, plan_toml=WIDE_PLAN_TOML)
+
+
+def test_narrow_release_is_not_announced(day_directory: Path) -> None:
+    async def scenario(site: ClientSite) -> None:
+        times = record_request_times(site)
+        assert (
+            await site.create_client().release(day_directory, WINDOW, query_names=["tasks"])
+        ).exit_code == 0
+        assert list(times) == [RELEASE.path]
+
+    run_scenario(scenario, plan_toml=WIDE_PLAN_TOML)
+
+
+def test_gate_without_the_endpoint_releases_without_delay(day_directory: Path) -> None:
+    async def scenario(site: ClientSite) -> None:
+        for host in site.gates:
+            del host.program._router._endpoint_routes[ANNOUNCE.path]
+        times = record_request_times(site)
+        assert (await site.create_client().release(day_directory, WINDOW)).exit_code == 0
+        assert times[RELEASE.path] - times[ANNOUNCE.path] < 0.1
+
+    run_scenario(scenario, plan_toml=WIDE_PLAN_TOML)
+
+
+@pytest.mark.parametrize("read_seconds", [0, 100, 140])
+def test_scheduled_announcement_time_does_not_follow_the_time_spent_reading(
+    day_directory: Path, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, read_seconds: float
+) -> None:
+    async def scenario(site: ClientSite) -> None:
+        times = record_request_times(site)
+        config = ScheduleConfig(
+            uri=tmp_path.as_uri(), send_time=datetime.time(3, 4), retry_interval_seconds=300
+        )
+        scheduler = asyncio.create_task(Scheduler(config, site.create_client, site.get_time_seconds).run())
+        await asyncio.sleep(600)
+        assert scheduler.cancel()
+        expected = {ANNOUNCE.path: START_TIME_SECONDS + 180, RELEASE.path: START_TIME_SECONDS + 240}
+        assert times == pytest.approx(expected, abs=0.1)
+
+    delay_reading(monkeypatch, read_seconds)
+    run_scenario(scenario, plan_toml=WIDE_PLAN_TOML)
