@@ -63,7 +63,8 @@ shard leader has worked through its 0.75 s.
 Noise does not depend on the data, so a leader could draw the night's noise at noon. By the profile that would remove about
 a fifth of the night's CPU. But a memory image taken at any time of the day would then undo that night's noise, where today
 it must be taken during the 15 ms of the draw. A native sampler would save as much, and would replace the one component that
-a security team already knows. Neither is worth a fifth.
+a security team already knows. Neither is worth a fifth. Wide plans changed that balance:
+[noise-in-advance.md](noise-in-advance.md), [native-sampler.md](native-sampler.md).
 
 ## One query for each request
 
