@@ -21,6 +21,7 @@ from benchmarks import workload
 from egressgate.audit.auditor import Auditor, open_auditor
 from egressgate.audit.config import AuditorConfig
 from egressgate.errors import UnavailableError
+from egressgate.privacy.plan import Plan
 from egressgate.releaser.client import ReleaseClient
 from egressgate.releaser.reports import ReleaseReport
 from egressgate.releaser.totals import compute_totals
@@ -36,6 +37,13 @@ class Site:
     outcome_file: Path
     row_count: int
     seed: int
+    dimension: int = workload.REFERENCE_DIMENSION
+    update_query_count: int | None = None  # None selects the 40-query plan.
+
+    def build_plan(self) -> Plan:
+        if self.update_query_count is None:
+            return workload.build_plan(self.dimension)
+        return workload.build_update_plan(self.dimension, self.update_query_count)
 
 
 @dataclass(frozen=True)
@@ -97,7 +105,7 @@ def _run_client(serve: Callable, connection: Connection, sites: Sequence[Site]) 
 
 async def serve_releasers(connection: Connection, sites: Sequence[Site]) -> None:
     """Reply to each `Night` with None once its releases end, then to "check" with a `SiteResult` per site."""
-    plan = workload.build_plan()
+    plan = sites[0].build_plan()
     references = [prepare_outcomes(site) for site in sites]
     connection.send(None)
     while True:
@@ -127,9 +135,9 @@ def prepare_outcomes(site: Site) -> dict[str, list[float]]:
     """Write the site's outcomes unless they exist, and return their reference totals."""
     reference_file = site.outcome_file.with_suffix(".json")
     if not reference_file.exists():
-        table = workload.generate_outcomes(site.row_count, site.seed)
+        table = workload.generate_outcomes(site.row_count, site.seed, dimension=site.dimension)
         workload.write_outcomes(table, site.outcome_file)
-        reference = workload.compute_reference(workload.build_plan(), table)
+        reference = workload.compute_reference(site.build_plan(), table)
         reference_file.write_bytes(
             msgspec.json.encode({name: values.tolist() for name, values in reference.items()})
         )
@@ -164,7 +172,7 @@ def _check_site(
     calls: list[tuple[float, float, ReleaseReport]],
     night: Night,
 ) -> SiteResult:
-    plan = workload.build_plan()
+    plan = site.build_plan()
     releases = [each for _, _, report in calls for each in report.releases]
     delivered = [each for each in releases if each.status == "delivered"]
     for release in (each for each in releases if each.status in ("delivered", night.wait_for)):

@@ -37,7 +37,7 @@ from benchmarks.fleet_clients import (
     serve_releasers,
 )
 from egressgate.cluster.control import Cluster, NodeStatus
-from egressgate.cluster.local import ClusterOptions, start_cluster
+from egressgate.cluster.local import ClusterOptions, provision_local_cluster, start_cluster
 from tests.history.checker import check_history
 from tests.history.events import ReleaseCall
 from tests.history.log_reader import record_final_state
@@ -55,6 +55,9 @@ def parse_arguments() -> argparse.Namespace:
     add_client_arguments(parser)
     parser.add_argument("--sites", type=int, default=340)
     parser.add_argument("--shards", type=int, default=1)
+    parser.add_argument("--dimension", type=int, default=workload.REFERENCE_DIMENSION, help="of each update")
+    parser.add_argument("--update-queries", type=int, help="replace the plan by this many vector sums")
+    parser.add_argument("--noise-sampler", choices=("opendp", "native"))
     parser.add_argument("--idle-seconds", type=float, default=3, help="the pause before each night")
     parser.add_argument("--compare-auditors", action="store_true", help="repeat each night without auditors")
     parser.add_argument("--fault-nights", type=int, default=0, help="more nights, with faults at their peak")
@@ -149,7 +152,7 @@ def _ask_clients(clients: Sequence[ClientProcess], request: str) -> list[Any]:
 
 
 def summarize_night(
-    results: Sequence[SiteResult], polls: Sequence[Poll], start_time: float
+    results: Sequence[SiteResult], polls: Sequence[Poll], start_time: float, query_count: int = QUERY_COUNT
 ) -> dict[str, Any]:
     seconds = [result.seconds for result in results]
     delivered_count = sum(result.delivered_count for result in results)
@@ -157,7 +160,7 @@ def summarize_night(
         "p50_seconds": round(measure.compute_percentile(seconds, 0.5), 3),
         "p99_seconds": round(measure.compute_percentile(seconds, 0.99), 3),
         "max_seconds": round(max(seconds), 3),
-        "completed_fraction": delivered_count / (QUERY_COUNT * len(results)),
+        "completed_fraction": delivered_count / (query_count * len(results)),
         "releases_per_second": round(delivered_count / max(seconds)),
     }
     if any(poll.state in ("violation", "upgrade-needed") for poll in polls):
@@ -213,7 +216,8 @@ def run_night(
     clients.signal_auditors(signal.SIGCONT)
     time.sleep(1)  # Polls that began during the burst must end.
     results, polls = clients.collect_results(), clients.collect_polls()
-    summary = {"kind": kind} | summarize_night(results, polls, night.start_time)
+    query_count = arguments.update_queries or QUERY_COUNT
+    summary = {"kind": kind} | summarize_night(results, polls, night.start_time, query_count)
     summary["election_count"] = int(measure.sum_metric(survivors, "raft_elections_total") - election_count)
     if victims:
         for node, signal_number in victims.items():
@@ -242,6 +246,18 @@ def record_history(
         )
 
 
+def start_cluster_with_sampler(
+    directory: Path, options: ClusterOptions, noise_sampler: str | None
+) -> Cluster:
+    if noise_sampler is not None:
+        provision_local_cluster(directory, options)
+        for node in Cluster(directory).topology.nodes:
+            if node.role == "gate":
+                config_file = directory / node.config_file
+                config_file.write_text(f'noise_sampler = "{noise_sampler}"\n{config_file.read_text()}')
+    return start_cluster(directory, options)
+
+
 def measure_idle(cluster: Cluster, duration_seconds: float = 3) -> dict[str, float]:
     labels = measure.label_processes(cluster.get_status())
     before = measure.read_cpu_seconds(labels)
@@ -255,19 +271,25 @@ def measure_idle(cluster: Cluster, duration_seconds: float = 3) -> dict[str, flo
 
 def main() -> None:
     arguments = parse_arguments()
-    options = ClusterOptions(
-        site_count=arguments.sites, shard_count=arguments.shards, plan=workload.build_plan(), epsilon="1e6"
-    )
     with contextlib.ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="fleet-night-")))
         stack.callback(lambda: Cluster(directory).stop_nodes())
+        sites = [
+            replace(site, dimension=arguments.dimension, update_query_count=arguments.update_queries)
+            for site in list_sites(directory, arguments.sites, arguments.rows, arguments.seed)
+        ]
+        options = ClusterOptions(
+            site_count=arguments.sites,
+            shard_count=arguments.shards,
+            plan=sites[0].build_plan(),
+            epsilon="1e6",
+        )
         start_time = time.monotonic()
-        cluster = start_cluster(directory, options)
+        cluster = start_cluster_with_sampler(directory, options, arguments.noise_sampler)
         print(
             json.dumps({"ready_seconds": round(time.monotonic() - start_time, 1)} | measure_idle(cluster)),
             flush=True,
         )
-        sites = list_sites(directory, arguments.sites, arguments.rows, arguments.seed)
         if arguments.rows_per_site:
             shared = replace(sites[0], row_count=arguments.rows_per_site)
             prepare_outcomes(shared)

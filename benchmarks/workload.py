@@ -55,6 +55,23 @@ def build_plan(dimension: int = REFERENCE_DIMENSION) -> Plan:
     return parse_plan_toml(build_plan_toml(dimension))
 
 
+def build_update_plan(dimension: int, query_count: int) -> Plan:
+    """Return a plan of vector sums alone. The task types are divided among them, as far as they go."""
+    task_types = LABELS[FILTER_COLUMN]
+    queries = tuple(
+        Query(
+            name=f"update-{index}",
+            kind="vector_sum",
+            column="update",
+            dimension=dimension,
+            clip_norm=1.5,
+            where={FILTER_COLUMN: tuple(task_types[index % len(task_types) :: query_count])},
+        )
+        for index in range(query_count)
+    )
+    return Plan(privacy_unit="contract_id", queries=queries)
+
+
 def generate_outcomes(
     row_count: int,
     seed: int,
