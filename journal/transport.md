@@ -77,6 +77,13 @@ The floor is a frame over the same TLS: 35 to 55 µs per side. The import was th
 command pays it. aiohttp also resends a GET on a stale connection, which would have escaped the send journal, and needed
 a middleware to stop it.
 
+**The server, tried again by itself** (`benchmarks/alternatives/aiohttp_server.py`, aiohttp 3.14, three alternating runs on a busy
+machine). A 900 B request took 159 to 192 µs against 109 to 140, and a process's start 0.55 to 0.61 s against 0.29 to 0.36. Those 50 µs
+are about 3% of a delivery and 1% of a night, so speed alone does not justify our server. It stays for its bounds, which the adapter
+lacks and would have to rebuild inside aiohttp's protocol class: eviction of the least recently used connection, one limit on all
+buffered bodies that drops the largest, a timeout for a partial request but none for an idle connection, and closing connections
+when a certificate ages or an authority is removed. Both parse with llhttp, so no parsing code of ours faces the internet.
+
 The large echo is slower because glibc returns the freed buffers to the kernel and faults them in again: with higher
 malloc thresholds it took 2.0 to 2.7 ms. A list of chunks instead of one buffer did not help. No endpoint has a large
 body in both directions, and the thresholds would cost memory in 1,020 processes, so we left it.
