@@ -7,6 +7,7 @@ import datetime
 
 from msgspec.structs import replace
 
+from egressgate.api.withdrawals import WithdrawnReply, WithdrawnRequest
 from egressgate.gate.periods import GateLog
 from egressgate.ledger.commands import Withdraw
 from egressgate.ledger.entries import CommandEntry, format_command_key
@@ -69,6 +70,14 @@ class WithdrawalIndex:
 
     def _read_entry(self, index: int) -> Entry:
         return SiteLedger.decode_entry(self._log.store.read_leaf(self._generation, index)[0].entry)
+
+
+async def predict_refusals(log: GateLog, request: WithdrawnRequest) -> WithdrawnReply:
+    """Use a new index: without an agreed time, the leader's clock must not reach the one that admits."""
+    await log.confirm_leadership()
+    now_seconds = log.estimate_time() or int(log.environment.get_time_seconds())
+    refusals = WithdrawalIndex(log).find_refusals(request.window, request.queries, now_seconds)
+    return WithdrawnReply(refusals=refusals)
 
 
 def find_command_index(log: GateLog, sequence: int) -> int:

@@ -1,0 +1,20 @@
+"""The gate's endpoint that predicts which releases a withdrawal refuses. The ledger does not show that."""
+
+import datetime
+
+from egressgate.api.log import Message
+from egressgate.ledger.canonical import Name
+from egressgate.transport.rpc import Endpoint
+
+
+class WithdrawnRequest(Message, frozen=True, kw_only=True):
+    window: datetime.date
+    queries: list[Name]
+
+
+class WithdrawnReply(Message, frozen=True, kw_only=True):
+    refusals: dict[Name, str]  # The reason, for each query that is withdrawn in this window.
+
+
+# Role releaser. Leader only.
+GET_WITHDRAWN = Endpoint("/v1/withdrawn", WithdrawnRequest, WithdrawnReply)
