@@ -1,10 +1,19 @@
-"""The two ways in which a node's tasks wait: for a condition, and for enough replies."""
+"""The ways in which a node's tasks wait: for a condition, for a stall, and for enough replies."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Coroutine, Iterable
+import contextlib
+from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator
 from typing import Any
 
 from egressgate.errors import EgressGateError
+
+# A stall is confirmed by this many consecutive samples whose timers fire on time.
+STALL_SAMPLE_COUNT = 4
+STALL_SAMPLE_SECONDS = 0.02
+# Event loops round timers to a millisecond. A later timer has waited for a CPU.
+MAX_TIMER_LATENESS_SECONDS = 0.003
+# On a machine that stays saturated, a stall is confirmed after this time regardless.
+MAX_CONFIRMATION_SECONDS = 2.0
 
 
 class ChangeSignal:
@@ -48,6 +57,24 @@ class ChangeSignal:
             if timer is not None:
                 timer.cancel()
 
+    async def confirm_stall(self, has_progress: Callable[[], bool], timeout_seconds: float) -> bool:
+        """Return True if `has_progress()` stays false for `timeout_seconds`, ending while a CPU is free.
+
+        Late timers show that this machine is saturated. That delays every process on it, and whatever
+        saturates it probably delays the peers too, so it extends the timeout.
+        """
+        loop = asyncio.get_running_loop()
+        deadline = loop.time() + timeout_seconds + MAX_CONFIRMATION_SECONDS
+        if await self.wait_until(has_progress, timeout_seconds - STALL_SAMPLE_COUNT * STALL_SAMPLE_SECONDS):
+            return False
+        punctual_count = 0
+        while punctual_count < STALL_SAMPLE_COUNT and loop.time() < deadline:
+            due_time = loop.time() + STALL_SAMPLE_SECONDS
+            if await self.wait_until(has_progress, STALL_SAMPLE_SECONDS):
+                return False
+            punctual_count = punctual_count + 1 if loop.time() - due_time <= MAX_TIMER_LATENESS_SECONDS else 0
+        return True
+
 
 Spawn = Callable[[Coroutine[Any, Any, None]], object]
 
@@ -83,5 +110,18 @@ class RequestSet:
             await request()
         except EgressGateError as error:
             self._errors.append(error)
-        self._running_count -= 1
-        self._signal.notify_waiters()
+        finally:
+            self._running_count -= 1
+            self._signal.notify_waiters()
+
+
+@contextlib.contextmanager
+def open_task_scope() -> Iterator[Spawn]:
+    """Yield a `Spawn` whose tasks are cancelled when the block ends, and whose errors are raised then."""
+    tasks: list[asyncio.Task[None]] = []
+    try:
+        yield lambda coroutine: tasks.append(asyncio.create_task(coroutine))
+    finally:
+        finished_tasks = [task for task in tasks if not task.cancel() and not task.cancelled()]
+    for task in finished_tasks:
+        task.result()

@@ -111,6 +111,8 @@ class RaftCore:
             self.replica.vote = Vote(message.term)
             self._leaderless_term_count += 1
             self._wait_for_leader(now_seconds)
+        if isinstance(self.role, Followership) and sender_id == self.role.leader_id:
+            self.role.silence_start_seconds = max(self.role.silence_start_seconds, now_seconds)
         is_current_term = message.term == self.replica.vote.term
         match message:
             case AppendRequest():
@@ -152,6 +154,11 @@ class RaftCore:
         if isinstance(self.role, Followership) and self.role.leader_id == member_id:
             self._suspect_leader(self.role, now_seconds)
 
+    def probe_leader(self) -> None:
+        """Ask the leader for a pre-vote. A leader of any version refuses it at once, and changes nothing."""
+        if isinstance(self.role, Followership):
+            self._outbox.append((self.role.leader_id, self._create_vote_request(is_pre_vote=True)))
+
     def step_down(self, now_seconds: float) -> None:
         if isinstance(self.role, Leadership):
             self._wait_for_leader(now_seconds)
@@ -175,7 +182,7 @@ class RaftCore:
         self.deadline_seconds = now_seconds + timeout_seconds * (1 << doubling_count)
 
     def _trust_leader(self, role: Followership, silence_start_seconds: float) -> None:
-        role.is_leader_suspected = False
+        role.is_leader_suspected, role.silence_start_seconds = False, silence_start_seconds
         timing = self._timing
         self.deadline_seconds = silence_start_seconds + timing.election_timeout_seconds - timing.grace_seconds
 
@@ -222,10 +229,13 @@ class RaftCore:
         self.role = Candidacy(is_pre_vote=False, retry_seconds=0.0)
         self._request_votes(self.role)
 
-    def _request_votes(self, candidacy: Candidacy) -> None:
+    def _create_vote_request(self, *, is_pre_vote: bool) -> VoteRequest:
         replica, last = self.replica, self.replica.log.last
-        term = replica.vote.term + candidacy.is_pre_vote
-        request = VoteRequest(replica.incarnation, term, candidacy.is_pre_vote, last.log_index, last.term)
+        term = replica.vote.term + is_pre_vote
+        return VoteRequest(replica.incarnation, term, is_pre_vote, last.log_index, last.term)
+
+    def _request_votes(self, candidacy: Candidacy) -> None:
+        replica, request = self.replica, self._create_vote_request(is_pre_vote=candidacy.is_pre_vote)
         self._outbox.extend((member_id, request) for member_id in replica.list_peer_ids())
         candidacy.voters[replica.member_id] = (replica.incarnation, replica.is_verified)
 

@@ -2,8 +2,8 @@
 
 import asyncio
 import logging
-from collections.abc import Callable
-from typing import TypeVarTuple
+from collections.abc import Callable, Coroutine, Sequence
+from typing import Any, TypeVarTuple
 
 from egressgate.errors import FormatError, UnavailableError, UpgradeNeededError
 from egressgate.node.environment import Environment
@@ -77,6 +77,7 @@ class RaftDriver:
         self._damaged_indexes: list[int] = []
         self._has_damage = asyncio.Event()
         self._pending_write: Write | None = None
+        self.write_start_seconds = 0.0  # Of the newest write.
         self._is_vote_check_due = False
         self._writer_wakeup: asyncio.Future[None] | None = None  # Set while `_store_writes` has no work.
         self._stopped: asyncio.Future[None] = self._loop.create_future()
@@ -91,10 +92,11 @@ class RaftDriver:
     def is_loaded(self) -> bool:
         return self._derived.is_open and self._derived.applied_index >= self._replay_index
 
-    async def run_tasks(self) -> None:
+    async def run_tasks(self, detectors: Sequence[Callable[[], Coroutine[Any, Any, None]]]) -> None:
         """Run until cancelled, or raise the first error of any task or callback."""
         tasks = [
-            asyncio.create_task(run()) for run in (self._store_writes, self._repair_log, self._scrub_storage)
+            asyncio.create_task(run())
+            for run in (self._store_writes, self._repair_log, self._scrub_storage, *detectors)
         ]
         try:
             for task in tasks:
@@ -114,6 +116,9 @@ class RaftDriver:
 
     def handle_disconnect(self, member_id: int) -> None:
         self._calls.handle_disconnect(member_id)
+        self.suspect_leader(member_id)
+
+    def suspect_leader(self, member_id: int) -> None:
         self._run_step(self.core.handle_disconnect, member_id, self._loop.time())
 
     def schedule_flush(self) -> None:
@@ -195,7 +200,7 @@ class RaftDriver:
         now_seconds = self._loop.time()
         ready = core.take_ready(now_seconds)
         if ready.write is not None:
-            self._pending_write = ready.write
+            self._pending_write, self.write_start_seconds = ready.write, now_seconds
             self._wake_writer()
         for member_id, message in ready.messages:
             self._peers.send_frame(member_id, encode_frame(message))
@@ -306,7 +311,6 @@ class RaftDriver:
             except UnavailableError as error:
                 logger.warning("cannot repair log entry %d yet: %s", index, error)
                 self._damaged_indexes.append(self._damaged_indexes.pop(0))
-                await asyncio.sleep(self._timing.election_timeout_seconds)
                 continue
             self._damaged_indexes.remove(index)
             try:

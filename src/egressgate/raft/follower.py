@@ -14,6 +14,7 @@ class Followership:
         self.leader_id = leader_id
         self.leader_incarnation = leader_incarnation
         self.is_leader_suspected = False
+        self.silence_start_seconds = 0.0  # Its last message, or when a large entry must have arrived.
         self._match_index = 0  # The end of the prefix that is known to equal the leader's.
         self._acknowledged_index = 0
         self._accepted_sequence = 0

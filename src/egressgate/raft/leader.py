@@ -2,6 +2,7 @@
 
 import struct
 from collections import deque
+from collections.abc import Collection
 from dataclasses import dataclass, field
 
 from egressgate.raft.messages import (
@@ -86,6 +87,7 @@ class Leadership:
         self.is_transferring = False
         self._is_transfer_request_due = False
         self._transfer_sequence = 0
+        self._successor_ids: Collection[int] | None = None
         # Whether the last round of requests makes the next heartbeat unnecessary for one interval.
         self.is_heartbeat_replaced = False
         # The last index and read sequence at the last round that reached every follower.
@@ -103,7 +105,13 @@ class Leadership:
         self._schedule_requests()
         return self._requested_read_sequence, max(self._replica.commit_index, self.first_index)
 
-    def start_transfer(self) -> None:
+    def list_current_followers(self, index: int) -> list[int]:
+        """Return the followers that have synced the log up to `index`."""
+        return [member_id for member_id, progress in self._followers if progress.match_index >= index]
+
+    def start_transfer(self, successor_ids: Collection[int] | None = None) -> None:
+        """Hand over to one of `successor_ids`, or else to any follower."""
+        self._successor_ids = successor_ids
         self.is_transferring = self._is_transfer_request_due = True
         self._transfer_sequence = self._sequence + 1
         self._schedule_requests()
@@ -299,8 +307,9 @@ class Leadership:
 
     def _choose_successor(self) -> int | None:
         """Return a verified follower that holds the whole, committed log and replied during the transfer."""
-        own_id = self._replica.member_id  # Repeated transfers thus visit every member.
-        for member_id, progress in self._followers[own_id:] + self._followers[:own_id]:
+        for member_id, progress in self._followers:
+            if self._successor_ids is not None and member_id not in self._successor_ids:
+                continue
             is_current = (
                 progress.match_index == self._replica.log.last.log_index == self._replica.commit_index
             )

@@ -2,12 +2,13 @@
 
 import asyncio
 import contextlib
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Collection, Coroutine
 from typing import Any
 
 from egressgate.errors import CorruptStateError, NotLeaderError, UnavailableError
 from egressgate.node.environment import Environment
 from egressgate.raft.calls import CallChannel, CallHandler
+from egressgate.raft.detectors import HungLeaderDetector, SlowDiskDetector
 from egressgate.raft.driver import RaftDriver
 from egressgate.raft.leader import Leadership
 from egressgate.raft.messages import MAX_NUMBER, CallKind, CommitNotice
@@ -66,7 +67,10 @@ class RaftNode:
                 self._requests,
                 self._calls,
             )
-            await self._driver.run_tasks()
+            changes = self._requests.changes
+            self._hung_leader_detector = hung = HungLeaderDetector(self._driver, changes, self._timing)
+            slow = SlowDiskDetector(self._driver, changes, self._timing, self.transfer_leadership)
+            await self._driver.run_tasks([hung.detect_forever, slow.detect_forever])
 
     @property
     def is_loaded(self) -> bool:
@@ -153,7 +157,12 @@ class RaftNode:
         await self._requests.changes.wait_until(lambda: self._has_applied(index))
 
     async def wait_for_successor(self, member_id: int) -> None:
-        """Wait up to `MAX_SUCCESSOR_WAIT_SECONDS` for a known leader other than `member_id`."""
+        """Wait up to `MAX_SUCCESSOR_WAIT_SECONDS` for a known leader other than `member_id`.
+
+        A client waits for that member, so a follower of it checks meanwhile that it still answers.
+        """
+        if self.leader_id == member_id:
+            self._hung_leader_detector.report_overdue_leader(MAX_SUCCESSOR_WAIT_SECONDS)
 
         def has_successor() -> bool:
             return self._is_ready_to_lead() or self.leader_id not in (None, member_id, self.member_id)
@@ -202,12 +211,22 @@ class RaftNode:
             member_id, CallKind.APPLICATION, request, timeout_seconds, notice
         )
 
-    async def transfer_leadership(self) -> None:
+    def list_current_followers(self) -> list[int]:
+        """Return the followers that have synced every record that this leader has applied."""
+        return self._require_leadership()[1].list_current_followers(self.applied_index)
+
+    def append_empty_entry(self) -> None:
+        """Make every member write and sync, so that a slow disk is detected. It does not wait."""
+        driver, leadership = self._require_leadership()
+        leadership.append_entry(EntryKind.INCARNATIONS, b"")
+        driver.schedule_flush()
+
+    async def transfer_leadership(self, successor_ids: Collection[int] | None = None) -> None:
         """Try for one election timeout to make a follower the leader. Proposals are refused meanwhile."""
         if not self.is_leader:
             return
         driver, leadership = self._require_leadership()
-        leadership.start_transfer()
+        leadership.start_transfer(successor_ids)
         driver.schedule_flush()
         try:
             # The successor may need this member's vote, so wait for its first request.

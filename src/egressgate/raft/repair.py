@@ -4,16 +4,22 @@ Repair never removes an intact entry that may be the last copy, so the group sur
 member at once, provided that each entry is intact on one of them.
 """
 
+import asyncio
+import functools
 import struct
 
 from egressgate.errors import FormatError, UnavailableError
+from egressgate.node.waiting import RequestSet, open_task_scope
 from egressgate.raft.calls import CallChannel
 from egressgate.raft.messages import CallKind
 from egressgate.raft.replica import MemberState
-from egressgate.storage.entries import DamagedEntryError, LogPosition, decode_entry
+from egressgate.storage.entries import DamagedEntryError, Entry, LogPosition, decode_entry
 from egressgate.storage.log_file import LogFile
 
-REPAIR_TIMEOUT_SECONDS = 5.0
+# A member that has just started has no links yet, and its first requests are dropped. So the timeout starts
+# low, and doubles with each failed attempt.
+MIN_REPAIR_TIMEOUT_SECONDS = 0.1
+MAX_REPAIR_TIMEOUT_SECONDS = 5.0
 _REQUEST = struct.Struct(">Q32s")
 
 
@@ -23,6 +29,7 @@ class LogRepairer:
         self._log_file = log_file
         self._calls = calls
         self.repaired_count = 0
+        self._timeout_seconds = MIN_REPAIR_TIMEOUT_SECONDS
         calls.handlers[CallKind.REPAIR] = self._serve_entry
 
     def check_batch(self, first_index: int) -> int:
@@ -40,7 +47,7 @@ class LogRepairer:
     async def repair_entry(self, index: int) -> bool:
         """Return whether the entry at `index` needs no more repair, or `False` if it must be discarded.
 
-        Raises `UnavailableError` if a later attempt may succeed.
+        Raises `UnavailableError`, at the time for the next attempt, if that may succeed.
         """
         if index > self._get_last_stored_index():
             return True
@@ -48,35 +55,43 @@ class LogRepairer:
             position = self._log_file.read_position(index)
         except DamagedEntryError:
             return False  # Both copies of its identity are damaged, so no peer's entry could be checked.
-        failures = []
-        for member_id in self._replica.list_peer_ids():
-            try:
-                if await self._copy_entry(member_id, position):
-                    return True
-            except (UnavailableError, FormatError) as error:
-                failures.append(str(error))
+        retry_time = asyncio.get_running_loop().time() + self._timeout_seconds
+        entry, failures = await self._fetch_first_copy(position)
         if index > self._get_last_stored_index() or self._log_file.read_position(index) != position:
             return True  # A leader has replaced it meanwhile.
+        if entry is not None:
+            self._timeout_seconds = MIN_REPAIR_TIMEOUT_SECONDS
+            await self._log_file.repair_entry(entry)
+            self.repaired_count += 1
+            return True
         if failures or index <= self._replica.commit_index:
+            self._timeout_seconds = min(2 * self._timeout_seconds, MAX_REPAIR_TIMEOUT_SECONDS)
+            await asyncio.sleep(retry_time - asyncio.get_running_loop().time())
             raise UnavailableError(f"no member supplied an intact copy of entry {index}: {failures}")
         return False  # No other member holds it, so it never committed.
 
     def _get_last_stored_index(self) -> int:
         return min(self._replica.log.durable_index, self._log_file.last.log_index)
 
-    async def _copy_entry(self, member_id: int, position: LogPosition) -> bool:
-        request = _REQUEST.pack(position.log_index, position.digest)
-        reply = await self._calls.call_member(
-            member_id, CallKind.REPAIR, request, REPAIR_TIMEOUT_SECONDS, None
-        )
-        if not reply:
-            return False
-        entry = decode_entry(reply)
-        if entry.position != position:
-            raise FormatError(f"member {member_id} sent another entry than {position.log_index}")
-        await self._log_file.repair_entry(entry)
-        self.repaired_count += 1
-        return True
+    async def _fetch_first_copy(self, position: LogPosition) -> tuple[Entry | None, str | None]:
+        """Ask all peers at once. Return the first intact copy, and the errors so far, if there are any."""
+        copies: list[Entry] = []
+
+        async def request_copy(member_id: int) -> None:
+            request = _REQUEST.pack(position.log_index, position.digest)
+            if reply := await self._calls.call_member(
+                member_id, CallKind.REPAIR, request, self._timeout_seconds, None
+            ):
+                if (entry := decode_entry(reply)).position != position:
+                    raise FormatError(f"member {member_id} sent another entry than {position.log_index}")
+                copies.append(entry)
+
+        with open_task_scope() as spawn:
+            requests = RequestSet(
+                spawn, [functools.partial(request_copy, each) for each in self._replica.list_peer_ids()]
+            )
+            await requests.wait_until(lambda: bool(copies))
+        return next(iter(copies), None), requests.describe_errors() if requests.has_error else None
 
     async def _serve_entry(self, _sender_id: int, request: bytes) -> bytes:
         """Return the requested entry, or nothing if this log does not contain it."""

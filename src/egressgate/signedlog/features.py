@@ -28,7 +28,7 @@ class FeatureNegotiator:
     def __init__(self, replica: LogReplica[Any], supported_names: Collection[str]) -> None:
         self._replica = replica
         self._supported_names = frozenset(supported_names)
-        replica.node.set_call_handler(self._handle_call)
+        replica.call_handlers[_PROBE_REQUEST] = self._handle_probe
 
     def is_enabled(self, name: str) -> bool:
         value = self._replica.store.settings.get(_FEATURES_SETTING)
@@ -71,7 +71,5 @@ class FeatureNegotiator:
             return frozenset()
         return _NAMES_DECODER.decode(reply)
 
-    async def _handle_call(self, sender_id: int, request: bytes) -> bytes:
-        if request == _PROBE_REQUEST:
-            return msgspec.msgpack.encode(sorted(self._supported_names))
-        return await self._replica.signer.handle_cosign_request(sender_id, request)
+    async def _handle_probe(self, _sender_id: int) -> bytes:
+        return msgspec.msgpack.encode(sorted(self._supported_names))

@@ -1,35 +1,195 @@
-"""Gives up leadership when this replica cannot reach the outside, because another replica may be able to."""
+"""Hands leadership to a replica that reaches the witnesses or the mirror, when this one does not.
 
-from egressgate.node.waiting import ChangeSignal
+A slow release may be the vendor's fault. So the leader and its followers send the same small request, and
+only a follower that does much better takes over. An outage of the outside causes no election.
+"""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Callable
+from typing import Any, Literal
+
+import msgspec
+
+from egressgate.errors import EgressGateError, UnavailableError
+from egressgate.node.waiting import ChangeSignal, open_task_scope
 from egressgate.raft.node import RaftNode
+from egressgate.signedlog.outbound import QUERY_TIMEOUT_SECONDS, Outbound
+from egressgate.signedlog.rollback_check import collect_reports
+from egressgate.signedlog.store import LogStore
 
+Target = Literal["witnesses", "mirror"]
+
+# The time without progress before the first comparison. It doubles after each one that changes nothing,
+STALL_TIMEOUT_SECONDS = 0.5
+# up to this while no replica reaches the target,
+MAX_OUTAGE_INTERVAL_SECONDS = 4.0
+# and up to this while the leader does.
+MAX_COMPARISON_INTERVAL_SECONDS = 60.0
+# The followers are asked once the leader's own probe has failed, or has taken this long.
+HEAD_START_SECONDS = 0.25
+# After a follower's success, the leader's probe gets that follower's time again, and at least this.
+MIN_MARGIN_SECONDS = 0.1
+# If attempts keep failing and no follower confirms an outage, any follower takes over after this time. A
+# path may drop only large requests, and version 0.1.0 answers no probe. The delay doubles each time.
 MIN_TRANSFER_DELAY_SECONDS = 5.0
 MAX_TRANSFER_DELAY_SECONDS = 600.0
 
+PROBE_REQUESTS: dict[Target, bytes] = {
+    "witnesses": msgspec.msgpack.encode(["reach/1", "witnesses"]),
+    "mirror": msgspec.msgpack.encode(["reach/1", "mirror"]),
+}
+_REACHED, _UNREACHED = b"\x01", b"\x00"
+
+logger = logging.getLogger(__name__)
+
 
 class IsolationMonitor:
-    """The delay doubles with each transfer, so an outage of the outside itself causes few elections."""
-
-    def __init__(self, node: RaftNode, changes: ChangeSignal) -> None:
+    def __init__(
+        self, node: RaftNode, changes: ChangeSignal, store: LogStore[Any], outbound: Outbound
+    ) -> None:
         self._node = node
         self._changes = changes
-        self._unreachable_peers: set[str] = set()
-        self._delay_seconds = MIN_TRANSFER_DELAY_SECONDS
+        self._store = store
+        self._outbound = outbound
+        self._failed_targets: set[Target] = set()
+        self._is_round_running = False
+        self._is_outage_confirmed = False  # In the last comparison, a follower's probe failed too.
+        self._transfer_delay_seconds = MIN_TRANSFER_DELAY_SECONDS
 
-    def record_attempt(self, peer: str, *, is_reached: bool) -> None:
-        """Take note of whether the leader's latest attempt reached `peer`: the witnesses, or the mirror."""
-        if is_reached == (peer in self._unreachable_peers):
-            self._unreachable_peers ^= {peer}
-            self._changes.notify_waiters()
+    def start_round(self) -> None:
+        """Take note that the leader waits for the witnesses, until the next `record_attempt` for them."""
+        self._is_round_running = True
+        self._changes.notify_waiters()
+
+    def record_attempt(self, target: Target, *, is_reached: bool) -> None:
+        """Take note of whether the leader's latest attempt reached `target`."""
+        self._is_round_running &= target != "witnesses"
+        if is_reached == (target in self._failed_targets):
+            self._failed_targets ^= {target}
+        self._changes.notify_waiters()
 
     async def monitor_forever(self) -> None:
         """Run for one term of leadership."""
-        self._unreachable_peers.clear()
+        self._failed_targets.clear()
+        self._is_outage_confirmed = False
         while True:
-            if not await self._changes.wait_until(
-                lambda: bool(self._unreachable_peers), MAX_TRANSFER_DELAY_SECONDS
-            ):
-                self._delay_seconds = MIN_TRANSFER_DELAY_SECONDS
-            elif not await self._changes.wait_until(lambda: not self._unreachable_peers, self._delay_seconds):
-                self._delay_seconds = min(2 * self._delay_seconds, MAX_TRANSFER_DELAY_SECONDS)
+            await self._changes.wait_until(lambda: self._get_awaited_target() is not None)
+            await self._monitor_step()
+
+    async def rotate_forever(self) -> None:
+        """Run for one term of leadership."""
+
+        def is_failing() -> bool:
+            return bool(self._failed_targets) and not self._is_outage_confirmed
+
+        while True:
+            if not await self._changes.wait_until(is_failing, MAX_TRANSFER_DELAY_SECONDS):
+                self._transfer_delay_seconds = MIN_TRANSFER_DELAY_SECONDS
+            elif not await self._changes.wait_until(lambda: not is_failing(), self._transfer_delay_seconds):
+                self._transfer_delay_seconds = min(
+                    2 * self._transfer_delay_seconds, MAX_TRANSFER_DELAY_SECONDS
+                )
                 await self._node.transfer_leadership()
+
+    async def handle_probe(self, target: Target, leader_id: int) -> bytes:
+        """Answer the leader's question whether this follower reaches `target`."""
+        if not self._node.is_verified or leader_id != self._node.leader_id or self._store.state.size == 0:
+            raise UnavailableError(f"member {self._node.member_id} is unverified or follows another leader")
+        return _REACHED if await self._probe_target(target) else _UNREACHED
+
+    def _get_awaited_target(self) -> Target | None:
+        if self._is_round_running or "witnesses" in self._failed_targets:
+            return "witnesses"
+        head = self._store.head
+        # The model log keeps no receipts.
+        has_backlog = (
+            head.delivered_size < head.witnessed_size and not self._store.state.chain.enrolment.is_model_log
+        )
+        return "mirror" if has_backlog or self._failed_targets else None
+
+    async def _monitor_step(self) -> None:
+        """Compare the paths from time to time, until the log advances or awaits another target."""
+        target, head = self._get_awaited_target(), self._store.head
+
+        def has_progress() -> bool:
+            return self._get_awaited_target() != target or self._store.head is not head
+
+        interval_seconds = STALL_TIMEOUT_SECONDS
+        while target and await self._changes.confirm_stall(has_progress, interval_seconds):
+            if interval_seconds == STALL_TIMEOUT_SECONDS:
+                self._node.append_empty_entry()  # A delivery also waits for the sync of the send journal.
+            successor_ids = await self._compare_paths(target, has_progress)
+            if successor_ids and not has_progress():
+                logger.warning(
+                    "handing over leadership: members %s reach the %s faster", successor_ids, target
+                )
+                await self._node.transfer_leadership(successor_ids)
+            max_seconds = (
+                MAX_OUTAGE_INTERVAL_SECONDS if self._is_outage_confirmed else MAX_COMPARISON_INTERVAL_SECONDS
+            )
+            interval_seconds = min(2 * interval_seconds, max_seconds)
+        self._is_outage_confirmed &= bool(self._failed_targets)
+
+    async def _compare_paths(self, target: Target, has_progress: Callable[[], bool]) -> list[int]:
+        """Return the followers that reach `target` much faster than this leader does."""
+        loop, own_id = asyncio.get_running_loop(), self._node.member_id
+        results: dict[int, bool] = {}
+
+        async def run_probe(member_id: int) -> None:
+            if member_id == own_id:
+                results[member_id] = await self._probe_target(target)
+            else:
+                with contextlib.suppress(UnavailableError):
+                    reply = await self._node.call_member(
+                        member_id, PROBE_REQUESTS[target], 2 * QUERY_TIMEOUT_SECONDS
+                    )
+                    results[member_id] = reply == _REACHED
+            finished_ids.add(member_id)
+            self._changes.notify_waiters()
+
+        def is_leader_cleared() -> bool:
+            return results.get(own_id, False) or has_progress()
+
+        def list_successors() -> list[int]:
+            return [member_id for member_id, is_reached in results.items() if is_reached]
+
+        finished_ids: set[int] = set()
+        with open_task_scope() as spawn:
+            spawn(run_probe(own_id))
+            await self._changes.wait_until(lambda: own_id in results or has_progress(), HEAD_START_SECONDS)
+            if not is_leader_cleared():
+                start_time = loop.time()
+                for member_id in range(self._node.member_count):
+                    if member_id != own_id:
+                        spawn(run_probe(member_id))
+                await self._changes.wait_until(
+                    lambda: (
+                        any(results.values())
+                        or has_progress()
+                        or len(finished_ids) == self._node.member_count
+                    )
+                )
+                await self._changes.confirm_stall(
+                    lambda: own_id in results or has_progress(),
+                    max(MIN_MARGIN_SECONDS, loop.time() - start_time),
+                )
+        if not has_progress():
+            self._is_outage_confirmed = len(results) > 1 and not any(results.values())
+            self._changes.notify_waiters()
+        return [] if is_leader_cleared() else list_successors()
+
+    async def _probe_target(self, target: Target) -> bool:
+        chain = self._store.state.chain
+        try:
+            if target == "mirror":
+                await self._outbound.fetch_mirror_head(chain.roster.generation, chain)
+                return True
+            with open_task_scope() as spawn:
+                _, failure = await collect_reports(
+                    self._store, self._outbound, spawn, {}, waits_for_stragglers=False
+                )
+            return failure is None
+        except EgressGateError as error:
+            return not isinstance(error, UnavailableError)

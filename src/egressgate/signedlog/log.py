@@ -96,6 +96,7 @@ class SignedLog(Generic[State]):
                 self.notify_waiters()
                 own_tasks = (
                     replica.isolation.monitor_forever,
+                    replica.isolation.rotate_forever,
                     self._publisher.publish_forever,
                     self.features.enable_features,
                 )

@@ -91,6 +91,7 @@ class Publisher(Generic[State]):
         while True:
             await replica.changes.wait_until(self._has_work, replica.draw_recheck_delay_seconds())
             self._started_count += 1
+            replica.isolation.start_round()
             try:
                 self._last_round = await self._run_round()
             except NotLeaderError:
@@ -123,10 +124,10 @@ class Publisher(Generic[State]):
         roster = state.chain.roster
         if self._prepare_witnessing is not None:
             await self._prepare_witnessing(state)
-        # New leaves need only a quorum. A recheck or a handover asks everyone, and finds the fastest quorum.
+        # New leaves need only a majority. A recheck or a handover asks every replica, and finds the fastest.
         is_broadcast = replica.store.head.witnessed_size == state.size or state.outgoing_epoch is not None
         note = await replica.signer.collect_cosignatures(state, self.spawn, is_broadcast=is_broadcast)
-        note = await self._witnesses.collect_cosignatures(state, note, is_broadcast=is_broadcast)
+        note = await self._witnesses.collect_cosignatures(state, note)
         result = Round(state, note.encode(), roster.find_agreed_time(roster.read_cosignatures(note)))
         self.clock.record_time(result.time_seconds)
         self._set_delay_reason(
@@ -150,8 +151,16 @@ class Publisher(Generic[State]):
         replica = self._replica
         if not self.is_checked or self._witnesses.has_conflict:
             weak_quorum_count = replica.node.weak_quorum_count
+            # A log can have lost entries only if it needed a quorum without a verified majority.
+            is_loss_possible = (
+                self._witnesses.has_conflict or weak_quorum_count > replica.checked_weak_quorum_count
+            )
             reports, failure = await collect_reports(
-                replica.store, replica.outbound, self.spawn, self._witnesses.get_claimed_sizes()
+                replica.store,
+                replica.outbound,
+                self.spawn,
+                self._witnesses.get_claimed_sizes(),
+                waits_for_stragglers=is_loss_possible,
             )
             await replica.node.confirm_leadership()
             self._judge_reports(reports)
@@ -159,6 +168,7 @@ class Publisher(Generic[State]):
                 if failure is not None:
                     raise UnavailableError(failure)
                 self._checked_weak_quorum_count, self._has_passed_check = weak_quorum_count, True
+                replica.checked_weak_quorum_count = weak_quorum_count
                 replica.changes.notify_waiters()
             self._witnesses.has_conflict = False
         if not self.is_checked:

@@ -2,7 +2,7 @@
 
 import functools
 import random
-from collections.abc import Awaitable, Callable, Hashable, Sequence
+from collections.abc import Awaitable, Callable, Collection, Hashable, Sequence
 from typing import Generic, TypeVar
 
 from egressgate.node.waiting import RequestSet, Spawn
@@ -17,7 +17,6 @@ class QuorumClient(Generic[Peer]):
     """Remembers which peers formed the last quorum, and asks them first."""
 
     def __init__(self, random_source: random.Random) -> None:
-        self.skipped_peers: list[Peer] = []  # Those that the last round did not ask.
         self._random = random_source
         self._quorum: list[Peer] = []
 
@@ -27,10 +26,12 @@ class QuorumClient(Generic[Peer]):
         peers: Sequence[Peer],
         send_request: Callable[[Peer], Awaitable[bytes]],
         add_reply: Callable[[Peer, bytes], bool],
-        *,
-        is_broadcast: bool,
+        current_peers: Collection[Peer],
     ) -> RequestSet:
-        """Pass replies to `add_reply` until it returns True, or all `peers` have replied or failed."""
+        """Pass replies to `add_reply` until it returns True, or all `peers` have replied or failed.
+
+        All are asked at once, unless `current_peers`, which can reply without delay, has enough of them.
+        """
         quorum: list[Peer] = []
         is_enough = False
 
@@ -41,19 +42,15 @@ class QuorumClient(Generic[Peer]):
                 is_enough = add_reply(peer, reply)
                 quorum.append(peer)
 
-        # Equally fast peers reply in the order of the requests. Shuffling spreads the fleet's load over them.
-        first_peers = (
-            self._random.sample(peers, len(peers))
-            if is_broadcast
-            else [peer for peer in peers if peer in self._quorum]
-        )
-        self.skipped_peers = [peer for peer in peers if peer not in first_peers]
+        first_peers = sorted(current_peers, key=lambda peer: peer not in self._quorum)[: len(self._quorum)]
+        if not 0 < len(self._quorum) == len(first_peers):
+            # Equally fast peers reply in the order of the requests. Shuffling spreads the load over them.
+            first_peers = self._random.sample(peers, len(peers))
         requests = RequestSet(spawn, [functools.partial(request_reply, peer) for peer in first_peers])
-        if self.skipped_peers:
+        if skipped_peers := [peer for peer in peers if peer not in first_peers]:
             await requests.wait_until(lambda: is_enough or requests.has_error, HEDGE_DELAY_SECONDS)
             if not is_enough:
-                requests.add_requests([functools.partial(request_reply, peer) for peer in self.skipped_peers])
-                self.skipped_peers = []
+                requests.add_requests([functools.partial(request_reply, peer) for peer in skipped_peers])
         await requests.wait_until(lambda: is_enough)
         self._quorum = quorum
         return requests

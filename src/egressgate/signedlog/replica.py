@@ -1,6 +1,7 @@
 """The parts of one replica that outlive a term: its Raft node, store, keys and outbound module."""
 
-from collections.abc import Callable, Sequence
+import functools
+from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass, field
 from typing import Generic
 
@@ -14,7 +15,7 @@ from egressgate.raft.node import RaftNode, RaftTiming
 from egressgate.raft.proposals import propose_record, schedule_rebuild
 from egressgate.signedlog.config import DEFAULT_RECHECK_INTERVAL_SECONDS, SignedLogConfig
 from egressgate.signedlog.draft import Draft, State
-from egressgate.signedlog.isolation import IsolationMonitor
+from egressgate.signedlog.isolation import PROBE_REQUESTS, IsolationMonitor
 from egressgate.signedlog.keyring import Keyring
 from egressgate.signedlog.outbound import Outbound
 from egressgate.signedlog.records import AppendLeaves, Record
@@ -72,8 +73,14 @@ class LogReplica(Generic[State]):
             environment, member_id, keyring, lambda: self.store.state.chain, self.schedule_rebuild
         )
         self.signer = ReplicaSigner(member_id, self.node, self.store, keyring, environment)
-        self.node.set_call_handler(self.signer.handle_cosign_request)
-        self.isolation = IsolationMonitor(self.node, self.changes)
+        self.isolation = IsolationMonitor(self.node, self.changes, self.store, self.outbound)
+        # By the whole request. Any other call asks for a cosignature.
+        self.call_handlers: dict[bytes, Callable[[int], Awaitable[bytes]]] = {
+            request: functools.partial(self.isolation.handle_probe, target)
+            for target, request in PROBE_REQUESTS.items()
+        }
+        self.node.set_call_handler(self._handle_call)
+        self.checked_weak_quorum_count = 0  # The node's count at the last rollback check that passed.
         self.leader_term: int | None = None  # The term whose leader tasks are running.
         self._peers = peers
         self._enforced_epoch_count = 1
@@ -111,6 +118,11 @@ class LogReplica(Generic[State]):
 
     def draw_recheck_delay_seconds(self) -> float:
         return self.recheck_interval_seconds * self.environment.random.uniform(0.5, 1.0)
+
+    async def _handle_call(self, sender_id: int, request: bytes) -> bytes:
+        if (handler := self.call_handlers.get(request)) is not None:
+            return await handler(sender_id)
+        return await self.signer.handle_cosign_request(sender_id, request)
 
     def _handle_change(self) -> None:
         state = self.store.state

@@ -84,7 +84,11 @@ class ReplicaSigner:
 
         follower_ids = [index for index in range(len(rosters[-1].replicas)) if index != self._member_id]
         requests = await self._followers.collect_replies(
-            spawn, follower_ids, request_cosignature, add_cosignature, is_broadcast=is_broadcast
+            spawn,
+            follower_ids,
+            request_cosignature,
+            add_cosignature,
+            [] if is_broadcast else self._node.list_current_followers(),
         )
         if not has_majority():
             raise UnavailableError(f"no replica majority cosigned: {requests.describe_errors()}")

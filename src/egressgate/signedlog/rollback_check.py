@@ -22,7 +22,8 @@ from egressgate.tlog.checkpoint import Checkpoint, parse_checkpoint
 from egressgate.tlog.keys import VerifierKey, parse_verifier_key
 from egressgate.tlog.note import Note, parse_note
 
-# After a quorum has reported, how long the others may take to show a checkpoint that only they hold.
+# If a loss is possible and a quorum has reported, how long the others may take to show a checkpoint
+# that only they hold. No such checkpoint was acknowledged, but continuing without it would look like a fork.
 STRAGGLER_TIMEOUT_SECONDS = 0.1
 # One witness may be faulty, so this many must claim a larger tree before a claim without a proof counts.
 MIN_CLAIM_COUNT = 2
@@ -54,7 +55,12 @@ class Rollback:
 
 
 async def collect_reports(
-    store: LogStore[Any], outbound: Outbound, spawn: Spawn, claimed_sizes: Mapping[str, int]
+    store: LogStore[Any],
+    outbound: Outbound,
+    spawn: Spawn,
+    claimed_sizes: Mapping[str, int],
+    *,
+    waits_for_stragglers: bool,
 ) -> tuple[list[Report], str | None]:
     """Return the witnesses' reports, and why they form no quorum, if they do not.
 
@@ -80,7 +86,8 @@ async def collect_reports(
         spawn, [functools.partial(request_report, each) for each in list_active_witnesses(state)]
     )
     await requests.wait_until(has_quorum)
-    await requests.wait_until(lambda: False, STRAGGLER_TIMEOUT_SECONDS)
+    if waits_for_stragglers:
+        await requests.wait_until(lambda: False, STRAGGLER_TIMEOUT_SECONDS)
     failure = f"no witness quorum reported its checkpoint: {requests.describe_errors()}"
     return list(received.values()), None if has_quorum() else failure
 

@@ -11,7 +11,6 @@ from egressgate.ledger.log_state import LogState
 from egressgate.ledger.roster import Witness
 from egressgate.node.waiting import RequestSet, Spawn
 from egressgate.signedlog.outbound import Outbound
-from egressgate.signedlog.quorum_client import QuorumClient
 from egressgate.signedlog.store import LogStore
 from egressgate.tlog.keys import parse_verifier_key
 from egressgate.tlog.merkle import build_consistency_proof
@@ -21,8 +20,6 @@ from egressgate.transport.interfaces import Response
 
 # One attempt to learn that the roster is missing, one to learn the size, and one spare for a lost reply.
 _MAX_ATTEMPT_COUNT = 4
-# A witness that the quorum did not need gets the newest checkpoint after this time, off the critical path.
-SKIPPED_WITNESS_DELAY_SECONDS = 2.0
 
 
 def list_active_witnesses(state: LogState) -> list[Witness]:
@@ -52,55 +49,45 @@ class WitnessClient:
         self._sizes: dict[tuple[str, int], int] = {}  # By witness key and generation.
         self._claimed_sizes: dict[int, dict[str, int]] = collections.defaultdict(dict)
         self._locks: dict[str, asyncio.Lock] = collections.defaultdict(asyncio.Lock)
-        self._witnesses: QuorumClient[Witness] = QuorumClient(random_source)
+        self._random = random_source
         self._newest_request: tuple[LogState, Note] | None = None
-        self._is_update_scheduled = False
 
     def get_claimed_sizes(self) -> dict[str, int]:
         """Return, by witness key, the size beyond this generation's own with which each refused it."""
         return self._claimed_sizes[self._store.generation]
 
-    async def collect_cosignatures(self, state: LogState, replica_note: Note, *, is_broadcast: bool) -> Note:
-        """Return `replica_note` with the fresh cosignatures of a witness quorum of each active roster."""
+    async def collect_cosignatures(self, state: LogState, replica_note: Note) -> Note:
+        """Ask every witness. Return `replica_note` with the first quorum's cosignatures, for each roster."""
         rosters = state.list_active_rosters()
         note = replica_note
         timestamps = verify_signatures(note, rosters[-1].list_replica_keys())
-        self._newest_request = request = (state, self._add_stored_cosignatures(state, replica_note))
+        self._newest_request = request = (state, self._select_note(state, replica_note))
 
         def has_quorum() -> bool:
             return all(roster.has_witness_quorum(timestamps) for roster in rosters)
 
-        def add_cosignature(witness: Witness, reply: bytes) -> bool:
-            nonlocal note
-            key = parse_verifier_key(witness.key)
-            lines = select_signatures(parse_signature_lines(reply), [key])
-            timestamps.update(verify_signatures(Note(note.text, lines), [key]))
-            note = note.add_signatures(lines)
+        def is_complete() -> bool:
             return has_quorum() and rosters[-1].find_agreed_time(timestamps) is not None
 
-        requests = await self._witnesses.collect_replies(
-            self._spawn,
-            list_active_witnesses(state),
-            functools.partial(self._request_cosignature, request),
-            add_cosignature,
-            is_broadcast=is_broadcast,
+        async def request_cosignature(witness: Witness) -> None:
+            nonlocal note
+            reply = await self._request_cosignature(request, witness)
+            if not is_complete():
+                key = parse_verifier_key(witness.key)
+                lines = select_signatures(parse_signature_lines(reply), [key])
+                timestamps.update(verify_signatures(Note(note.text, lines), [key]))
+                note = note.add_signatures(lines)
+
+        # Equally fast witnesses reply in the order of the requests. Shuffling puts each in some quorums.
+        witnesses = list_active_witnesses(state)
+        self._random.shuffle(witnesses)
+        requests = RequestSet(
+            self._spawn, [functools.partial(request_cosignature, each) for each in witnesses]
         )
+        await requests.wait_until(is_complete)
         if not has_quorum():
             raise UnavailableError(f"no witness quorum cosigned: {requests.describe_errors()}")
-        if self._witnesses.skipped_peers and not self._is_update_scheduled:
-            self._is_update_scheduled = True
-            self._spawn(self._update_skipped_witnesses())
         return note
-
-    async def _update_skipped_witnesses(self) -> None:
-        """Keep every witness current, so that each can expose a rollback or replace one that fails."""
-        await asyncio.sleep(SKIPPED_WITNESS_DELAY_SECONDS)
-        self._is_update_scheduled = False
-        if (request := self._newest_request) is not None:
-            send_request = functools.partial(self._request_cosignature, request)
-            RequestSet(
-                self._spawn, [functools.partial(send_request, each) for each in self._witnesses.skipped_peers]
-            )
 
     async def _request_cosignature(self, request: tuple[LogState, Note], witness: Witness) -> bytes:
         async with self._locks[witness.key]:
@@ -108,7 +95,7 @@ class WitnessClient:
                 raise UnavailableError(f"a newer checkpoint replaced the one for {witness.url}")
             return await self._add_checkpoint(witness, *request)
 
-    def _add_stored_cosignatures(self, state: LogState, note: Note) -> Note:
+    def _select_note(self, state: LogState, note: Note) -> Note:
         """Show the witnesses that an unchanged tree reached its quorum, so that they can tell their peers.
 
         Every recheck then has the same body, and so needs no record of its own in the send journal.
