@@ -46,6 +46,8 @@ from egressgate.transport.throttling import Throttle, ThrottledClient
 from egressgate.transport.tls import ReloadableContext
 
 QUORUM_TIMEOUT_SECONDS = 10.0
+# A poll waits this long for the cross-check that it starts, which then continues beside later polls.
+CROSS_CHECK_WAIT_SECONDS = 0.2
 # Five years of 40 releases a night, about 50 MiB. Older entries and receipts are read again on demand.
 DEFAULT_CACHED_ENTRY_COUNT = 80 * 1024
 _ENTRIES_PER_CACHED_RECEIPT = 16
@@ -94,7 +96,8 @@ class Auditor:
         self._journals = JournalReader(self._site, self._store, self._peers, config.gate_urls)
         self._records = VerifiedRecords(site, receipts, self._model.history)
         self._verified_versions: set[int] = set()
-        self._lock = asyncio.Lock()
+        self._lock = asyncio.Lock()  # Held by a cross-check, and by `pull_model`.
+        self._cross_check_task: asyncio.Task[None] | None = None
         detail = "the audit has not finished comparing the gate, the witnesses, the shard and the model log"
         self._cross_check_findings = Assessment(lags=[Finding("unfinished", detail)])
         self._cross_check_time: float | None = None  # The loop time at which the next one is due.
@@ -106,6 +109,8 @@ class Auditor:
             raise
 
     def close(self) -> None:
+        if self._cross_check_task is not None:
+            self._cross_check_task.cancel()
         self._store.close()
 
     async def run_audit(self, timeout_seconds: float = QUORUM_TIMEOUT_SECONDS) -> AuditReport:
@@ -122,20 +127,25 @@ class Auditor:
     async def poll(self, timeout_seconds: float = QUORUM_TIMEOUT_SECONDS) -> AuditStatus:
         """Verify what is new at the gate. If nothing is, this is one small request and no disk access.
 
-        About once in `cross_check_interval_seconds`, a poll compares all the other views too. The state is
-        `lagging` until that, or `run_audit`, has finished once.
+        About once in `cross_check_interval_seconds`, a poll starts comparing all the other views too. No poll
+        waits for their peers. The state is `lagging` until that, or `run_audit`, has finished once.
         """
-        async with self._lock:
-            now = asyncio.get_running_loop().time()
-            if self._cross_check_time is None:
-                # Auditors that start together spread their first cross-checks over one interval.
-                self._cross_check_time = now + self._interval_seconds * self._peers.random.random()
-            if now >= self._cross_check_time:
-                await self._cross_check(timeout_seconds)
-            elif await self._site.poll_head(timeout_seconds):
-                self._status = None
-            self._status = self._status or self._build_status()
-            return self._status
+        now = asyncio.get_running_loop().time()
+        if self._cross_check_time is None:
+            # Auditors that start together spread their first cross-checks over one interval.
+            self._cross_check_time = now + self._interval_seconds * self._peers.random.random()
+        if await self._site.poll_head(timeout_seconds):
+            self._status = None
+        if now >= self._cross_check_time and self._cross_check_task is None:
+            self._cross_check_task = asyncio.create_task(self.cross_check(timeout_seconds))
+            await asyncio.wait((self._cross_check_task,), timeout=now + CROSS_CHECK_WAIT_SECONDS - asyncio.get_running_loop().time())
+        if (task := self._cross_check_task) is not None:
+            self._status = None
+            if task.done():
+                self._cross_check_task = None
+                task.result()
+        self._status = self._status or self._build_status()
+        return self._status
 
     def build_report(self) -> AuditReport:
         """Return what has been verified so far, without any request."""
@@ -207,7 +217,6 @@ class Auditor:
 
     async def _cross_check(self, timeout_seconds: float) -> None:
         site, model = self._records.site, self._records.model
-        self._status = None
         # 1. The gate's view comes first, because its roster names everyone else.
         await self._site.refresh_view(timeout_seconds)
         findings = Assessment()
@@ -227,7 +236,7 @@ class Auditor:
             # 4. The journals come last, so that they cover every receipt.
             findings.merge(await self._journals.reconcile_journals(timeout_seconds))
             findings.merge(self._model.assess_view())
-        self._cross_check_findings = findings
+        self._cross_check_findings, self._status = findings, None
         delay_seconds = self._interval_seconds * self._peers.random.uniform(0.5, 1.5)
         self._cross_check_time = asyncio.get_running_loop().time() + delay_seconds
 

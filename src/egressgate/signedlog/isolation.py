@@ -21,12 +21,11 @@ from egressgate.signedlog.store import LogStore
 
 Target = Literal["witnesses", "mirror"]
 
-# The time without progress before the first comparison. It doubles after each one that changes nothing,
+# The time without progress before the first comparison, and again after each new entry.
 STALL_TIMEOUT_SECONDS = 0.5
-# up to this while no replica reaches the target,
-MAX_OUTAGE_INTERVAL_SECONDS = 4.0
-# and up to this while the leader does.
-MAX_COMPARISON_INTERVAL_SECONDS = 60.0
+# The pause between comparisons grows by this factor, so that a long outage adds few requests.
+INTERVAL_GROWTH_FACTOR = 1.5
+MAX_INTERVAL_SECONDS = 120.0
 # The followers are asked once the leader's own probe has failed, or has taken this long.
 HEAD_START_SECONDS = 0.25
 # After a follower's success, the leader's probe gets that follower's time again, and at least this.
@@ -109,27 +108,31 @@ class IsolationMonitor:
         )
         return "mirror" if has_backlog or self._failed_targets else None
 
-    async def _monitor_step(self) -> None:
-        """Compare the paths from time to time, until the log advances or awaits another target."""
+    def _get_position(self) -> tuple[Target | None, int]:
+        """Return the awaited target, and the size up to which it has answered."""
         target, head = self._get_awaited_target(), self._store.head
+        return target, head.witnessed_size if target == "witnesses" else head.delivered_size
+
+    async def _monitor_step(self) -> None:
+        """Compare the paths from time to time, until the awaited target answers."""
+        position, state = self._get_position(), self._store.state
 
         def has_progress() -> bool:
-            return self._get_awaited_target() != target or self._store.head is not head
+            return self._get_position() != position
 
-        interval_seconds = STALL_TIMEOUT_SECONDS
-        while target and await self._changes.confirm_stall(has_progress, interval_seconds):
-            if interval_seconds == STALL_TIMEOUT_SECONDS:
+        def has_changed() -> bool:
+            return has_progress() or self._store.state is not state
+
+        target, interval_seconds = position[0], STALL_TIMEOUT_SECONDS
+        while target and await self._changes.confirm_stall(has_progress, STALL_TIMEOUT_SECONDS):
+            state = self._store.state
+            if not self._failed_targets and interval_seconds == STALL_TIMEOUT_SECONDS:
                 self._node.append_empty_entry()  # A delivery also waits for the sync of the send journal.
-            successor_ids = await self._compare_paths(target, has_progress)
-            if successor_ids and not has_progress():
-                logger.warning(
-                    "handing over leadership: members %s reach the %s faster", successor_ids, target
-                )
+            if successor_ids := await self._compare_paths(target, has_progress):
+                logger.warning("handing over leadership: members %s reach the %s faster", successor_ids, target)
                 await self._node.transfer_leadership(successor_ids)
-            max_seconds = (
-                MAX_OUTAGE_INTERVAL_SECONDS if self._is_outage_confirmed else MAX_COMPARISON_INTERVAL_SECONDS
-            )
-            interval_seconds = min(2 * interval_seconds, max_seconds)
+            interval_seconds = min(INTERVAL_GROWTH_FACTOR * interval_seconds, MAX_INTERVAL_SECONDS)
+            await self._changes.wait_until(has_changed, interval_seconds - STALL_TIMEOUT_SECONDS)
         self._is_outage_confirmed &= bool(self._failed_targets)
 
     async def _compare_paths(self, target: Target, has_progress: Callable[[], bool]) -> list[int]:

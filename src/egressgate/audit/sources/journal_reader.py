@@ -33,6 +33,8 @@ class JournalReader:
         if (chain := history.chain) is None:
             return assessment
         position, timeout_seconds = history.position, min(timeout_seconds, NODE_TIMEOUT_SECONDS)
+        # A poll may add receipts while the journals are read, so the sizes to cover are taken first.
+        delivered_sizes = {each: self._site.receipts.get_delivered_size(each) for each in history.copies}
         stored = {member_id: data for _, member_id, data in self._store.list_records("journal")}
         results = await asyncio.gather(
             *(
@@ -57,15 +59,15 @@ class JournalReader:
                 assessment.warnings.append(Finding("journal-unavailable", f"{source}: {failure}"))
         if all(failure is None for _, failure in results):
             traffic.complete_to = position
-            assessment.warnings += self._find_unjournalled_deliveries(traffic)
+            assessment.warnings += self._find_unjournalled_deliveries(traffic, delivered_sizes)
         self.traffic = traffic
         return assessment
 
-    def _find_unjournalled_deliveries(self, traffic: Traffic) -> list[Finding]:
+    def _find_unjournalled_deliveries(self, traffic: Traffic, delivered_sizes: dict[int, int]) -> list[Finding]:
         return [
             Finding("journal-gap", f"no send journal records the delivery of all of the first {size} entries")
-            for generation in self._site.history.copies
-            if (size := self._site.receipts.get_delivered_size(generation))
+            for generation, size in delivered_sizes.items()
+            if size
             and not any(sent[:2] == (generation, 0) and sent[2] >= size for sent in traffic.sent_ranges)
         ]
 

@@ -27,6 +27,7 @@ class LogReader(ABC, Generic[Copy, Head]):
         self.is_reachable = False  # Some replica answered the last request for a head.
         self._store = store
         self._peers = peers
+        self._follow_lock = asyncio.Lock()  # A poll and a cross-check extend the copy in turns.
         self._read_findings = Assessment()
         self._witness_findings = Assessment()
         self._has_witness_quorum = False  # It reported at the last `reconcile_witnesses`.
@@ -60,6 +61,7 @@ class LogReader(ABC, Generic[Copy, Head]):
 
     async def poll_head(self, timeout_seconds: float) -> bool:
         """Ask one replica for its head, and follow it if it changed. Return whether anything did."""
+        position = self.history.position  # A cross-check may extend the copy beyond the reply in flight.
         try:
             head = await self._read_head(False, timeout_seconds)
         except UnavailableError as error:
@@ -67,7 +69,7 @@ class LogReader(ABC, Generic[Copy, Head]):
             return True
         if head == self._last_head:
             return False
-        self._target = max(self._target, self.history.position)
+        self._target = max(self._target, position)
         await self._apply_head(head, timeout_seconds)
         return True
 
@@ -146,9 +148,10 @@ class LogReader(ABC, Generic[Copy, Head]):
 
     async def _apply_head(self, head: Head, timeout_seconds: float) -> None:
         findings = Assessment()
-        self.is_reachable, self._last_head = True, None
-        with record_failure(findings, self.role, self._store):
-            await self._follow_head(head, findings, timeout_seconds)
+        async with self._follow_lock:
+            self.is_reachable, self._last_head = True, None
+            with record_failure(findings, self.role, self._store):
+                await self._follow_head(head, findings, timeout_seconds)
         self._read_findings = findings
         # A head that failed verification is remembered too, so that polls do not download it again.
         if all(finding.check != "unavailable" for finding in findings.lags):

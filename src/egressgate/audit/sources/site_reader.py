@@ -20,6 +20,9 @@ from egressgate.ledger.log_state import Leaf
 from egressgate.transport.hedged_client import HedgedClient
 from egressgate.transport.rpc import GroupClient
 
+# Any replica answers a poll, so a hung one costs this much, once.
+GATE_HEDGE_DELAY_SECONDS = 0.25
+
 
 class SiteReader(LogReader[SiteCopy, gate.HeadReply]):
     role = "gate"
@@ -34,7 +37,7 @@ class SiteReader(LogReader[SiteCopy, gate.HeadReply]):
     ) -> None:
         super().__init__(history, store, peers)
         self.receipts = receipts
-        self._client = GroupClient(peers.gate_http, urls)
+        self._client = GroupClient(peers.gate_http, urls, hedge_delay_seconds=GATE_HEDGE_DELAY_SECONDS)
         self._receipt_cursors: dict[int, int] = {}  # By generation: the last size read from the gate.
 
     def load_stored(self) -> None:
@@ -103,12 +106,13 @@ class SiteReader(LogReader[SiteCopy, gate.HeadReply]):
         head = await await_reply(client.call(shard.READ_MIRROR_HEAD, request, timeout_seconds, is_probe=True))
         if head.checkpoint is None:
             return 0
-        start, copied_size = self.receipts.get_delivered_size(generation), self.history.get_size(generation)
-        size = await self.follower.follow_checkpoint(generation, head.checkpoint, read_page)
-        # The gate may have served leaves whose receipts it lacks so far. A later receipt would misdate them.
-        while start < min(copied_size, size) and (leaves := await read_page(start, size)):
-            start += len(leaves)
-        self._add_receipts(generation, [*notes, head.receipt] if head.receipt else notes)
+        async with self._follow_lock:
+            start, copied_size = self.receipts.get_delivered_size(generation), self.history.get_size(generation)
+            size = await self.follower.follow_checkpoint(generation, head.checkpoint, read_page)
+            # The gate may have served leaves whose receipts it lacks so far. A later receipt would misdate them.
+            while start < min(copied_size, size) and (leaves := await read_page(start, size)):
+                start += len(leaves)
+            self._add_receipts(generation, [*notes, head.receipt] if head.receipt else notes)
         return size
 
     async def _read_head(self, is_linearizable: bool, timeout_seconds: float) -> gate.HeadReply:

@@ -1,6 +1,7 @@
 """Asks a log's witnesses what they have cosigned, which exposes forks and entries that the copy lacks."""
 
 import asyncio
+import functools
 from dataclasses import dataclass
 from typing import Any
 
@@ -13,8 +14,12 @@ from egressgate.audit.store import AuditStore
 from egressgate.errors import UnavailableError, UpgradeNeededError, VerificationError
 from egressgate.ledger.chain import verify_chain
 from egressgate.ledger.roster import Roster, Witness
+from egressgate.node.waiting import RequestSet, open_task_scope
 from egressgate.tlog.keys import VerifierKey, parse_verifier_key
 from egressgate.transport.rpc import call_endpoint
+
+# After a quorum has replied, the others get its time again, plus this. One may hold the only proof of a fork.
+STRAGGLER_TIMEOUT_SECONDS = 0.5
 
 
 @dataclass(frozen=True, slots=True)
@@ -34,9 +39,7 @@ async def read_witnesses(
     # A chain is bounded, and each further iteration has a longer one.
     while history.chain is not None and (reports is None or reports.roster != history.chain.roster):
         roster = history.chain.roster
-        replies = await asyncio.gather(
-            *(_read_witness(peers, roster, member, timeout_seconds) for member in roster.witnesses)
-        )
+        replies = await _read_roster_witnesses(peers, roster, timeout_seconds)
         reports = WitnessReports(roster, replies)
         for index, reply in enumerate(replies):
             if isinstance(reply, LogReport) and reply.roster_notes:
@@ -45,6 +48,24 @@ async def read_witnesses(
                 except (VerificationError, UpgradeNeededError) as error:
                     replies[index] = f"its roster chain is invalid: {error}"
     return reports
+
+
+async def _read_roster_witnesses(peers: Peers, roster: Roster, timeout_seconds: float) -> list[LogReport | str]:
+    replies: list[LogReport | str] = ["it did not reply soon after a quorum had"] * len(roster.witnesses)
+    answered_keys = []
+
+    async def read_reply(index: int, witness: Witness) -> None:
+        replies[index] = await _read_witness(peers, roster, witness, timeout_seconds)
+        if witness.is_standard or isinstance(replies[index], LogReport):
+            answered_keys.append(parse_verifier_key(witness.key))
+
+    loop = asyncio.get_running_loop()
+    start_time = loop.time()
+    with open_task_scope() as spawn:
+        requests = RequestSet(spawn, [functools.partial(read_reply, *each) for each in enumerate(roster.witnesses)])
+        await requests.wait_until(lambda: roster.has_witness_quorum(answered_keys))
+        await requests.wait_until(lambda: False, STRAGGLER_TIMEOUT_SECONDS + loop.time() - start_time)
+    return replies
 
 
 async def _read_witness(
