@@ -138,7 +138,10 @@ class Auditor:
             self._status = None
         if now >= self._cross_check_time and self._cross_check_task is None:
             self._cross_check_task = asyncio.create_task(self.cross_check(timeout_seconds))
-            await asyncio.wait((self._cross_check_task,), timeout=now + CROSS_CHECK_WAIT_SECONDS - asyncio.get_running_loop().time())
+            await asyncio.wait(
+                (self._cross_check_task,),
+                timeout=now + CROSS_CHECK_WAIT_SECONDS - asyncio.get_running_loop().time(),
+            )
         if (task := self._cross_check_task) is not None:
             self._status = None
             if task.done():

@@ -6,6 +6,7 @@ only a follower that does much better takes over. An outage of the outside cause
 
 import asyncio
 import contextlib
+import functools
 import logging
 from collections.abc import Callable
 from typing import Any, Literal
@@ -14,7 +15,7 @@ import msgspec
 
 from egressgate.errors import EgressGateError, UnavailableError
 from egressgate.node.waiting import ChangeSignal, open_task_scope
-from egressgate.raft.node import RaftNode
+from egressgate.raft.node import LeaderTask, RaftNode
 from egressgate.signedlog.outbound import QUERY_TIMEOUT_SECONDS, Outbound
 from egressgate.signedlog.rollback_check import collect_reports
 from egressgate.signedlog.store import LogStore
@@ -25,7 +26,7 @@ Target = Literal["witnesses", "mirror"]
 STALL_TIMEOUT_SECONDS = 0.5
 # The pause between comparisons grows by this factor, so that a long outage adds few requests.
 INTERVAL_GROWTH_FACTOR = 1.5
-MAX_INTERVAL_SECONDS = 120.0
+MAX_INTERVAL_SECONDS = 300.0
 # The followers are asked once the leader's own probe has failed, or has taken this long.
 HEAD_START_SECONDS = 0.25
 # After a follower's success, the leader's probe gets that follower's time again, and at least this.
@@ -54,7 +55,7 @@ class IsolationMonitor:
         self._outbound = outbound
         self._failed_targets: set[Target] = set()
         self._is_round_running = False
-        self._is_outage_confirmed = False  # In the last comparison, a follower's probe failed too.
+        self._outage_targets: set[Target] = set()  # In the last comparison, followers failed too.
         self._transfer_delay_seconds = MIN_TRANSFER_DELAY_SECONDS
 
     def start_round(self) -> None:
@@ -69,19 +70,18 @@ class IsolationMonitor:
             self._failed_targets ^= {target}
         self._changes.notify_waiters()
 
-    async def monitor_forever(self) -> None:
-        """Run for one term of leadership."""
+    def list_leader_tasks(self) -> list[LeaderTask]:
+        """Start a term of leadership."""
         self._failed_targets.clear()
-        self._is_outage_confirmed = False
-        while True:
-            await self._changes.wait_until(lambda: self._get_awaited_target() is not None)
-            await self._monitor_step()
+        self._outage_targets.clear()
+        return [
+            self._rotate_forever,
+            *(functools.partial(self._monitor_forever, each) for each in PROBE_REQUESTS),
+        ]
 
-    async def rotate_forever(self) -> None:
-        """Run for one term of leadership."""
-
+    async def _rotate_forever(self) -> None:
         def is_failing() -> bool:
-            return bool(self._failed_targets) and not self._is_outage_confirmed
+            return bool(self._failed_targets - self._outage_targets)
 
         while True:
             if not await self._changes.wait_until(is_failing, MAX_TRANSFER_DELAY_SECONDS):
@@ -98,42 +98,47 @@ class IsolationMonitor:
             raise UnavailableError(f"member {self._node.member_id} is unverified or follows another leader")
         return _REACHED if await self._probe_target(target) else _UNREACHED
 
-    def _get_awaited_target(self) -> Target | None:
-        if self._is_round_running or "witnesses" in self._failed_targets:
-            return "witnesses"
+    def _is_awaited(self, target: Target) -> bool:
+        if target in self._failed_targets:
+            return True
+        if target == "witnesses":
+            return self._is_round_running
         head = self._store.head
         # The model log keeps no receipts.
-        has_backlog = (
+        return (
             head.delivered_size < head.witnessed_size and not self._store.state.chain.enrolment.is_model_log
         )
-        return "mirror" if has_backlog or self._failed_targets else None
 
-    def _get_position(self) -> tuple[Target | None, int]:
-        """Return the awaited target, and the size up to which it has answered."""
-        target, head = self._get_awaited_target(), self._store.head
-        return target, head.witnessed_size if target == "witnesses" else head.delivered_size
+    def _get_answered_size(self, target: Target) -> int:
+        return self._store.head.witnessed_size if target == "witnesses" else self._store.head.delivered_size
 
-    async def _monitor_step(self) -> None:
-        """Compare the paths from time to time, until the awaited target answers."""
-        position, state = self._get_position(), self._store.state
+    async def _monitor_forever(self, target: Target) -> None:
+        while await self._changes.wait_until(lambda: self._is_awaited(target)):
+            await self._monitor_request(target)
+            self._outage_targets.discard(target)
+
+    async def _monitor_request(self, target: Target) -> None:
+        """Compare the paths from time to time, until `target` answers."""
+        answered_size, state = self._get_answered_size(target), self._store.state
 
         def has_progress() -> bool:
-            return self._get_position() != position
+            return not self._is_awaited(target) or self._get_answered_size(target) != answered_size
 
         def has_changed() -> bool:
             return has_progress() or self._store.state is not state
 
-        target, interval_seconds = position[0], STALL_TIMEOUT_SECONDS
-        while target and await self._changes.confirm_stall(has_progress, STALL_TIMEOUT_SECONDS):
+        interval_seconds = STALL_TIMEOUT_SECONDS
+        while await self._changes.confirm_stall(has_progress, STALL_TIMEOUT_SECONDS):
             state = self._store.state
             if not self._failed_targets and interval_seconds == STALL_TIMEOUT_SECONDS:
                 self._node.append_empty_entry()  # A delivery also waits for the sync of the send journal.
             if successor_ids := await self._compare_paths(target, has_progress):
-                logger.warning("handing over leadership: members %s reach the %s faster", successor_ids, target)
+                logger.warning(
+                    "handing over leadership: members %s reach the %s faster", successor_ids, target
+                )
                 await self._node.transfer_leadership(successor_ids)
             interval_seconds = min(INTERVAL_GROWTH_FACTOR * interval_seconds, MAX_INTERVAL_SECONDS)
             await self._changes.wait_until(has_changed, interval_seconds - STALL_TIMEOUT_SECONDS)
-        self._is_outage_confirmed &= bool(self._failed_targets)
 
     async def _compare_paths(self, target: Target, has_progress: Callable[[], bool]) -> list[int]:
         """Return the followers that reach `target` much faster than this leader does."""
@@ -178,9 +183,10 @@ class IsolationMonitor:
                     lambda: own_id in results or has_progress(),
                     max(MIN_MARGIN_SECONDS, loop.time() - start_time),
                 )
-        if not has_progress():
-            self._is_outage_confirmed = len(results) > 1 and not any(results.values())
-            self._changes.notify_waiters()
+        self._outage_targets.discard(target)
+        if len(results) > 1 and not any(results.values()):
+            self._outage_targets.add(target)
+        self._changes.notify_waiters()
         return [] if is_leader_cleared() else list_successors()
 
     async def _probe_target(self, target: Target) -> bool:

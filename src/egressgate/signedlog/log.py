@@ -95,8 +95,7 @@ class SignedLog(Generic[State]):
                 replica.leader_term = self._node.term
                 self.notify_waiters()
                 own_tasks = (
-                    replica.isolation.monitor_forever,
-                    replica.isolation.rotate_forever,
+                    *replica.isolation.list_leader_tasks(),
                     self._publisher.publish_forever,
                     self.features.enable_features,
                 )

@@ -1,4 +1,4 @@
-"""A release asks only a quorum of the replicas and witnesses, and turns to the others when it must."""
+"""A release takes the first quorum of witnesses, and asks only as many replicas as it must."""
 
 import asyncio
 import collections
@@ -8,10 +8,9 @@ from msgspec.structs import replace
 
 from egressgate.api import gate
 from egressgate.signedlog.quorum_client import HEDGE_DELAY_SECONDS
-from egressgate.signedlog.witness_signing import SKIPPED_WITNESS_DELAY_SECONDS
 from egressgate.tlog.note import parse_note, parse_signature_lines
 from egressgate.transport.interfaces import Response
-from tests.simulation.runtime.loop import get_loop_seconds
+from tests.simulation.runtime.loop import get_loop_seconds, wait_until
 from tests.unit.gate.site import list_statuses, simulate_site
 
 
@@ -34,52 +33,52 @@ async def time_release(site, age_days: int) -> float:
     return get_loop_seconds() - start_seconds
 
 
-async def find_first_witness(site):
-    """Return a witness that the next release will ask."""
-    await asyncio.sleep(2 * SKIPPED_WITNESS_DELAY_SECONDS)
-    counts = count_witness_requests(site)
-    await time_release(site, 0)
-    return next(host for host in site.witnesses if counts[host.name])
-
-
 @simulate_site()
-async def test_release_asks_three_witnesses_and_updates_the_fourth_afterwards(site):
-    await asyncio.sleep(2 * SKIPPED_WITNESS_DELAY_SECONDS)
+async def test_release_asks_each_witness_once(site):
+    await asyncio.sleep(1)
     counts = count_witness_requests(site)
     await time_release(site, 0)
-    assert list(counts.values()) == [1] * 3
-    await asyncio.sleep(2 * SKIPPED_WITNESS_DELAY_SECONDS)
+    await asyncio.sleep(5)
     assert list(counts.values()) == [1] * 4
 
 
 @simulate_site()
-async def test_skipped_witness_is_updated_during_continuous_releases(site):
-    await asyncio.sleep(2 * SKIPPED_WITNESS_DELAY_SECONDS)
-    counts = count_witness_requests(site)
-    for age_days in range(30):
-        await time_release(site, age_days)
-        await asyncio.sleep(SKIPPED_WITNESS_DELAY_SECONDS / 8)
-    skipped_count, *other_counts = sorted(counts.values())
-    assert other_counts == [30] * 3
-    assert 3 <= skipped_count <= 5
+async def test_idle_rechecks_repeat_one_request(site):
+    await time_release(site, 0)
+    await asyncio.sleep(1)
+    bodies = []
+    site.world.network.request_observers.append(
+        lambda _source, _host, request: bodies.extend([request.body] * (request.path == "/add-checkpoint"))
+    )
+    await asyncio.sleep(300)
+    assert len(bodies) >= 20 and len(set(bodies)) == 1
 
 
 @simulate_site()
-async def test_stopped_witness_is_replaced_without_the_hedge_delay(site):
-    (await find_first_witness(site)).kill_process()
+async def test_stopped_witness_delays_no_release(site):
+    site.witnesses[0].kill_process()
     assert await time_release(site, 1) < HEDGE_DELAY_SECONDS
 
 
-@simulate_site()
-async def test_silent_witness_delays_only_one_release(site):
-    witness = await find_first_witness(site)
-    site.world.network.block_links([host.name for host in site.gates], [witness.name])
-    assert HEDGE_DELAY_SECONDS <= await time_release(site, 1) < 2 * HEDGE_DELAY_SECONDS
-    assert await time_release(site, 2) < HEDGE_DELAY_SECONDS
+@pytest.mark.parametrize("witness_index", range(4))
+def test_silent_witness_delays_no_release_recheck_or_new_leader(witness_index):
+    @simulate_site()
+    async def run_scenario(site):
+        site.world.network.block_links(
+            [host.name for host in site.gates], [site.witnesses[witness_index].name]
+        )
+        for age_days in range(30):  # The releases meet several rechecks.
+            assert await time_release(site, age_days) < 0.05
+            await asyncio.sleep(4)
+        site.find_leader().kill_process()
+        await wait_until(site.find_leader)
+        assert await time_release(site, 30) < 0.05
+
+    run_scenario()
 
 
 @simulate_site()
-async def test_silent_follower_delays_only_one_release(site):
+async def test_silent_follower_delays_no_release(site):
     leader = site.find_leader()
     reply = await site.call_gate("releaser", gate.RELEASE, site.build_request())
     names = {line.name for line in parse_note(reply.checkpoint).signatures}
@@ -89,23 +88,23 @@ async def test_silent_follower_delays_only_one_release(site):
         if key.verifier.name in names and host is not leader
     ]
     site.world.network.block_links([cosigner.name], [leader.name])
-    assert HEDGE_DELAY_SECONDS <= await time_release(site, 1) < 2 * HEDGE_DELAY_SECONDS
+    assert await time_release(site, 1) < HEDGE_DELAY_SECONDS
     assert await time_release(site, 2) < HEDGE_DELAY_SECONDS
 
 
 @simulate_site()
-async def test_witness_with_a_wrong_clock_is_replaced_without_the_hedge_delay(site):
-    (await find_first_witness(site)).clock_skew_seconds = 86_400
+async def test_witness_with_a_wrong_clock_delays_no_release(site):
+    site.witnesses[0].clock_skew_seconds = 86_400
     for age_days in (1, 2):
         assert await time_release(site, age_days) < HEDGE_DELAY_SECONDS
     assert site.find_leader().program.log.delay_reason is None
 
 
 @pytest.mark.parametrize("fault", ["forged", "foreign", "empty", "conflict"])
-def test_lying_witness_is_replaced_without_the_hedge_delay(fault):
+def test_lying_witness_delays_no_release(fault):
     @simulate_site()
     async def run_scenario(site):
-        service = (await find_first_witness(site)).program
+        service = site.witnesses[0].program
         handle_request = service.handle_request
 
         async def falsify_reply(request):

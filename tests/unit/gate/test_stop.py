@@ -15,9 +15,11 @@ from egressgate.errors import (
     UpgradeNeededError,
 )
 from egressgate.ledger.commands import Action, Close, Command, Pause, Resume, Withdraw
-from egressgate.signedlog import features, store
+from egressgate.ledger.site_ledger import SiteLedger
+from egressgate.signedlog import store
 from egressgate.signedlog.draft import Draft
 from egressgate.signedlog.records import AppendLeaves, StoreCheckpoint, StoreReceipt
+from egressgate.signedlog.replica import LogReplica
 from egressgate.storage.records import create_record_decoder
 from tests.simulation.runtime.loop import run_simulation, wait_until
 from tests.unit.gate.site import SimulatedSite, list_statuses, simulate_site
@@ -159,13 +161,11 @@ async def test_closing_supersedes_the_stop(site: SimulatedSite) -> None:
 
 def test_no_new_record_exists_until_the_last_replica_is_upgraded(monkeypatch: pytest.MonkeyPatch) -> None:
     released_ids = {2}
-    handle_call = features.FeatureNegotiator._handle_call
+    handle_call = LogReplica._handle_call
 
-    async def handle_call_by_version(
-        self: features.FeatureNegotiator, sender_id: int, request: bytes
-    ) -> bytes:
-        if self._replica.node.member_id in released_ids:
-            return await self._replica.signer.handle_cosign_request(sender_id, request)
+    async def handle_call_by_version(self: LogReplica[SiteLedger], sender_id: int, request: bytes) -> bytes:
+        if self.node.member_id in released_ids:
+            return await self.signer.handle_cosign_request(sender_id, request)
         return await handle_call(self, sender_id, request)
 
     async def run_scenario() -> None:
@@ -189,5 +189,5 @@ def test_no_new_record_exists_until_the_last_replica_is_upgraded(monkeypatch: py
         await stop_releases(site)
         assert list_statuses(await site.release_window()) == REFUSED
 
-    monkeypatch.setattr(features.FeatureNegotiator, "_handle_call", handle_call_by_version)
+    monkeypatch.setattr(LogReplica, "_handle_call", handle_call_by_version)
     run_simulation(run_scenario())

@@ -241,3 +241,20 @@ async def test_corruption_that_survives_rebuilds_stops_the_node(monkeypatch):
     group.hosts[1].expected_exit_texts = ["recurring corruption"]
     group.nodes[1].rebuild_derived_state()
     await wait_until(lambda: not group.hosts[1].is_running)
+
+
+@pytest.mark.parametrize("is_one_peer_silent", [False, True])
+async def test_restarted_member_repairs_a_record_without_waiting_for_lost_requests(is_one_peer_silent):
+    group = await create_filled_group()
+    group.hosts[1].kill_process()
+    damage_record(group, 1, RECORDS[5])
+    group.network.block_links([group.names[1]], group.names)  # A new process has no links yet.
+    node = group.hosts[1].start_process()
+    await asyncio.sleep(0.05)
+    group.network.heal_links()
+    group.network.block_links([group.names[1]], [group.names[2]] * is_one_peer_silent)
+    await wait_until(lambda: node.collect_metrics()["raft_repaired_entries_total"] == 1, 0.2)
+    if not is_one_peer_silent:
+        await wait_until(lambda: node.is_verified, 0.5)
+        group.hosts[0].kill_process()
+        await wait_until(group.find_leader, 0.5)

@@ -10,7 +10,7 @@ from egressgate.api.gate import READ_JOURNAL, JournalRequest
 from egressgate.audit.checks.send_journal import MAX_DEFERRED_COUNT, JournalState, SendChecker, merge_ranges
 from egressgate.audit.findings import Assessment, Finding
 from egressgate.audit.reports.report import Traffic
-from egressgate.audit.sources.peers import NODE_TIMEOUT_SECONDS, Peers, await_reply
+from egressgate.audit.sources.peers import NODE_TIMEOUT_SECONDS, Peers, StragglerTimeout, await_reply
 from egressgate.audit.sources.site_reader import SiteReader
 from egressgate.audit.store import AuditStore
 from egressgate.errors import UnavailableError, VerificationError
@@ -36,9 +36,10 @@ class JournalReader:
         # A poll may add receipts while the journals are read, so the sizes to cover are taken first.
         delivered_sizes = {each: self._site.receipts.get_delivered_size(each) for each in history.copies}
         stored = {member_id: data for _, member_id, data in self._store.list_records("journal")}
+        stragglers = StragglerTimeout[int](lambda member_ids: len(member_ids) > len(self._urls) // 2)
         results = await asyncio.gather(
             *(
-                self._read_journal(member_id, stored.get(member_id), chain, timeout_seconds)
+                self._read_journal(member_id, stored.get(member_id), chain, stragglers, timeout_seconds)
                 for member_id in range(len(self._urls))
             )
         )
@@ -63,7 +64,9 @@ class JournalReader:
         self.traffic = traffic
         return assessment
 
-    def _find_unjournalled_deliveries(self, traffic: Traffic, delivered_sizes: dict[int, int]) -> list[Finding]:
+    def _find_unjournalled_deliveries(
+        self, traffic: Traffic, delivered_sizes: dict[int, int]
+    ) -> list[Finding]:
         return [
             Finding("journal-gap", f"no send journal records the delivery of all of the first {size} entries")
             for generation, size in delivered_sizes.items()
@@ -72,7 +75,12 @@ class JournalReader:
         ]
 
     async def _read_journal(
-        self, member_id: int, stored: bytes | None, chain: RosterChain, timeout_seconds: float
+        self,
+        member_id: int,
+        stored: bytes | None,
+        chain: RosterChain,
+        stragglers: StragglerTimeout[int],
+        timeout_seconds: float,
     ) -> tuple[JournalState, str | None]:
         """Return the journal's new state, and why it was not read to its end, if so."""
         try:
@@ -81,7 +89,7 @@ class JournalReader:
             raise self._store.create_corruption_error(error) from error
         checker = SendChecker(self._site.history, self._store, chain, is_chain_final=False)
         checker.retry_deferred(state)
-        failure = await self._read_pages(member_id, state, checker, timeout_seconds)
+        failure = await self._read_pages(member_id, state, checker, stragglers, timeout_seconds)
         if checker.needs_newer_chain:
             # A replica may have acted on a roster change that is not witnessed yet. The chain that the leader
             # has committed now includes every change that the records read so far could have used.
@@ -94,15 +102,21 @@ class JournalReader:
         return state, failure
 
     async def _read_pages(
-        self, member_id: int, state: JournalState, checker: SendChecker, timeout_seconds: float
+        self,
+        member_id: int,
+        state: JournalState,
+        checker: SendChecker,
+        stragglers: StragglerTimeout[int],
+        timeout_seconds: float,
     ) -> str | None:
         http, url = self._peers.gate_http, self._urls[member_id]
-        for _ in range(MAX_PAGE_COUNT):
+        for page_index in range(MAX_PAGE_COUNT):
             if len(state.deferred) >= MAX_DEFERRED_COUNT:
                 return f"{len(state.deferred)} records refer to entries or rosters beyond the verified log"
             request = JournalRequest(offset=state.offset)
             try:
-                page = await await_reply(call_endpoint(http, url, READ_JOURNAL, request, timeout_seconds))
+                call = call_endpoint(http, url, READ_JOURNAL, request, timeout_seconds)
+                page = await (await_reply(call) if page_index else stragglers.await_reply(member_id, call))
             except UnavailableError as error:
                 return str(error)
             if not checker.apply_page(state, page):

@@ -107,9 +107,12 @@ class SiteReader(LogReader[SiteCopy, gate.HeadReply]):
         if head.checkpoint is None:
             return 0
         async with self._follow_lock:
-            start, copied_size = self.receipts.get_delivered_size(generation), self.history.get_size(generation)
+            start, copied_size = (
+                self.receipts.get_delivered_size(generation),
+                self.history.get_size(generation),
+            )
             size = await self.follower.follow_checkpoint(generation, head.checkpoint, read_page)
-            # The gate may have served leaves whose receipts it lacks so far. A later receipt would misdate them.
+            # The gate may have served leaves whose receipts it lacks. A later receipt would misdate them.
             while start < min(copied_size, size) and (leaves := await read_page(start, size)):
                 start += len(leaves)
             self._add_receipts(generation, [*notes, head.receipt] if head.receipt else notes)

@@ -1,7 +1,6 @@
 """Asks a log's witnesses what they have cosigned, which exposes forks and entries that the copy lacks."""
 
 import asyncio
-import functools
 from dataclasses import dataclass
 from typing import Any
 
@@ -9,17 +8,13 @@ from egressgate.api.witness import REPORT_LOG, LogQuery, LogReport
 from egressgate.audit.checks.fork_evidence import ForkError
 from egressgate.audit.findings import Assessment, Finding, View
 from egressgate.audit.sources.follower import LogFollower
-from egressgate.audit.sources.peers import NODE_TIMEOUT_SECONDS, Peers, await_reply, record_failure
+from egressgate.audit.sources.peers import NODE_TIMEOUT_SECONDS, Peers, StragglerTimeout, record_failure
 from egressgate.audit.store import AuditStore
 from egressgate.errors import UnavailableError, UpgradeNeededError, VerificationError
 from egressgate.ledger.chain import verify_chain
 from egressgate.ledger.roster import Roster, Witness
-from egressgate.node.waiting import RequestSet, open_task_scope
 from egressgate.tlog.keys import VerifierKey, parse_verifier_key
 from egressgate.transport.rpc import call_endpoint
-
-# After a quorum has replied, the others get its time again, plus this. One may hold the only proof of a fork.
-STRAGGLER_TIMEOUT_SECONDS = 0.5
 
 
 @dataclass(frozen=True, slots=True)
@@ -39,7 +34,13 @@ async def read_witnesses(
     # A chain is bounded, and each further iteration has a longer one.
     while history.chain is not None and (reports is None or reports.roster != history.chain.roster):
         roster = history.chain.roster
-        replies = await _read_roster_witnesses(peers, roster, timeout_seconds)
+        stragglers = StragglerTimeout[VerifierKey](roster.has_witness_quorum)
+        replies = await asyncio.gather(
+            *(
+                _read_witness(peers, roster, member, stragglers, timeout_seconds)
+                for member in roster.witnesses
+            )
+        )
         reports = WitnessReports(roster, replies)
         for index, reply in enumerate(replies):
             if isinstance(reply, LogReport) and reply.roster_notes:
@@ -50,34 +51,22 @@ async def read_witnesses(
     return reports
 
 
-async def _read_roster_witnesses(peers: Peers, roster: Roster, timeout_seconds: float) -> list[LogReport | str]:
-    replies: list[LogReport | str] = ["it did not reply soon after a quorum had"] * len(roster.witnesses)
-    answered_keys = []
-
-    async def read_reply(index: int, witness: Witness) -> None:
-        replies[index] = await _read_witness(peers, roster, witness, timeout_seconds)
-        if witness.is_standard or isinstance(replies[index], LogReport):
-            answered_keys.append(parse_verifier_key(witness.key))
-
-    loop = asyncio.get_running_loop()
-    start_time = loop.time()
-    with open_task_scope() as spawn:
-        requests = RequestSet(spawn, [functools.partial(read_reply, *each) for each in enumerate(roster.witnesses)])
-        await requests.wait_until(lambda: roster.has_witness_quorum(answered_keys))
-        await requests.wait_until(lambda: False, STRAGGLER_TIMEOUT_SECONDS + loop.time() - start_time)
-    return replies
-
-
 async def _read_witness(
-    peers: Peers, roster: Roster, witness: Witness, timeout_seconds: float
+    peers: Peers,
+    roster: Roster,
+    witness: Witness,
+    stragglers: StragglerTimeout[VerifierKey],
+    timeout_seconds: float,
 ) -> LogReport | str:
     if witness.is_standard:
         return "a standard witness has no endpoint for signed reports"
-    credentials = peers.create_credentials(parse_verifier_key(witness.key).name, witness.key)
+    key = parse_verifier_key(witness.key)
+    credentials = peers.create_credentials(key.name, witness.key)
     query = LogQuery(origin=roster.origin)
     try:
-        return await await_reply(
-            call_endpoint(peers.outbound_http, witness.url, REPORT_LOG, query, timeout_seconds, credentials)
+        return await stragglers.await_reply(
+            key,
+            call_endpoint(peers.outbound_http, witness.url, REPORT_LOG, query, timeout_seconds, credentials),
         )
     except UnavailableError as error:
         return str(error)

@@ -1,0 +1,201 @@
+"""Bounds, in virtual time, on what a hung, slow or isolated gate replica adds to a release."""
+
+import asyncio
+import functools
+import random
+from collections.abc import Awaitable, Callable
+from typing import Any
+
+import pytest
+
+from egressgate.api import gate
+from egressgate.errors import UnavailableError
+from egressgate.signedlog.isolation import IsolationMonitor
+from egressgate.transport.interfaces import PeerIdentity
+from egressgate.transport.rpc import GroupClient
+from tests.simulation.runtime.host import Host
+from tests.simulation.runtime.loop import get_loop_seconds, run_simulation, wait_until
+from tests.unit.gate.site import SimulatedSite, list_statuses
+
+FAULT_FREE_SECONDS = 0.03
+# Negative: the fault precedes the request by this time. The others arrive during each step of a release.
+FAULT_TIMES_SECONDS = [-0.3, -0.01, 0.001, 0.003, 0.005, 0.007, 0.009, 0.011]
+
+
+class Night:
+    """A site and its releaser."""
+
+    def __init__(self) -> None:
+        self.site = site = SimulatedSite()
+        http = site.world.create_client("releaser", PeerIdentity("releaser", "releaser"))
+        self._client = GroupClient(http, [host.url for host in site.gates], use_long_polls=True)
+        self._release_count = 0
+
+    async def measure_added_seconds(self) -> float:
+        self._release_count += 1
+        start_seconds = get_loop_seconds()
+        reply = await self._client.call(gate.RELEASE, self.site.build_request(self._release_count), 60)
+        assert list_statuses(reply.outcomes) == ["delivered"] * 2
+        return get_loop_seconds() - start_seconds - FAULT_FREE_SECONDS
+
+    async def require_bounds(
+        self, inject_fault: Callable[[], object], fault_seconds: float, bound_seconds: float
+    ) -> None:
+        """The fault adds at most `bound_seconds` to one of the first two releases, and 0.05 s to others."""
+        asyncio.get_running_loop().call_later(max(fault_seconds, 0), inject_fault)
+        await asyncio.sleep(max(-fault_seconds, 0))
+        added_seconds = []
+        for pause_seconds in (0.5, 0.5, 20, 70, 70, 0):
+            added_seconds.append(await self.measure_added_seconds())
+            await asyncio.sleep(pause_seconds)
+        assert max(added_seconds[:2]) <= bound_seconds
+        assert max(min(added_seconds[:2]), *added_seconds[2:]) <= 0.05
+
+    def get_leader(self) -> Host[Any]:
+        return max(self.site.gates, key=lambda host: host.program.log._replica.leader_term or 0)
+
+    def count_elections(self) -> int:
+        return sum(host.program.log._replica.node.election_count for host in self.site.gates)
+
+    def cut_outside_path(self, host: Host[Any], target: str = "both") -> None:
+        site = self.site
+        hosts = {"both": site.witnesses + site.shards, "witnesses": site.witnesses, "mirror": site.shards}
+        site.world.network.block_links([host.name], [each.name for each in hosts[target]])
+
+
+def simulate_night(scenario: Callable[[Night], Awaitable[None]], leader_id: int = 0) -> None:
+    async def run_scenario() -> None:
+        night = Night()
+        await night.site.start_hosts()
+        for _ in range(leader_id):
+            await night.get_leader().program.log.transfer_leadership()
+            await asyncio.sleep(1)
+        assert night.get_leader() is night.site.gates[leader_id]
+        assert await night.measure_added_seconds() <= 0
+        await asyncio.sleep(10)
+        await scenario(night)
+
+    run_simulation(run_scenario())
+
+
+def delay_syncs(host: Host[Any], seconds: float) -> None:
+    host.drive.wait_for_sync = functools.partial(asyncio.sleep, seconds)
+
+
+@pytest.mark.parametrize("leader_id", range(3))
+@pytest.mark.parametrize("fault_seconds", FAULT_TIMES_SECONDS)
+@pytest.mark.parametrize("fault", ["hang", "power loss"])
+def test_silent_leader_costs_half_a_second_once(fault: str, fault_seconds: float, leader_id: int) -> None:
+    async def run_scenario(night: Night) -> None:
+        leader = night.get_leader()
+
+        def cut_off_machine() -> None:
+            others = ["releaser", *(host.name for host in night.site.gates)]
+            night.site.world.network.block_links([leader.name], others)
+            leader.cut_power()
+
+        await night.require_bounds(
+            leader.process.pause if fault == "hang" else cut_off_machine, fault_seconds, 0.5
+        )
+
+    simulate_night(run_scenario, leader_id)
+
+
+@pytest.mark.parametrize("leader_id", range(3))
+@pytest.mark.parametrize("fault_seconds", FAULT_TIMES_SECONDS)
+@pytest.mark.parametrize("sync_seconds", [2, 8])
+def test_leader_with_slow_syncs_hands_over_once(
+    sync_seconds: float, fault_seconds: float, leader_id: int
+) -> None:
+    async def run_scenario(night: Night) -> None:
+        leader, election_count = night.get_leader(), night.count_elections()
+        await night.require_bounds(lambda: delay_syncs(leader, sync_seconds), fault_seconds, 1.0)
+        assert night.get_leader() is not leader and night.count_elections() == election_count + 1
+
+    simulate_night(run_scenario, leader_id)
+
+
+@pytest.mark.parametrize("leader_id", range(3))
+@pytest.mark.parametrize("fault_seconds", [-0.3, 0.005, 0.009])
+@pytest.mark.parametrize("target", ["both", "witnesses", "mirror"])
+def test_leader_that_alone_is_cut_off_hands_over(target: str, fault_seconds: float, leader_id: int) -> None:
+    async def run_scenario(night: Night) -> None:
+        leader = night.get_leader()
+        await night.require_bounds(lambda: night.cut_outside_path(leader, target), fault_seconds, 1.5)
+
+    simulate_night(run_scenario, leader_id)
+
+
+@pytest.mark.parametrize("other_fault", ["cut off", "slow disk"])
+def test_isolated_leader_skips_an_unfit_follower(other_fault: str) -> None:
+    async def run_scenario(night: Night) -> None:
+        leader, unfit, fit = night.site.gates
+        night.cut_outside_path(unfit) if other_fault == "cut off" else delay_syncs(unfit, 8)
+        await night.require_bounds(lambda: night.cut_outside_path(leader), -0.1, 1.5)
+        assert night.get_leader() is fit
+
+    simulate_night(run_scenario)
+
+
+@pytest.mark.parametrize("has_backlog", [False, True])
+def test_shard_outage_causes_no_election_and_delays_no_later_handover(has_backlog: bool) -> None:
+    async def run_scenario(night: Night) -> None:
+        site, election_count = night.site, night.count_elections()
+        for host in site.shards:
+            host.kill_process()
+        await site.release_window()
+        await asyncio.sleep(200)
+        assert night.count_elections() == election_count
+        for host in site.shards:
+            host.start_process()
+        leader = night.get_leader()
+        await wait_until(lambda: all(host.program.is_ready() for host in site.shards))
+        await asyncio.sleep(0 if has_backlog else 10)
+        await night.require_bounds(lambda: night.cut_outside_path(leader), 0, 1.5)
+
+    simulate_night(run_scenario)
+
+
+def test_isolated_leader_hands_over_to_followers_that_answer_no_probe(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    async def refuse_probe(*_: object) -> bytes:
+        raise UnavailableError("unknown request")
+
+    async def run_scenario(night: Night) -> None:
+        leader = night.get_leader()
+        night.cut_outside_path(leader)
+        await night.site.release_window()
+        await wait_until(lambda: night.get_leader() is not leader, 15)
+
+    monkeypatch.setattr(IsolationMonitor, "handle_probe", refuse_probe)
+    simulate_night(run_scenario)
+
+
+@pytest.mark.parametrize("fault", ["slow vendor", "slow disks", "saturated machine"])
+def test_slowness_that_all_replicas_share_causes_no_election(fault: str) -> None:
+    async def saturate_machine(hosts: list[Host[Any]]) -> None:
+        """Followers wait up to 30 ms for a CPU, and the busier leader for up to 0.5 s."""
+        generator = random.Random(1)
+
+        async def deschedule_forever(host: Host[Any], max_seconds: float) -> None:
+            while True:
+                host.process.pause()
+                await asyncio.sleep(generator.uniform(max_seconds / 2, max_seconds))
+                host.process.resume()
+                await asyncio.sleep(0.001)
+
+        await asyncio.gather(*map(deschedule_forever, hosts, (0.5, 0.03, 0.03)))
+
+    async def run_scenario(night: Night) -> None:
+        site, election_count = night.site, night.count_elections()
+        for host in {"slow vendor": site.witnesses + site.shards, "slow disks": site.gates}.get(fault, []):
+            delay_syncs(host, 0.7)
+        load = asyncio.create_task(saturate_machine(site.gates if fault == "saturated machine" else []))
+        for age_days in range(2, 12):
+            request = site.build_request(age_days, wait_seconds=10)
+            await night._client.call(gate.RELEASE, request, 60)
+        load.cancel()
+        assert night.count_elections() == election_count
+
+    simulate_night(run_scenario)
