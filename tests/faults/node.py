@@ -24,6 +24,7 @@ import msgspec
 from egressgate.cluster.clock import create_node_clock
 from egressgate.cluster.processes import get_log_file
 from egressgate.cluster.topology import Node
+from egressgate.errors import UnavailableError
 from egressgate.gate import server as gate_server
 from egressgate.modellog import server as model_log_server
 from egressgate.node.environment import Environment, Service
@@ -47,6 +48,9 @@ class Faults(msgspec.Struct, kw_only=True):
     action: Literal["kill", "fail"] = "kill"
     is_sync_failing: bool = False
     sync_delay_seconds: float = 0
+    is_outside_blocked: bool = (
+        False  # Outbound requests get no reply, as behind a firewall that drops packets.
+    )
     # Differs between two settings with equal faults, so that each starts its own countdown.
     created_at_ns: int = msgspec.field(default_factory=time.monotonic_ns)
 
@@ -154,6 +158,9 @@ class _FaultyHttpClient:
 
     async def send_request(self, base_url: str, request: Any, timeout_seconds: float) -> Response:
         self._injector.take_step(f"before {request.path}")
+        if self._injector.faults.is_outside_blocked:
+            await asyncio.sleep(timeout_seconds)
+            raise UnavailableError(f"{base_url} did not reply in {timeout_seconds} seconds")
         response = await self._http.send_request(base_url, request, timeout_seconds)
         self._injector.take_step(f"after {request.path}")
         return response
