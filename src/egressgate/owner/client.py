@@ -44,6 +44,9 @@ from egressgate.transport.http_client import create_internal_client
 from egressgate.transport.rpc import GroupClient
 from egressgate.transport.site_config import read_time_seconds
 
+# A command does not know the leader, so it soon asks every member instead of waiting for the first.
+_HEDGE_DELAY_SECONDS = 0.04
+
 Result = TypeVar("Result")
 
 DEFAULT_TIMEOUT_SECONDS = 60.0
@@ -78,9 +81,10 @@ class LogClient:
                 # The archive has every replacement, because the owner signed each of them.
                 http = refuse_replaced_replicas(connections, self.archive.find_chain)
                 deadline = asyncio.get_running_loop().time() + end_time - time.monotonic()
-                return await operation(
-                    LogSession(GroupClient(http, self._urls), self._signer, self.archive, deadline)
+                group = GroupClient(
+                    http, self._urls, use_long_polls=True, hedge_delay_seconds=_HEDGE_DELAY_SECONDS
                 )
+                return await operation(LogSession(group, self._signer, self.archive, deadline))
 
         lock = hold_lock(self.archive.directory / "lock", max(0.0, end_time - time.monotonic()))
         with lock if is_exclusive else contextlib.nullcontext():

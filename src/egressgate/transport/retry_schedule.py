@@ -12,8 +12,10 @@ from dataclasses import dataclass
 
 from egressgate.errors import AuthorizationError, EgressGateError, NotLeaderError
 
-# Equal to the shortest election timeout: an earlier hedge could not find a successor of a paused leader.
+# Equal to the election timeout: an earlier hedge could not find a successor of a paused leader.
 HEDGE_DELAY_SECONDS = 1.0
+# A long poll makes a follower probe its leader, so it is useful as soon as a heartbeat is overdue.
+LONG_POLL_DELAY_SECONDS = 0.25
 # Members are polled at the minimum backoff for as long as an election can take, then less and less often.
 MIN_BACKOFF_SECONDS = 0.04
 MAX_BACKOFF_SECONDS = 0.5
@@ -53,12 +55,14 @@ class RetrySchedule:
         start_time: float,
         *,
         use_long_polls: bool,
+        hedge_delay_seconds: float,
     ) -> None:
         self._members = [_Member(url, retry_time=start_time) for url in urls]
         self._members[leader_id].attempt_start_time = start_time
         self._use_long_polls = use_long_polls
         self._leader_id = leader_id
-        self._hedge_time = start_time + HEDGE_DELAY_SECONDS
+        self._hedge_delay_seconds = hedge_delay_seconds
+        self._hedge_time = start_time + self._hedge_delay_seconds
         self._resend_seconds = request_size_bytes / MAX_RESEND_BYTES_PER_SECOND
 
     def start_due_attempts(self, now: float) -> list[tuple[int, float, int | None]]:
@@ -120,9 +124,9 @@ class RetrySchedule:
         leader = self._members[leader_id]
         self._leader_id = leader_id
         if leader.attempt_start_time is not None:
-            self._hedge_time = leader.attempt_start_time + HEDGE_DELAY_SECONDS
+            self._hedge_time = leader.attempt_start_time + self._hedge_delay_seconds
         elif leader.error is None:
-            self._hedge_time = now + HEDGE_DELAY_SECONDS
+            self._hedge_time = now + self._hedge_delay_seconds
         else:
             self._hedge_time = now  # Stale hints can form a cycle that leaves out the leader.
 

@@ -28,6 +28,7 @@ from egressgate.transport.interfaces import HttpClient, Request, Response, Worke
 from egressgate.transport.retry_schedule import (
     FIRST_ATTEMPT_TIMEOUT_SECONDS,
     HEDGE_DELAY_SECONDS,
+    LONG_POLL_DELAY_SECONDS,
     RetrySchedule,
 )
 from egressgate.transport.signed import Credentials, sign_reply, sign_request, verify_reply, verify_request
@@ -326,11 +327,13 @@ class GroupClient:
         credentials: Credentials | None = None,
         *,
         use_long_polls: bool = False,
+        hedge_delay_seconds: float | None = None,
     ) -> None:
         """`use_long_polls` saves a slow call 50 requests a second to the followers (journal/transport.md).
 
         It is off by default, because its header is outside the closed schema of requests that leave a site.
-        Set it for slow calls to a gate's leader.
+        Set it for calls to a gate's leader: the followers then also replace a hung leader quickly.
+        `hedge_delay_seconds` replaces the time after which the other members are asked too.
         """
         if not urls:
             raise InputError("a replica group needs at least one URL")
@@ -338,6 +341,9 @@ class GroupClient:
         self.urls = tuple(urls)
         self._credentials = credentials
         self._use_long_polls = use_long_polls
+        self._hedge_delay_seconds = hedge_delay_seconds or (
+            LONG_POLL_DELAY_SECONDS if use_long_polls else HEDGE_DELAY_SECONDS
+        )
         self.leader_id = 0
 
     async def call(
@@ -355,7 +361,7 @@ class GroupClient:
         try:
             # Most calls end with their first attempt, and so need no schedule.
             attempts.start_attempt(first_id, FIRST_ATTEMPT_TIMEOUT_SECONDS, None)
-            due_time = start_time + HEDGE_DELAY_SECONDS
+            due_time = start_time + self._hedge_delay_seconds
             while True:
                 failures = []
                 for member_id, outcome in await attempts.collect_outcomes(min(due_time, deadline)):
@@ -375,6 +381,7 @@ class GroupClient:
                     len(call.request.body),
                     start_time,
                     use_long_polls=self._use_long_polls,
+                    hedge_delay_seconds=self._hedge_delay_seconds,
                 )
                 for member_id, failure in failures:
                     schedule.record_failure(member_id, failure, now)
