@@ -6,9 +6,10 @@ from collections.abc import Iterable
 from typing import NamedTuple
 
 from egressgate.api.witness import READ_KNOWN_CHECKPOINTS, KnownCheckpoints, LogQuery
-from egressgate.errors import EgressGateError, VerificationError
+from egressgate.errors import EgressGateError, UnavailableError, VerificationError
 from egressgate.ledger.chain import TrustAnchor, verify_chain
 from egressgate.ledger.roster import Enrolment
+from egressgate.node.waiting import StragglerTimeout
 from egressgate.tlog.checkpoint import parse_checkpoint
 from egressgate.tlog.note import parse_note
 from egressgate.transport.interfaces import HttpClient
@@ -40,29 +41,39 @@ class WitnessReader:
 
         `site_urls` are those of the site's roster, if the mirror has one. Only the vendor's own are called.
         """
-        urls = self._semaphores if site_urls is None else filter(self._semaphores.__contains__, site_urls)
-        replies = await asyncio.gather(*(self._ask_witness(url, enrolment, mirrored) for url in urls))
-        positions = sorted(position for position in replies if position is not None)
-        return positions[-_REQUIRED_WITNESS_COUNT] if len(positions) >= _REQUIRED_WITNESS_COUNT else None
+        urls = [
+            url for url in (self._semaphores if site_urls is None else site_urls) if url in self._semaphores
+        ]
+        # All but one of them include `_REQUIRED_WITNESS_COUNT` members of any quorum of three.
+        stragglers = StragglerTimeout[str](
+            lambda replied: len(replied) >= max(len(urls) - 1, _REQUIRED_WITNESS_COUNT)
+        )
 
-    async def _ask_witness(self, url: str, enrolment: Enrolment, mirrored: LogPosition) -> LogPosition | None:
-        async with self._semaphores[url]:
-            if url in self._failed_urls:
-                return None
+        async def ask_witness(url: str) -> LogPosition | None:
             try:
-                reply = await self._fetch_checkpoints(url, enrolment.format_origin(mirrored.generation))
-                if not reply.roster_notes:
-                    return mirrored
-                anchor = TrustAnchor(enrolment.origin, enrolment.owner_key)
-                position = _select_proven(reply, mirrored, anchor)
-                if (roster := verify_chain(reply.roster_notes).roster).generation > mirrored.generation:
-                    reply = await self._fetch_checkpoints(url, roster.origin)
-                    position = _select_proven(reply, position, anchor)
+                return await stragglers.await_reply(url, self._ask_witness(url, enrolment, mirrored))
             except VerificationError:
                 return None
             except EgressGateError:
                 self._failed_urls.add(url)
                 return None
+
+        replies = await asyncio.gather(*map(ask_witness, urls))
+        positions = sorted(position for position in replies if position is not None)
+        return positions[-_REQUIRED_WITNESS_COUNT] if len(positions) >= _REQUIRED_WITNESS_COUNT else None
+
+    async def _ask_witness(self, url: str, enrolment: Enrolment, mirrored: LogPosition) -> LogPosition:
+        async with self._semaphores[url]:
+            if url in self._failed_urls:
+                raise UnavailableError(f"{url} failed earlier in this operation")
+            reply = await self._fetch_checkpoints(url, enrolment.format_origin(mirrored.generation))
+            if not reply.roster_notes:
+                return mirrored
+            anchor = TrustAnchor(enrolment.origin, enrolment.owner_key)
+            position = _select_proven(reply, mirrored, anchor)
+            if (roster := verify_chain(reply.roster_notes).roster).generation > mirrored.generation:
+                reply = await self._fetch_checkpoints(url, roster.origin)
+                position = _select_proven(reply, position, anchor)
             return position
 
     async def _fetch_checkpoints(self, url: str, origin: str) -> KnownCheckpoints:

@@ -3,9 +3,9 @@
 import asyncio
 import contextlib
 from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator
-from typing import Any
+from typing import Any, Generic, TypeVar
 
-from egressgate.errors import EgressGateError
+from egressgate.errors import EgressGateError, UnavailableError
 
 # A stall is confirmed by this many consecutive samples whose timers fire on time.
 STALL_SAMPLE_COUNT = 4
@@ -14,6 +14,11 @@ STALL_SAMPLE_SECONDS = 0.02
 MAX_TIMER_LATENESS_SECONDS = 0.003
 # On a machine that stays saturated, a stall is confirmed after this time regardless.
 MAX_CONFIRMATION_SECONDS = 2.0
+# After a quorum has replied, the others get its time again, plus this. One may hold the only proof of a fork.
+STRAGGLER_TIMEOUT_SECONDS = 0.5
+
+Peer = TypeVar("Peer")
+Reply = TypeVar("Reply")
 
 
 class ChangeSignal:
@@ -113,6 +118,34 @@ class RequestSet:
         finally:
             self._running_count -= 1
             self._signal.notify_waiters()
+
+
+class StragglerTimeout(Generic[Peer]):
+    """Ends the remaining requests of one round soon after the peers that replied form a quorum."""
+
+    def __init__(self, has_quorum: Callable[[list[Peer]], bool]) -> None:
+        self._has_quorum = has_quorum
+        self._replied_peers: list[Peer] = []
+        self._start_time = asyncio.get_running_loop().time()
+        self._timeouts: list[asyncio.Timeout] = []
+
+    async def await_reply(self, peer: Peer, call: Awaitable[Reply]) -> Reply:
+        try:
+            async with asyncio.timeout(None) as timeout:
+                self._timeouts.append(timeout)
+                try:
+                    reply = await call
+                finally:
+                    self._timeouts.remove(timeout)
+        except TimeoutError:
+            raise UnavailableError("it did not reply soon after a quorum had") from None
+        self._replied_peers.append(peer)
+        if self._has_quorum(self._replied_peers):
+            deadline = 2 * asyncio.get_running_loop().time() - self._start_time + STRAGGLER_TIMEOUT_SECONDS
+            for other in self._timeouts:
+                if other.when() is None:
+                    other.reschedule(deadline)
+        return reply
 
 
 @contextlib.contextmanager

@@ -19,6 +19,7 @@ from egressgate.raft.node import LeaderTask, RaftNode
 from egressgate.signedlog.outbound import QUERY_TIMEOUT_SECONDS, Outbound
 from egressgate.signedlog.rollback_check import collect_reports
 from egressgate.signedlog.store import LogStore
+from egressgate.transport.hedged_client import UnreachableError
 
 Target = Literal["witnesses", "mirror"]
 
@@ -201,4 +202,4 @@ class IsolationMonitor:
                 )
             return failure is None
         except EgressGateError as error:
-            return not isinstance(error, UnavailableError)
+            return not isinstance(error, UnreachableError)

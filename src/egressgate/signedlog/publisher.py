@@ -151,9 +151,8 @@ class Publisher(Generic[State]):
         replica = self._replica
         if not self.is_checked or self._witnesses.has_conflict:
             weak_quorum_count = replica.node.weak_quorum_count
-            # A log can have lost entries only if it needed a quorum without a verified majority.
             is_loss_possible = (
-                self._witnesses.has_conflict or weak_quorum_count > replica.checked_weak_quorum_count
+                replica.may_have_lost_entries or self._witnesses.has_conflict or self.rollback is not None
             )
             reports, failure = await collect_reports(
                 replica.store,
@@ -168,7 +167,6 @@ class Publisher(Generic[State]):
                 if failure is not None:
                     raise UnavailableError(failure)
                 self._checked_weak_quorum_count, self._has_passed_check = weak_quorum_count, True
-                replica.checked_weak_quorum_count = weak_quorum_count
                 replica.changes.notify_waiters()
             self._witnesses.has_conflict = False
         if not self.is_checked:

@@ -80,10 +80,16 @@ class LogReplica(Generic[State]):
             for target, request in PROBE_REQUESTS.items()
         }
         self.node.set_call_handler(self._handle_call)
-        self.checked_weak_quorum_count = 0  # The node's count at the last rollback check that passed.
+        self._was_verified, self._witnessed_size = False, 0  # At the previous change.
+        self._weak_quorum_count: int | None = None  # When this process last saw a new checkpoint commit.
         self.leader_term: int | None = None  # The term whose leader tasks are running.
         self._peers = peers
         self._enforced_epoch_count = 1
+
+    @property
+    def may_have_lost_entries(self) -> bool:
+        """False once a leader passed the rollback check, as a new checkpoint shows, until a weak quorum."""
+        return self._weak_quorum_count != self.node.weak_quorum_count
 
     async def commit_record(self, record: Record) -> None:
         await propose_record(self.node, record)
@@ -125,7 +131,12 @@ class LogReplica(Generic[State]):
         return await self.signer.handle_cosign_request(sender_id, request)
 
     def _handle_change(self) -> None:
-        state = self.store.state
+        state, witnessed_size = self.store.state, self.store.head.witnessed_size
+        if not self.node.is_verified:
+            self._weak_quorum_count = None
+        elif self._was_verified and witnessed_size > self._witnessed_size:
+            self._weak_quorum_count = self.node.weak_quorum_count
+        self._was_verified, self._witnessed_size = self.node.is_verified, witnessed_size
         if len(state.roster_notes) > self._enforced_epoch_count:
             self._enforced_epoch_count = len(state.roster_notes)
             for member_id, member in enumerate(state.chain.roster.replicas):

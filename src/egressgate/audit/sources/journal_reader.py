@@ -10,11 +10,12 @@ from egressgate.api.gate import READ_JOURNAL, JournalRequest
 from egressgate.audit.checks.send_journal import MAX_DEFERRED_COUNT, JournalState, SendChecker, merge_ranges
 from egressgate.audit.findings import Assessment, Finding
 from egressgate.audit.reports.report import Traffic
-from egressgate.audit.sources.peers import NODE_TIMEOUT_SECONDS, Peers, StragglerTimeout, await_reply
+from egressgate.audit.sources.peers import NODE_TIMEOUT_SECONDS, Peers, await_reply
 from egressgate.audit.sources.site_reader import SiteReader
 from egressgate.audit.store import AuditStore
 from egressgate.errors import UnavailableError, VerificationError
 from egressgate.ledger.chain import RosterChain
+from egressgate.node.waiting import StragglerTimeout
 from egressgate.transport.rpc import call_endpoint
 
 MAX_PAGE_COUNT = 4096  # Of one journal in one audit; the next audit continues.
@@ -115,8 +116,8 @@ class JournalReader:
                 return f"{len(state.deferred)} records refer to entries or rosters beyond the verified log"
             request = JournalRequest(offset=state.offset)
             try:
-                call = call_endpoint(http, url, READ_JOURNAL, request, timeout_seconds)
-                page = await (await_reply(call) if page_index else stragglers.await_reply(member_id, call))
+                call = await_reply(call_endpoint(http, url, READ_JOURNAL, request, timeout_seconds))
+                page = await (call if page_index else stragglers.await_reply(member_id, call))
             except UnavailableError as error:
                 return str(error)
             if not checker.apply_page(state, page):

@@ -1,11 +1,10 @@
 """The auditor's connections, and the rule that only its own checks can find a violation."""
 
-import asyncio
 import random
-from collections.abc import Awaitable, Callable, Iterator, Sequence
+from collections.abc import Awaitable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass, field
-from typing import Generic, TypeVar
+from typing import TypeVar
 
 from egressgate.audit.checks.fork_evidence import ForkError
 from egressgate.audit.findings import Assessment, Finding
@@ -24,13 +23,10 @@ from egressgate.transport.interfaces import HttpClient
 from egressgate.transport.rpc import GroupClient
 from egressgate.transport.signed import Credentials
 
-Peer = TypeVar("Peer")
 Reply = TypeVar("Reply")
 
 # For a request to one node, which needs no election: a witness, or a replica's journal.
 NODE_TIMEOUT_SECONDS = 3.0
-# After a quorum has replied, the others get its time again, plus this. One may hold the only proof of a fork.
-STRAGGLER_TIMEOUT_SECONDS = 0.5
 
 
 @dataclass(slots=True)
@@ -66,34 +62,6 @@ async def await_reply(call: Awaitable[Reply]) -> Reply:
         return await call
     except EgressGateError as error:
         raise UnavailableError(str(error)) from error
-
-
-class StragglerTimeout(Generic[Peer]):
-    """Ends the remaining requests of one round soon after the peers that replied form a quorum."""
-
-    def __init__(self, has_quorum: Callable[[list[Peer]], bool]) -> None:
-        self._has_quorum = has_quorum
-        self._replied_peers: list[Peer] = []
-        self._start_time = asyncio.get_running_loop().time()
-        self._timeouts: list[asyncio.Timeout] = []
-
-    async def await_reply(self, peer: Peer, call: Awaitable[Reply]) -> Reply:
-        try:
-            async with asyncio.timeout(None) as timeout:
-                self._timeouts.append(timeout)
-                try:
-                    reply = await await_reply(call)
-                finally:
-                    self._timeouts.remove(timeout)
-        except TimeoutError:
-            raise UnavailableError("it did not reply soon after a quorum had") from None
-        self._replied_peers.append(peer)
-        if self._has_quorum(self._replied_peers):
-            deadline = 2 * asyncio.get_running_loop().time() - self._start_time + STRAGGLER_TIMEOUT_SECONDS
-            for other in self._timeouts:
-                if other.when() is None:
-                    other.reschedule(deadline)
-        return reply
 
 
 @contextmanager

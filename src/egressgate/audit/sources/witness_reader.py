@@ -8,11 +8,12 @@ from egressgate.api.witness import REPORT_LOG, LogQuery, LogReport
 from egressgate.audit.checks.fork_evidence import ForkError
 from egressgate.audit.findings import Assessment, Finding, View
 from egressgate.audit.sources.follower import LogFollower
-from egressgate.audit.sources.peers import NODE_TIMEOUT_SECONDS, Peers, StragglerTimeout, record_failure
+from egressgate.audit.sources.peers import NODE_TIMEOUT_SECONDS, Peers, await_reply, record_failure
 from egressgate.audit.store import AuditStore
 from egressgate.errors import UnavailableError, UpgradeNeededError, VerificationError
 from egressgate.ledger.chain import verify_chain
 from egressgate.ledger.roster import Roster, Witness
+from egressgate.node.waiting import StragglerTimeout
 from egressgate.tlog.keys import VerifierKey, parse_verifier_key
 from egressgate.transport.rpc import call_endpoint
 
@@ -66,7 +67,11 @@ async def _read_witness(
     try:
         return await stragglers.await_reply(
             key,
-            call_endpoint(peers.outbound_http, witness.url, REPORT_LOG, query, timeout_seconds, credentials),
+            await_reply(
+                call_endpoint(
+                    peers.outbound_http, witness.url, REPORT_LOG, query, timeout_seconds, credentials
+                )
+            ),
         )
     except UnavailableError as error:
         return str(error)
