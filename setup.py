@@ -20,5 +20,6 @@ setup(
         # Without fused multiply-add, every processor computes the same totals.
         create_extension("releaser", "_kernel", "-ffp-contract=off", "-fno-math-errno"),
         create_extension("privacy", "_sampler"),
+        Extension("egressgate.privacy._payload", ["src/egressgate/privacy/_payload.c"]),
     ]
 )

@@ -4,6 +4,7 @@ import struct
 from collections.abc import Sequence
 
 from egressgate.errors import FormatError
+from egressgate.privacy._payload import scale_values
 from egressgate.privacy.accounting import get_grid_step
 from egressgate.privacy.plan import VALUE_SIZE_BYTES, Query
 
@@ -25,5 +26,4 @@ def decode_values(query: Query, payload: bytes) -> list[float]:
         raise FormatError(
             f"the payload of query {query.name!r} has {len(payload)} bytes, not {query.payload_size_bytes}"
         )
-    grid_step = get_grid_step(query)
-    return [value * grid_step for value in decode_grid_values(payload)]
+    return scale_values(payload, get_grid_step(query))

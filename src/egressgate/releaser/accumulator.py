@@ -1,13 +1,14 @@
 """The Python side of the native kernel, which sums rows per unit, clips each unit and adds the units."""
 
+import functools
 from collections import deque
 from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager
 
 from egressgate.errors import InputError
+from egressgate.privacy._payload import add_payloads
 from egressgate.privacy.accounting import MAX_UNIT_COUNT
-from egressgate.privacy.payload import encode_grid_values
 from egressgate.releaser._kernel import Kernel
 from egressgate.releaser.batches import EncodedBatch
 from egressgate.releaser.layout import Layout
@@ -64,7 +65,7 @@ class Accumulator:
     def clip_and_sum(self) -> dict[str, tuple[bytes, QueryDiagnostics]]:
         """Return each query's totals in payload format, with its diagnostics."""
         with _explain_memory_error():
-            values = self._sum_shards()
+            values = memoryview(self._sum_shards()).cast("q")
         results, start = {}, 0
         for query in self._queries:
             end = start + query.size
@@ -75,7 +76,7 @@ class Accumulator:
                 cause: count for cause, count in zip(_CAUSE_NAMES, skipped_counts, strict=True) if count
             }
             diagnostics = QueryDiagnostics(used_count, skipped_rows, unit_count, clipped_count)
-            results[query.name] = (encode_grid_values(values[start:end]), diagnostics)
+            results[query.name] = (values[start:end].tobytes(), diagnostics)
             start = end + _COUNTER_COUNT
         return results
 
@@ -83,15 +84,14 @@ class Accumulator:
         """Call this after `clip_and_sum`, which waits for the queued batches."""
         return sum(kernel.count_ambiguous_units() for kernel in self._kernels)
 
-    def _sum_shards(self) -> list[int]:
+    def _sum_shards(self) -> bytes:
         if not self._executors:
-            return memoryview(self._kernels[0].clip_and_sum()).cast("q").tolist()
+            return self._kernels[0].clip_and_sum()
         shards = zip(self._executors, self._kernels, strict=True)
         futures = [executor.submit(kernel.clip_and_sum) for executor, kernel in shards]
         for addition in self._additions:
             addition.result()
-        shard_values = [memoryview(future.result()).cast("q") for future in futures]
-        return list(map(sum, zip(*shard_values, strict=True)))
+        return functools.reduce(add_payloads, (future.result() for future in futures))
 
 
 @contextmanager

@@ -1,0 +1,61 @@
+/* Loops over the values of a payload. In Python they were a fifth of a wide release's time, and the releaser's
+ * command cannot afford to import numpy. */
+#define PY_SSIZE_T_CLEAN
+#include <Python.h>
+
+#include <stdint.h>
+#include <string.h>
+
+_Static_assert(__BYTE_ORDER__ == __ORDER_LITTLE_ENDIAN__, "payloads must be in the native byte order");
+
+static uint64_t load_value(const char *payload, Py_ssize_t index) {
+    uint64_t value;
+    memcpy(&value, payload + index * sizeof value, sizeof value);
+    return value;
+}
+
+static PyObject *scale_values(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    const char *payload;
+    Py_ssize_t size_bytes;
+    double factor;
+    if (!PyArg_ParseTuple(arguments, "y#d", &payload, &size_bytes, &factor)) return NULL;
+    Py_ssize_t value_count = size_bytes / sizeof(int64_t);
+    PyObject *values = PyList_New(value_count);
+    for (Py_ssize_t index = 0; values != NULL && index < value_count; index++) {
+        PyObject *value = PyFloat_FromDouble((double)(int64_t)load_value(payload, index) * factor);
+        if (value == NULL) Py_CLEAR(values);
+        else PyList_SET_ITEM(values, index, value);
+    }
+    return values;
+}
+
+static PyObject *add_payloads(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    const char *first, *second;
+    Py_ssize_t size_bytes, second_size_bytes;
+    if (!PyArg_ParseTuple(arguments, "y#y#", &first, &size_bytes, &second, &second_size_bytes)) return NULL;
+    if (size_bytes != second_size_bytes || size_bytes % sizeof(int64_t) != 0)
+        return PyErr_Format(PyExc_ValueError, "payloads of %zd and %zd bytes cannot be added", size_bytes,
+                            second_size_bytes);
+    PyObject *sums = PyBytes_FromStringAndSize(NULL, size_bytes);
+    Py_ssize_t value_count = size_bytes / sizeof(int64_t);
+    for (Py_ssize_t index = 0; sums != NULL && index < value_count; index++) {
+        uint64_t sum = load_value(first, index) + load_value(second, index);
+        memcpy(PyBytes_AS_STRING(sums) + index * sizeof sum, &sum, sizeof sum);
+    }
+    return sums;
+}
+
+static PyMethodDef module_functions[] = {
+    {"scale_values", scale_values, METH_VARARGS, NULL},
+    {"add_payloads", add_payloads, METH_VARARGS, NULL},
+    {0},
+};
+
+static PyModuleDef module_definition = {
+    PyModuleDef_HEAD_INIT,
+    .m_name = "_payload",
+    .m_size = -1,
+    .m_methods = module_functions,
+};
+
+PyMODINIT_FUNC PyInit__payload(void) { return PyModule_Create(&module_definition); }
