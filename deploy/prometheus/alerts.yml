@@ -27,6 +27,17 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The log signs nothing until its owner recovers it. The node's log gives the reason."
+      - alert: EgressgatePolicyWeakened
+        # The time is the log's, so a change during the auditor's downtime alerts too.
+        expr: time() - (egressgate_audit_policy_weakened_timestamp_seconds > 0) < 3 * 86400
+        labels: {severity: critical}
+        annotations:
+          summary: "The owner's key weakened the policy. `egressgate audit` shows the old and new values."
+      - alert: EgressgateReleasesUndelivered
+        expr: egressgate_audit_deliveries_overdue == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "Releases logged over an hour ago have no receipt. Check the path from the gate to its shard."
       - alert: EgressgateCredentialRefused
         expr: increase(egressgate_refused_credentials_total[1h]) > 0
         labels: {severity: warning}

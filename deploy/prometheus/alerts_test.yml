@@ -155,3 +155,36 @@ tests:
       - expr: count by (alertname, instance) (ALERTS)
         eval_time: 90m
         exp_samples: [{labels: '{alertname="EgressgateCredentialRefused",instance="recent"}', value: 1}]
+  - name: a weakened policy alerts for three days, and one that was never weakened does not
+    interval: 1h
+    input_series:
+      - {series: 'egressgate_audit_policy_weakened_timestamp_seconds{instance="weakened"}', values: "0 3600x99"}
+      - {series: 'egressgate_audit_policy_weakened_timestamp_seconds{instance="unchanged"}', values: "0x100"}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 72h
+        exp_samples: [{labels: '{alertname="EgressgatePolicyWeakened",instance="weakened"}', value: 1}]
+      - {expr: ALERTS, eval_time: 74h, exp_samples: []}
+  - name: overdue deliveries alert, and releases in flight do not
+    interval: 1m
+    input_series:
+      - {series: 'egressgate_audit_deliveries_overdue{instance="overdue"}', values: "0x5 1x5"}
+      - {series: 'egressgate_audit_deliveries_overdue{instance="busy"}', values: "0x11"}
+      - {series: 'egressgate_audit_undelivered_releases{instance="busy"}', values: "40x11"}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{alertname="EgressgateReleasesUndelivered",instance="overdue"}', value: 1}]
+  - name: a client certificate alerts within 30 days of its expiry, and so does a failed reload
+    interval: 1h
+    input_series:
+      - {series: 'egressgate_certificate_expiry_timestamp_seconds{instance="auditor"}', values: "2600000x5"}
+      - {series: 'egressgate_certificate_expiry_timestamp_seconds{instance="releaser"}', values: "2700000x5"}
+      - {series: 'egressgate_certificate_reload_failed{instance="auditor"}', values: "0 0 1x3"}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 1h, exp_samples: []}
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 4h
+        exp_samples:
+          - {labels: '{alertname="EgressgateCertificateExpiring",instance="auditor"}', value: 1}
+          - {labels: '{alertname="EgressgateCertificateReloadFailed",instance="auditor"}', value: 1}

@@ -10,7 +10,7 @@ moments cannot produce a false violation.
 import asyncio
 import os
 import random
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from contextlib import asynccontextmanager, closing
 from pathlib import Path
 
@@ -37,6 +37,7 @@ from egressgate.audit.sources.witness_reader import WitnessReports, read_witness
 from egressgate.audit.store import AuditStore
 from egressgate.errors import NotFoundError, UnavailableError, UpgradeNeededError, VerificationError
 from egressgate.ledger.chain import Trust
+from egressgate.ledger.statement import Statement
 from egressgate.lineage.manifest import Manifest
 from egressgate.storage.files import open_output_file
 from egressgate.transport.config import load_config, load_signing_key
@@ -107,6 +108,11 @@ class Auditor:
         except BaseException:
             self.close()
             raise
+
+    @property
+    def records(self) -> VerifiedRecords:
+        """What has been verified so far. It grows in place."""
+        return self._records
 
     def close(self) -> None:
         if self._cross_check_task is not None:
@@ -208,6 +214,18 @@ class Auditor:
             # 3. The file is the one that the version's manifest names.
             manifest = versions[version - 1].manifest
             return manifest, await self._model.read_model(manifest, timeout_seconds)
+
+    def acknowledge_gaps(
+        self, reason: str, sign_statements: Callable[[Sequence[Statement], str], list[str]]
+    ) -> None:
+        """Store the owner's acceptance of the journal gaps that the last cross-check found.
+
+        `sign_statements` gets the statement and the owner's verifier key.
+        """
+        if (chain := self._records.site.chain) is None:
+            raise UnavailableError("no part of the site log has been verified, so no gap is known")
+        statement = self._journals.gaps.build_acknowledgement(chain, reason)
+        self._store.save_acknowledgement(sign_statements([statement], chain.roster.owner_key)[0])
 
     def list_manifests(self) -> dict[int, Manifest]:
         """Return the manifest of each version that has been verified so far."""

@@ -41,12 +41,13 @@ class Coverage(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
 
 
 class Assessment(msgspec.Struct, kw_only=True):
-    """Findings by consequence. Only `warnings` leave the state unchanged."""
+    """Findings by consequence. Only `warnings` and `acknowledged` leave the state unchanged."""
 
     violations: list[Finding] = []
     upgrades: list[Finding] = []
     lags: list[Finding] = []  # A view is old or missing, and nothing contradicts the verified copy.
     warnings: list[Finding] = []
+    acknowledged: list[Finding] = []  # Former warnings that the owner has signed for.
     views: list[View] = []
 
     @property

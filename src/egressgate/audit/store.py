@@ -164,6 +164,16 @@ class AuditStore:
         except msgspec.DecodeError as error:
             raise self.create_corruption_error(f"a file of fork evidence: {error}") from error
 
+    def save_acknowledgement(self, note: str) -> None:
+        data = note.encode()
+        write_file(
+            self.directory / "acknowledgements" / f"{hashlib.sha256(data).hexdigest()[:16]}.note", data
+        )
+
+    def read_acknowledgements(self) -> list[str]:
+        paths = sorted(self.directory.glob("acknowledgements/*.note"))
+        return [path.read_text("utf-8", errors="replace") for path in paths]
+
     def list_forks(self, log: LogName | None = None) -> list[Finding]:
         return [
             describe_fork(evidence, str(path))

@@ -59,6 +59,13 @@ def _derive_metrics(status: AuditStatus, report: AuditReport) -> dict[str, float
         "audit_undelivered_releases": status.undelivered_release_count,
         "audit_payload_bytes_total": report.payload_size_bytes,
     }
+    weakening_times = [change.logged_at for change in report.policy_changes if change.weakenings]
+    metrics |= {
+        "audit_policy_weakened_timestamp_seconds": max(
+            (time.timestamp() for time in weakening_times if time), default=0
+        ),
+        "audit_deliveries_overdue": any(finding.check == "undelivered" for finding in status.warnings),
+    }
     if report.periods and report.lifetime is not None:
         period = report.periods[-1]
         metrics |= {

@@ -1,36 +1,31 @@
 """`egressgate audit`: verify a site's log against everyone who holds a view of it."""
 
 import asyncio
-import datetime
-import signal
-from contextlib import AsyncExitStack, suppress
 from pathlib import Path
 from typing import Annotated
 
 import msgspec
 import typer
 
-from egressgate.audit.auditor import DEFAULT_CACHED_ENTRY_COUNT, Auditor, open_auditor
+from egressgate.audit.auditor import open_auditor
 from egressgate.audit.config import AuditorConfig
-from egressgate.audit.reports.formatting import format_time
+from egressgate.audit.events import STANDARD_OUTPUT
 from egressgate.audit.reports.release_detail import ReleaseDetail
 from egressgate.audit.reports.report import AuditReport
-from egressgate.audit.watch import CACHED_ENTRY_COUNT, Watcher
 from egressgate.cli import audit_options as options
 from egressgate.cli.audit_text import format_release, format_verdict
-from egressgate.cli.audit_timeout import AuditTimeoutOption, compute_request_timeout, run_limited_audit
+from egressgate.cli.audit_timeout import AuditTimeoutOption, run_limited_audit
+from egressgate.cli.audit_watch import Watch
 from egressgate.cli.common import (
     ConfigOption,
     JsonOption,
     check_timeout,
     create_app,
     format_example,
-    print_progress,
     print_result,
 )
 from egressgate.errors import InputError, NotFoundError
-from egressgate.transport.config import load_config, parse_address
-from egressgate.transport.tls import ReloadableContext
+from egressgate.transport.config import load_config
 
 app = create_app()
 
@@ -73,6 +68,10 @@ def audit_site(
         str | None,
         typer.Option("--metrics-listen", metavar="HOST:PORT", help="Serve the metrics of --watch."),
     ] = None,
+    events_file: Annotated[
+        Path | None,
+        typer.Option("--events", metavar="FILE", help="Append the JSON events of --watch; - is stdout."),
+    ] = None,
     timeout_seconds: AuditTimeoutOption = None,
     is_json: JsonOption = False,
 ) -> None:
@@ -82,22 +81,20 @@ def audit_site(
         return
     if config is None:
         raise InputError("--config or EGRESSGATE_CONFIG must name the auditor's configuration file")
-    if metrics_address is not None and not is_watching:
-        raise InputError("--metrics-listen needs --watch")
+    if not is_watching and (metrics_address is not None or events_file is not None):
+        raise InputError("--metrics-listen and --events need --watch")
+    if events_file == STANDARD_OUTPUT and is_json:
+        raise InputError("--events - and --json cannot share stdout")
     selection = options.create_filter(since, until, queries, model_version, includes_inherited)
     output = options.ReportOutput(selection, html_file, csv_file, has_all_rows, is_json)
 
     async def run_audit() -> AuditReport:
-        tls_contexts: list[ReloadableContext] = []
-        if is_watching:
-            asyncio.get_running_loop().add_signal_handler(signal.SIGHUP, _reload_certificates, tls_contexts)
-        cached_count = CACHED_ENTRY_COUNT if is_watching else DEFAULT_CACHED_ENTRY_COUNT
-        async with open_auditor(load_config(config, AuditorConfig), tls_contexts, cached_count) as auditor:
-            if is_watching:
-                await _watch_site(auditor, output, interval_seconds, metrics_address, timeout_seconds)
-                report = auditor.build_report()
-            else:
-                report = await run_limited_audit(auditor, timeout_seconds)
+        auditor_config = load_config(config, AuditorConfig)
+        watch = Watch(auditor_config, output, events_file, metrics_address) if is_watching else None
+        async with watch.open_auditor() if watch else open_auditor(auditor_config) as auditor:
+            if watch is not None:
+                await watch.run_until_signal(auditor, interval_seconds, timeout_seconds)
+            report = auditor.build_report() if watch else await run_limited_audit(auditor, timeout_seconds)
             output.write_audit_files(auditor, report)
             # A failed audit with no records has nothing to export, and its verdict is the result.
             if bundle_file is not None and report.tree_size:
@@ -105,54 +102,9 @@ def audit_site(
             return report
 
     report = asyncio.run(run_audit())
-    output.print_report(report)
+    if events_file != STANDARD_OUTPUT:
+        output.print_report(report)
     raise typer.Exit(report.exit_code)
-
-
-def _reload_certificates(tls_contexts: list[ReloadableContext]) -> None:
-    try:
-        for tls_context in tls_contexts:
-            tls_context.reload_files()
-    except InputError as error:
-        print_progress(f"certificate reload failed: {error}")
-    else:
-        print_progress("reloaded certificates")
-
-
-async def _watch_site(
-    auditor: Auditor,
-    output: options.ReportOutput,
-    interval_seconds: float,
-    metrics_address: str | None,
-    timeout_seconds: float | None,
-) -> None:
-    """Return on SIGINT or SIGTERM. `timeout_seconds` only shortens the timeout of each request."""
-
-    def handle_change(report: AuditReport) -> None:
-        now = format_time(datetime.datetime.now(datetime.UTC))
-        print_progress(f"{now} [{report.state}] {format_verdict(report)}")
-        if output.has_files:
-            output.write_audit_files(auditor, auditor.build_report())
-
-    watcher = Watcher(auditor, handle_change)
-    async with AsyncExitStack() as stack:
-        if metrics_address is not None:
-            # Imported on use: the server would lengthen the start of every audit.
-            from egressgate.node.monitoring import create_monitoring_router
-            from egressgate.transport.http_server import serve_http
-
-            try:
-                host, _ = parse_address(metrics_address)
-            except ValueError as error:
-                raise InputError(f"--metrics-listen: {error}") from error
-            router = create_monitoring_router(watcher.is_ready, watcher.collect_metrics)
-            server = await stack.enter_async_context(serve_http(metrics_address, router, None))
-            print_progress(f"serving /metrics on {host} port {server.port}")
-        task = asyncio.create_task(watcher.run(interval_seconds, compute_request_timeout(timeout_seconds)))
-        for signal_number in (signal.SIGINT, signal.SIGTERM):
-            asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
-        with suppress(asyncio.CancelledError):
-            await task
 
 
 @app.command("show", epilog=format_example(f"egressgate audit show 7 --proof release.tlog-proof {_CONFIG}"))

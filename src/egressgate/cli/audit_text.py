@@ -22,7 +22,11 @@ def format_verdict(report: AuditReport) -> str:
         model_log = f"up to {format_time(model_time)} UTC" if model_time else "not read"
         witnessed = f"witnessed up to {format_time(report.witnessed_at)} UTC; model log {model_log}"
         lines.append(f"{report.site}: {size}, {witnessed}")
-    for kind, findings in (("violation", report.violations), ("warning", report.warnings)):
+    for kind, findings in (
+        ("violation", report.violations),
+        ("warning", report.warnings),
+        ("acknowledged", report.acknowledged),
+    ):
         for finding in findings:
             evidence = f" (evidence: {finding.evidence_file})" if finding.evidence_file else ""
             lines.append(escape_text(f"{kind} [{finding.check}] {finding.detail}{evidence}"))

@@ -11,9 +11,12 @@ import msgspec
 import typer
 
 from egressgate.admin.formats import audit_earlier_rho, create_shard_verifier
+from egressgate.admin.journal_gaps import acknowledge_gaps
+from egressgate.admin.owner_audit import load_auditor_config
 from egressgate.admin.withdrawal import audit_withdrawal
 from egressgate.api.log import Acknowledgement
 from egressgate.api.stop import StopReply
+from egressgate.audit import AuditorConfig
 from egressgate.cli.budget_options import (
     BudgetOptions,
     MaxQueryCountOption,
@@ -38,6 +41,7 @@ from egressgate.ledger.site_ledger import LOG_FORMAT
 from egressgate.ledger.weakening import list_weakenings
 from egressgate.owner import signer
 from egressgate.owner.client import Owner
+from egressgate.owner.config import OwnerConfig
 from egressgate.owner.plan_file import read_plan_file
 from egressgate.owner.policy import (
     DEFAULT_BUDGET,
@@ -49,6 +53,7 @@ from egressgate.owner.policy import (
 )
 from egressgate.owner.token_key import TokenConfig, link_token_key, load_message_signer
 from egressgate.privacy.plan import DEFAULT_MAX_QUERY_COUNT
+from egressgate.transport.config import load_config
 from egressgate.transport.site_config import read_time_seconds
 
 app = create_app("Show and change a site's policy. Each change is signed by the owner, logged and witnessed.")
@@ -309,6 +314,31 @@ def link_key(
     )
     key = link_token_key(key_file, name, token)
     print_result({"key": key}, key, is_json)
+
+
+@app.command(
+    "acknowledge-gap",
+    epilog=format_example(f"egressgate policy acknowledge-gap --reason 'new disk in gate-1' {_CONFIG}"),
+)
+def acknowledge_journal_gaps(
+    config: ConfigOption,
+    reason: Annotated[str, typer.Option(metavar="TEXT", help="The cause, which every later report shows.")],
+    auditor_file: Annotated[
+        Path | None,
+        typer.Option("--auditor", metavar="FILE", help="By default, auditor.toml beside --config."),
+    ] = None,
+    timeout_seconds: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
+    is_json: JsonOption = False,
+) -> None:
+    """Accept the gaps in the send journals that the auditor warns of now. A later gap warns again."""
+    owner_config = load_config(config, OwnerConfig)
+    auditor_config = load_config(auditor_file, AuditorConfig) if auditor_file else load_auditor_config(config)
+    owner_signer = signer.Signer(owner_config.key_directory, owner_config.archive_directory)
+    details = acknowledge_gaps(auditor_config, owner_signer, reason, timeout_seconds)
+    text = (
+        "\n".join(f"Acknowledged: {detail}." for detail in details) or "No journal gap needs acknowledging."
+    )
+    print_result({"acknowledged": details}, text, is_json)
 
 
 @app.command("sign", epilog=format_example("egressgate policy sign command-5f1c.txt --key owner.key"))

@@ -9,6 +9,7 @@ from egressgate.ledger.canonical import Count, Digest, Name, Timestamp
 from egressgate.ledger.statement import Statement
 
 MAX_LOOKBACK_DAYS = 366
+MAX_REASON_LENGTH = 500
 
 Decimal = Annotated[str, msgspec.Meta(pattern=r"\A[0-9]{1,20}(\.[0-9]{1,20})?(e[-+]?[0-9]{1,3})?\Z")]
 PeriodLength = Literal["week", "month", "quarter", "year"]
@@ -97,6 +98,17 @@ class Receipt(Statement, frozen=True, kw_only=True):
     size: Count
     root: Digest
     time: Timestamp
+
+
+class GapAcknowledgement(Statement, frozen=True, kw_only=True):
+    """The owner's acceptance of specific gaps in the send journals. The auditor stores it, not the log."""
+
+    kind = "gap-acknowledgement"
+
+    origin: str
+    gap_counts: tuple[tuple[str, Count], ...]  # A journal's ID, and the number of gaps found up to then.
+    unjournalled_ranges: tuple[tuple[Count, Count, Count], ...]  # Generation, start and end.
+    reason: Annotated[str, msgspec.Meta(max_length=MAX_REASON_LENGTH)]
 
 
 class PlanProposal(Statement, frozen=True, kw_only=True):

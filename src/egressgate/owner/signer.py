@@ -7,7 +7,7 @@ from pathlib import Path
 
 from egressgate.errors import FormatError, InputError, VerificationError
 from egressgate.ledger.canonical import compute_digest
-from egressgate.ledger.commands import Command
+from egressgate.ledger.commands import Command, GapAcknowledgement
 from egressgate.ledger.roster import Roster
 from egressgate.ledger.statement import Statement, parse_statement, parse_statement_text
 from egressgate.owner.files import read_text_file
@@ -87,12 +87,14 @@ def _attach_signature(statement: Statement, signature_file: Path, owner_key: str
     return note
 
 
-def read_unsigned_statement(statement_file: Path) -> Command | Roster:
+def read_unsigned_statement(statement_file: Path) -> Command | Roster | GapAcknowledgement:
     """Parse a file that awaits a detached signature. Only statements that an owner makes are accepted."""
     text = read_text_file(statement_file).encode()
     try:
         if text.startswith(b"egressgate/roster/"):
             return parse_statement_text(text, Roster)
+        if text.startswith(b"egressgate/gap-acknowledgement/"):
+            return parse_statement_text(text, GapAcknowledgement)
         return parse_statement_text(text, Command)
     except FormatError as error:
         raise InputError(f"{statement_file} is not a command or a roster: {error.detail}") from error

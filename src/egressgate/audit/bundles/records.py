@@ -61,16 +61,28 @@ class VerdictRecord(_Record, frozen=True, tag="verdict"):
     lags: list[Finding]
     warnings: list[Finding]
     coverage: Coverage
+    acknowledged: list[Finding] = []
 
     @classmethod
     def from_assessment(cls, assessment: Assessment, coverage: Coverage) -> Self:
         # A finding with a file of evidence is exported as that evidence, which verifies by itself.
         violations = [finding for finding in assessment.violations if finding.evidence_file is None]
-        return cls(violations, assessment.upgrades, assessment.lags, assessment.warnings, coverage)
+        return cls(
+            violations,
+            assessment.upgrades,
+            assessment.lags,
+            assessment.warnings,
+            coverage,
+            assessment.acknowledged,
+        )
 
     def convert_to_assessment(self) -> Assessment:
         return Assessment(
-            violations=self.violations, upgrades=self.upgrades, lags=self.lags, warnings=self.warnings
+            violations=self.violations,
+            upgrades=self.upgrades,
+            lags=self.lags,
+            warnings=self.warnings,
+            acknowledged=self.acknowledged,
         )
 
 

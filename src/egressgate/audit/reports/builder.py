@@ -61,6 +61,7 @@ def summarize_findings(assessment: Assessment) -> AuditReport:
         exit_code=exit_code,
         violations=assessment.violations,
         warnings=assessment.list_warnings(),
+        acknowledged=assessment.acknowledged,
         views=assessment.views,
     )
 

@@ -126,6 +126,7 @@ class AuditReport(msgspec.Struct, frozen=True, kw_only=True):
     exit_code: int
     violations: list[Finding]
     warnings: list[Finding]
+    acknowledged: list[Finding] = []  # Former warnings that the owner has signed for.
     site: str | None = None
     origin: str | None = None
     generation: int = 0

@@ -7,6 +7,7 @@ from contextlib import suppress
 import msgspec
 
 from egressgate.api.gate import READ_JOURNAL, JournalRequest
+from egressgate.audit.checks.journal_gaps import JournalGaps, find_unjournalled_ranges
 from egressgate.audit.checks.send_journal import MAX_DEFERRED_COUNT, JournalState, SendChecker, merge_ranges
 from egressgate.audit.findings import Assessment, Finding
 from egressgate.audit.reports.report import Traffic
@@ -24,6 +25,7 @@ MAX_PAGE_COUNT = 4096  # Of one journal in one audit; the next audit continues.
 class JournalReader:
     def __init__(self, site: SiteReader, store: AuditStore, peers: Peers, urls: Sequence[str]) -> None:
         self.traffic: Traffic | None = None
+        self.gaps = JournalGaps([], [])
         self._site = site
         self._store = store
         self._peers = peers
@@ -54,26 +56,16 @@ class JournalReader:
             assessment.violations += [
                 Finding(item.check, f"{source}, {item.detail}") for item in state.violations
             ]
-            if state.gap_count:
-                detail = f"{source} has lost records, or was replaced (gap count {state.gap_count})"
-                assessment.warnings.append(Finding("journal-gap", detail))
             if failure is not None:
                 assessment.warnings.append(Finding("journal-unavailable", f"{source}: {failure}"))
+        unjournalled_ranges = []
         if all(failure is None for _, failure in results):
             traffic.complete_to = position
-            assessment.warnings += self._find_unjournalled_deliveries(traffic, delivered_sizes)
-        self.traffic = traffic
+            for generation, size in delivered_sizes.items():
+                unjournalled_ranges += find_unjournalled_ranges(generation, size, traffic.sent_ranges)
+        self.traffic, self.gaps = traffic, JournalGaps([state for state, _ in results], unjournalled_ranges)
+        assessment.merge(self.gaps.assess_gaps(chain, self._store.read_acknowledgements()))
         return assessment
-
-    def _find_unjournalled_deliveries(
-        self, traffic: Traffic, delivered_sizes: dict[int, int]
-    ) -> list[Finding]:
-        return [
-            Finding("journal-gap", f"no send journal records the delivery of all of the first {size} entries")
-            for generation, size in delivered_sizes.items()
-            if size
-            and not any(sent[:2] == (generation, 0) and sent[2] >= size for sent in traffic.sent_ranges)
-        ]
 
     async def _read_journal(
         self,

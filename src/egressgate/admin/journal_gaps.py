@@ -1,0 +1,32 @@
+"""The owner's acknowledgement of gaps in the send journals."""
+
+import asyncio
+
+from egressgate.audit import AuditorConfig, open_auditor
+from egressgate.errors import InputError, UnavailableError
+from egressgate.ledger.commands import MAX_REASON_LENGTH
+from egressgate.owner.signer import Signer
+
+
+def acknowledge_gaps(config: AuditorConfig, signer: Signer, reason: str, timeout_seconds: float) -> list[str]:
+    """Sign and store an acknowledgement of the gaps that the auditor finds. Return their descriptions."""
+    if not 1 <= len(reason.strip()) <= MAX_REASON_LENGTH or not reason.isprintable():
+        raise InputError(f"--reason must be one line of 1 to {MAX_REASON_LENGTH} printable characters")
+
+    async def audit_and_sign() -> list[str]:
+        async with open_auditor(config) as auditor:
+            await asyncio.wait_for(auditor.cross_check(), timeout_seconds)
+            summary = auditor.build_summary()
+            if not summary.is_site_log_current or any(
+                finding.check == "journal-unavailable" for finding in summary.warnings
+            ):
+                raise UnavailableError("the audit could not read the whole log and every replica's journal")
+            details = [finding.detail for finding in summary.warnings if finding.check == "journal-gap"]
+            if details:
+                auditor.acknowledge_gaps(reason.strip(), signer.sign_statements)
+            return details
+
+    try:
+        return asyncio.run(audit_and_sign())
+    except TimeoutError:
+        raise UnavailableError("the audit did not finish within --timeout") from None

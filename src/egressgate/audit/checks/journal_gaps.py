@@ -1,0 +1,70 @@
+"""Gaps in the send journals, and the owner's signed acknowledgements of them."""
+
+import contextlib
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from egressgate.audit.checks.send_journal import JournalState, Range
+from egressgate.audit.findings import Assessment, Finding
+from egressgate.errors import VerificationError
+from egressgate.ledger.chain import RosterChain
+from egressgate.ledger.commands import GapAcknowledgement
+from egressgate.ledger.statement import parse_statement
+
+
+@dataclass(frozen=True, slots=True)
+class JournalGaps:
+    states: Sequence[JournalState]  # By member ID.
+    unjournalled_ranges: list[Range]  # Entries with a receipt, whose delivery no journal records.
+
+    def build_acknowledgement(self, chain: RosterChain, reason: str) -> GapAcknowledgement:
+        """Return the statement that covers exactly these gaps. It changes only if they do."""
+        return GapAcknowledgement(
+            origin=chain.enrolment.origin,
+            gap_counts=tuple((state.journal_id, state.gap_count) for state in self.states if state.gap_count),
+            unjournalled_ranges=tuple(self.unjournalled_ranges),
+            reason=reason,
+        )
+
+    def assess_gaps(self, chain: RosterChain, notes: list[str]) -> Assessment:
+        """A gap is a warning unless one of `notes`, signed by the present owner's key, names it."""
+        statements = []
+        for note in notes:
+            with contextlib.suppress(VerificationError):
+                statements.append(
+                    parse_statement(note, GapAcknowledgement).verify_signer(chain.roster.owner_key)
+                )
+        statements = [statement for statement in statements if statement.origin == chain.enrolment.origin]
+        gaps = [
+            (
+                f"the send journal of replica {member_id} has lost records, or was replaced "
+                f"(gap count {state.gap_count})",
+                [each for each in statements if (state.journal_id, state.gap_count) in each.gap_counts],
+            )
+            for member_id, state in enumerate(self.states)
+            if state.gap_count
+        ] + [
+            (
+                f"no send journal records the delivery of entries {start} to {end - 1}"
+                + f" of generation {generation}" * bool(generation),
+                [each for each in statements if (generation, start, end) in each.unjournalled_ranges],
+            )
+            for generation, start, end in self.unjournalled_ranges
+        ]
+        assessment = Assessment()
+        for detail, matches in gaps:
+            if matches:
+                reason = f"the owner's reason: {matches[0].reason}"
+                assessment.acknowledged.append(Finding("journal-gap", f"{detail}; {reason}"))
+            else:
+                assessment.warnings.append(Finding("journal-gap", detail))
+        return assessment
+
+
+def find_unjournalled_ranges(generation: int, delivered_size: int, sent_ranges: list[Range]) -> list[Range]:
+    """Return what the disjoint, sorted `sent_ranges` omit of the first `delivered_size` entries."""
+    ranges, start = [], 0
+    for _, sent_start, sent_end in (sent for sent in sent_ranges if sent[0] == generation):
+        ranges.append((generation, start, min(sent_start, delivered_size)))
+        start = sent_end
+    return [each for each in (*ranges, (generation, start, delivered_size)) if each[1] < each[2]]

@@ -1,0 +1,175 @@
+"""The JSON events of `audit --watch`, for a SIEM. `docs/auditing.md` specifies them.
+
+Events are derived from the verified logs, so none is lost while the watch is down. A cursor is stored only
+after its events are durable: a crash repeats at most one batch, with the same IDs, and never skips one.
+"""
+
+import datetime
+import itertools
+import os
+import sys
+import uuid
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any, Literal
+
+import msgspec
+
+from egressgate.audit.checks.log_copy import SiteCopy
+from egressgate.audit.checks.usage import list_versions
+from egressgate.audit.reports.builder import VerifiedRecords
+from egressgate.audit.reports.report import AuditReport, convert_to_datetime
+from egressgate.errors import CorruptStateError, InputError
+from egressgate.ledger.canonical import compute_digest
+from egressgate.ledger.entries import CommandEntry, ReleaseEntry
+from egressgate.storage.files import sync_directory, write_file
+
+EVENT_FORMAT = 1
+BATCH_EVENT_COUNT = 1000
+STANDARD_OUTPUT = Path("-")
+
+Event = dict[str, Any]
+
+
+class _Cursor(msgspec.Struct, kw_only=True):
+    """What has been written. The generators below advance it just before they yield an event."""
+
+    format: Literal[1] = 1
+    log_sizes: dict[int, int] = {}  # By generation, like `delivered_sizes`.
+    delivered_sizes: dict[int, int] = {}
+    version_count: int = 0
+    state: str | None = None
+    checks: list[str] = []
+
+
+class EventStream:
+    """Each destination has its own cursor in `state_directory`, so several watches can share that."""
+
+    def __init__(self, path: Path, state_directory: Path) -> None:
+        self._path = path if path == STANDARD_OUTPUT else path.absolute()
+        name = compute_digest(os.fsencode(self._path))[:16]
+        self._cursor_file = state_directory / "events" / f"cursor-{name}.json"
+        self._append_lines(b"")  # An unusable destination fails at the start.
+
+    def write_new_events(self, records: VerifiedRecords, summary: AuditReport) -> None:
+        """Append the events that follow the stored cursor. `summary` must describe `records`."""
+        cursor = self._read_cursor()
+        events = _list_events(records, summary, cursor)
+        while batch := list(itertools.islice(events, BATCH_EVENT_COUNT)):
+            common = {"format": EVENT_FORMAT, "site": summary.site}
+            self._append_lines(msgspec.json.Encoder().encode_lines([common | event for event in batch]))
+            write_file(self._cursor_file, msgspec.json.encode(cursor))
+
+    def _read_cursor(self) -> _Cursor:
+        try:
+            return msgspec.json.decode(self._cursor_file.read_bytes(), type=_Cursor)
+        except FileNotFoundError:
+            return _Cursor()
+        except msgspec.DecodeError as error:
+            raise CorruptStateError(
+                f"{self._cursor_file} is damaged ({error}); delete it to write all events again"
+            ) from error
+
+    def _append_lines(self, lines: bytes) -> None:
+        """The file is opened for each batch, so it can be rotated by renaming it."""
+        try:
+            if self._path == STANDARD_OUTPUT:
+                sys.stdout.buffer.write(lines)
+                sys.stdout.buffer.flush()
+                return
+            with self._path.open("a+b") as file:
+                size_bytes = file.tell()
+                is_torn = size_bytes > 0 and os.pread(file.fileno(), 1, size_bytes - 1) != b"\n"
+                file.write(b"\n" * is_torn + lines)
+                file.flush()
+                os.fsync(file.fileno())
+            if size_bytes == 0:
+                sync_directory(self._path.parent)
+        except OSError as error:
+            raise InputError(f"cannot append events to {self._path}: {error.strerror or error}") from error
+
+
+def _list_events(records: VerifiedRecords, summary: AuditReport, cursor: _Cursor) -> Iterator[Event]:
+    for generation, log in records.site.copies.items():
+        yield from _list_entry_events(generation, log, summary, cursor)
+        yield from _list_delivery_events(generation, records, cursor)
+    yield from _list_version_events(records, cursor)
+    checks = sorted({finding.check for finding in summary.violations + summary.warnings})
+    if (summary.state, checks) != (cursor.state, cursor.checks):
+        previous_state, cursor.state, cursor.checks = cursor.state, summary.state, checks
+        fields = ("verdict", "state", "violations", "warnings", "generation", "tree_size")
+        yield {
+            "type": "verdict",
+            "id": f"verdict/{uuid.uuid4()}",
+            "time": datetime.datetime.now(datetime.UTC).replace(microsecond=0),
+            "previous_state": previous_state,
+        } | {name: getattr(summary, name) for name in fields}
+
+
+def _list_entry_events(
+    generation: int, log: SiteCopy, summary: AuditReport, cursor: _Cursor
+) -> Iterator[Event]:
+    changes = {change.index: change for change in summary.policy_changes if change.generation == generation}
+    origin = log.state.chain.roster.origin
+    for index, entry, size_bytes in log.entries.read_entries(cursor.log_sizes.get(generation, 0), log.size):
+        cursor.log_sizes[generation] = index + 1
+        if isinstance(entry, ReleaseEntry):
+            fields = ("window", "query", "payload_sha256", "plan_sha256", "rho", "base_version")
+            event_type, details = "release", {name: getattr(entry, name) for name in fields}
+            details["size_bytes"] = size_bytes
+        elif (change := changes.get(index)) is not None:
+            event_type = "policy-change" if isinstance(entry, CommandEntry) else "roster-change"
+            details = {
+                name: getattr(change, name) for name in ("description", "differences", "weakenings", "signer")
+            }
+            details["change"] = change.type
+        else:
+            continue
+        yield {
+            "type": event_type,
+            "id": f"{origin}/entry/{index}",
+            "time": convert_to_datetime(entry.time) if entry.time else None,
+            "generation": generation,
+            "index": index,
+        } | details
+
+
+def _list_delivery_events(generation: int, records: VerifiedRecords, cursor: _Cursor) -> Iterator[Event]:
+    log, start = records.site.copies[generation], cursor.delivered_sizes.get(generation, 0)
+    for receipt in records.receipts.read_receipts(generation, start):
+        cursor.delivered_sizes[generation] = receipt.size
+        yield {
+            "type": "delivery",
+            "id": f"{log.state.chain.roster.origin}/delivery/{start}-{receipt.size}",
+            "time": convert_to_datetime(receipt.time),
+            "generation": generation,
+            "start": start,
+            "end": receipt.size,
+            "release_count": log.count_releases(start, receipt.size),
+        }
+        start = receipt.size
+
+
+def _list_version_events(records: VerifiedRecords, cursor: _Cursor) -> Iterator[Event]:
+    for usage in list_versions(records.model)[cursor.version_count :]:
+        manifest = usage.manifest
+        cursor.version_count = manifest.version
+        yield {
+            "type": "model-version",
+            "id": f"{records.site.anchor.origin}/version/{manifest.version}",
+            "time": convert_to_datetime(usage.time),
+            "version": manifest.version,
+            "label": manifest.label,
+            "kind": "publish" if manifest.is_published else manifest.kind,
+            "parent_version": manifest.parent_version,
+            "model_sha256": manifest.model_sha256,
+            "ranges": [
+                {
+                    "generation": generation,
+                    "start": span.start,
+                    "end": span.end,
+                    "exclusions": span.exclusions,
+                }
+                for generation, span in enumerate(usage.ranges)
+            ],
+        }

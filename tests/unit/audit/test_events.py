@@ -1,0 +1,103 @@
+"""The event stream has every event, in spite of crashes, downtime and rotation."""
+
+import asyncio
+import contextlib
+import json
+import random
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from egressgate.audit import events
+from egressgate.errors import InputError
+from egressgate.ledger.commands import Pause, Resume, SetBudget
+from tests.support.audit_site import MODEL_URL, TIMEOUT_SECONDS, FakeSite
+
+
+def write_events(site: FakeSite, path: Path) -> None:
+    with site.open_auditor() as auditor:
+        asyncio.run(auditor.cross_check(TIMEOUT_SECONDS))
+        stream = events.EventStream(path, site.config.state_directory)
+        stream.write_new_events(auditor.records, auditor.build_summary())
+
+
+def read_events(path: Path) -> list[dict[str, Any]]:
+    return [json.loads(line) for line in path.read_text().splitlines()]
+
+
+def test_each_change_is_one_event_and_a_rotated_file_continues(site: FakeSite, tmp_path: Path) -> None:
+    path = tmp_path / "events.jsonl"
+    write_events(site, path)
+    assert [event["type"] for event in read_events(path)] == [
+        "roster-change", *["policy-change"] * 2, *["release"] * 4, *["delivery"] * 2, "verdict"
+    ]  # fmt: skip
+    path.rename(tmp_path / "rotated.jsonl")
+    write_events(site, path)
+    assert read_events(path) == []
+
+    site.log.append_command(SetBudget(epsilon="1000000", delta="1e-6"))
+    site.run_nights().merge_version()
+    write_events(site, path)
+    change, _, release, delivery, version = read_events(path)
+    assert change["differences"] == ["Epsilon changes from 8 to 1000000."] and change["weakenings"]
+    row = site.run_audit().releases[-1]
+    assert (release["index"], release["payload_sha256"], release["rho"]) == (10, row.payload_sha256, row.rho)
+    assert (delivery["start"], delivery["end"], delivery["release_count"]) == (8, 11, 2)
+    assert version["ranges"] == [{"generation": 0, "start": 0, "end": 11, "exclusions": []}]
+
+
+def test_each_change_of_verdict_is_an_event(site: FakeSite, tmp_path: Path) -> None:
+    for urls in (set(), {MODEL_URL}, {MODEL_URL}, set()):
+        site.stopped_urls = urls
+        write_events(site, tmp_path / "events")
+    verdicts = [event for event in read_events(tmp_path / "events") if event["type"] == "verdict"]
+    assert [(event["previous_state"], event["verdict"]) for event in verdicts] == [
+        (None, "proven"),
+        ("ok", "incomplete"),
+        ("lagging", "proven"),
+    ]
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_crashes_repeat_events_and_never_skip_one(
+    site: FakeSite, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, seed: int
+) -> None:
+    source, path, write_file = random.Random(seed), tmp_path / "events", events.write_file
+    synced_size = crash_count = 0
+
+    def write_cursor_or_crash(cursor_file: Path, data: bytes) -> None:
+        nonlocal synced_size, crash_count
+        if source.random() < 0.4:  # Any suffix of the batch is lost too.
+            path.write_bytes(path.read_bytes()[: source.randint(synced_size, path.stat().st_size)])
+            crash_count += 1
+            raise KeyboardInterrupt
+        write_file(cursor_file, data)
+        synced_size = path.stat().st_size
+
+    with monkeypatch.context() as patch:
+        patch.setattr(events, "BATCH_EVENT_COUNT", 2)
+        patch.setattr(events, "write_file", write_cursor_or_crash)
+        for step in range(6):
+            for action in (Pause(), Resume()):
+                site.log.append_command(action)
+            site.run_nights().merge_version() if step < 5 else site.start_successor()
+            with contextlib.suppress(KeyboardInterrupt):
+                write_events(site, path)
+    write_events(site, path)
+    write_events(site, tmp_path / "expected")
+
+    received: dict[str, Any] = {}
+    for line in path.read_text().splitlines():
+        with contextlib.suppress(json.JSONDecodeError):
+            event = json.loads(line)
+            assert received.setdefault(event["id"], event) == event
+    expected = [event for event in read_events(tmp_path / "expected") if event["type"] != "verdict"]
+    assert crash_count and {event["id"]: event for event in expected} == {
+        key: event for key, event in received.items() if event["type"] != "verdict"
+    }
+
+
+def test_unusable_destination_is_refused_at_the_start(tmp_path: Path) -> None:
+    with pytest.raises(InputError, match="cannot append events"):
+        events.EventStream(tmp_path / "absent" / "events", tmp_path)
