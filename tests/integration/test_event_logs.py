@@ -93,7 +93,7 @@ def test_watch_reports_what_happened_while_it_was_killed(cluster: RunningCluster
         assert read_metric(url, "audit_policy_weakened_timestamp_seconds") == 0
         assert read_metric(url, "certificate_expiry_timestamp_seconds") > 0
     releases = cluster.run_release()["releases"]
-    cluster.run_as("owner", "policy", "set-budget", "--epsilon", "1000000", "--yes")
+    cluster.run_as("owner", "policy", "set-budget", "--delta", "1e-3", "--yes")
     cluster.run_as("operator", "model", "merge", "--label", "first")
     with run_watch(cluster, path) as url:
         wait_until(lambda: '"model-version"' in path.read_text() and path.read_text().endswith("\n"))
