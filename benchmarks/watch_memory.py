@@ -91,7 +91,7 @@ async def measure_memory(directory: Path, release_count: int, nights_per_step: i
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--releases", type=int, default=1_000_000)
-    parser.add_argument("--nights-per-step", type=int, default=10)
+    parser.add_argument("--nights-per-step", type=int, default=25)
     arguments = parser.parse_args()
     audit_site.PAGE_LEAF_COUNT, audit_site.TIMEOUT_SECONDS = 1024, 600
     with tempfile.TemporaryDirectory() as name:

@@ -20,7 +20,8 @@ releases, 414 MiB at 500,000 and 746 MiB at a million, in 249 s. Time grew quadr
 
 The log is a Merkle tree, so a tile's root, which stays in memory, authenticates a tile that is read again. Damage on disk therefore gives
 a storage error, never an accusation. Evicted receipts have their signatures verified again. The resident roots cost 0.15 MB for each
-million entries. The changes were timed together only, once each, on a busy machine.
+million entries. Those runs delivered 250 nights at a time; with 25, memory went from 49 to 51 MiB. The changes were timed together only,
+once each, on a busy machine.
 
 A single audit needs every row for its report, and would decode evicted tiles twice. So its cache holds five years, and only the watch has
 a small one.
