@@ -32,11 +32,8 @@ pyarrow has no strict mode, and its escape character also applies outside quotes
 one row choose how the others are read. So a native scan finds the rows that are well-formed under RFC 4180, pyarrow parses only those,
 and any other line is read alone. This replaced the sentinel row and the second parse of a block.
 
-Tab-separated files come with and without quoting, and `"as agreed` in one row with `5"` in a later one is valid either way. If every
-enclosed line is a complete row, they are read as rows. That is exact for files without quoting. For files with quoting it is wrong only
-for a cell whose every line has the header's number of tabs, which nothing can tell from rows, and it is reported. A quoted header
-turns the test off. The same test for
-commas was dropped: ordinary text would meet it in a file of two or three columns.
+Tab-separated files come with and without quoting. Reading a quoted span of complete lines as rows was a leak, which
+[field-quoting.md](field-quoting.md) closes.
 
 A review found that lines such as `x<TAB>a"<TAB>"b` chain into one row that never ends, so that each was scanned to the end of the
 file: 0.9 s for 10,000 and 3.9 s for 20,000. The scan now stops at the first excess field.
@@ -65,7 +62,7 @@ CPU seconds for 200,000 / 2,000,000 distinct units.
 | --- | --- | --- | --- |
 | Arrow file, batches of 2,000 rows | 0.2 / 15.7 | 0.17 / 1.0 | The shared dictionary was copied and validated for each batch |
 | Parquet written from a dictionary column | 0.09 / 2.5 | 0.18 / 2.0 | pyarrow rebuilds the dictionary for each batch, so the column is now one batch |
-| Arrow stream with 200 dictionary deltas | 0.09 / 4.1 | 0.08 / 3.9 | Not fixed: pyarrow alone takes 2.1 s to concatenate them |
+| Arrow stream with 200 dictionary deltas | 0.09 / 4.1 | 0.17 / 1.83 | pyarrow concatenated the dictionary for each batch. The deltas now reach it before the first batch |
 
 ## Delta encodings
 

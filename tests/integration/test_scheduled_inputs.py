@@ -55,6 +55,7 @@ class Day:
 
 DELTA_ENCODING = {"use_dictionary": False, "column_encoding": {"verdict": "DELTA_BYTE_ARRAY"}}
 CASE_VARIANTS = {"a.csv": CSV + "C-17,accepted,2,\nc-17,accepted,2,\n"}
+STRAY_QUOTES = HEADER + 'x,rejected,0,"as\n' + CSV[len(HEADER) :] + 'y,rejected,0,5" disk\n'
 DAYS = {
     # One contract must not decide whether the day is released.
     "percent": Day({"a.csv": CSV + "x,accepted,5%,\n"}, (11, 20), "display_format"),
@@ -67,15 +68,7 @@ DAYS = {
     "float units": Day({"a.csv": CSV, "b.csv": CSV.replace(",accepted", ".0,accepted")}, (10, 40)),
     "units that differ in case": Day(CASE_VARIANTS, (10, 20), "ambiguous_unit"),
     # Rows must not be misread.
-    "stray quotes": Day(
-        {
-            "a.tsv": (HEADER + 'x,rejected,0,"as\n' + CSV[len(HEADER) :] + 'y,rejected,0,5" disk\n').replace(
-                ",", "\t"
-            )
-        },
-        (10, 20),
-        "stray_quote",
-    ),
+    "stray quotes": Day({"a.csv": STRAY_QUOTES}, (10, 20), "stray_quote"),
     "null markers": Day({"a.csv": CSV + "\\N,accepted,2,\nNULL,accepted,2,\n"}, (10, 20), "null_marker_unit"),
     "column-oriented JSON": Day(
         {"a.json": json.dumps({name: dict(enumerate(cells)) for name, cells in TABLE.to_pydict().items()})},
@@ -103,6 +96,7 @@ DAYS = {
     "empty gzip part": Day({"a.jsonl": JSONL, "b.jsonl.gz": b""}, "b.jsonl.gz: the file has 0 bytes"),
     "truncated Parquet": Day({"a.parquet": encode_parquet(TABLE)[:-9]}, "a.parquet: unreadable parquet file"),
     "missing column": Day({"a.csv": CSV.replace("hours", "other")}, "a.csv: missing column 'hours'"),
+    "undeclared quoting": Day({"a.tsv": CSV.replace(",", "\t")}, "set field_quoting"),
     "copy": Day({"a.csv": CSV, "a (1).csv": CSV}, "named as copies"),
     "Delta table": Day({"a.parquet": encode_parquet(TABLE), "_delta_log/0.json": "{}"}, "a Delta Lake table"),
 }
@@ -171,3 +165,13 @@ def test_unit_matching_applies_to_the_command_and_the_schedule(
     run_cli(*arguments, releaser.config_file, "--dry-run")
     assert f"Ignored: {tmp_path}/{yesterday}/_SUCCESS" in run_cli(*arguments, releaser.config_file).stdout
     assert fetch_delivered_values(cluster, yesterday) == fetch_delivered_values(cluster, TODAY) == expected
+
+
+def test_declared_quoting_lets_the_schedule_read_stray_quotes(
+    cluster: RunningCluster, tmp_path: Path
+) -> None:
+    yesterday = TODAY - datetime.timedelta(days=1)
+    publish_day(tmp_path, yesterday, {"a.tsv": STRAY_QUOTES.replace(",", "\t").replace(" disk", "")})
+    with run_releaser(cluster, 'field_quoting = "none"', directory=str(tmp_path)) as releaser:
+        wait_until(lambda: releaser.list_messages(f"window {yesterday} is logged"))
+    assert fetch_delivered_values(cluster, yesterday) == (10, 20)

@@ -24,7 +24,7 @@ def find_irregular_row(
     delimiter: bytes,
     field_count: int,
     header: bytes,
-    may_lack_quoting: bool,
+    quoting: int,
     max_row_size_bytes: int,
     /,
 ) -> tuple[int, int, int, int, bytes]:

@@ -52,6 +52,11 @@ class Cause(Enum):
         "a field starts with a stray quote that is not closed at its end; quote the whole field and double "
         "the quotes inside it"
     )
+    UNDECLARED_QUOTING = (
+        "the header does not show whether a quote can enclose delimiters and line breaks; in releaser.toml, "
+        'set field_quoting to "rfc4180" if the writer quotes such fields, as pandas and Spark do, or to '
+        '"none" if it never quotes'
+    )
     BACKSLASH_QUOTE = (
         'a quote is escaped with a backslash; double it instead, which in Spark is option("escape", \'"\')'
     )

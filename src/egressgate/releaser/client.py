@@ -33,7 +33,6 @@ from egressgate.privacy.plan import decode_plan
 from egressgate.releaser.config import ReleaserConfig
 from egressgate.releaser.estimates import advance_ledger, estimate_charges
 from egressgate.releaser.files import Location, find_outcome_files
-from egressgate.releaser.options import ReadOptions
 from egressgate.releaser.reports import DryRunReport, Release, ReleaseReport
 from egressgate.releaser.totals import compute_totals_in_thread
 from egressgate.releaser.verification import verify_reply
@@ -71,7 +70,7 @@ class ReleaseClient:
     ) -> None:
         """The keyword arguments replace the TLS client, the trust file and the source of attempt IDs."""
         self.config = config
-        self._read_options = ReadOptions(unit_matching=config.unit_matching)
+        self._read_options = config.get_read_options()
         self._anchor = (trust or load_config(config.trust_file, Trust)).site
         self._random = random_source or random.SystemRandom()
         self._resources = contextlib.AsyncExitStack()

@@ -6,7 +6,7 @@ from typing import Annotated
 
 from msgspec import Meta
 
-from egressgate.releaser.options import UnitMatching
+from egressgate.releaser.options import FieldQuoting, ReadOptions, UnitMatching
 from egressgate.transport.config import Config, parse_address
 from egressgate.transport.site_config import SiteClientConfig
 
@@ -38,4 +38,8 @@ class ScheduleConfig(Config, frozen=True, kw_only=True):
 
 class ReleaserConfig(SiteClientConfig, frozen=True, kw_only=True):
     unit_matching: UnitMatching | None = None
+    field_quoting: FieldQuoting | None = None
     schedule: ScheduleConfig | None = None
+
+    def get_read_options(self) -> ReadOptions:
+        return ReadOptions(unit_matching=self.unit_matching, field_quoting=self.field_quoting)

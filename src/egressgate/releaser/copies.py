@@ -2,6 +2,7 @@
 
 import hashlib
 import posixpath
+import re
 from collections import defaultdict
 from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping, Sequence
 
@@ -11,7 +12,9 @@ from egressgate.releaser.file_names import remove_copy_affix, split_file_name
 from egressgate.releaser.outcome_file import OutcomeFile
 
 _SAMPLE_SIZE_BYTES = 4096
-_MIN_COPY_ROW_COUNT = 10  # Files with fewer rows, such as those with only a header, can be equal by chance.
+# Separate calls of OutcomeWriter can write the same few rows. It gives each such part a random name.
+_GENERATED_NAME_PATTERN = re.compile(r"[0-9a-f]{32}\.(jsonl|parquet)")
+_MAX_COINCIDENT_ROW_COUNT = 9
 
 
 def check_copy_names(files: Sequence[OutcomeFile]) -> None:
@@ -26,10 +29,18 @@ def find_equal_files(row_counts: Mapping[OutcomeFile, int]) -> Iterator[Anomaly]
     One unit's rows can decide whether two files are equal, so an unattended pass can neither refuse the day
     nor leave one of the files out.
     """
-    groups = _group_files(
-        [[file for file, row_count in row_counts.items() if row_count >= _MIN_COPY_ROW_COUNT]],
-        lambda file: (file.size_bytes, row_counts[file], frozenset(file.partition_values.items())),
-    )
+
+    def get_key(file: OutcomeFile) -> Hashable:
+        name, row_count = posixpath.basename(file.path), row_counts[file]
+        is_own_part = row_count <= _MAX_COINCIDENT_ROW_COUNT and _GENERATED_NAME_PATTERN.fullmatch(name)
+        return (
+            file.size_bytes,
+            row_count,
+            frozenset(file.partition_values.items()),
+            name if is_own_part else None,
+        )
+
+    groups = _group_files([[file for file, row_count in row_counts.items() if row_count]], get_key)
     for group in _group_files(_group_files(groups, _hash_sample), _hash_content):
         yield Anomaly(Cause.EQUAL_FILES, _join_paths(group), len(group) - 1)
 

@@ -9,7 +9,7 @@ from egressgate.errors import InputError
 from egressgate.releaser.causes import Anomaly, Cause
 from egressgate.releaser.layout import NULL_CODE, UNLISTED_CODE, LabelColumn
 from egressgate.releaser.rows import TEXT_OFFSET_TYPES, Labels, view_values
-from egressgate.releaser.unit_text import EPOCH, format_cell, format_timestamp
+from egressgate.releaser.unit_text import EPOCH, format_cell, format_timestamp_count
 
 _NANOSECONDS_BY_UNIT = {"s": 10**9, "ms": 10**6, "us": 10**3, "ns": 1}
 _NANOSECONDS_BY_DATE_TYPE = {pa.date32(): 86_400 * 10**9, pa.date64(): 10**6}
@@ -78,12 +78,11 @@ def _format_cells(array: pa.Array, name: str) -> list[bytes | None]:
 
 def _format_time(count: int, data_type: pa.DataType) -> bytes | None:
     nanoseconds = count * (_NANOSECONDS_BY_DATE_TYPE.get(data_type) or _NANOSECONDS_BY_UNIT[data_type.unit])
+    if pa.types.is_timestamp(data_type):
+        return format_timestamp_count(nanoseconds, bool(data_type.tz))
     microseconds, nanosecond = divmod(nanoseconds, 1000)
     try:
         duration = datetime.timedelta(microseconds=microseconds)
-        if pa.types.is_timestamp(data_type):
-            epoch = EPOCH.replace(tzinfo=datetime.UTC) if data_type.tz else EPOCH
-            return format_timestamp(epoch + duration, nanosecond)
         if pa.types.is_date(data_type):
             return format_cell((EPOCH + duration).date())
         if not nanosecond:

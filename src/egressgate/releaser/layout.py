@@ -8,13 +8,13 @@ from functools import lru_cache
 from typing import NamedTuple
 
 from egressgate.privacy.plan import MAX_UNSORTED_TEXT_LENGTH, Label, Query, decode_plan, normalize_label
-from egressgate.releaser.options import UnitMatching
+from egressgate.releaser.options import DEFAULT_READ_OPTIONS, ReadOptions
 
 # Every cell of a label column maps to one code. The plan's labels take the codes from FIRST_LABEL_CODE.
 NULL_CODE, UNLISTED_CODE, FIRST_LABEL_CODE = 0, 1, 2
 
 # Spreadsheets and data frames write an integer column that has empty cells as 1.0, 2.0, ...
-_ZERO_FRACTION_PATTERN = re.compile(r"(?<=[0-9])\.0+$")
+_INTEGER_PATTERN = re.compile(r"(-?[0-9]+)(?:\.0+)?")
 
 
 @dataclass(frozen=True)
@@ -23,7 +23,7 @@ class LabelColumn:
 
     name: str
     codes_by_label: dict[str, int]
-    integer_labels: frozenset[str]
+    codes_by_integer: dict[str, int]  # The labels that spell an integer, without any zero fraction.
 
     @property
     def code_count(self) -> int:
@@ -31,10 +31,8 @@ class LabelColumn:
 
     def get_code(self, text: str) -> int:
         label = normalize_label(text)
-        if self.integer_labels and label not in self.codes_by_label:
-            label = _ZERO_FRACTION_PATTERN.sub("", label)
-            if label not in self.integer_labels:
-                return UNLISTED_CODE
+        if label not in self.codes_by_label and (match := _INTEGER_PATTERN.fullmatch(label)):
+            return self.codes_by_integer.get(match[1], UNLISTED_CODE)
         return self.codes_by_label.get(label, UNLISTED_CODE)
 
     def is_similar_label(self, text: str) -> bool:
@@ -77,7 +75,7 @@ class FilterGroup:
 class Layout:
     queries: tuple[Query, ...]
     unit_column: str
-    unit_matching: UnitMatching | None
+    options: ReadOptions
     label_columns: tuple[LabelColumn, ...]
     value_columns: tuple[ValueColumn, ...]
     groups: tuple[FilterGroup, ...]
@@ -88,7 +86,7 @@ class Layout:
 
 @lru_cache(maxsize=64)
 def compile_layout(
-    encoded_plan: bytes, query_names: frozenset[str], unit_matching: UnitMatching | None = None
+    encoded_plan: bytes, query_names: frozenset[str], options: ReadOptions = DEFAULT_READ_OPTIONS
 ) -> Layout:
     """Compile the named queries, or all if there are none. Raises NotFoundError for an unknown name."""
     plan = decode_plan(encoded_plan)
@@ -123,7 +121,7 @@ def compile_layout(
     return Layout(
         queries=queries,
         unit_column=unit_column,
-        unit_matching=unit_matching,
+        options=options,
         label_columns=label_columns,
         value_columns=tuple(value_widths),
         groups=tuple(FilterGroup(key, tuple(members)) for key, members in queries_by_filter.items()),
@@ -145,8 +143,9 @@ def _collect_label_columns(queries: Iterable[Query]) -> tuple[LabelColumn, ...]:
 
 def _build_label_column(name: str, labels: list[Label]) -> LabelColumn:
     distinct_labels = dict.fromkeys(map(normalize_label, labels))
+    codes_by_label = {label: code for code, label in enumerate(distinct_labels, FIRST_LABEL_CODE)}
+    # If several labels spell one integer, a cell that equals none of them gets the shortest.
+    matches = map(_INTEGER_PATTERN.fullmatch, sorted(distinct_labels, key=len, reverse=True))
     return LabelColumn(
-        name=name,
-        codes_by_label={label: code for code, label in enumerate(distinct_labels, FIRST_LABEL_CODE)},
-        integer_labels=frozenset(str(label) for label in labels if type(label) is int),
+        name, codes_by_label, {match[1]: codes_by_label[match[0]] for match in matches if match}
     )

@@ -6,6 +6,7 @@ from typing import Literal, get_args
 from egressgate.errors import InputError
 
 UnitMatching = Literal["exact", "normalized"]
+FieldQuoting = Literal["rfc4180", "none"]
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -13,14 +14,18 @@ class ReadOptions:
     """`is_unattended` selects what follows from a `causes.Cause`: a warning if true, else an InputError.
 
     Without `unit_matching`, unit labels that differ only in case, padding or composition are ambiguous.
+    `field_quoting` is the dialect of the files whose delimiter is a tab or a vertical bar.
     """
 
     is_unattended: bool = False
     unit_matching: UnitMatching | None = None
+    field_quoting: FieldQuoting | None = None
 
     def __post_init__(self) -> None:
         if self.unit_matching not in (None, *get_args(UnitMatching)):
             raise InputError(f'unit_matching must be "exact" or "normalized", not {self.unit_matching!r}')
+        if self.field_quoting not in (None, *get_args(FieldQuoting)):
+            raise InputError(f'field_quoting must be "rfc4180" or "none", not {self.field_quoting!r}')
 
 
 DEFAULT_READ_OPTIONS = ReadOptions()

@@ -11,7 +11,7 @@ import logging
 from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from egressgate.api.announcement import ANNOUNCEMENT_LIFETIME_SECONDS
 from egressgate.errors import EgressGateError
@@ -21,7 +21,7 @@ from egressgate.releaser.client import ReleaseClient
 from egressgate.releaser.config import ScheduleConfig
 from egressgate.releaser.day_directories import DayDirectories
 from egressgate.releaser.estimates import advance_ledger, estimate_charges
-from egressgate.releaser.options import ReadOptions, UnitMatching
+from egressgate.releaser.options import DEFAULT_READ_OPTIONS, ReadOptions
 from egressgate.releaser.results import Diagnostics, Totals
 from egressgate.releaser.schedule_metrics import DayState, ScheduleMetrics, count_skips
 from egressgate.releaser.totals import compute_totals_in_thread
@@ -50,13 +50,13 @@ class Scheduler:
         config: ScheduleConfig,
         create_client: Callable[[], ReleaseClient],
         get_time_seconds: Callable[[], float],
-        unit_matching: UnitMatching | None = None,
+        read_options: ReadOptions = DEFAULT_READ_OPTIONS,
     ) -> None:
         """`create_client` is called for each attempt, which thus uses the newest certificate."""
         self._config = config
         self._create_client = create_client
         self._get_time_seconds = get_time_seconds
-        self._read_options = ReadOptions(is_unattended=True, unit_matching=unit_matching)
+        self._read_options = replace(read_options, is_unattended=True)
         self._directories = DayDirectories(config.directory or config.uri or "")
         time = config.send_time
         self._send_offset_seconds = 3600 * time.hour + 60 * time.minute + time.second

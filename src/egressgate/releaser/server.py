@@ -35,7 +35,7 @@ async def _run_schedule(config: ReleaserConfig, schedule: ScheduleConfig) -> Non
         schedule,
         partial(ReleaseClient, config),
         partial(read_time_seconds, config.clock_file),
-        config.unit_matching,
+        config.get_read_options(),
     )
     async with AsyncExitStack() as stack:
         async with ReleaseClient(config):

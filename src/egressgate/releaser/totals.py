@@ -26,7 +26,7 @@ from egressgate.releaser.files import (
     find_outcome_files,
 )
 from egressgate.releaser.layout import Layout, compile_layout
-from egressgate.releaser.options import DEFAULT_READ_OPTIONS, ReadOptions, UnitMatching
+from egressgate.releaser.options import DEFAULT_READ_OPTIONS, FieldQuoting, ReadOptions, UnitMatching
 from egressgate.releaser.read_ahead import read_ahead
 from egressgate.releaser.readers import arrow, delimited, json_lines, parquet
 from egressgate.releaser.readers.base import DamagedFileError, Segment
@@ -53,6 +53,7 @@ def compute_totals(
     thread_count: int | None = None,
     *,
     unit_matching: UnitMatching | None = None,
+    field_quoting: FieldQuoting | None = None,
     is_unattended: bool = False,
 ) -> Totals:
     """Compute the totals of the named queries (default: all) from outcome files and directories.
@@ -60,7 +61,9 @@ def compute_totals(
     The result does not depend on `thread_count`, which defaults to the available cores. Raises InputError for
     an unreadable file or a missing column and, unless `is_unattended`, for any `causes.Cause`.
     """
-    options = ReadOptions(is_unattended=is_unattended, unit_matching=unit_matching)
+    options = ReadOptions(
+        is_unattended=is_unattended, unit_matching=unit_matching, field_quoting=field_quoting
+    )
     files = find_outcome_files(outcomes)
     return compute_file_totals(encode_plan(plan), files, query_names, thread_count, options=options)
 
@@ -92,7 +95,7 @@ def compute_file_totals(
     options: ReadOptions = DEFAULT_READ_OPTIONS,
 ) -> Totals:
     """Like `compute_totals`, for files that are already listed. No files is a table with no rows."""
-    layout = compile_layout(encoded_plan, frozenset(query_names), options.unit_matching)
+    layout = compile_layout(encoded_plan, frozenset(query_names), options)
     segments: list[tuple[OutcomeFile, Segment]] = []
     for file in files:
         with _attribute_errors(file):

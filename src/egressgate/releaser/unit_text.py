@@ -96,14 +96,25 @@ def format_cell(cell: object) -> bytes | None:
         text = f"{cell:f}" if cell else "0"
         return (text.rstrip("0").removesuffix(".") if "." in text else text).encode()
     if isinstance(cell, datetime.datetime):
-        return format_timestamp(cell, getattr(cell, "nanosecond", 0))  # Of a pandas Timestamp.
-    return str(cell).lower().encode() if isinstance(cell, bool) else str(cell).encode()
+        offset, nanosecond = cell.utcoffset(), getattr(cell, "nanosecond", 0)  # Of a pandas Timestamp.
+        duration = (
+            datetime.datetime.combine(cell.date(), cell.time()) - EPOCH - (offset or datetime.timedelta())
+        )
+        nanoseconds = duration // datetime.timedelta.resolution * 1000 + nanosecond
+        return format_timestamp_count(nanoseconds, has_time_zone=offset is not None)
+    if isinstance(cell, bool):
+        return str(cell).lower().encode()
+    return str(
+        Decimal(cell) if type(cell) is int and cell.bit_length() > 64 else cell
+    ).encode()  # `int` limits its digits.
 
 
-def format_timestamp(timestamp: datetime.datetime, nanosecond: int) -> bytes:
+def format_timestamp_count(nanoseconds: int, has_time_zone: bool) -> bytes:
     """Return text such as `2027-02-10 01:02:03+00:00`, with 0, 6 or 9 fraction digits."""
-    suffix = ""
-    if (offset := timestamp.utcoffset()) is not None:
-        timestamp, suffix = timestamp.replace(tzinfo=None) - offset, "+00:00"
-    text = datetime.datetime.isoformat(timestamp, " ", "microseconds" if nanosecond else "auto")
-    return f"{text}{f'{nanosecond:03}' if nanosecond else ''}{suffix}".encode()
+    microseconds, nanosecond = divmod(nanoseconds, 1000)
+    try:
+        timestamp = EPOCH + datetime.timedelta(microseconds=microseconds)
+    except OverflowError:
+        return b"%d ns" % nanoseconds
+    text = timestamp.isoformat(" ", "microseconds" if nanosecond else "auto")
+    return f"{text}{f'{nanosecond:03}' if nanosecond else ''}{'+00:00' if has_time_zone else ''}".encode()

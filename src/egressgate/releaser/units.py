@@ -39,11 +39,11 @@ def encode_units(array: pa.Array, layout: Layout, anomalies: list[Anomaly], has_
     if not pa.types.is_integer(array.type) and (folded := _fold_labels(spellings)):
         keys, is_irregular = folded
         if is_irregular is not None:
-            allows_markers = has_typed_nulls and layout.unit_matching == "exact"
+            allows_markers = has_typed_nulls and layout.options.unit_matching == "exact"
             spellings, keys, counts = _read_irregular_labels(spellings, keys, is_irregular, allows_markers)
             anomalies += [Anomaly(cause, f"column {layout.unit_column!r}", counts[cause]) for cause in counts]
-    if layout.unit_matching is not None:
-        spellings = keys = spellings if layout.unit_matching == "exact" else keys
+    if layout.options.unit_matching is not None:
+        spellings = keys = spellings if layout.options.unit_matching == "exact" else keys
     rows = view_texts(keys)
     key_hashes = hash_keys(rows)
     return Units(rows, key_hashes, key_hashes if spellings is keys else hash_keys(view_texts(spellings)))

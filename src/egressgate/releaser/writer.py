@@ -2,13 +2,11 @@
 
 import datetime
 import fcntl
-import json
 import os
 import re
 import uuid
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager
-from decimal import Decimal
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, BinaryIO
 
@@ -16,14 +14,13 @@ import msgspec
 
 from egressgate.errors import ConflictError, InputError
 from egressgate.releaser.marker import MARKER_FILE_NAME, Marker
-from egressgate.releaser.unit_text import EPOCH, format_cell, format_timestamp, spell_bytes
+from egressgate.releaser.row_encoding import encode_row
 
 if TYPE_CHECKING:
     import pyarrow as pa
 
 _PART_NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9_-]{0,127}")
 _PART_SUFFIXES = frozenset((".jsonl", ".parquet"))
-_JSON_TYPES = frozenset((str, int, float, bool, list, type(None)))
 
 
 class OutcomeWriter:
@@ -42,9 +39,8 @@ class OutcomeWriter:
     def write_rows(self, rows: Iterable[Mapping[str, Any]], name: str | None = None) -> Path:
         """Publish `rows` as one JSON Lines file. Values may be numpy arrays and scalars."""
         path = self._get_part_path(name, ".jsonl")
-        encoder = msgspec.json.Encoder(enc_hook=_convert_value)
         with self._publish_file(path) as file:
-            file.writelines(_encode_row(encoder, _convert_row(row)) + b"\n" for row in rows)
+            file.writelines(encode_row(row) + b"\n" for row in rows)
         return path
 
     def write_table(self, table: "pa.Table", name: str | None = None) -> Path:
@@ -103,37 +99,3 @@ def _lock_directory(directory: Path) -> Iterator[int]:
         yield descriptor
     finally:
         os.close(descriptor)
-
-
-def _encode_row(encoder: msgspec.json.Encoder, row: dict[str, Any]) -> bytes:
-    try:
-        return encoder.encode(row)
-    except UnicodeEncodeError:
-        # msgspec cannot escape an unpaired surrogate, and one unit's text must not fail the other rows.
-        return json.dumps(msgspec.to_builtins(row, str_keys=True, enc_hook=_convert_value)).encode()
-
-
-def _convert_row(row: Mapping[str, Any]) -> dict[str, Any]:
-    return {key: cell if type(cell) in _JSON_TYPES else _convert_cell(cell) for key, cell in row.items()}
-
-
-def _convert_cell(cell: Any) -> Any:
-    """Spell a cell that JSON has no type for as the readers spell it in a typed column."""
-    if hasattr(cell, "tolist") and not isinstance(cell, memoryview):
-        is_nanosecond_timestamp = getattr(cell, "dtype", None) == "datetime64[ns]"
-        cell = cell.tolist()
-        if is_nanosecond_timestamp and isinstance(cell, int):
-            return spell_bytes(format_timestamp(EPOCH + datetime.timedelta(0, 0, cell // 1000), cell % 1000))
-    if isinstance(cell, bytes | bytearray | memoryview):
-        return spell_bytes(bytes(cell))
-    if isinstance(cell, Decimal | datetime.date | datetime.time | datetime.timedelta):
-        # pandas.NaT is a datetime that differs from itself.
-        text = format_cell(cell) if cell == cell else None
-        return text and spell_bytes(text)
-    return cell
-
-
-def _convert_value(value: Any) -> Any:
-    if not hasattr(value, "tolist"):
-        raise InputError(f"a value of type {type(value).__name__} cannot be written as JSON")
-    return value.tolist()

@@ -80,3 +80,25 @@ def test_replaced_dictionary_of_a_stream_is_used(tmp_path: Path) -> None:
     with pa.ipc.new_stream(tmp_path / "a.arrows", batches[0].schema) as writer:
         writer.write_table(pa.Table.from_batches(batches))
     assert compute_totals(PLAN, tmp_path).diagnostics.queries["v"].unit_count == 3
+
+
+def test_dictionary_deltas_are_concatenated_once_beside_a_replaced_dictionary(tmp_path: Path) -> None:
+    """A concatenation for each delta would take time quadratic in the row count."""
+    dictionaries = [list(names[: count + 1]) for names in ("abcde", "vwxyz") for count in range(5)]
+    batches = [
+        pa.record_batch(
+            {
+                "other": pa.array([str(index)]).dictionary_encode(),
+                "unit": pa.DictionaryArray.from_arrays([len(dictionary) - 1], dictionary),
+                "x": [[index, 1]],
+            }
+        )
+        for index, dictionary in enumerate(dictionaries)
+    ]
+    options = pa.ipc.IpcWriteOptions(emit_dictionary_deltas=True)
+    with pa.ipc.new_stream(tmp_path / "a.arrows", batches[0].schema, options=options) as writer:
+        writer.write_table(pa.Table.from_batches(batches))
+    layout = compile_layout(encode_plan(PLAN), frozenset())
+    _, *read_batches = arrow._read_mapped_file(find_outcome_files(tmp_path)[0], layout)
+    assert [batch["unit"][0].as_py() for batch in read_batches] == list("abcdevwxyz")
+    assert len({batch["unit"].dictionary.buffers()[2].address for batch in read_batches}) == 2

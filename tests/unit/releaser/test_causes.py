@@ -12,7 +12,7 @@ from egressgate.privacy.payload import decode_values
 from egressgate.privacy.plan import Query
 from egressgate.releaser._kernel import find_irregular_row
 from egressgate.releaser.causes import MAX_ROW_SIZE_BYTES, Cause
-from egressgate.releaser.readers.row_splitter import _Status
+from egressgate.releaser.readers.row_splitter import Quoting, _Status
 from egressgate.releaser.totals import compute_totals
 from tests.unit.releaser.outcomes import FORMATS, build_plan, compute_values, write_table
 
@@ -53,22 +53,21 @@ CASES = [
     (Cause.MALFORMED_JSON, "jsonl", build_jsonl("") + b'{"a": %s}' % (b"[" * 9999 + b"]" * 9999), 3),
     (Cause.WRONG_FIELD_COUNT, "csv", build_csv(f"c,4,{SECRET},"), 3),
     (Cause.STRAY_QUOTE, "csv", build_csv(f'c,4,"{SECRET}\nd,8,\ne,16,a 5" margin'), 31),
-    (Cause.STRAY_QUOTE, "tsv", build_tsv(f'c,4,"{SECRET}\nd,8,\ne,16,a margin of 5"'), 31),
-    (Cause.STRAY_QUOTE, "tsv", build_tsv("") + b'c\t4\t"open', 7),
+    (Cause.STRAY_QUOTE, "tsv", build_tsv(f'c,4,"{SECRET}\nd,8,\ne,16,a 5" margin'), 31),
     (Cause.BACKSLASH_QUOTE, "csv", build_csv(f'c,4,"the \\"{SECRET}\\", as agreed"'), 7),
     (Cause.BACKSLASH_QUOTE, "csv", build_csv('c,4,"5\\", wide"\nd,8,"5\\""'), 15),
     (Cause.INVALID_ENCODING, "csv", build_csv(f"c,4,{SECRET}\udcc3\nd\udce9,8,\ne,16,\0"), 23),
     (Cause.INVALID_ENCODING, "jsonl", build_jsonl('{"unit": "c\\ud83d", "x": 4}'), 3),
     (Cause.OVERSIZED_ROW, "csv", build_csv(f'c,4,"{LONG_TEXT * 2}""\nd,8,\n"'), 3),
     (Cause.OVERSIZED_ROW, "tsv", build_tsv(f'c,4,"text\n{LONG_TEXT}\nd,8,\n"'), 3),
-    (Cause.STRAY_QUOTE, "tsv", build_tsv('c,4,"text' + f"\nd,1,{LONG_TEXT[: 2**20]}" * 32), 39),
     (Cause.OVERSIZED_ROW, "tsv", build_tsv(f"c,4,{LONG_TEXT}"), 3),
     (Cause.OVERSIZED_ROW, "jsonl", build_jsonl(f'{{"unit": "c", "x": 4, "note": "{LONG_TEXT * 2}"}}'), 3),
 ]
 
 
 def test_every_cause_has_a_case() -> None:
-    assert {case[0] for case in CASES} == set(Cause) - {Cause.EQUAL_FILES}  # See test_discovery.py.
+    """test_discovery.py and test_field_quoting.py have the other two."""
+    assert {case[0] for case in CASES} == set(Cause) - {Cause.EQUAL_FILES, Cause.UNDECLARED_QUOTING}
 
 
 @pytest.mark.parametrize(
@@ -83,7 +82,7 @@ def test_cause_is_an_error_if_attended_and_a_warning_if_not(
     plan = LABEL_PLAN if cause == Cause.SIMILAR_LABEL else PLAN
     with pytest.raises(InputError) as raised:
         compute_totals(plan, tmp_path)
-    totals = compute_totals(plan, tmp_path, is_unattended=True)
+    totals = compute_totals(plan, tmp_path, field_quoting="rfc4180", is_unattended=True)
     assert list(decode_values(QUERY, totals.payloads["q"])) == [expected_total]
     warnings = "\n".join(totals.diagnostics.list_warnings())
     for text in (str(raised.value), warnings):
@@ -100,11 +99,6 @@ def test_key_that_one_file_lacks_is_reported_although_another_file_has_it(tmp_pa
         compute_totals(PLAN, tmp_path)
 
 
-def test_quoted_header_shows_that_a_tab_separated_file_has_quoting(tmp_path: Path) -> None:
-    (tmp_path / "a.tsv").write_text('"unit"\tx\tnote\na\t1\t"text\nb\t2\t\nc\t4\tend"\n')
-    assert compute_values(PLAN, tmp_path) == {"q": [1]}
-
-
 def test_header_of_a_concatenated_file_is_not_a_row(tmp_path: Path) -> None:
     (tmp_path / "a.csv").write_text("\ufeffunit,x\na,1\n" * 3, "utf-8")
     assert compute_totals(PLAN, tmp_path).diagnostics.row_count == 3
@@ -112,7 +106,9 @@ def test_header_of_a_concatenated_file_is_not_a_row(tmp_path: Path) -> None:
 
 def test_scan_of_lines_that_quotes_chain_together_stops_at_the_first_excess_field() -> None:
     """Scanning to the end of the chain from each line would take quadratic time."""
-    status, *_ = find_irregular_row(b'x\ta"\t"b\n' * 100, 0, b"\t", 3, b"", True, MAX_ROW_SIZE_BYTES)
+    status, *_ = find_irregular_row(
+        b'x\ta"\t"b\n' * 100, 0, b"\t", 3, b"", Quoting.UNKNOWN, MAX_ROW_SIZE_BYTES
+    )
     assert status == _Status.WRONG_FIELD_COUNT
 
 

@@ -46,10 +46,11 @@ REFUSED_NAMES = [
 ]
 
 
-def write_files(directory: Path, *names: str, text: str = CSV) -> None:
+def write_files(directory: Path, *names: str, text: str | None = None) -> None:
+    """By default, each file has two rows, and differs from the others."""
     for name in names:
         (directory / name).parent.mkdir(parents=True, exist_ok=True)
-        (directory / name).write_text(text)
+        (directory / name).write_text(f"unit\na\n{name!a}\n" if text is None else text)
 
 
 @pytest.mark.parametrize("seed", range(40))
@@ -119,7 +120,7 @@ def test_file_that_is_named_as_a_copy_is_refused(tmp_path: Path, name: str) -> N
         find_outcome_files(tmp_path)
 
 
-@pytest.mark.parametrize("row_count", [10, 9999])
+@pytest.mark.parametrize("row_count", [2, 9999])
 def test_equal_files_are_refused_or_if_unattended_are_read_and_reported(
     tmp_path: Path, row_count: int
 ) -> None:

@@ -252,10 +252,15 @@ def test_parquet_page_checksums_are_verified(tmp_path: Path) -> None:
         compute_totals(PLAN, path)
 
 
-def test_arrow_stream_that_is_cut_anywhere_or_concatenated_is_an_error(tmp_path: Path) -> None:
-    sink = pa.BufferOutputStream()
-    with pa.ipc.new_stream(sink, TABLE.schema) as writer:
-        writer.write_table(TABLE.slice(0, 4), max_chunksize=2)
+@pytest.mark.parametrize(
+    "units", [TABLE["unit"], TABLE["unit"].dictionary_encode()], ids=["plain", "dictionary"]
+)
+def test_arrow_stream_that_is_cut_anywhere_or_concatenated_is_an_error(
+    tmp_path: Path, units: pa.ChunkedArray
+) -> None:
+    sink, table = pa.BufferOutputStream(), TABLE.set_column(0, "unit", units)
+    with pa.ipc.new_stream(sink, table.schema) as writer:
+        writer.write_table(table.slice(0, 4), max_chunksize=2)
     data = sink.getvalue().to_pybytes()
     for index, content in enumerate([data * 2, *(data[:size] for size in range(0, len(data), 4))]):
         (tmp_path / f"{index}.arrows").write_bytes(content)
@@ -353,10 +358,13 @@ def test_how_a_number_is_parsed_does_not_depend_on_other_rows(text: str) -> None
     assert parse_first_cell([text]) == parse_first_cell([text, "not a number"])
 
 
-def test_integer_label_matches_a_column_saved_with_zero_fractions(tmp_path: Path) -> None:
-    plan = build_plan(Query(name="q", kind="histogram", column="x", categories=(1, "2"), clip_norm=1))
-    (tmp_path / "a.csv").write_text("unit,x\na,1.0\nb,1\nc,1.5\nd,2.0\ne,\n")
-    assert compute_values(plan, tmp_path) == {"q": [2, 0]}
+def test_integer_or_text_label_matches_a_column_saved_with_zero_fractions(tmp_path: Path) -> None:
+    plan = build_plan(
+        Query(name="q", kind="histogram", column="x", categories=(1, "2", "3.0"), clip_norm=1),
+        Query(name="filtered", kind="count", where={"x": ("2",)}, clip_norm=1),
+    )
+    (tmp_path / "a.csv").write_text("unit,x\na,1.0\nb,1\nc,1.5\nd,2.0\ne,\nf,3\ng,02\nh,2.01\n")
+    assert compute_values(plan, tmp_path) == {"q": [2, 1, 1], "filtered": [1]}
 
 
 @pytest.mark.parametrize("text", ["unit,clause,hours,update", "unit;clause;hours;update\r\n"])

@@ -33,6 +33,7 @@ FRAGMENTS = [
     *("a", "A", "1", "1.0", "-2e3", "true", "5%", "(5)", "10-20", "1.2.3", "1,5", "NA", "NaN", "[1, 2]"),
     *('"', '"', '\\"', "\\", ",", ";", "\t", "|", " ", "\n", "\r", "\r\n", "\0", "\ufeff", "é", "\ud83d"),
     *("\nu0,u0,a,1,1 2\n", '{"unit": "u0"}', "np.float64(1)", "y" * 150, '""' * 120),
+    *("\t\t\t\t\nu0\tu0\ta\t1\t1 2\n", "\nu0\tu0\tu0\tu0\tu0\n"),
 ]
 JSON_CELLS = [None, True, 1, 0.5, 10**400, float("nan"), -float("inf"), [], [1, 2], [None, "1"], {"a": [1]}]
 UNIT_SPELLINGS = [
@@ -86,7 +87,7 @@ def write_quoted_rows(path: Path, rows: list[Row], columns: list[str], delimiter
 def write_unquoted_rows(path: Path, rows: list[Row], columns: list[str]) -> None:
     """Write tab-separated values as the IANA media type defines them: a field has no tab or line break."""
     spaces = str.maketrans("\t\r\n", "   ")
-    lines = ["\t".join((row[name] or "").translate(spaces)[:30] for name in columns) for row in rows]
+    lines = ["\t".join((row[name] or "").translate(spaces) for name in columns) for row in rows]
     path.write_bytes(encode_text("\n".join(["\t".join(columns), *lines])))
 
 
@@ -111,7 +112,15 @@ def check_neighbours(directory: Path, file_format: str, seed: int) -> bool:
         path = directory / f"a.{file_format}"
         WRITERS[file_format](path, rows, columns)
         thread_count = generator.choice((1, 2))
-        totals = compute_totals(PLAN, path, (), thread_count, unit_matching=unit_matching, is_unattended=True)
+        totals = compute_totals(
+            PLAN,
+            path,
+            (),
+            thread_count,
+            unit_matching=unit_matching,
+            field_quoting="none" if file_format == "unquoted.tsv" else "rfc4180",
+            is_unattended=True,
+        )
         values = [list(decode_grid_values(payload)) for payload in totals.payloads.values()]
         assert list(map(len, values)) == [query.size for query in PLAN.queries]
         return values

@@ -18,7 +18,7 @@ from egressgate.errors import InputError
 from egressgate.privacy.payload import decode_values
 from egressgate.privacy.plan import Query, encode_plan
 from egressgate.releaser.layout import compile_layout
-from egressgate.releaser.options import UnitMatching
+from egressgate.releaser.options import ReadOptions, UnitMatching
 from egressgate.releaser.totals import compute_totals
 from egressgate.releaser.unit_text import _NULL_MARKERS, _SUMMARY_LABELS, read_unit
 from egressgate.releaser.units import encode_units
@@ -44,7 +44,7 @@ def count_units(path: Path, **options: Any) -> int:
 
 
 def read_keys(labels: list[bytes | None], unit_matching: UnitMatching) -> list[bytes | None]:
-    layout = compile_layout(encode_plan(PLAN), frozenset(), unit_matching)
+    layout = compile_layout(encode_plan(PLAN), frozenset(), ReadOptions(unit_matching=unit_matching))
     keys = encode_units(pa.array([b"x", *labels], pa.binary())[1:], layout, [], has_typed_nulls=False).keys
     return [
         None
@@ -69,6 +69,8 @@ def test_spellings_of_one_integer_are_one_unit(tmp_path: Path, file_format: str,
     units = [*(unit for group in groups for unit in group), None]
     path = write_table(tmp_path / f"a.{file_format}", {"unit": units, "other": range(len(units))})
     assert count_units(path, unit_matching=unit_matching) == len(groups)
+    diagnostics = compute_totals(PLAN, path).diagnostics
+    assert (diagnostics.row_count, diagnostics.null_unit_row_count) == (len(units), 1)
 
 
 @pytest.mark.parametrize(
@@ -128,13 +130,19 @@ def test_unknown_unit_matching_is_an_error(tmp_path: Path) -> None:
             np.datetime64(1_800_000_000_000_000_001, "ns"),
             pa.array([1_800_000_000_000_000_001], pa.timestamp("ns")),
         ),
+        (10**5000, pa.array(["1" + "0" * 5000])),
+        (np.datetime64(2**62, "ms"), pa.array([2**62], pa.timestamp("ms"))),
+        (
+            datetime.datetime.min.replace(tzinfo=datetime.timezone(datetime.timedelta(hours=1))),
+            pa.array([-62_135_600_400], pa.timestamp("s", "UTC")),
+        ),
         (TIMESTAMP.date(), pa.array([TIMESTAMP.date()], pa.date64())),
         (TIMESTAMP.time(), pa.array([TIMESTAMP.time()])),
         (datetime.timedelta(hours=1), pa.array([3600], pa.duration("s"))),
         (uuid.UUID(int=2**100), pa.array([uuid.UUID(int=2**100).bytes], pa.uuid())),
         (np.float32(7), pa.array([7])),
     ],
-    ids=lambda value: str(value.type) if isinstance(value, pa.Array) else "",
+    ids=lambda value: str(value.type) if isinstance(value, pa.Array) else "cell",
 )
 def test_writer_spells_a_unit_the_same_in_rows_and_tables(
     tmp_path: Path, cell: object, column: pa.Array

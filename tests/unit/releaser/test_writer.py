@@ -1,8 +1,10 @@
 """OutcomeWriter and the completion marker."""
 
 import datetime
+import functools
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from decimal import Decimal
 from pathlib import Path
 
 import numpy as np
@@ -33,6 +35,29 @@ def test_unpaired_surrogate_does_not_fail_the_other_rows(tmp_path: Path) -> None
     row = {"unit": "a", "x": np.float32([1, 2]), "note": "\ud83d", "\ud83d": [WINDOW, float("nan")]}
     writer.write_rows([row, {"unit": "b", "x": [10, 20]}])
     assert compute_values(PLAN, writer.directory) == {"q": [11, 22]}
+
+
+def test_no_value_of_a_supported_type_fails_a_part(tmp_path: Path) -> None:
+    cycle: list[object] = []
+    cycle.append(cycle)
+    nested = functools.reduce(lambda inner, _: [inner], range(5000), [0])
+    latest = datetime.datetime.max.replace(tzinfo=datetime.timezone(-datetime.timedelta(hours=5)))
+    cells = [-(10**5000), Decimal("sNaN"), Decimal("1E+999999999999"), latest, cycle, nested, {10**5000: 1}]
+    notes = [*cells, *([cell] for cell in cells)]
+    writer = OutcomeWriter(tmp_path, WINDOW)
+    writer.write_rows(
+        {"unit": index, "note": note, "x": np.float32([1, 2])} for index, note in enumerate(notes)
+    )
+    assert compute_values(PLAN, writer.directory) == {"q": [len(notes), 2 * len(notes)]}
+
+
+def test_equal_small_parts_are_separate_rows_but_a_copy_of_one_is_refused(tmp_path: Path) -> None:
+    writer = OutcomeWriter(tmp_path, WINDOW)
+    path, _ = (writer.write_rows([{"unit": "a", "x": [1, 2]}]) for _ in range(2))
+    assert compute_values(PLAN, tmp_path) == {"q": [2, 4]}
+    (tmp_path / path.name).write_bytes(path.read_bytes())
+    with pytest.raises(InputError, match="same content"):
+        compute_values(PLAN, tmp_path)
 
 
 def test_name_of_a_part_in_another_format_is_refused(tmp_path: Path) -> None:

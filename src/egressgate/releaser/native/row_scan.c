@@ -55,7 +55,8 @@ static ScanStatus classify_row(const Dialect *dialect, ScannedRow row, size_t si
     if (size_bytes > dialect->max_row_size_bytes) return SCAN_OVERSIZED;
     if (field_count != dialect->field_count) return SCAN_WRONG_FIELD_COUNT;
     if (is_header(dialect, row.start, size_bytes)) return SCAN_HEADER;
-    if (row.line_count > 1 && dialect->may_lack_quoting && has_complete_lines(dialect, row.start, row.end))
+    if (row.line_count > 1 && dialect->quoting == QUOTING_UNKNOWN &&
+        has_complete_lines(dialect, row.start, row.end))
         return SCAN_COMPLETE_LINES;
     return SCAN_WELL_FORMED;
 }
@@ -65,7 +66,7 @@ static ScannedRow scan_row(const Dialect *dialect, const char *start, const char
     ScannedRow row = {.status = SCAN_INCOMPLETE, .start = start, .end = end, .prefix = "", .line_count = 1};
     const char *text = start;
     for (size_t field_count = 1;; field_count++, text++) {
-        if (*text == '"') {
+        if (*text == '"' && dialect->quoting != QUOTING_NONE) {
             const char *quote = find_closing_quote(text + 1, end, &row.line_count);
             for (text = quote + (quote < end); *text == ' ';) text++;
             row.prefix = quote == end ? "\"" : quote + 1 == end ? "\"\"" : "\"\" ";

@@ -15,9 +15,10 @@ typedef enum {
     SCAN_WRONG_FIELD_COUNT,
     SCAN_OVERSIZED,
     SCAN_HEADER,
-    SCAN_COMPLETE_LINES, /* With `may_lack_quoting`: it spans lines that each have the header's field count.
-                          */
+    SCAN_COMPLETE_LINES, /* With QUOTING_UNKNOWN: it spans lines that each have the header's field count. */
 } ScanStatus;
+
+typedef enum { QUOTING_RFC_4180, QUOTING_NONE, QUOTING_UNKNOWN } Quoting;
 
 typedef struct {
     char delimiter;
@@ -25,7 +26,7 @@ typedef struct {
     size_t max_row_size_bytes;
     const char *header; /* Without its line ending. */
     size_t header_size_bytes;
-    bool may_lack_quoting;
+    Quoting quoting;
 } Dialect;
 
 typedef struct {

@@ -46,15 +46,15 @@ PyObject *scan_rows(PyObject *Py_UNUSED(module), PyObject *arguments) {
     PyObject *data;
     Py_ssize_t offset, field_count, header_size_bytes, max_row_size_bytes;
     char delimiter;
-    int may_lack_quoting;
+    int quoting;
     const char *header;
-    if (!PyArg_ParseTuple(arguments, "Sncny#pn", &data, &offset, &delimiter, &field_count, &header,
-                          &header_size_bytes, &may_lack_quoting, &max_row_size_bytes) ||
+    if (!PyArg_ParseTuple(arguments, "Sncny#in", &data, &offset, &delimiter, &field_count, &header,
+                          &header_size_bytes, &quoting, &max_row_size_bytes) ||
         !require(0 <= offset && offset <= PyBytes_GET_SIZE(data), "offset is out of range")) {
         return NULL;
     }
     Dialect dialect = {delimiter, (size_t)field_count,       (size_t)max_row_size_bytes,
-                       header,    (size_t)header_size_bytes, may_lack_quoting};
+                       header,    (size_t)header_size_bytes, (Quoting)quoting};
     const char *text = PyBytes_AS_STRING(data), *end = text + PyBytes_GET_SIZE(data);
     ScannedRow row;
     Py_BEGIN_ALLOW_THREADS

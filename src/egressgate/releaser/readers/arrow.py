@@ -18,6 +18,7 @@ from egressgate.releaser.readers.base import (
     find_column_indexes,
     get_batch_row_count,
 )
+from egressgate.releaser.readers.dictionary_deltas import hoist_dictionary_deltas
 from egressgate.releaser.readers.validation import validate_structure
 from egressgate.releaser.workers import Workers
 
@@ -62,6 +63,10 @@ def _read_batches(source: pa.NativeFile, file: OutcomeFile, layout: Layout) -> I
     is_file_format = source.read(len(_FILE_FORMAT_MAGIC)) == _FILE_FORMAT_MAGIC
     source.seek(0)
     reader = pa.ipc.open_file(source) if is_file_format else pa.ipc.open_stream(source)
+    end_offset = None
+    if not is_file_format and any("dictionary<" in str(data_type) for data_type in reader.schema.types):
+        stream, end_offset = hoist_dictionary_deltas(source), source.tell()
+        reader = pa.ipc.open_stream(pa.PythonFile(stream, "r"))
     indexes = find_column_indexes(reader.schema.names, file, layout)
     # A column's type is judged with or without rows, so that the first row cannot fail the file.
     yield pa.record_batch(
@@ -79,12 +84,12 @@ def _read_batches(source: pa.NativeFile, file: OutcomeFile, layout: Layout) -> I
                 | {name: copier.copy_rows(offset, row_count) for name, copier in copiers.items()}
             )
     if not is_file_format:
-        _check_end_of_stream(source)
+        _check_end_of_stream(source, end_offset or source.tell())
 
 
-def _check_end_of_stream(source: pa.NativeFile) -> None:
+def _check_end_of_stream(source: pa.NativeFile, end_offset: int) -> None:
     """pyarrow accepts a stream that was cut between two batches, and ignores whatever follows its end."""
-    if source.tell() != source.size():
+    if end_offset != source.size():
         raise InputError(
             "there is more data after the end of the Arrow stream; put each stream in its own file"
         )

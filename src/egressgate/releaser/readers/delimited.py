@@ -1,7 +1,8 @@
 """CSV with a header row, separated by commas, semicolons, tabs or vertical bars.
 
-Only the header decides the delimiter. Every column is read as text, so no cell can change how another is
-read: `007` and `7` stay distinct. An empty cell is null, and a quoted empty cell is the empty string.
+Only the header and `field_quoting` decide the dialect. Every column is read as text, so no cell can change
+how another is read: `007` and `7` stay distinct. An empty cell is null, and a quoted empty cell is the empty
+string.
 """
 
 import csv
@@ -16,11 +17,19 @@ from pyarrow import csv as arrow_csv
 from egressgate.errors import InputError
 from egressgate.privacy.plan import normalize_label
 from egressgate.releaser.batches import EncodedBatch, encode_anomalies, encode_batch
-from egressgate.releaser.causes import MAX_ROW_SIZE_BYTES
+from egressgate.releaser.causes import MAX_ROW_SIZE_BYTES, Cause
 from egressgate.releaser.layout import Layout
+from egressgate.releaser.options import ReadOptions
 from egressgate.releaser.outcome_file import OutcomeFile
 from egressgate.releaser.readers.base import Batches, Segment, build_partition_columns, find_column_indexes
-from egressgate.releaser.readers.row_splitter import DELIMITERS, Block, Dialect, RowSplitter, is_blank
+from egressgate.releaser.readers.row_splitter import (
+    DELIMITERS,
+    Block,
+    Dialect,
+    Quoting,
+    RowSplitter,
+    is_blank,
+)
 from egressgate.releaser.readers.text import read_chunks, repair_encoding
 from egressgate.releaser.workers import Workers
 
@@ -41,8 +50,8 @@ def _read_batches(file: OutcomeFile, layout: Layout, workers: Workers) -> Batche
             indexes = find_column_indexes(names, file, layout)
         except InputError as error:
             raise InputError(f"{error}; the first row must be the header, with no title above it") from None
-        may_lack_quoting = delimiter == "\t" and b'\t"' not in b"\t" + header
-        dialect = Dialect(delimiter.encode(), len(names), header, may_lack_quoting)
+        quoting = _choose_quoting(header, delimiter.encode(), layout.options)
+        dialect = Dialect(delimiter.encode(), len(names), header, quoting)
         parse_block = partial(_parse_block, dialect=dialect, indexes=indexes, file=file, layout=layout)
         yield from workers.map_items(parse_block, splitter.read_blocks(dialect))
 
@@ -72,6 +81,21 @@ def _choose_delimiter(header: str, file: OutcomeFile, layout: Layout) -> tuple[s
     )
 
 
+def _choose_quoting(header: bytes, delimiter: bytes, options: ReadOptions) -> Quoting:
+    """Tabs and vertical bars are written with and without quoting.
+
+    Under the wrong dialect, one unit's cell can pose as the rows of other units, or hide them. No reading is
+    safe under both, so an unattended pass needs a declaration (journal/field-quoting.md).
+    """
+    if delimiter in b",;" or delimiter + b'"' in delimiter + header or options.field_quoting == "rfc4180":
+        return Quoting.RFC_4180
+    if options.field_quoting == "none":
+        return Quoting.NONE
+    if options.is_unattended:
+        raise InputError(Cause.UNDECLARED_QUOTING.value)
+    return Quoting.UNKNOWN
+
+
 def _split_header(header: str, delimiter: str) -> list[str]:
     try:
         return next(csv.reader([header], delimiter=delimiter))
@@ -94,7 +118,11 @@ def _parse_block(
             block_size=len(text) + 1,
             column_names=[str(index) for index in range(dialect.field_count)],
         ),
-        arrow_csv.ParseOptions(delimiter=dialect.delimiter.decode(), newlines_in_values=True),
+        arrow_csv.ParseOptions(
+            delimiter=dialect.delimiter.decode(),
+            quote_char=dialect.quoting != Quoting.NONE and '"',
+            newlines_in_values=True,
+        ),
         arrow_csv.ConvertOptions(
             check_utf8=False,
             include_columns=selected_names,

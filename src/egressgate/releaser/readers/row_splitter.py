@@ -1,8 +1,7 @@
 """Cuts delimited text into blocks of well-formed rows, so that no row changes how another is read.
 
-A row is read as in RFC 4180 if it can be. Otherwise its first line is read alone or skipped, and reading
-continues at the next line. A tab-separated file may have no quoting at all, so a line of it is also read
-alone if its quote would enclose nothing but complete rows.
+With quoting, a row is read as in RFC 4180 if it can be. Otherwise its first line is read alone or skipped,
+and reading continues at the next line. Without quoting, every line is one row.
 """
 
 import csv
@@ -33,11 +32,19 @@ class _Status(IntEnum):
     COMPLETE_LINES = 6
 
 
+class Quoting(IntEnum):
+    """As in native/row_scan.h."""
+
+    RFC_4180 = 0
+    NONE = 1
+    UNKNOWN = 2  # RFC 4180, but a quoted field whose lines are all complete rows is an anomaly.
+
+
 class Dialect(NamedTuple):
     delimiter: bytes
     field_count: int
     header: bytes  # Without its line ending. Concatenated files repeat it.
-    may_lack_quoting: bool  # The file is tab-separated, and no field of its header is quoted.
+    quoting: Quoting
 
 
 class Block(NamedTuple):
@@ -107,9 +114,7 @@ class RowSplitter:
         if line_count:
             block.pieces.append(memoryview(self._data)[self._offset : start])
         self._offset, self._line_number = start, self._line_number + line_count
-        is_open = status == _Status.INCOMPLETE and has_more_text
-        is_oversized = status == _Status.OVERSIZED or (is_open and end - start > MAX_ROW_SIZE_BYTES)
-        if (is_open or is_oversized) and not (is_oversized and self._has_complete_lines(dialect)):
+        if status == _Status.OVERSIZED or (status == _Status.INCOMPLETE and has_more_text):
             return False
         ending = LINE_ENDING_PATTERN.search(self._data, start)
         if ending is None or ending.start() - start > MAX_ROW_SIZE_BYTES:
@@ -120,22 +125,12 @@ class RowSplitter:
             return True
         row, cause = _read_line_alone(self._take_text(ending.end()).rstrip(b"\r\n"), dialect, status)
         if cause is not None:
-            # Only without quoting can a complete last line leave a quote open.
-            is_cut = not row or (status == _Status.INCOMPLETE and not dialect.may_lack_quoting)
+            is_cut = not row or status == _Status.INCOMPLETE
             if is_cut and self._is_final_line_unterminated and self._offset == len(self._data):
                 raise InputError(f"{location}: {TRUNCATED_MESSAGE}, or {cause.value}")
             block.anomalies.append(Anomaly(cause, location))
         block.pieces.append(row + b"\n")
         return True
-
-    def _has_complete_lines(self, dialect: Dialect) -> bool:
-        """Return whether an oversized row starts like the rows of a tab-separated file without quoting."""
-        if not dialect.may_lack_quoting:
-            return False
-        lines = self._data[self._offset : self._offset + MAX_ROW_SIZE_BYTES + 1].splitlines()[:-1]
-        field_counts = [line.count(b"\t") + 1 for line in lines if line]
-        # One line proves nothing: it is complete whenever the quoted field is the last.
-        return len(field_counts) > 1 and set(field_counts) == {dialect.field_count}
 
     def _skip_row(self, dialect: Dialect) -> None:
         """Discard a row of any length, in bounded memory."""
@@ -162,6 +157,10 @@ def _read_line_alone(line: bytes, dialect: Dialect, status: int) -> tuple[bytes,
     """Return `line` as an RFC 4180 row, or as nothing if it has no reading with the header's field count."""
     if is_blank(line):
         return b"", None
+    if dialect.quoting == Quoting.NONE:
+        return b"", Cause.WRONG_FIELD_COUNT
+    if status == _Status.COMPLETE_LINES:
+        return b"", Cause.UNDECLARED_QUOTING
     has_backslash_quote = b'\\"' in line
     if has_backslash_quote and len(fields := _split_escaped_fields(line, dialect)) == dialect.field_count:
         return dialect.delimiter.join(map(_quote_field, fields)), Cause.BACKSLASH_QUOTE
