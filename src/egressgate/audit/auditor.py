@@ -278,7 +278,7 @@ class Auditor:
         assessment.merge(self._cross_check_findings)
         assessment.merge(assess_recoveries(self._records.site))
         assessment.merge(assess_recoveries(self._records.model))
-        assessment.merge(assess_lifetime_cap(self._records.site))
+        assessment.merge(assess_lifetime_cap(self._records.site, self._records.receipts))
         assessment.merge(assess_conditions(self._records))
         if assessment.state == "ok" and not self._records.site.copies:
             assessment.lags.append(Finding("unavailable", "gate: the site log has no witnessed entry yet"))

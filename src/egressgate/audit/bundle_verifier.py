@@ -129,7 +129,7 @@ class _BundleVerifier:
         assessment.merge(assess_usage(site, model, verdict.coverage.is_site_log_current, set()))
         assessment.merge(assess_recoveries(site))
         assessment.merge(assess_recoveries(model))
-        assessment.merge(assess_lifetime_cap(site))
+        assessment.merge(assess_lifetime_cap(site, self._records.receipts))
         assessment.merge(assess_conditions(self._records))
         assessment.violations += forks
         return build_report(self._records, assessment, verdict.coverage, traffic=None)

@@ -6,6 +6,7 @@ import itertools
 import msgspec
 
 from egressgate.audit.checks.log_copy import Copy, LogCopy, LogHistory, SiteCopy, SiteHistory, State
+from egressgate.audit.checks.receipts import ReceiptIndex
 from egressgate.audit.findings import Assessment, Finding
 from egressgate.ledger.period import Period, compute_period_bounds, convert_to_date
 from egressgate.ledger.roster import Roster, TreeHead
@@ -45,11 +46,11 @@ class PeriodRow(msgspec.Struct, kw_only=True):
         self.cap_epsilon, self.is_forfeited = self.epsilon, True
 
 
-def list_periods(history: SiteHistory) -> list[PeriodRow]:
+def list_periods(history: SiteHistory, receipts: ReceiptIndex) -> list[PeriodRow]:
     """Return every period in which the site did spend, or could have spent, budget."""
     rows: dict[tuple[datetime.date, datetime.date], PeriodRow] = {}
     for generation, log in history.copies.items():
-        for row in _list_logged_periods(log) + _list_lost_periods(history, generation):
+        for row in _list_logged_periods(log) + _list_lost_periods(history, generation, receipts):
             if (earlier := rows.setdefault((row.start, row.end), row)) is not row:
                 earlier.forfeit_budget(row)
     for row in rows.values():
@@ -74,19 +75,23 @@ def _list_logged_periods(log: SiteCopy) -> list[PeriodRow]:
     return list(rows.values())
 
 
-def _list_lost_periods(history: SiteHistory, generation: int) -> list[PeriodRow]:
+def _list_lost_periods(history: SiteHistory, generation: int, receipts: ReceiptIndex) -> list[PeriodRow]:
     """Return, fully spent, each period that the entries lost from `generation` could have used."""
-    ledger = history.copies[generation].state
     successor = next((log for later, log in history.copies.items() if later > generation), None)
     if successor is None or not any(
-        history.get_size(lost) < head.size
-        for lost, head in find_final_heads(history).items()
-        if generation <= lost < successor.state.chain.roster.generation
+        generation <= lost < successor.state.chain.roster.generation
+        for lost in list_lost_generations(history)
     ):
         return []
+    # The lost entries may branch off anywhere after the last receipt.
+    copy, delivered_size = history.copies[generation], receipts.get_delivered_size(generation)
+    states = {index: state for index, state in copy.snapshots.items() if state.period}
+    delivered = [state for index, state in states.items() if index < delivered_size]
+    ledger = delivered[-1] if delivered else next(iter(states.values()), copy.state)
     # The lost entries may include the owner's budget changes. The highest cap that is on record is assumed.
     first_state = next((state for state in successor.snapshots.values() if state.period), successor.state)
-    budgets = [budget for budget in (ledger.budget, ledger.next_budget, first_state.budget) if budget]
+    budgets = [each for state in (ledger, copy.state) for each in (state.budget, state.next_budget) if each]
+    budgets += [first_state.budget] if first_state.budget else []
     if not budgets:
         return []
     highest = max(budgets, key=lambda budget: compute_rho_cap(budget.epsilon, budget.delta))
@@ -140,6 +145,15 @@ def find_final_heads(history: LogHistory[Copy]) -> dict[int, TreeHead]:
     }
 
 
+def list_lost_generations(history: SiteHistory) -> list[int]:
+    """Return each ended generation whose copy is shorter than its final checkpoint, or has diverged."""
+    return [
+        generation
+        for generation, head in find_final_heads(history).items()
+        if history.get_size(generation) < head.size or not _has_head(history, generation, head)
+    ]
+
+
 def assess_recoveries(history: LogHistory[Copy]) -> Assessment:
     """Flag each successor log and each override, and check the checkpoint that it names."""
     assessment = Assessment()
@@ -161,13 +175,13 @@ def assess_recoveries(history: LogHistory[Copy]) -> Assessment:
     return assessment
 
 
-def assess_lifetime_cap(history: SiteHistory) -> Assessment:
+def assess_lifetime_cap(history: SiteHistory, receipts: ReceiptIndex) -> Assessment:
     """Check the earlier spend that the owner stated. Replay enforces the cap from there on."""
     assessment = Assessment()
     ledger = history.newest_copy.state if history.newest_copy else None
     if ledger and (cap := ledger.lifetime_cap) and ledger.chain.roster.generation > 0:
         rho, stated_rho = (
-            sum(row.rho_spent for row in list_periods(history)),
+            sum(row.rho_spent for row in list_periods(history, receipts)),
             cap.earlier_rho + ledger.lifetime_rho,
         )
         if stated_rho < rho:

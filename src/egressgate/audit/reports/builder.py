@@ -7,7 +7,7 @@ from dataclasses import dataclass
 import msgspec
 
 from egressgate.audit.checks.log_copy import SiteCopy, SiteHistory
-from egressgate.audit.checks.periods import PeriodRow, find_final_heads, list_periods
+from egressgate.audit.checks.periods import PeriodRow, list_lost_generations, list_periods
 from egressgate.audit.checks.receipts import ReceiptIndex
 from egressgate.audit.checks.usage import (
     ModelHistory,
@@ -96,7 +96,7 @@ def build_summary(
     site, log = records.site, records.site.newest_copy
     if log is None:
         return verdict
-    roster, periods = log.state.chain.roster, list_periods(site)
+    roster, periods = log.state.chain.roster, list_periods(site, records.receipts)
     model_log = records.model.newest_copy
     return msgspec.structs.replace(
         verdict,
@@ -250,7 +250,7 @@ def _compute_lifetime(site: SiteHistory, periods: list[PeriodRow]) -> Lifetime |
     if not periods:
         return None
     rho, delta = sum(period.rho_spent for period in periods), periods[-1].delta
-    is_lower_bound = any(site.get_size(lost) < head.size for lost, head in find_final_heads(site).items())
+    is_lower_bound = bool(list_lost_generations(site))
     ledger = site.newest_copy.state if site.newest_copy else SiteLedger()
     cap = ledger.lifetime_cap
     return Lifetime(
