@@ -39,6 +39,19 @@ def test_dry_run_charges_nothing_and_predicts_each_charge_and_refusal(
     assert cluster.run_release(-45, "--dry-run")["rho"] == estimate["rho"]
 
 
+def test_dry_run_predicts_the_refusal_of_a_withdrawn_window(cluster: RunningCluster) -> None:
+    cluster.run_release(1)
+    cluster.run_as("owner", "policy", "withdraw", "--query", "tasks")
+    assert {item["status"] for item in cluster.run_release(1, "--dry-run")["estimates"]} == {"duplicate"}
+    estimate = cluster.run_release(0, "--dry-run", expected_exit_code=3)
+    refused, delivered = cluster.run_release(0, expected_exit_code=3)["releases"]
+    assert [(item["status"], item["reason"]) for item in estimate["estimates"]] == [
+        ("refused", refused["reason"]),
+        ("admissible", None),
+    ]
+    assert estimate["rho"] == delivered["rho"]
+
+
 def test_text_output_shows_skipped_rows_and_warns_about_an_unusable_query(
     cluster: RunningCluster, tmp_path: Path
 ) -> None:

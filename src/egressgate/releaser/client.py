@@ -16,6 +16,7 @@ from egressgate.api.gate import GET_PLAN, GET_POLICY, GET_ROSTER, RELEASE, Relea
 from egressgate.api.log import Empty, RosterView
 from egressgate.api.replica_serials import ReplicaSerials, get_serials_file
 from egressgate.api.vouching import VouchedGroupClient
+from egressgate.api.withdrawals import GET_WITHDRAWN, WithdrawnRequest
 from egressgate.errors import (
     ConflictError,
     EgressGateError,
@@ -216,7 +217,9 @@ class ReleaseClient:
         encoded_plan = _require_plan(ledger.plan)
         totals = await compute_totals_in_thread(encoded_plan, files, query_names, options=self._read_options)
         queries = map(decode_plan(encoded_plan).get_query, totals.payloads)
-        estimates = estimate_charges(ledger, queries, window, time_seconds)
+        request = WithdrawnRequest(window=window, queries=list(totals.payloads))
+        withdrawn = await self._get_gate().call(GET_WITHDRAWN, request, timeout_seconds)
+        estimates = estimate_charges(ledger, queries, window, time_seconds, withdrawn.refusals)
         return DryRunReport(
             site=self.config.site,
             window=window,

@@ -1,7 +1,7 @@
 """Predicts a run's charges by applying the ledger's own admission rules to a copy of the gate's state."""
 
 import datetime
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
 from msgspec.structs import replace
 
@@ -32,12 +32,20 @@ def advance_ledger(ledger: SiteLedger, time_seconds: int) -> SiteLedger:
 
 
 def estimate_charges(
-    ledger: SiteLedger, queries: Iterable[Query], window: datetime.date, time_seconds: int
+    ledger: SiteLedger,
+    queries: Iterable[Query],
+    window: datetime.date,
+    time_seconds: int,
+    refusals: Mapping[str, str] | None = None,
 ) -> list[Estimate]:
+    """`refusals` has the gate's reason for each query that a rule outside the ledger refuses."""
     ledger, estimates = ledger.copy_state(), []
     for query in queries:
         if ledger.is_released(window, query.name):
             estimates.append(Estimate(query=query.name, status="duplicate"))
+            continue
+        if refusals and query.name in refusals:
+            estimates.append(Estimate(query=query.name, status="refused", reason=refusals[query.name]))
             continue
         try:
             charge = ledger.charge_admission(window, query.name, time_seconds)
