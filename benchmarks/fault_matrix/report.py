@@ -25,6 +25,7 @@ class HostNight:
     timeout_seconds: float  # The fault is removed then. Later deliveries do not count as completed.
     sites: dict[str, tuple[float, int]]  # The seconds and the delivered count of this host's sites.
     election_count: int = 0
+    cpu_seconds: dict[str, float] = field(default_factory=dict)  # By kind of process.
 
 
 @dataclass
@@ -39,6 +40,7 @@ def summarize_night(parts: Sequence[HostNight], polls: Sequence[Poll]) -> dict[s
     results = [result for part in parts for result in part.sites.values()]
     seconds = [seconds for seconds, _ in results]
     completed_count = sum(count for seconds, count in results if seconds < night.timeout_seconds)
+    cpu_seconds = sum((collections.Counter(part.cpu_seconds) for part in parts), collections.Counter())
     end_time = night.start_time + max(*seconds, POLL_INTERVAL_SECONDS)
     polls = [
         poll
@@ -54,6 +56,7 @@ def summarize_night(parts: Sequence[HostNight], polls: Sequence[Poll]) -> dict[s
         "completed_fraction": completed_count / (QUERY_COUNT * len(results)),
         "election_count": sum(part.election_count for part in parts),
         "poll_p99_seconds": round(compute_percentile([poll.seconds for poll in polls] or [0], 0.99), 3),
+        "cpu_seconds": {label: round(total, 2) for label, total in sorted(cpu_seconds.items())},
         "poll_states": collections.Counter(poll.state for poll in polls),
     }
 

@@ -73,14 +73,20 @@ class HostRun:
         timer.daemon = True
         timer.start()
         self._clients.schedule_night(night)
+        if arrival == "before":
+            self._injector.apply_fault(fault)
+        labels = {node.pid: node.role for node in self._statuses} | self._clients.label_processes()
+        time.sleep(max(0, night.start_time - time.time()))
+        cpu_seconds = measure.read_cpu_seconds(labels)
         if arrival == "peak":
             time.sleep(max(0, night.start_time + self._arguments.peak_seconds - time.time()))
-        if arrival in ("peak", "before"):
             self._injector.apply_fault(fault)
         self._clients.wait_for_releases()
         end_time = max(self._barrier.exchange_values(time.time()).values())
         timer.cancel()
+        cpu_seconds = measure.sum_cpu_by_label(labels, cpu_seconds)
         record = self._record_night(self._clients, row, arrival, night, timeout_seconds)
+        record.cpu_seconds = cpu_seconds
         record.election_count = self._count_elections(fault) - self._election_count
         self._election_count += record.election_count
         # The fault stays until a poll that began at the end of the night has had time to be slow.
