@@ -10,25 +10,32 @@ import threading
 import time
 from collections.abc import Callable, Coroutine, Sequence
 from dataclasses import dataclass
+from functools import partial
 from multiprocessing.connection import Connection
 from pathlib import Path
-from typing import Any
+from typing import Any, Literal
 
 import msgspec
 import uvloop
 
 from benchmarks import workload
+from benchmarks.fleet_commands import (
+    RELEASE_TIMEOUT_SECONDS,
+    Call,
+    run_release_command,
+    run_scheduled_release,
+)
 from egressgate.audit.auditor import Auditor, open_auditor
 from egressgate.audit.config import AuditorConfig
 from egressgate.errors import UnavailableError
 from egressgate.privacy.plan import Plan
 from egressgate.releaser.client import ReleaseClient
-from egressgate.releaser.reports import ReleaseReport
 from egressgate.releaser.totals import compute_totals
 from egressgate.transport.config import load_config
 
 POLL_INTERVAL_SECONDS = 1.0
-RELEASE_TIMEOUT_SECONDS = 600.0
+
+Form = Literal["api", "serve", "command"]
 
 
 @dataclass(frozen=True)
@@ -54,6 +61,7 @@ class Night:
     request_concurrency: int = 1  # Of those requests, for each site.
     is_serial: bool = False  # The sites of one process take turns, which bounds the memory for large files.
     wait_for: str = "delivered"
+    form: Form = "api"
 
 
 @dataclass(frozen=True)
@@ -105,30 +113,45 @@ def _run_client(serve: Callable, connection: Connection, sites: Sequence[Site]) 
 
 async def serve_releasers(connection: Connection, sites: Sequence[Site]) -> None:
     """Reply to each `Night` with None once its releases end, then to "check" with a `SiteResult` per site."""
-    plan = sites[0].build_plan()
     references = [prepare_outcomes(site) for site in sites]
     connection.send(None)
     while True:
         night: Night = connection.recv()
-        payloads = [
-            compute_totals(plan, site.outcome_file).payloads if night.is_single_query else None
-            for site in sites
-        ]
         async with contextlib.AsyncExitStack() as stack:
-            # Each night has new clients, so that every releaser pays for a TLS handshake.
-            clients = [
-                await stack.enter_async_context(
-                    ReleaseClient.from_config_file(site.directory / "releaser.toml")
-                )
-                for site in sites
-            ]
-            await asyncio.sleep(night.start_time - time.time())
-            runs = list(map(_release_site, clients, sites, payloads, [night] * len(sites)))
-            calls = [await run for run in runs] if night.is_serial else await asyncio.gather(*runs)
+            run_sites = _run_api_clients if night.form == "api" else _run_commands
+            calls = await run_sites(sites, night, stack)
             # Checking waits until every process has finished, so that it takes no core from a release.
             connection.send(None)
             await asyncio.to_thread(connection.recv)
         connection.send([_check_site(*item, night) for item in zip(sites, references, calls, strict=True)])
+
+
+async def _run_api_clients(
+    sites: Sequence[Site], night: Night, stack: contextlib.AsyncExitStack
+) -> list[list[Call]]:
+    payloads = [
+        compute_totals(site.build_plan(), site.outcome_file).payloads if night.is_single_query else None
+        for site in sites
+    ]
+    # Each night has new clients, so that every releaser pays for its TLS handshakes.
+    clients = [
+        await stack.enter_async_context(ReleaseClient.from_config_file(site.directory / "releaser.toml"))
+        for site in sites
+    ]
+    await asyncio.sleep(night.start_time - time.time())
+    runs = list(map(_release_site, clients, sites, payloads, [night] * len(sites)))
+    return [await run for run in runs] if night.is_serial else await asyncio.gather(*runs)
+
+
+async def _run_commands(
+    sites: Sequence[Site], night: Night, stack: contextlib.AsyncExitStack
+) -> list[list[Call]]:
+    run = partial(run_scheduled_release, resources=stack) if night.form == "serve" else run_release_command
+    runs = (
+        run(site.directory / "releaser.toml", site.outcome_file, night.window, night.start_time)
+        for site in sites
+    )
+    return [[call] for call in await asyncio.gather(*runs)]
 
 
 def prepare_outcomes(site: Site) -> dict[str, list[float]]:
@@ -146,7 +169,7 @@ def prepare_outcomes(site: Site) -> dict[str, list[float]]:
 
 async def _release_site(
     client: ReleaseClient, site: Site, payloads: dict[str, bytes] | None, night: Night
-) -> list[tuple[float, float, ReleaseReport]]:
+) -> list[Call]:
     if payloads is None:
         report = await client.release(
             site.outcome_file, night.window, wait_for=night.wait_for, timeout_seconds=RELEASE_TIMEOUT_SECONDS
@@ -169,7 +192,7 @@ async def _release_site(
 def _check_site(
     site: Site,
     reference: dict[str, list[float]],
-    calls: list[tuple[float, float, ReleaseReport]],
+    calls: list[Call],
     night: Night,
 ) -> SiteResult:
     plan = site.build_plan()

@@ -1,6 +1,6 @@
 """The fleet night: every site releases 40 queries at once, while its auditor polls each second.
 
-    python -m benchmarks.fleet_night [--compare-auditors] [--fault-nights 3] [--single-query]
+    python -m benchmarks.fleet_night [--forms api serve command] [--compare-auditors] [--fault-nights 3]
 
 The time runs from the scheduled start to each site's verified receipt. Every value is checked against a plain
 reference, at an epsilon whose noise is small, and the history checker must pass the run.
@@ -36,6 +36,7 @@ from benchmarks.fleet_clients import (
     serve_auditors,
     serve_releasers,
 )
+from benchmarks.fleet_commands import SCHEDULER_START_LEAD_SECONDS
 from egressgate.cluster.control import Cluster, NodeStatus
 from egressgate.cluster.local import ClusterOptions, provision_local_cluster, start_cluster
 from tests.history.checker import check_history
@@ -60,6 +61,13 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--noise-sampler", choices=("opendp", "native"))
     parser.add_argument("--idle-seconds", type=float, default=3, help="the pause before each night")
     parser.add_argument("--compare-auditors", action="store_true", help="repeat each night without auditors")
+    parser.add_argument(
+        "--forms",
+        nargs="+",
+        choices=("api", "serve", "command"),
+        default=["api"],
+        help="the Python API, `releaser serve` from its send time, or the whole `release` command",
+    )
     parser.add_argument("--fault-nights", type=int, default=0, help="more nights, with faults at their peak")
     parser.add_argument(
         "--rows-per-site", type=int, help="all sites read one file; a process runs one at a time"
@@ -184,6 +192,12 @@ def choose_victims(nodes: Sequence[NodeStatus], generator: random.Random) -> dic
     return victims | dict.fromkeys(leaders[killed_count : killed_count + paused_count], signal.SIGSTOP)
 
 
+def list_night_kinds(arguments: argparse.Namespace) -> list[str]:
+    kinds = ["plain" if form == "api" else form for form in arguments.forms]
+    kinds += ["no-auditors"] if arguments.compare_auditors else []
+    return kinds * arguments.nights + ["faults"] * arguments.fault_nights
+
+
 def run_night(
     cluster: Cluster, clients: FleetClients, night_index: int, kind: str, arguments: argparse.Namespace
 ) -> tuple[dict[str, Any], list[SiteResult]]:
@@ -195,10 +209,11 @@ def run_night(
     window = datetime.datetime.now(datetime.UTC).date() - datetime.timedelta(days=night_index)
     night = Night(
         window,
-        time.time() + arguments.idle_seconds,
+        time.time() + arguments.idle_seconds + (SCHEDULER_START_LEAD_SECONDS if kind == "serve" else 0),
         arguments.single_query,
         arguments.concurrency,
         is_serial=arguments.rows_per_site is not None,
+        form=kind if kind in ("serve", "command") else "api",
     )
     clients.schedule_night(night)
     if kind == "no-auditors":
@@ -297,8 +312,7 @@ def main() -> None:
         clients = FleetClients(sites, arguments, stack)
         os.sync()  # Writing the outcome files back to disk would otherwise compete with the replicas' syncs.
         nights = []
-        kinds = (["plain", "no-auditors"] if arguments.compare_auditors else ["plain"]) * arguments.nights
-        for night_index, kind in enumerate(kinds + ["faults"] * arguments.fault_nights):
+        for night_index, kind in enumerate(list_night_kinds(arguments)):
             nights.append(run_night(cluster, clients, night_index, kind, arguments))
             print(json.dumps(nights[-1][0]), flush=True)
         history_file = directory / "history.jsonl"
