@@ -5,10 +5,12 @@ BIN := .venv/bin
 
 install: .venv/installed
 
+# Without `compileall`, each command would compile its modules in a read-only tree or under PYTHONDONTWRITEBYTECODE.
 .venv/installed: pyproject.toml requirements.lock $(shell find src -name '*.c' -o -name '*.h')
 	$(PYTHON) -m venv .venv
 	$(BIN)/pip install --quiet --require-hashes --requirement requirements.lock
 	$(BIN)/pip install --quiet --no-deps --no-build-isolation --editable .
+	$(BIN)/python -m compileall -q src
 	touch $@
 
 demo: install
