@@ -27,6 +27,8 @@ MAX_HEDGE_TOKENS = 3.0
 HEDGE_TOKENS_PER_CALL = 0.2
 # Without a token the delay grows by this factor, so a dead member still does not cost the whole timeout.
 UNBUDGETED_DELAY_FACTOR = 10
+# It also grows with the body at this rate: after an outage, a backlog waits its turn among the whole fleet's.
+UNBUDGETED_BYTES_PER_SECOND = 5e3
 # A smaller lag does not change the order. Otherwise the whole fleet would move to the same member.
 MIN_SIGNIFICANT_LAG_SECONDS = 0.1
 # The time that a body's transfer adds to the hedge delay, and to the timeouts.
@@ -63,7 +65,9 @@ class MemberRanking:
         usual_seconds = statistics.median_low(self._latencies_seconds[path] or [0.0])
         delay_seconds = max(MIN_HEDGE_DELAY_SECONDS, 2 * usual_seconds, self._last_latency_seconds)
         delay_seconds += request_size_bytes / USUAL_BYTES_PER_SECOND
-        return delay_seconds if self._hedge_tokens >= 1 else UNBUDGETED_DELAY_FACTOR * delay_seconds
+        if self._hedge_tokens >= 1:
+            return delay_seconds
+        return UNBUDGETED_DELAY_FACTOR * delay_seconds + request_size_bytes / UNBUDGETED_BYTES_PER_SECOND
 
     def charge_hedge(self) -> None:
         self.hedge_count += 1
@@ -112,6 +116,7 @@ class HedgeSchedule:
         is_probe: bool,
     ) -> None:
         timeout_seconds = FIRST_ATTEMPT_TIMEOUT_SECONDS + request_size_bytes / MIN_BYTES_PER_SECOND
+        timeout_seconds = max(timeout_seconds, ranking.get_hedge_delay_seconds(path, request_size_bytes))
         self._members = [_MemberAttempts(url, timeout_seconds) for url in urls]
         self._ranking = ranking
         self._path = path

@@ -8,7 +8,7 @@ import asyncio
 import resource
 import ssl
 import time
-from collections import OrderedDict
+from collections import OrderedDict, defaultdict
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 from dataclasses import asdict, dataclass
@@ -34,6 +34,12 @@ LINGER_SECONDS = 5.0
 # Handlers that start in one loop iteration. A reply needs several iterations, to sync and to replicate,
 # so without this bound no reply to a burst would leave until the whole burst had been processed.
 MAX_HANDLER_STARTS_PER_ITERATION = 8
+# Larger bodies have a queue for each power of two, of which one handler starts in each iteration. So after
+# an outage, tonight's deliveries do not wait behind the backlogs, and neither kind is starved.
+MAX_BATCHED_BODY_BYTES = 32 * 2**10
+# uvloop accepts one connection in each iteration. A large body lets up to this many go first; otherwise the
+# kernel's accept queue, which is first in, first out, would hold the whole burst.
+MAX_ACCEPTS_PER_LARGE_BODY = 16
 
 _STATUS_LINES = {status.value: f"HTTP/1.1 {status.value} {status.phrase}" for status in HTTPStatus}
 
@@ -71,7 +77,9 @@ class HttpServer:
         self.tasks: dict[_Connection, asyncio.Task[None]] = {}
         self.buffered_bytes = 0
         self.request_count = 0
-        self._handler_starts = asyncio.Semaphore(MAX_HANDLER_STARTS_PER_ITERATION)
+        self.accept_count = 0
+        self._handler_starts: dict[int, asyncio.Semaphore] = defaultdict(asyncio.Semaphore)  # By size class.
+        self._handler_starts[0] = asyncio.Semaphore(MAX_HANDLER_STARTS_PER_ITERATION)
         self._overload_count = 0
         self._connection_count = 0
         # The remaining descriptors are for the log's files and for peer links.
@@ -96,9 +104,18 @@ class HttpServer:
             del self.connections[evicted]
             evicted.transport.abort()
 
-    async def wait_for_handler_start(self) -> None:
-        await self._handler_starts.acquire()
-        self.loop.call_soon(self._handler_starts.release)
+    async def wait_for_handler_start(self, size_bytes: int) -> None:
+        size_class = (size_bytes // MAX_BATCHED_BODY_BYTES).bit_length()
+        semaphore = self._handler_starts[size_class]
+        await semaphore.acquire()
+        try:
+            for _ in range(MAX_ACCEPTS_PER_LARGE_BODY if size_class else 0):
+                accept_count = self.accept_count
+                await asyncio.sleep(0)
+                if accept_count == self.accept_count:
+                    break
+        finally:
+            self.loop.call_soon(semaphore.release)
 
     def retire_connections(self) -> None:
         for connection in list(self.connections):
@@ -114,6 +131,7 @@ class _Connection(MessageReader[HttpRequestParser]):
 
     def __init__(self, server: HttpServer) -> None:
         super().__init__(HttpRequestParser)
+        server.accept_count += 1
         self._server = server
         self._peer: PeerIdentity | None = None
         self._timer: asyncio.TimerHandle | None = None
@@ -230,7 +248,7 @@ class _Connection(MessageReader[HttpRequestParser]):
         server = self._server
         try:
             if len(server.tasks) > MAX_HANDLER_STARTS_PER_ITERATION:
-                await server.wait_for_handler_start()
+                await server.wait_for_handler_start(len(request.body))
             self._send_response(await server.handler.handle_request(request))
         except Exception as error:
             self._send_response(encode_exception(error))

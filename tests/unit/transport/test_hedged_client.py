@@ -1,6 +1,7 @@
 """Hedged calls to a leaderless group on a virtual clock, so each time is exact on any machine."""
 
 import asyncio
+import dataclasses
 import random
 from collections import Counter
 from collections.abc import Callable, Coroutine
@@ -22,6 +23,7 @@ from egressgate.transport.interfaces import Request, Response
 from tests.simulation.runtime.loop import run_simulation
 from tests.unit.transport.support import ECHO, Text
 
+ENDPOINT = dataclasses.replace(ECHO, max_request_bytes=2**20)
 ROUND_TRIP_SECONDS = 0.08
 Outcome = tuple[float, Response | Exception]  # A delay, and a response or an error to raise.
 REPLY = Response(200, msgspec.msgpack.encode(Text("reply")))
@@ -39,6 +41,7 @@ class ScriptedShard:
     def __init__(self, seed: int = 0, *, fails_fast: bool = True) -> None:
         self.outcomes = [HEALTHY] * 3
         self.asked_ids: list[int] = []
+        self.message = Text("x")
         self.ranking = MemberRanking(3, random.Random(seed))
         self.base_order = self.ranking.rank_members()
         self._client = HedgedClient(self, ["0", "1", "2"], None, self.ranking, fails_fast=fails_fast)
@@ -56,7 +59,9 @@ class ScriptedShard:
     async def measure_call_seconds(self, timeout_seconds: float = 30, *, is_probe: bool = False) -> float:
         start_time = asyncio.get_running_loop().time()
         self.asked_ids.clear()
-        assert await self._client.call(ECHO, Text("x"), timeout_seconds, is_probe=is_probe) == Text("reply")
+        assert await self._client.call(ENDPOINT, self.message, timeout_seconds, is_probe=is_probe) == Text(
+            "reply"
+        )
         return asyncio.get_running_loop().time() - start_time
 
     async def run_probe(self) -> None:
@@ -157,6 +162,12 @@ async def test_outage_costs_one_request_to_each_member_and_recovery_one_in_all()
     assert sorted(shard.asked_ids) == [0, 1, 2]
     shard.outcomes = [(1.5, REPLY)] * 3  # The whole fleet is reconnecting.
     await shard.run_probe()
+    assert len(shard.asked_ids) == 1
+    shard.outcomes = [(0.001, REPLY)] * 3
+    await shard.measure_call_seconds()
+    await shard.measure_call_seconds()
+    shard.message, shard.outcomes = Text("x" * 125_000), [(20.0, REPLY)] * 3  # A backlog waits its turn.
+    await shard.measure_call_seconds()
     assert len(shard.asked_ids) == 1
 
 
