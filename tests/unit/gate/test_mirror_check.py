@@ -104,9 +104,11 @@ async def test_halt_outlasts_its_leader_while_the_shard_is_down(site: SimulatedS
     await asyncio.sleep(1)
     for host in site.shards:
         host.kill_process()
-    for host in site.gates:
+    for host in site.witnesses:  # They have meanwhile learnt the mirror's checkpoint from the shard.
+        host.restore_backup(EMPTY_BACKUP)
+    for host in site.witnesses + site.gates:
         host.start_process()
-    await asyncio.sleep(5)
+    await asyncio.sleep(30)
     assert [(each.status, each.payload) for each in await site.release_window()] == [("pending", None)] * 2
     assert "the mirror holds" in str(get_halt_reason(site))
 
