@@ -6,10 +6,14 @@ HEADER_SIZE_BYTES = 4
 MAX_FRAME_BYTES = 65 << 20
 
 
-def encode_frame(frame: bytes) -> bytes:
+def encode_frame_header(frame: bytes) -> bytes:
     if len(frame) > MAX_FRAME_BYTES:
         raise ValueError(f"frame has {len(frame)} bytes; the limit is {MAX_FRAME_BYTES}")
-    return len(frame).to_bytes(HEADER_SIZE_BYTES) + frame
+    return len(frame).to_bytes(HEADER_SIZE_BYTES)
+
+
+def encode_frame(frame: bytes) -> bytes:
+    return encode_frame_header(frame) + frame
 
 
 class FrameParser:

@@ -18,9 +18,10 @@ from httptools import HttpResponseParser
 
 from egressgate.errors import AuthorizationError, EgressGateError, FormatError, InputError, UnavailableError
 from egressgate.transport.config import OutboundConfig, TlsConfig
-from egressgate.transport.http_message import MessageReader, encode_message
+from egressgate.transport.http_message import MessageReader, encode_head
 from egressgate.transport.interfaces import CheckServer, Request, Response
 from egressgate.transport.redaction import redact_url
+from egressgate.transport.sliced_write import write_message
 from egressgate.transport.sockets import HTTP_KEEPALIVE_INTERVAL_SECONDS, create_connection, enable_keepalive
 from egressgate.transport.tls import (
     ReloadableContext,
@@ -78,11 +79,11 @@ class _Connection(MessageReader[HttpResponseParser]):
         self._exchange: tuple[asyncio.Future[Response], asyncio.TimerHandle] | None = None
         self._response_headers: dict[str, str] | None = None
 
-    def send_message(self, message: bytes, deadline: float) -> asyncio.Future[Response]:
+    def send_message(self, head: bytes, body: bytes, deadline: float) -> asyncio.Future[Response]:
         loop = asyncio.get_running_loop()
         response = loop.create_future()
         self._exchange = response, loop.call_at(deadline, self._fail_exchange, TimeoutError())
-        self.transport.write(message)
+        write_message(self.transport, head, body)
         return response
 
     def check_server(self, check_identity: CheckServer) -> None:
@@ -186,13 +187,13 @@ class PooledHttpClient:
         if request.body or request.method != "GET":
             headers["content-length"] = str(len(request.body))
         start_line = f"{request.method} {server.path_prefix}{request.path} HTTP/1.1"
-        message = encode_message(start_line, headers, request.body)
+        head = encode_head(start_line, headers)
         connection = None
         try:
             connection = _take_idle_connection(server) or await self._acquire_connection(server, deadline)
             if request.check_server is not None:
                 connection.check_server(request.check_server)
-            return await connection.send_message(message, deadline)
+            return await connection.send_message(head, request.body, deadline)
         except ssl.SSLCertVerificationError as error:
             raise AuthorizationError(
                 f"the certificate of {base_url} was refused: {error.verify_message}"
@@ -292,7 +293,7 @@ class PooledHttpClient:
         try:
             if tunnel.transport.is_closing():
                 raise ConnectionResetError("the proxy closed the connection")
-            response = await tunnel.send_message(_encode_tunnel_request(server, proxy_url), deadline)
+            response = await tunnel.send_message(_encode_tunnel_request(server, proxy_url), b"", deadline)
             if not 200 <= response.status < 300 or tunnel.transport.is_closing():
                 raise ConnectionRefusedError(f"CONNECT ended with HTTP status {response.status}")
             connection = _Connection(server)
@@ -332,7 +333,7 @@ def _encode_tunnel_request(server: _Server, proxy_url: str) -> bytes:
     if proxy.username is not None:
         credentials = unquote_to_bytes(f"{proxy.username}:{proxy.password or ''}")
         headers["proxy-authorization"] = f"Basic {base64.b64encode(credentials).decode()}"
-    return encode_message(f"CONNECT {target} HTTP/1.1", headers, b"")
+    return encode_head(f"CONNECT {target} HTTP/1.1", headers)
 
 
 @asynccontextmanager

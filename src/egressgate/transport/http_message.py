@@ -15,11 +15,11 @@ Parser = TypeVar("Parser", HttpRequestParser, HttpResponseParser)
 MAX_HEADER_BYTES = 65536  # Checked after each read, so one read of up to 256 KiB may exceed it.
 
 
-def encode_message(start_line: str, headers: Mapping[str, str], body: bytes) -> bytes:
+def encode_head(start_line: str, headers: Mapping[str, str]) -> bytes:
     lines = [start_line, *map(": ".join, headers.items())]
     if not "".join(lines).isprintable():
         raise ValueError("an HTTP start line or header contains a control character")
-    return "\r\n".join([*lines, "", ""]).encode("ascii") + body
+    return "\r\n".join([*lines, "", ""]).encode("ascii")
 
 
 class MessageReader(asyncio.Protocol, ABC, Generic[Parser]):

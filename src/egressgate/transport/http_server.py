@@ -21,10 +21,11 @@ from httptools import HttpRequestParser
 
 from egressgate.errors import AuthorizationError, EgressGateError, FormatError, UnavailableError
 from egressgate.transport.error_body import encode_error, encode_exception
-from egressgate.transport.http_message import MessageReader, encode_message
+from egressgate.transport.http_message import MessageReader, encode_head
 from egressgate.transport.interfaces import PeerIdentity, Request, Response
 from egressgate.transport.refusal_log import handshake_refusals, request_refusals
 from egressgate.transport.rpc import check_request_size
+from egressgate.transport.sliced_write import write_message
 from egressgate.transport.sockets import HTTP_KEEPALIVE_INTERVAL_SECONDS, create_listener, enable_keepalive
 from egressgate.transport.tls import get_peer_identity
 
@@ -215,7 +216,7 @@ class _Connection(MessageReader[HttpRequestParser]):
                 )
         else:
             if headers.get("expect", "").lower() == "100-continue":
-                self.transport.write(encode_message(_STATUS_LINES[100], {}, b""))
+                self.transport.write(encode_head(_STATUS_LINES[100], {}))
 
     def admit_chunk(self, chunk_bytes: int, body_bytes: int) -> bool:
         if self._refusal is not None:
@@ -287,7 +288,7 @@ class _Connection(MessageReader[HttpRequestParser]):
         if not (self.is_parsing and self._should_keep_alive):
             headers["connection"] = "close"
         body = b"" if self._request.method == "HEAD" else response.body
-        self.transport.write(encode_message(_STATUS_LINES[response.status], headers, body))
+        write_message(self.transport, encode_head(_STATUS_LINES[response.status], headers), body)
         if not self.is_parsing:
             self._timer = self._server.loop.call_later(LINGER_SECONDS, self.transport.close)
         elif not self._should_keep_alive:

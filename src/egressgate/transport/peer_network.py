@@ -23,8 +23,9 @@ from egressgate.errors import AuthorizationError, EgressGateError, FormatError, 
 from egressgate.storage.group_identity import GroupIdentity
 from egressgate.transport.certificates import read_identity
 from egressgate.transport.config import ReplicaConfig, parse_address
-from egressgate.transport.frame_parser import FrameParser, encode_frame
+from egressgate.transport.frame_parser import FrameParser, encode_frame, encode_frame_header
 from egressgate.transport.interfaces import PeerIdentity, PeerReceiver
+from egressgate.transport.sliced_write import write_message
 from egressgate.transport.sockets import create_listener, enable_keepalive
 from egressgate.transport.tls import (
     HANDSHAKE_TIMEOUT_SECONDS,
@@ -179,7 +180,7 @@ class TlsPeerNetwork:
         ):
             self._dropped_frame_count += 1
         else:
-            transport.write(encode_frame(frame))
+            write_message(transport, encode_frame_header(frame), frame)
 
     def set_minimum_serial(self, member_id: int, serial: int) -> None:
         if member_id == self._config.member_id:
