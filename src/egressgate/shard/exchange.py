@@ -15,7 +15,7 @@ from egressgate.shard.records import AppendLeaves, Record, StoreConflict, decode
 from egressgate.shard.snapshot import Heads, MirrorState, Snapshot
 from egressgate.shard.store import Replay, ShardStore
 
-MAX_UNSENT_ANSWER_COUNT = 16_384
+MAX_UNSENT_ANSWER_BYTES = 64 << 20
 PAGE_SIZE_BYTES = 1 << 20  # Of the records in one offer or answer. A larger record travels alone.
 
 
@@ -37,6 +37,7 @@ class Exchanger:
         self._log = log
         self._is_verified = is_verified
         self._unsent_answers: list[tuple[int, Peer, int, Answer]] = []  # With the index to sync first.
+        self._unsent_size_bytes = 0
 
     def store_record(
         self, record: Record, *, encoded: bytes | None = None, replay: Replay | None = None
@@ -86,8 +87,9 @@ class Exchanger:
         )
         if snapshot.record_index <= self._log.synced_index:
             return answer
-        if len(self._unsent_answers) >= MAX_UNSENT_ANSWER_COUNT:
-            raise UnavailableError(f"{MAX_UNSENT_ANSWER_COUNT} answers are waiting for this replica's disk")
+        if self._unsent_size_bytes >= MAX_UNSENT_ANSWER_BYTES:
+            raise UnavailableError(f"{len(self._unsent_answers)} answers are waiting for this replica's disk")
+        self._unsent_size_bytes += _estimate_size_bytes(answer)
         self._unsent_answers.append((snapshot.record_index, peer, call_id, answer))
         return None
 
@@ -98,6 +100,7 @@ class Exchanger:
             for record_index, peer, call_id, answer in self._unsent_answers:
                 if record_index <= synced_index:
                     peer.send_message(call_id, answer)
+                    self._unsent_size_bytes -= _estimate_size_bytes(answer)
             self._unsent_answers = [each for each in self._unsent_answers if each[0] > synced_index]
 
     def _store_records(self, records: list[bytes]) -> None:
@@ -142,3 +145,7 @@ class Exchanger:
         for mirror in filter(None, map(self._store.find_mirror, diverged_origins)):
             if len(self._store.segments.list_conflicts(mirror)) == len(mirror.conflicts):
                 self.store_record(StoreConflict(mirror.origin, mirror.checkpoint))
+
+
+def _estimate_size_bytes(answer: Answer) -> int:
+    return 1024 + sum(map(len, answer.records))

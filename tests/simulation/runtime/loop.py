@@ -141,8 +141,10 @@ class VirtualLoop(asyncio.AbstractEventLoop):
             self._run_callbacks(main_task.done)
             return main_task.result()
         finally:
-            self._cancel_tasks()
-            asyncio._set_running_loop(None)
+            try:
+                self._cancel_tasks()
+            finally:  # A remaining observer can raise, and a later test must find no running loop.
+                asyncio._set_running_loop(None)
 
     def _cancel_tasks(self) -> None:
         for task in self._tasks:
