@@ -18,7 +18,7 @@ from egressgate.releaser.scheduler import Scheduler
 from egressgate.releaser.writer import OutcomeWriter
 
 RELEASE_TIMEOUT_SECONDS = 600.0
-RETRY_INTERVAL_SECONDS = 6  # The scheduler starts to read half of it before the send time.
+RETRY_INTERVAL_SECONDS = 8  # The scheduler starts to read half of it before the send time.
 SCHEDULER_START_LEAD_SECONDS = RETRY_INTERVAL_SECONDS / 2 + 1
 
 Call = tuple[float, float, ReleaseReport]  # The start and the end are in POSIX seconds.

@@ -119,16 +119,18 @@ class ReleaseClient:
         window: datetime.date,
         *,
         query_names: Collection[str] = (),
+        min_value_count: int = _MIN_ANNOUNCED_VALUE_COUNT,
         timeout_seconds: float = _ANNOUNCEMENT_TIMEOUT_SECONDS,
     ) -> None:
-        """Let the gate draw the noise for totals that will follow within 120 s. Narrow plans send nothing.
+        """Let the gate draw the noise for totals that will follow within 120 s.
 
-        A failure, or a gate without the endpoint, only leaves the draw to the release, and raises nothing.
+        Nothing is sent for fewer than `min_value_count` values. A failure, or a gate without the endpoint,
+        only leaves the draw to the release, and raises nothing.
         """
         queries = [
             each for each in decode_plan(encoded_plan).queries if not query_names or each.name in query_names
         ]
-        if sum(query.size for query in queries) >= _MIN_ANNOUNCED_VALUE_COUNT:
+        if sum(query.size for query in queries) >= min_value_count:
             _check_window(window)
             announcement = Announcement(
                 window=window,

@@ -14,6 +14,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass, replace
 
 from egressgate.api.announcement import ANNOUNCEMENT_LIFETIME_SECONDS
+from egressgate.api.vouching import VOTE_LIFETIME_SECONDS
 from egressgate.errors import EgressGateError
 from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
 from egressgate.ledger.site_ledger import SiteLedger
@@ -27,6 +28,7 @@ from egressgate.releaser.schedule_metrics import DayState, ScheduleMetrics, coun
 from egressgate.releaser.totals import compute_totals_in_thread
 
 _ANNOUNCEMENT_LEAD_SECONDS = ANNOUNCEMENT_LIFETIME_SECONDS / 2
+_FINAL_ANNOUNCEMENT_LEAD_SECONDS = VOTE_LIFETIME_SECONDS / 2
 _CLOCK_POLL_INTERVAL_SECONDS = 1.0
 _CHECK_INTERVAL_SECONDS = 10.0
 _WITHDRAWN_REASON_PREFIX = "withdrawn: "
@@ -124,6 +126,9 @@ class Scheduler:
         encoded_plan, window = await started_days.get()
         await self._sleep_until(send_time_seconds - _ANNOUNCEMENT_LEAD_SECONDS)
         await client.announce_release(encoded_plan, window)
+        # This call also finds the current leader, and collects votes that are still valid at the send time.
+        await self._sleep_until(send_time_seconds - _FINAL_ANNOUNCEMENT_LEAD_SECONDS)
+        await client.announce_release(encoded_plan, window, min_value_count=0)
 
     async def _read_until_send_time(
         self, client: ReleaseClient, started_days: _StartedDays, send_time_seconds: int

@@ -7,6 +7,8 @@ from contextlib import AsyncExitStack, suppress
 from functools import partial
 from pathlib import Path
 
+import uvloop
+
 from egressgate.errors import InputError
 from egressgate.node.logs import configure_logging
 from egressgate.node.monitoring import create_monitoring_router
@@ -27,7 +29,7 @@ def serve_releaser(config_path: Path) -> None:
     if config.schedule is None:
         raise InputError(f'{config_path} needs a [schedule] table with directory = "..." or uri = "..."')
     configure_logging(f"{config.site}-releaser")
-    asyncio.run(_run_schedule(config, config.schedule))
+    uvloop.run(_run_schedule(config, config.schedule))
 
 
 async def _run_schedule(config: ReleaserConfig, schedule: ScheduleConfig) -> None:

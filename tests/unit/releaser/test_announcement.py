@@ -10,7 +10,7 @@ from typing import Any
 import pytest
 
 from egressgate.api.announcement import ANNOUNCE
-from egressgate.api.gate import RELEASE
+from egressgate.api.gate import GET_ROSTER, RELEASE
 from egressgate.releaser.config import ScheduleConfig
 from egressgate.releaser.results import Totals
 from egressgate.releaser.scheduler import Scheduler
@@ -108,3 +108,31 @@ def test_scheduled_announcement_time_does_not_follow_the_time_spent_reading(
 
     delay_reading(monkeypatch, read_seconds)
     run_scenario(scenario, plan_toml=WIDE_PLAN_TOML)
+
+
+@pytest.mark.parametrize("read_seconds", [0, 149.5])
+def test_scheduled_narrow_release_has_its_votes_and_noise_before_the_send_time(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, read_seconds: float
+) -> None:
+    writer = OutcomeWriter(tmp_path, WINDOW)
+    writer.write_rows([{"contract_id": "a", "update": [1] * 4}])
+    writer.mark_complete()
+
+    async def scenario(site: ClientSite) -> None:
+        times = record_request_times(site)
+        config = ScheduleConfig(
+            uri=tmp_path.as_uri(), send_time=datetime.time(3, 4), retry_interval_seconds=300
+        )
+        scheduler = asyncio.create_task(Scheduler(config, site.create_client, site.get_time_seconds).run())
+        await asyncio.sleep(START_TIME_SECONDS + 239.8 - site.get_time_seconds())
+        assert site.find_leader().program.collect_metrics()["reserved_noise_values"] == 5
+        later_paths: list[str] = []
+        site.world.network.request_observers.append(lambda *arguments: later_paths.append(arguments[2].path))
+        await asyncio.sleep(5)
+        assert scheduler.cancel()
+        expected = {ANNOUNCE.path: START_TIME_SECONDS + 239, RELEASE.path: START_TIME_SECONDS + 240}
+        assert times == pytest.approx(expected, abs=0.1)
+        assert GET_ROSTER.path not in later_paths
+
+    delay_reading(monkeypatch, read_seconds)
+    run_scenario(scenario)
