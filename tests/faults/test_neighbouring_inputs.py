@@ -8,6 +8,8 @@ from pathlib import Path
 
 import msgspec
 
+from egressgate.privacy.plan import decode_plan
+from egressgate.releaser.totals import compute_totals
 from tests.faults.scenario import Scenario, get_statuses
 from tests.history.formats import decode_canonical
 from tests.history.proxy import ProxiedRequest
@@ -36,12 +38,14 @@ def test_outbound_entries_are_the_same_for_empty_tiny_zero_malformed_and_large_i
 
     scenario.wait_for_delivery()
     scenario.proxy.interceptors.append(capture_leaves)
-    shapes = []
+    shapes, plan = [], scenario.loop.run_task(clients.releaser.fetch_plan())
     for rows in inputs:
         with (tmp_path / "outcomes.csv").open("w", newline="") as file:
             csv.writer(file).writerows([["contract_id", "clause_type", "minutes", "update"], *rows])
         invoked_at, window = time.time(), scenario.take_batch(40).window
-        report = scenario.loop.run_task(clients.releaser.release(tmp_path / "outcomes.csv", window))
+        # These are the two steps of `releaser serve`. The attended path refuses the malformed input.
+        totals = compute_totals(decode_plan(plan), tmp_path / "outcomes.csv", is_unattended=True)
+        report = scenario.loop.run_task(clients.releaser.submit_totals(plan, totals.payloads, window))
         scenario.recorder.record_release(invoked_at, msgspec.to_builtins(report))
         assert get_statuses(report) == {"delivered"}
         entries = [(decode_canonical(entry, ReleaseEntry), len(payload)) for entry, payload in leaves.items()]

@@ -72,6 +72,7 @@ class SignedLog(Generic[State]):
         """Run until cancelled. Each of `leader_tasks` runs for as long as this replica leads."""
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._node.run())
+            tasks.create_task(self._replica.outbound.journal.wait_for_failure())
             tasks.create_task(
                 self._node.run_while_leader(lambda: self._run_leader(leader_tasks, prepare_witnessing))
             )

@@ -8,16 +8,19 @@ Rechecks and retries repeat the same bytes. So a record may cover several reques
 before the first of them is sent. The journal never understates what has left.
 """
 
+import asyncio
+import contextlib
 import random
 import re
 import zlib
+from collections.abc import Iterator
 from dataclasses import dataclass
 
 import msgspec
 
 from egressgate.api.gate import JournalReply, SendRecord
 from egressgate.api.log import PAGE_SIZE_BYTES
-from egressgate.errors import UpgradeNeededError
+from egressgate.errors import UnavailableError, UpgradeNeededError
 from egressgate.storage.interfaces import Disk
 
 JOURNAL_FILE_NAME = "send-journal"
@@ -53,6 +56,8 @@ class SendJournal:
         records = _parse_lines(tail)
         self.next_sequence = records[-1].sequence + 1 if records else 0
         self._open_records: dict[tuple[str, bytes], _OpenRecord] = {}  # By URL and digest, oldest first.
+        self._errors: list[OSError] = []
+        self._has_failed = asyncio.Event()
 
     def record_request(self, record: SendRecord) -> None:
         """Append `record`, unless an earlier record still covers the request that it describes."""
@@ -72,11 +77,30 @@ class SendJournal:
 
     def _append_record(self, record: SendRecord) -> None:
         body = msgspec.json.encode(record)
-        self._file.append(b"%08x %s\n" % (zlib.crc32(body), body))
+        with self._guard_write():
+            self._file.append(b"%08x %s\n" % (zlib.crc32(body), body))
         self.next_sequence = record.sequence + 1
 
     async def sync_records(self) -> None:
-        await self._file.sync()
+        with self._guard_write():
+            await self._file.sync()
+
+    async def wait_for_failure(self) -> None:
+        """Raise the first failed write or sync, whichever task met it. The node must then stop."""
+        await self._has_failed.wait()
+        raise self._errors[0]
+
+    @contextlib.contextmanager
+    def _guard_write(self) -> Iterator[None]:
+        """A record after a torn line would be unreadable, so nothing is written after a failure."""
+        if not self._errors:
+            try:
+                yield
+                return
+            except OSError as error:
+                self._errors.append(error)
+                self._has_failed.set()
+        raise UnavailableError("the send journal cannot be written, so this replica stops")
 
     def read_page(self, offset: int) -> JournalReply:
         offset = min(offset, self._file.get_size_bytes())

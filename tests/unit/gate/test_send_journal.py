@@ -1,10 +1,12 @@
 """Repeated requests share a record of the send journal, which never understates them."""
 
+import asyncio
 import random
 
 import pytest
 
 from egressgate.api.gate import SendRecord
+from egressgate.errors import UnavailableError
 from egressgate.signedlog.send_journal import MAX_RECORD_AGE_SECONDS, SendJournal
 from tests.simulation.runtime.disk import Drive
 
@@ -35,3 +37,17 @@ def test_each_request_is_covered_by_an_earlier_record_through_restarts_and_clock
     assert [record.sequence for record in records] == list(range(len(records)))
     assert len(records) < request_count / 5
     assert sum(record.max_send_count for record in records) < 2 * request_count
+
+
+def test_failed_write_stops_the_replica_and_loses_no_later_record() -> None:
+    generator = random.Random(0)
+    drive = Drive(generator)
+    journal = SendJournal(drive.attach_disk(), generator)
+    for drive.is_full in (True, False):
+        with pytest.raises(UnavailableError, match="send journal"):
+            journal.record_request(SendRecord(journal.next_sequence, 0, "url", 1, b"digest", 0))
+    with pytest.raises(OSError, match="full disk"):
+        asyncio.run(journal.wait_for_failure())
+    journal = SendJournal(drive.attach_disk(), generator)
+    journal.record_request(SendRecord(journal.next_sequence, 0, "url", 1, b"digest", 0))
+    assert [record.sequence for record in journal.read_page(0).records] == [0]
