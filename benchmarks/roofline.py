@@ -1,4 +1,4 @@
-"""Lower bounds for the fleet night and for single-query requests, from primitives measured on this machine.
+"""Lower bounds for the three forms of the fleet night and for single-query requests, on this machine.
 
     python -m benchmarks.roofline
 
@@ -7,6 +7,9 @@ caches, spread perfectly over the cores. It leaves out all Python between them, 
 """
 
 import os
+import resource
+import subprocess
+import sys
 import tempfile
 from dataclasses import dataclass
 from pathlib import Path
@@ -38,6 +41,8 @@ class RequestCounts:
 
 # A night also has a new connection, the plan with its read barrier, and an auditor that verifies the leaves.
 NIGHT = RequestCounts(query_count=40, handshake_count=1, verify_count=35, http_count=8, frame_count=7)
+# `releaser serve` has its connection, plan, totals and noise before the send time.
+SCHEDULED_NIGHT = RequestCounts(query_count=40, handshake_count=0, verify_count=35, http_count=7)
 SINGLE_QUERY = RequestCounts(query_count=1, handshake_count=0)
 
 
@@ -83,13 +88,33 @@ def measure_decoding_us(directory: Path) -> float:
     return primitives.measure_cpu_us(decode_files, 2) / SITE_COUNT
 
 
+def measure_start_us() -> float:
+    """Return the least CPU time of a Python process that loads only TLS and the Parquet decoder."""
+    code = "import sys; sys.modules['numpy'] = None; import ssl, pyarrow.parquet"
+
+    def measure_process_us() -> float:
+        before = resource.getrusage(resource.RUSAGE_CHILDREN)
+        subprocess.run([sys.executable, "-c", code], check=True)
+        after = resource.getrusage(resource.RUSAGE_CHILDREN)
+        return (after.ru_utime + after.ru_stime - before.ru_utime - before.ru_stime) * 1e6
+
+    return min(measure_process_us() for _ in range(10))
+
+
+def print_night_bounds(form: str, counts: RequestCounts, terms_us: dict[str, float], costs: Results) -> None:
+    print(f"{form}, CPU for each site:", *(f"{name} {us / 1e3:.1f} ms;" for name, us in terms_us.items()))
+    bounds_us = compute_bounds_us(counts, sum(terms_us.values()), costs)
+    print(f"{form}, night:", *(f"{name} {us * SITE_COUNT / 1e6:.2f} s;" for name, us in bounds_us.items()))
+
+
 def main() -> None:
     with tempfile.TemporaryDirectory() as directory:
         costs = primitives.measure_primitives(Path(directory), writer_count=1000, count=4000)
         night_terms = {"decoding": measure_decoding_us(Path(directory))} | compute_cpu_terms_us(NIGHT, costs)
-    print("CPU for each site's night:", *(f"{name} {us / 1e3:.1f} ms;" for name, us in night_terms.items()))
-    night_bounds = compute_bounds_us(NIGHT, sum(night_terms.values()), costs)
-    print("night:", *(f"{name} {us * SITE_COUNT / 1e6:.2f} s;" for name, us in night_bounds.items()))
+    print_night_bounds("api", NIGHT, night_terms, costs)
+    scheduled_terms = compute_cpu_terms_us(SCHEDULED_NIGHT, costs) | {"noise": 0}
+    print_night_bounds("serve", SCHEDULED_NIGHT, scheduled_terms, costs)
+    print_night_bounds("command", NIGHT, night_terms | {"start": measure_start_us()}, costs)
     bounds = compute_bounds_us(SINGLE_QUERY, sum(compute_cpu_terms_us(SINGLE_QUERY, costs).values()), costs)
     print("one query per request:", *(f"{name} {1e6 / us:.0f}/s;" for name, us in bounds.items()))
 
