@@ -175,3 +175,21 @@ def test_declared_quoting_lets_the_schedule_read_stray_quotes(
     with run_releaser(cluster, 'field_quoting = "none"', directory=str(tmp_path)) as releaser:
         wait_until(lambda: releaser.list_messages(f"window {yesterday} is logged"))
     assert fetch_delivered_values(cluster, yesterday) == (10, 20)
+
+
+def test_day_waits_for_the_register_and_then_has_only_its_units(
+    cluster: RunningCluster, tmp_path: Path
+) -> None:
+    yesterday, register = TODAY - datetime.timedelta(days=1), tmp_path / "register.csv"
+    directory = publish_day(tmp_path, yesterday, {"a.csv": CSV})
+    with run_releaser(cluster, f'unit_register = "{register}"', directory=str(tmp_path)) as releaser:
+        wait_until(
+            lambda: releaser.list_messages(f"window {yesterday} is held back: cannot read unit_register")
+        )
+        (tmp_path / "new.csv").write_text("contract\n1\n2\n3\n")
+        (tmp_path / "new.csv").rename(register)
+        wait_until(lambda: releaser.list_messages(f"window {yesterday} is logged"))
+        assert releaser.read_metrics()['releaser_skipped_total{cause="unregistered_unit"}'] == 7
+    result = run_cli("release", directory, "--window", TODAY, "--config", releaser.config_file)
+    assert "For an unregistered unit: 7." in result.stdout
+    assert fetch_delivered_values(cluster, yesterday) == fetch_delivered_values(cluster, TODAY) == (3, 6)

@@ -172,6 +172,8 @@ def _format_row_counts(diagnostics: Diagnostics) -> str:
         f"Files read: {diagnostics.file_count:,}. Rows: {diagnostics.row_count:,}. "
         f"Rows skipped for a null unit: {diagnostics.null_unit_row_count:,}."
     )
+    if diagnostics.unregistered_unit_row_count:
+        counts += f" For an unregistered unit: {diagnostics.unregistered_unit_row_count:,}."
     return "\n".join([counts, *(f"Ignored: {escape_text(path)}" for path in diagnostics.ignored_files)])
 
 

@@ -13,6 +13,12 @@ _Query = tuple[str, int, int, float, tuple[int, ...]]
 def hash_keys(keys: Rows, /) -> bytes:
     """Return a 64-bit hash of each row, under a key that is random for each process."""
 
+def build_hash_set(hashes: bytes, /) -> bytes:
+    """Return a set of the results of `hash_keys`, in 16 bytes for each."""
+
+def mark_absent_rows(hash_set: bytes, hashes: bytes, statuses: bytes, absent_status: int, /) -> bytes:
+    """Return `statuses`, with `absent_status` for each used row whose hash is not in `hash_set`."""
+
 def fold_labels(
     labels: Rows, fold_table: bytes, elements: pa.Buffer, offsets: pa.Buffer, is_irregular: pa.Buffer, /
 ) -> int:
@@ -36,15 +42,15 @@ def split_json_lines(
     """Return each line's LineStatus, and for each column the offsets, cells and counts of json_scan.h."""
 
 class Kernel:
-    """The sums of one shard of the units. Methods release the GIL; calls on one kernel must not overlap."""
+    """The sums of a partition of the units. Methods release the GIL; calls on one kernel must not overlap."""
 
     def __new__(
         cls,
         label_code_counts: tuple[int, ...],
         number_column_count: int,
         groups: tuple[tuple[tuple[Condition, ...], tuple[_Query, ...]], ...],
-        shard_index: int,
-        shard_count: int,
+        partition: tuple[int, int],
+        memory_limit_bytes: int,
         /,
     ) -> Kernel: ...
     def add_batch(
@@ -58,6 +64,9 @@ class Kernel:
     ) -> None:
         """Add the rows to their units' sums. The arguments are the fields of an EncodedBatch."""
 
+    def get_usage(self) -> tuple[int, int]:
+        """Return the end of the part of `partition` that fit the limit, and the size of its sums."""
+
     def count_ambiguous_units(self) -> int:
         """Return the number of units whose rows differ in spelling hash. They contribute nothing."""
 
@@ -65,5 +74,5 @@ class Kernel:
         """Return int64 values in native byte order.
 
         For each query of each group: its totals, its row count per RowStatus, its unit count and its clipped
-        unit count. The results of all shards add up.
+        unit count. Row counts cover the partition, and the rest covers the part that fit the limit.
         """

@@ -6,7 +6,13 @@ from typing import Annotated
 
 from msgspec import Meta
 
-from egressgate.releaser.options import FieldQuoting, ReadOptions, UnitMatching
+from egressgate.releaser.options import (
+    DEFAULT_MEMORY_LIMIT_MIB,
+    MIN_MEMORY_LIMIT_MIB,
+    FieldQuoting,
+    ReadOptions,
+    UnitMatching,
+)
 from egressgate.transport.config import Config, parse_address
 from egressgate.transport.site_config import SiteClientConfig
 
@@ -39,7 +45,14 @@ class ScheduleConfig(Config, frozen=True, kw_only=True):
 class ReleaserConfig(SiteClientConfig, frozen=True, kw_only=True):
     unit_matching: UnitMatching | None = None
     field_quoting: FieldQuoting | None = None
+    unit_register: Path | None = None
+    memory_limit_mib: Annotated[int, Meta(ge=MIN_MEMORY_LIMIT_MIB, le=2**30)] = DEFAULT_MEMORY_LIMIT_MIB
     schedule: ScheduleConfig | None = None
 
     def get_read_options(self) -> ReadOptions:
-        return ReadOptions(unit_matching=self.unit_matching, field_quoting=self.field_quoting)
+        return ReadOptions(
+            unit_matching=self.unit_matching,
+            field_quoting=self.field_quoting,
+            unit_register=self.unit_register,
+            memory_limit_mib=self.memory_limit_mib,
+        )

@@ -40,10 +40,15 @@ class Diagnostics(msgspec.Struct, frozen=True):
     queries: dict[str, QueryDiagnostics]
     causes: dict[str, int] = {}
     ignored_files: list[str] = []  # Markers, checksums, and further links to a file that was read.
+    unregistered_unit_row_count: int = 0
 
     def list_warnings(self) -> list[str]:
         """Describe each cause and query whose input looks wrong. No text holds a count or a cell."""
         cause_warnings = [f"{name}: {Cause[name.upper()].value}" for name in self.causes]
+        if self.unregistered_unit_row_count:
+            cause_warnings.append(
+                "unregistered_unit: rows were skipped because unit_register lacks their unit"
+            )
         return cause_warnings + self._list_query_warnings()
 
     def _list_query_warnings(self) -> list[str]:

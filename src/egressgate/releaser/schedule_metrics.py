@@ -16,13 +16,22 @@ from egressgate.releaser.results import Diagnostics, RowStatus
 # Why a due day is not released: it cannot be read, the budget or the policy forbids it, or it has no marker.
 DayState = Literal["held_back", "waiting", "incomplete"]
 
-_NULL_UNIT = "null_unit"
-_CAUSE_NAMES = (_NULL_UNIT, *(item.name.lower() for item in (*RowStatus, *Cause) if item != RowStatus.USED))
+_NULL_UNIT, _UNREGISTERED_UNIT = "null_unit", "unregistered_unit"
+_CAUSE_NAMES = (
+    _NULL_UNIT,
+    _UNREGISTERED_UNIT,
+    *(item.name.lower() for item in (*RowStatus, *Cause) if item != RowStatus.USED),
+)
 
 
 def count_skips(diagnostics: Diagnostics) -> Counter[str]:
     """Return the positive counts of skipped rows and cells by cause. A bad value counts for each query."""
-    counts = Counter(diagnostics.causes) + Counter({_NULL_UNIT: diagnostics.null_unit_row_count})
+    counts = Counter(diagnostics.causes) + Counter(
+        {
+            _NULL_UNIT: diagnostics.null_unit_row_count,
+            _UNREGISTERED_UNIT: diagnostics.unregistered_unit_row_count,
+        }
+    )
     return sum((Counter(query.skipped_rows) for query in diagnostics.queries.values()), counts)
 
 

@@ -1,24 +1,19 @@
-"""Step 1 of a release: one streaming pass from outcome files to clipped integer totals."""
+"""Step 1 of a release: streaming passes from outcome files to clipped integer totals."""
 
 import asyncio
-import os
 import threading
 from collections import Counter
-from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, contextmanager
-from functools import partial
+from collections.abc import Iterable, Iterator
+from contextlib import closing
+from itertools import count
 
-import pyarrow as pa
-
-from egressgate.errors import InputError, UnavailableError
+from egressgate.errors import UnavailableError
 from egressgate.privacy.plan import Plan, encode_plan
 from egressgate.releaser.accumulator import Accumulator
 from egressgate.releaser.batches import EncodedBatch
 from egressgate.releaser.causes import Anomaly, Cause, CauseCounter
 from egressgate.releaser.copies import find_equal_files
 from egressgate.releaser.files import (
-    FileFormat,
     FileListing,
     Location,
     OutcomeFile,
@@ -26,24 +21,17 @@ from egressgate.releaser.files import (
     find_outcome_files,
 )
 from egressgate.releaser.layout import Layout, compile_layout
-from egressgate.releaser.options import DEFAULT_READ_OPTIONS, FieldQuoting, ReadOptions, UnitMatching
-from egressgate.releaser.read_ahead import read_ahead
-from egressgate.releaser.readers import arrow, delimited, json_lines, parquet
-from egressgate.releaser.readers.base import DamagedFileError, Segment
+from egressgate.releaser.options import (
+    DEFAULT_MEMORY_LIMIT_MIB,
+    DEFAULT_READ_OPTIONS,
+    FieldQuoting,
+    ReadOptions,
+    UnitMatching,
+)
+from egressgate.releaser.register import UNREGISTERED_STATUS, load_register
+from egressgate.releaser.resources import choose_thread_count, divide_memory
 from egressgate.releaser.results import Diagnostics, QueryDiagnostics, RowStatus, Totals
-from egressgate.releaser.workers import Workers
-
-_SEGMENT_LISTERS: dict[FileFormat, Callable[[OutcomeFile, Layout], list[Segment]]] = {
-    "parquet": parquet.list_segments,
-    "arrow": arrow.list_segments,
-    "jsonl": json_lines.list_segments,
-    "csv": delimited.list_segments,
-}
-_MAX_THREAD_COUNT = 8
-_MIN_THREADED_SIZE_BYTES = 32 * 2**20
-_MIN_THREADED_SEGMENT_SIZE_BYTES = 2**20  # The measured break-even (journal/command-times.md).
-_READ_AHEAD_SIZE_BYTES = 16 * 2**20
-_NEXT_READ_AHEAD_SIZE_BYTES = 192 * 2**20
+from egressgate.releaser.segments import list_segments, read_segments
 
 
 def compute_totals(
@@ -54,6 +42,8 @@ def compute_totals(
     *,
     unit_matching: UnitMatching | None = None,
     field_quoting: FieldQuoting | None = None,
+    unit_register: Location | None = None,
+    memory_limit_mib: int = DEFAULT_MEMORY_LIMIT_MIB,
     is_unattended: bool = False,
 ) -> Totals:
     """Compute the totals of the named queries (default: all) from outcome files and directories.
@@ -62,7 +52,11 @@ def compute_totals(
     an unreadable file or a missing column and, unless `is_unattended`, for any `causes.Cause`.
     """
     options = ReadOptions(
-        is_unattended=is_unattended, unit_matching=unit_matching, field_quoting=field_quoting
+        is_unattended=is_unattended,
+        unit_matching=unit_matching,
+        field_quoting=field_quoting,
+        unit_register=unit_register,
+        memory_limit_mib=memory_limit_mib,
     )
     files = find_outcome_files(outcomes)
     return compute_file_totals(encode_plan(plan), files, query_names, thread_count, options=options)
@@ -96,45 +90,58 @@ def compute_file_totals(
 ) -> Totals:
     """Like `compute_totals`, for files that are already listed. No files is a table with no rows."""
     layout = compile_layout(encoded_plan, frozenset(query_names), options)
-    segments: list[tuple[OutcomeFile, Segment]] = []
-    for file in files:
-        with _attribute_errors(file):
-            segments.extend((file, segment) for segment in _SEGMENT_LISTERS[file.format](file, layout))
+    causes = CauseCounter(options.is_unattended)
+    register = None if options.unit_register is None else load_register(options.unit_register, layout, causes)
+    segments = list_segments(files, layout)
     if thread_count is None:
-        thread_count = choose_thread_count(files, len(segments))
+        thread_count = choose_thread_count(files, len(segments), options.memory_limit_mib)
+    budget = divide_memory(options.memory_limit_mib, thread_count, len(register.hash_set) if register else 0)
 
     # Batches arrive in file order, so each unit's rows are added in the same order in every run.
-    row_counts, null_unit_row_count = Counter[OutcomeFile](), 0
-    causes = CauseCounter(options.is_unattended)
-    with (
-        closing(Accumulator(layout, shard_count=max(1, thread_count))) as accumulator,
-        closing(_read_segments(segments, layout, thread_count)) as batches,
-    ):
-        for file, batch in batches:
-            if cancellation is not None and cancellation.is_set():
-                raise UnavailableError("reading was cancelled")
-            causes.add_anomalies(batch.anomalies, file.path)
-            accumulator.add_batch(batch)
-            row_counts[file] += batch.units.keys.row_count
-            null_unit_row_count += (batch.units.keys.statuses or b"").count(RowStatus.NULL_VALUE)
-        results = accumulator.clip_and_sum()
+    counts = _RowCounts()
+    with closing(Accumulator(layout, max(1, thread_count), budget.sums_bytes)) as accumulator:
+        for pass_index in count():
+            with closing(read_segments(segments, thread_count, budget)) as batches:
+                for read_batch, sources in batches:
+                    if cancellation is not None and cancellation.is_set():
+                        raise UnavailableError("reading was cancelled")
+                    batch = register.skip_other_units(read_batch) if register else read_batch
+                    if pass_index == 0:
+                        causes.add_anomalies(batch.anomalies, sources[0][0].path)
+                        counts.add_batch(batch, sources)
+                    accumulator.add_batch(batch)
+            if not accumulator.finish_pass():
+                break
+    results = accumulator.get_results()
     with convert_file_errors("cannot compare the outcome files"):
-        causes.add_anomalies(find_equal_files(row_counts))
+        causes.add_anomalies(find_equal_files(counts.by_file))
     query_diagnostics = {query.name: results[query.name][1] for query in layout.queries}
-    causes.add_anomalies(
-        _list_table_anomalies(layout, accumulator.count_ambiguous_units(), query_diagnostics)
-    )
+    causes.add_anomalies(_list_table_anomalies(layout, accumulator.ambiguous_unit_count, query_diagnostics))
     return Totals(
         payloads={query.name: results[query.name][0] for query in layout.queries},
         diagnostics=Diagnostics(
             len(files),
-            row_counts.total(),
-            null_unit_row_count,
+            counts.by_file.total(),
+            counts.null_unit_count,
             query_diagnostics,
             causes.get_counts(),
             files.ignored_paths,
+            counts.unregistered_unit_count,
         ),
     )
+
+
+class _RowCounts:
+    def __init__(self) -> None:
+        self.by_file = Counter[OutcomeFile]()
+        self.null_unit_count = self.unregistered_unit_count = 0
+
+    def add_batch(self, batch: EncodedBatch, sources: list[tuple[OutcomeFile, int]]) -> None:
+        for file, row_count in sources:
+            self.by_file[file] += row_count
+        statuses = batch.units.keys.statuses or b""
+        self.null_unit_count += statuses.count(RowStatus.NULL_VALUE)
+        self.unregistered_unit_count += statuses.count(UNREGISTERED_STATUS)
 
 
 def _list_table_anomalies(
@@ -147,54 +154,3 @@ def _list_table_anomalies(
         diagnostics = query_diagnostics[query.name]
         if diagnostics.used_row_count == 0 and "not_a_number" in diagnostics.skipped_rows:
             yield Anomaly(Cause.NO_READABLE_VALUE, f"query {query.name!r}, column {query.column!r}")
-
-
-def choose_thread_count(files: Sequence[OutcomeFile], segment_count: int) -> int:
-    # Small segments are mostly decoded under the GIL, so threads only add contention.
-    size_bytes = sum(file.size_bytes for file in files)
-    if size_bytes < max(_MIN_THREADED_SIZE_BYTES, segment_count * _MIN_THREADED_SEGMENT_SIZE_BYTES):
-        return 1
-    core_count = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
-    return min(core_count, _MAX_THREAD_COUNT)
-
-
-def _read_segments(
-    segments: list[tuple[OutcomeFile, Segment]], layout: Layout, thread_count: int
-) -> Generator[tuple[OutcomeFile, EncodedBatch], None, None]:
-    if thread_count <= 1:
-        for file, segment in segments:
-            with _attribute_errors(file):
-                yield from ((file, batch) for batch in segment(Workers()))
-        return
-
-    def produce_batches(
-        file: OutcomeFile, segment: Segment
-    ) -> Iterator[tuple[tuple[OutcomeFile, EncodedBatch], int]]:
-        with _attribute_errors(file):
-            yield from (((file, batch), batch.size_bytes) for batch in segment(workers))
-
-    reader_count = max(1, min(thread_count, len(segments)))
-    decoders = ThreadPoolExecutor(thread_count, "decoder")
-    workers = Workers(decoders, look_ahead_count=thread_count // reader_count)
-    producers = (partial(produce_batches, file, segment) for file, segment in segments)
-    with decoders, ThreadPoolExecutor(reader_count, "reader") as readers:
-        yield from read_ahead(
-            producers, readers, reader_count, _READ_AHEAD_SIZE_BYTES, _NEXT_READ_AHEAD_SIZE_BYTES
-        )
-
-
-@contextmanager
-def _attribute_errors(file: OutcomeFile) -> Iterator[None]:
-    """Turn a failure to read `file` into an InputError that names it and quotes no cell."""
-    try:
-        yield
-    except InputError as error:
-        raise InputError(f"{file.path}: {error}") from None
-    except UnicodeError:
-        raise InputError(f"{file.path}: the file is not UTF-8 text; save it as UTF-8") from None
-    except (OSError, DamagedFileError, pa.ArrowNotImplementedError) as error:
-        raise InputError(f"{file.path}: unreadable {file.format} file: {error}") from None
-    except (ValueError, ArithmeticError, pa.ArrowException) as error:
-        # These messages may quote a value.
-        cause = f"it is truncated, damaged or in another format ({type(error).__name__})"
-        raise InputError(f"{file.path}: unreadable {file.format} file: {cause}") from None

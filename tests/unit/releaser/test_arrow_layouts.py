@@ -59,10 +59,11 @@ def draw_vectors(data: st.DataObject, cells: list[Any]) -> pa.Array:
 
 
 def sum_batches(batches: list[dict[str, pa.Array]]) -> object:
-    accumulator = Accumulator(LAYOUT, shard_count=1)
+    accumulator = Accumulator(LAYOUT, shard_count=1, memory_limit_bytes=2**20)
     for columns in batches:
         accumulator.add_batch(encode_batch(columns, LAYOUT))
-    return accumulator.clip_and_sum()
+    assert not accumulator.finish_pass()
+    return accumulator.get_results()
 
 
 @settings(derandomize=True, deadline=None, max_examples=300)

@@ -24,8 +24,9 @@ from egressgate.releaser.causes import MAX_ROW_SIZE_BYTES
 from egressgate.releaser.files import find_outcome_files
 from egressgate.releaser.layout import ValueColumn
 from egressgate.releaser.numbers import encode_numbers
+from egressgate.releaser.resources import choose_thread_count
 from egressgate.releaser.results import RowStatus
-from egressgate.releaser.totals import choose_thread_count, compute_file_totals, compute_totals
+from egressgate.releaser.totals import compute_file_totals, compute_totals
 from tests.unit.releaser.outcomes import FORMATS, build_plan, compute_values, write_table
 
 PLAN = build_plan(
@@ -407,5 +408,6 @@ def test_threads_are_used_only_for_large_segments(tmp_path: Path, monkeypatch: p
     monkeypatch.setattr("os.sched_getaffinity", lambda _: range(4))
     (tmp_path / "outcomes.parquet").touch()
     files = [dataclasses.replace(file, size_bytes=2**27) for file in find_outcome_files(tmp_path)]
-    assert choose_thread_count(files, segment_count=16) == 4
-    assert choose_thread_count(files, segment_count=2000) == 1
+    assert choose_thread_count(files, segment_count=16, memory_limit_mib=1024) == 4
+    assert choose_thread_count(files, segment_count=16, memory_limit_mib=512) == 2
+    assert choose_thread_count(files, segment_count=2000, memory_limit_mib=1024) == 1

@@ -34,7 +34,7 @@ INVALID_TEXTS = [
 
 
 def create_kernel(conditions: tuple = ((0, (2,)),), query: tuple = SUM) -> Kernel:
-    return Kernel((3,), 1, ((conditions, (query,)),), 0, 1)
+    return Kernel((3,), 1, ((conditions, (query,)),), (0, 2**32), 2**20)
 
 
 @pytest.mark.parametrize(

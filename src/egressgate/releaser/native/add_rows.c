@@ -83,9 +83,7 @@ static RowStatus add_numbers(double *restrict sums, size_t size, const Rows *num
 }
 
 static bool increment_sparse_bin(Kernel *kernel, SparseBin **head, size_t bin) {
-    uint64_t key[2] = {(uintptr_t)head, bin};
-    uint64_t hash = kernel->hash_key(key, sizeof key);
-    SparseBin *entry = key_table_find_or_insert(&kernel->sparse_bins, hash, (const char *)key, sizeof key);
+    SparseBin *entry = find_sparse_bin(kernel, head, bin);
     if (entry == NULL) return false;
     if (entry->count == 0) {
         *entry = (SparseBin){.next = *head, .bin = bin};
@@ -165,10 +163,11 @@ static Slice take_slice(Slice *remaining) {
 static void match_rows(Kernel *kernel, const Batch *batch, size_t start, size_t end, Matches *matches) {
     /* This loop has no branch, which would be mispredicted for about every second row. */
     size_t shard_row_count = 0, match_count = 0;
+    Partition partition = kernel->partition;
     for (size_t row = start; row < end; row++) {
-        uint64_t hash = (uint64_t)batch->unit_hashes[row];
+        uint64_t position = get_hash_position((uint64_t)batch->unit_hashes[row]);
         matches->rows[shard_row_count] = row;
-        shard_row_count += ((hash >> 32) * kernel->shard_count >> 32 == kernel->shard_index) &
+        shard_row_count += (position - partition.start < partition.end - partition.start) &
                            (get_status(&batch->units, row) == ROW_USED);
     }
     GroupMask masks[BLOCK_ROW_COUNT];
@@ -223,9 +222,16 @@ static bool find_units(Kernel *kernel, const Batch *batch, Matches *matches) {
     }
     for (size_t index = 0; index < matches->count; index++) {
         size_t row = matches->rows[index], offset = get_offset(&units, row);
-        matches->units[index] = key_table_find_or_insert(
-            table, (uint64_t)hashes[row], units.elements + offset, get_offset(&units, row + 1) - offset);
+        size_t size_bytes = get_offset(&units, row + 1) - offset;
+        if (get_hash_position((uint64_t)hashes[row]) >= kernel->retained_end) {
+            matches->units[index] = kernel->evicted_unit;
+            continue;
+        }
+        matches->units[index] =
+            key_table_find_or_insert(table, (uint64_t)hashes[row], units.elements + offset, size_bytes);
         if (matches->units[index] == NULL) return false;
+        if (!matches->units[index]->has_spelling)
+            kernel->excess_key_size_bytes += get_excess_key_size(size_bytes);
         record_spelling(kernel, matches->units[index], (uint64_t)batch->spelling_hashes[row]);
     }
     return true;
@@ -240,7 +246,7 @@ static bool add_matches(Kernel *kernel, size_t group_index, const Batch *batch, 
         char **cell = &matches->units[group->match_indexes[index]]->cells[group_index];
         if (*cell == NULL) {
             if ((*cell = arena_allocate(&kernel->cells, group->cell_size_bytes)) == NULL) return false;
-            *(Group **)*cell = group;
+            ((CellHeader *)*cell)->group = group;
         }
         rows[index] = matches->rows[group->match_indexes[index]];
         cells[index] = *cell;
@@ -259,7 +265,8 @@ static bool add_matches(Kernel *kernel, size_t group_index, const Batch *batch, 
 
 /* Select each number column's chunk for row `start`, and return the end of the block that starts there. */
 static size_t start_block(const Kernel *kernel, Batch *batch, size_t start) {
-    size_t end = batch->row_count - start < BLOCK_ROW_COUNT ? batch->row_count : start + BLOCK_ROW_COUNT;
+    size_t end = start + kernel->block_row_count;
+    if (end > batch->row_count) end = batch->row_count;
     for (size_t column = 0; column < kernel->number_column_count; column++) {
         while (batch->numbers[column]->end_row <= start) batch->numbers[column]++;
         if (batch->numbers[column]->end_row < end) end = batch->numbers[column]->end_row;
@@ -276,6 +283,7 @@ MULTIVERSIONED bool kernel_add_batch(Kernel *kernel, Batch *batch) {
         for (size_t index = 0; index < kernel->group_count; index++) {
             if (!add_matches(kernel, index, batch, &matches)) return false;
         }
+        if (!kernel_enforce_limit(kernel)) return false;
     }
     return true;
 }

@@ -6,7 +6,7 @@
 
 enum {
     MIN_CHUNK_BYTES = 32 << 10,
-    MAX_CHUNK_BYTES = 32 << 20,
+    MAX_CHUNK_BYTES = 8 << 20,
     HUGE_PAGE_BYTES = 2 << 20,
 };
 
@@ -43,13 +43,17 @@ void *arena_allocate(Arena *arena, size_t size_bytes) {
     }
     void *record = chunk->data + chunk->used_bytes;
     chunk->used_bytes += size_bytes;
+    arena->used_bytes += size_bytes;
     return record;
 }
 
+void arena_free_newest_chunk(Arena *arena) {
+    ArenaChunk *chunk = arena->newest;
+    arena->newest = chunk->previous;
+    arena->used_bytes -= chunk->used_bytes;
+    free_zeroed(chunk, chunk->capacity_bytes);
+}
+
 void arena_free(Arena *arena) {
-    while (arena->newest != NULL) {
-        ArenaChunk *chunk = arena->newest;
-        arena->newest = chunk->previous;
-        free_zeroed(chunk, chunk->capacity_bytes);
-    }
+    while (arena->newest != NULL) arena_free_newest_chunk(arena);
 }

@@ -13,6 +13,7 @@ typedef struct ArenaChunk {
 /* A zeroed Arena is empty. */
 typedef struct {
     ArenaChunk *newest;
+    size_t used_bytes;
 } Arena;
 
 static inline size_t round_up_to_8(size_t size_bytes) {
@@ -21,6 +22,7 @@ static inline size_t round_up_to_8(size_t size_bytes) {
 
 /* Return `size_bytes` (a multiple of 8) of zeroed memory, or NULL if there is no memory. */
 void *arena_allocate(Arena *arena, size_t size_bytes);
+void arena_free_newest_chunk(Arena *arena);
 void arena_free(Arena *arena);
 
 /* Like calloc and free, but a large block is mapped directly and asks for huge pages. */

@@ -83,18 +83,22 @@ static void add_unit(const Query *query, const void *state, double *scratch, int
     }
 }
 
-/* Zero the sums of each ambiguous unit, and take it out of the unit counts. Whether its spellings name one
- * unit or several, no other unit's contribution changes. */
+/* Zero the sums of a unit, and take it out of the unit counts. */
+static void exclude_unit(const Kernel *kernel, const Unit *unit, int64_t *results) {
+    for (size_t index = 0; index < kernel->group_count; index++) {
+        const Group *group = &kernel->groups[index];
+        if (unit->cells[index] == NULL) continue;
+        memset(unit->cells[index] + sizeof(CellHeader), 0, group->cell_size_bytes - sizeof(CellHeader));
+        for (const Query *query = group->queries; query < group->queries + group->query_count; query++)
+            results[query->result_offset + query->size + UNIT_COUNTER]--;
+    }
+}
+
+/* Whether a unit's spellings name one unit or several, no other unit's contribution changes. */
 static void exclude_ambiguous_units(const Kernel *kernel, int64_t *results) {
     for (size_t slot = 0; slot < kernel->units.slot_count; slot++) {
         const Unit *unit = (const Unit *)kernel->units.slots[slot].record;
-        for (size_t index = 0; unit != NULL && unit->is_ambiguous && index < kernel->group_count; index++) {
-            const Group *group = &kernel->groups[index];
-            if (unit->cells[index] == NULL) continue;
-            memset(unit->cells[index] + sizeof(Group *), 0, group->cell_size_bytes - sizeof(Group *));
-            for (const Query *query = group->queries; query < group->queries + group->query_count; query++)
-                results[query->result_offset + query->size + UNIT_COUNTER]--;
-        }
+        if (unit != NULL && unit->is_ambiguous) exclude_unit(kernel, unit, results);
     }
 }
 
@@ -102,10 +106,11 @@ MULTIVERSIONED bool kernel_clip_and_sum(const Kernel *kernel, int64_t *results) 
     double *scratch = malloc(kernel->result_count * (sizeof(double) + sizeof(int32_t)));
     if (scratch == NULL) return false;
     int32_t *grid = (int32_t *)(scratch + kernel->result_count);
+    exclude_unit(kernel, kernel->evicted_unit, results);
     if (kernel->ambiguous_unit_count > 0) exclude_ambiguous_units(kernel, results);
     for (const ArenaChunk *chunk = kernel->cells.newest; chunk != NULL; chunk = chunk->previous) {
         for (const char *cell = chunk->data; cell < chunk->data + chunk->used_bytes;) {
-            const Group *group = *(Group *const *)cell;
+            const Group *group = ((const CellHeader *)cell)->group;
             for (const Query *query = group->queries; query < group->queries + group->query_count; query++) {
                 add_unit(query, cell + query->cell_offset, scratch, grid, results + query->result_offset);
             }

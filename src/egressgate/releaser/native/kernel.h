@@ -16,6 +16,9 @@
 enum { MAX_GROUP_COUNT = 256, MASK_WORD_COUNT = MAX_GROUP_COUNT / 64, NULL_CODE = 0 };
 enum { BLOCK_ROW_COUNT = 512 }; /* The rows that add_rows.c takes through its steps together. */
 
+/* Otherwise one unit's label could cause any number of evictions, and so of further passes. */
+enum { MAX_ACCOUNTED_KEY_SIZE_BYTES = 4096 };
+
 /* Values are read where Arrow's buffers have them, at any address. */
 typedef int32_t UnalignedInt32 __attribute__((aligned(1), may_alias));
 typedef int64_t UnalignedInt64 __attribute__((aligned(1), may_alias));
@@ -94,6 +97,18 @@ typedef struct {
     char *cells[];     /* Its cell in each group, or NULL. */
 } Unit;
 
+/* A cell starts with this, and continues with the state of each query. */
+typedef struct {
+    Group *group;
+    char **owner; /* The item of `Unit.cells` that points here. Set only during an eviction. */
+} CellHeader;
+
+/* The units whose hashes have their upper 32 bits in [start, end). */
+typedef struct {
+    uint64_t start;
+    uint64_t end;
+} Partition;
+
 typedef struct {
     Group *groups;
     size_t group_count;
@@ -103,12 +118,17 @@ typedef struct {
     size_t number_column_count;
     size_t result_count;
     size_t ambiguous_unit_count;
-    Arena cells;          /* Each is a pointer to its Group, then the state of each query. */
+    Arena cells;
     KeyTable units;       /* From a unit's key to its Unit. */
     KeyTable sparse_bins; /* From the address of a list head and a bin to its SparseBin. */
-    /* Kernels that receive the same batches divide the units between them by hash. */
-    size_t shard_index;
-    size_t shard_count;
+    /* Kernels that receive the same batches divide the units between them. A kernel counts every row of
+     * `partition`, but keeps sums only below `retained_end`, which falls whenever they exceed the limit. */
+    Partition partition;
+    uint64_t retained_end;
+    Unit *evicted_unit; /* Takes the rows from `retained_end` on, and contributes nothing. */
+    size_t memory_limit_bytes;
+    size_t excess_key_size_bytes; /* Of all keys, beyond MAX_ACCOUNTED_KEY_SIZE_BYTES of each. */
+    size_t block_row_count;       /* So few that one block's new cells are a small part of the limit. */
     uint64_t (*hash_key)(const void *key, size_t size_bytes);
 } Kernel;
 
@@ -158,6 +178,27 @@ static inline RowStatus get_status(const Rows *rows, size_t row) {
 static inline int32_t get_code(const Labels *labels, size_t row) {
     return labels->codes[labels->indexes[row]];
 }
+
+static inline uint64_t get_hash_position(uint64_t hash) {
+    return hash >> 32;
+}
+
+static inline size_t get_excess_key_size(size_t size_bytes) {
+    return size_bytes > MAX_ACCOUNTED_KEY_SIZE_BYTES ? size_bytes - MAX_ACCOUNTED_KEY_SIZE_BYTES : 0;
+}
+
+/* Return the bin of the list at `head`, which has a count of 0 if it is new, or NULL if there is no memory. */
+static inline SparseBin *find_sparse_bin(Kernel *kernel, SparseBin **head, size_t bin) {
+    uint64_t key[2] = {(uintptr_t)head, bin};
+    return key_table_find_or_insert(&kernel->sparse_bins, kernel->hash_key(key, sizeof key), (const char *)key,
+                                    sizeof key);
+}
+
+/* Return the most memory that the sums take, including while a table grows or units are evicted. */
+size_t kernel_get_size_bytes(const Kernel *kernel);
+
+/* Lower `retained_end` until the sums fit `memory_limit_bytes`. Return false if there is no memory. */
+bool kernel_enforce_limit(Kernel *kernel);
 
 /* Return false if there is no memory; the kernel's sums are then incomplete. Advances `batch->numbers`. */
 bool kernel_add_batch(Kernel *kernel, Batch *batch);

@@ -26,6 +26,14 @@ void key_table_free(KeyTable *table);
  */
 void *key_table_find_or_insert(KeyTable *table, uint64_t hash, const char *key, size_t key_size_bytes);
 
+static inline size_t key_table_get_key_size(const KeyTable *table, const char *record) {
+    return *(const size_t *)(record + table->value_size_bytes);
+}
+
+static inline const char *key_table_get_key(const KeyTable *table, const char *record) {
+    return record + table->value_size_bytes + sizeof(size_t);
+}
+
 /* Return the first record with this hash, or NULL, so that a caller can prefetch it. */
 static inline const char *key_table_find_candidate(const KeyTable *table, uint64_t hash) {
     size_t index_mask = table->slot_count - 1, index = hash & index_mask;

@@ -1,4 +1,5 @@
 /* The Python module (see _kernel.pyi). It checks every argument, then runs the kernel without the GIL. */
+#include "hash_set.h"
 #include "text_functions.h"
 
 enum { MAX_DENSE_BIN_COUNT = 64, MAX_QUERY_SIZE = 65536, MAX_CODE_COUNT = 1 << 24 };
@@ -93,7 +94,7 @@ static bool parse_group(KernelObject *self, PyObject *definition, size_t group_i
         if (!parse_condition(self, PyTuple_GET_ITEM(conditions, index), group_index)) return false;
     }
     Group *group = &self->kernel.groups[group_index];
-    group->cell_size_bytes = round_up_to_8(sizeof(Group *));
+    group->cell_size_bytes = sizeof(CellHeader);
     group->query_count = (size_t)PyTuple_GET_SIZE(queries);
     if (!require(group->query_count > 0, "a group has no query")) return false;
     if ((group->queries = allocate_array(&self->configuration, group->query_count, sizeof(Query))) == NULL)
@@ -104,19 +105,29 @@ static bool parse_group(KernelObject *self, PyObject *definition, size_t group_i
     return true;
 }
 
+static size_t choose_block_row_count(const Kernel *kernel) {
+    size_t row_size_bytes = 1;
+    for (size_t index = 0; index < kernel->group_count; index++)
+        row_size_bytes += kernel->groups[index].cell_size_bytes;
+    size_t row_count = 1 + kernel->memory_limit_bytes / 16 / row_size_bytes;
+    return row_count < BLOCK_ROW_COUNT ? row_count : BLOCK_ROW_COUNT;
+}
+
 static bool parse_arguments(KernelObject *self, PyObject *arguments) {
     Kernel *kernel = &self->kernel;
     PyObject *code_counts, *groups;
-    Py_ssize_t number_column_count, shard_index, shard_count;
-    if (!PyArg_ParseTuple(arguments, "O!nO!nn", &PyTuple_Type, &code_counts, &number_column_count,
-                          &PyTuple_Type, &groups, &shard_index, &shard_count) ||
-        !require(0 <= shard_index && shard_index < shard_count, "shard_index is out of range") ||
+    Py_ssize_t number_column_count, start, end, memory_limit_bytes;
+    if (!PyArg_ParseTuple(arguments, "O!nO!(nn)n", &PyTuple_Type, &code_counts, &number_column_count,
+                          &PyTuple_Type, &groups, &start, &end, &memory_limit_bytes) ||
+        !require(0 <= start && start < end && end <= INT64_C(1) << 32, "partition is out of range") ||
+        !require(memory_limit_bytes > 0, "memory_limit_bytes is out of range") ||
         !require(PyTuple_GET_SIZE(groups) <= MAX_GROUP_COUNT, "too many groups")) {
         return false;
     }
     kernel->number_column_count = (size_t)number_column_count;
-    kernel->shard_index = (size_t)shard_index;
-    kernel->shard_count = (size_t)shard_count;
+    kernel->partition = (Partition){(uint64_t)start, (uint64_t)end};
+    kernel->retained_end = (uint64_t)end;
+    kernel->memory_limit_bytes = (size_t)memory_limit_bytes;
     kernel->hash_key = hash_key;
     kernel->label_column_count = (size_t)PyTuple_GET_SIZE(code_counts);
     kernel->label_columns =
@@ -131,7 +142,10 @@ static bool parse_arguments(KernelObject *self, PyObject *arguments) {
     for (size_t index = 0; index < kernel->group_count; index++) {
         if (!parse_group(self, PyTuple_GET_ITEM(groups, index), index)) return false;
     }
-    if (key_table_initialize(&kernel->units, sizeof(Unit) + kernel->group_count * sizeof(char *)) &&
+    kernel->block_row_count = choose_block_row_count(kernel);
+    size_t unit_size_bytes = sizeof(Unit) + kernel->group_count * sizeof(char *);
+    if ((kernel->evicted_unit = arena_allocate(&self->configuration, unit_size_bytes)) != NULL &&
+        key_table_initialize(&kernel->units, unit_size_bytes) &&
         key_table_initialize(&kernel->sparse_bins, round_up_to_8(sizeof(SparseBin)))) {
         return true;
     }
@@ -223,7 +237,13 @@ static PyObject *count_ambiguous_units(PyObject *object, PyObject *Py_UNUSED(arg
     return PyLong_FromSize_t(((KernelObject *)object)->kernel.ambiguous_unit_count);
 }
 
+static PyObject *get_usage(PyObject *object, PyObject *Py_UNUSED(argument)) {
+    const Kernel *kernel = &((KernelObject *)object)->kernel;
+    return Py_BuildValue("nn", (Py_ssize_t)kernel->retained_end, (Py_ssize_t)kernel_get_size_bytes(kernel));
+}
+
 static PyMethodDef kernel_methods[] = {
+    {"get_usage", get_usage, METH_NOARGS, NULL},
     {"count_ambiguous_units", count_ambiguous_units, METH_NOARGS, NULL},
     {"add_batch", add_batch, METH_VARARGS, NULL},
     {"clip_and_sum", clip_and_sum, METH_NOARGS, NULL},
@@ -241,6 +261,8 @@ static PyTypeObject kernel_type = {
 
 static PyMethodDef module_functions[] = {
     {"hash_keys", hash_keys, METH_O, NULL},
+    {"build_hash_set", build_hash_set, METH_VARARGS, NULL},
+    {"mark_absent_rows", mark_absent_rows, METH_VARARGS, NULL},
     {"fold_labels", fold_labels, METH_VARARGS, NULL},
     {"find_irregular_row", scan_rows, METH_VARARGS, NULL},
     {"split_json_lines", split_json_lines, METH_VARARGS, NULL},

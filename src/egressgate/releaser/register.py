@@ -1,0 +1,65 @@
+"""A site's list of its own units. Rows with any other label are skipped, so an agent cannot invent units."""
+
+from array import array
+from contextlib import closing
+from itertools import compress
+from typing import NamedTuple
+
+from egressgate.errors import InputError, NotFoundError
+from egressgate.privacy.plan import Plan, Query, encode_plan
+from egressgate.releaser._kernel import build_hash_set, mark_absent_rows
+from egressgate.releaser.batches import EncodedBatch
+from egressgate.releaser.causes import CauseCounter
+from egressgate.releaser.files import Location, find_outcome_files
+from egressgate.releaser.layout import Layout, compile_layout
+from egressgate.releaser.resources import choose_thread_count, divide_memory
+from egressgate.releaser.results import RowStatus
+from egressgate.releaser.segments import list_segments, read_segments
+from egressgate.releaser.units import Units
+
+UNREGISTERED_STATUS = RowStatus.UNLISTED_CATEGORY  # Of a row's unit.
+
+
+class UnitRegister(NamedTuple):
+    """Holds 63 bits of each label's spelling hash, whose key the writer of the rows does not know."""
+
+    hash_set: bytes
+
+    def skip_other_units(self, batch: EncodedBatch) -> EncodedBatch:
+        keys = batch.units.keys
+        statuses = mark_absent_rows(
+            self.hash_set,
+            batch.units.spelling_hashes,
+            keys.statuses or bytes(keys.row_count),
+            UNREGISTERED_STATUS,
+        )
+        return batch._replace(units=batch.units._replace(keys=keys._replace(statuses=statuses)))
+
+
+def load_register(location: Location, outcome_layout: Layout, causes: CauseCounter) -> UnitRegister:
+    """Read the unit column of `location` as that of outcome files, which gives the same canonical form."""
+    options = outcome_layout.options
+    plan = Plan(
+        privacy_unit=outcome_layout.unit_column, queries=(Query(name="units", kind="count", clip_norm=1),)
+    )
+    hashes = []
+    try:
+        files = find_outcome_files(location)
+        segments = list_segments(files, compile_layout(encode_plan(plan), frozenset(), options))
+        thread_count = choose_thread_count(files, len(segments), options.memory_limit_mib)
+        budget = divide_memory(options.memory_limit_mib, thread_count, register_size_bytes=0)
+        with closing(read_segments(segments, thread_count, budget)) as batches:
+            for batch, sources in batches:
+                causes.add_anomalies(batch.anomalies, sources[0][0].path)
+                hashes.append(_get_usable_hashes(batch.units))
+    except (InputError, NotFoundError) as error:
+        raise InputError(f"cannot read unit_register: {error}") from None
+    return UnitRegister(build_hash_set(b"".join(hashes)))
+
+
+def _get_usable_hashes(units: Units) -> bytes:
+    """A null has the hash of the empty label, which it must not register."""
+    if units.keys.statuses is None:
+        return units.spelling_hashes
+    is_usable = (status == RowStatus.USED for status in units.keys.statuses)
+    return array("q", compress(memoryview(units.spelling_hashes).cast("q"), is_usable)).tobytes()

@@ -1,0 +1,38 @@
+"""Divides the cores and the memory limit between reading and summing."""
+
+import os
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from egressgate.releaser.outcome_file import OutcomeFile
+
+_MIB = 2**20
+_MAX_THREAD_COUNT = 8
+_MIN_THREADED_SIZE_BYTES = 32 * _MIB
+_MIN_THREADED_SEGMENT_SIZE_BYTES = _MIB  # The measured break-even (journal/command-times.md).
+# Measured: the interpreter with its libraries, and the buffers of one thread (journal/memory-limit.md).
+_BASE_SIZE_BYTES, _THREAD_SIZE_BYTES = 128 * _MIB, 64 * _MIB
+
+
+class MemoryBudget(NamedTuple):
+    sums_bytes: int
+    read_ahead_bytes: int  # For each segment that is being read.
+    next_read_ahead_bytes: int  # For the current segment and the next together.
+
+
+def choose_thread_count(files: Sequence[OutcomeFile], segment_count: int, memory_limit_mib: int) -> int:
+    # Small segments are mostly decoded under the GIL, so threads only add contention.
+    size_bytes = sum(file.size_bytes for file in files)
+    if size_bytes < max(_MIN_THREADED_SIZE_BYTES, segment_count * _MIN_THREADED_SEGMENT_SIZE_BYTES):
+        return 1
+    core_count = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
+    return min(core_count, _MAX_THREAD_COUNT, memory_limit_mib * _MIB // 4 // _THREAD_SIZE_BYTES)
+
+
+def divide_memory(memory_limit_mib: int, thread_count: int, register_size_bytes: int) -> MemoryBudget:
+    """The sums always get a quarter of the limit, so that no input needs an unbounded number of passes."""
+    limit_bytes = memory_limit_mib * _MIB
+    next_read_ahead_bytes = min(limit_bytes // 12, 192 * _MIB) if thread_count > 1 else 0
+    reading_bytes = _BASE_SIZE_BYTES + thread_count * _THREAD_SIZE_BYTES + next_read_ahead_bytes
+    sums_bytes = max(limit_bytes - reading_bytes - register_size_bytes, limit_bytes // 4)
+    return MemoryBudget(sums_bytes, 16 * _MIB, next_read_ahead_bytes)

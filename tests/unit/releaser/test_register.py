@@ -1,0 +1,68 @@
+"""With `unit_register`, only the site's own units contribute."""
+
+import random
+from pathlib import Path
+
+import pytest
+
+from egressgate.errors import InputError
+from egressgate.privacy.plan import Query
+from egressgate.releaser.options import UnitMatching
+from egressgate.releaser.schedule_metrics import count_skips
+from egressgate.releaser.totals import compute_totals
+from tests.unit.releaser.outcomes import FORMATS, build_plan, write_table
+
+PLAN = build_plan(Query(name="q", kind="sum", column="x", clip_norm=1000))
+
+
+@pytest.mark.parametrize("is_unattended", [False, True])
+@pytest.mark.parametrize("file_format", FORMATS)
+def test_totals_are_those_of_the_registered_rows(
+    tmp_path: Path, file_format: str, is_unattended: bool
+) -> None:
+    generator = random.Random(1)
+    registered = generator.sample(range(2000), 1000)
+    units = generator.choices(range(2000), k=3000)
+    kept = [unit for unit in units if unit in set(registered)]
+    register = write_table(
+        tmp_path / f"register.{file_format}", {"Unit": [f"{unit}.0" for unit in registered]}
+    )
+    path = write_table(tmp_path / "a.parquet", {"unit": [*units, None], "x": [*units, 1]})
+    totals = compute_totals(PLAN, path, unit_register=register, is_unattended=is_unattended)
+    expected = compute_totals(PLAN, write_table(tmp_path / "b.parquet", {"unit": kept, "x": kept}))
+    assert (totals.payloads, totals.diagnostics.queries) == (expected.payloads, expected.diagnostics.queries)
+    assert count_skips(totals.diagnostics) == {"unregistered_unit": len(units) - len(kept), "null_unit": 1}
+    assert "unit_register" in totals.diagnostics.list_warnings()[0]
+
+
+@pytest.mark.parametrize(("unit_matching", "expected_count"), [(None, 1), ("exact", 1), ("normalized", 3)])
+def test_register_follows_unit_matching(
+    tmp_path: Path, unit_matching: UnitMatching | None, expected_count: int
+) -> None:
+    register = write_table(tmp_path / "register.parquet", {"unit": ["C-17", None]})
+    path = write_table(tmp_path / "a.parquet", {"unit": ["C-17", "c-17", " C-17", ""], "x": [1] * 4})
+    diagnostics = compute_totals(PLAN, path, unit_register=register, unit_matching=unit_matching).diagnostics
+    assert diagnostics.queries["q"].used_row_count == expected_count
+    assert diagnostics.unregistered_unit_row_count == 4 - expected_count
+
+
+@pytest.mark.parametrize(("text", "expected_count"), [("unit\n", 0), ("unit\na\nNA\nb,c\n", 1)])
+def test_no_row_of_the_register_holds_a_day_back(tmp_path: Path, text: str, expected_count: int) -> None:
+    (register := tmp_path / "register.csv").write_text(text)
+    path = write_table(tmp_path / "a.parquet", {"unit": ["a", "b"], "x": [1, 1]})
+    totals = compute_totals(PLAN, path, unit_register=register, is_unattended=True)
+    assert totals.diagnostics.queries["q"].unit_count == expected_count
+
+
+@pytest.mark.parametrize(
+    ("name", "message"),
+    [("absent.csv", "no such file"), ("other.csv", "missing column 'unit'"), ("other.parquet", "unreadable")],
+)
+def test_missing_or_unreadable_register_is_an_error_even_if_unattended(
+    tmp_path: Path, name: str, message: str
+) -> None:
+    for other_name in ("other.csv", "other.parquet"):
+        (tmp_path / other_name).write_text("a\nb\n")
+    path = write_table(tmp_path / "a.parquet", {"unit": ["a"], "x": [1]})
+    with pytest.raises(InputError, match=f"cannot read unit_register: .*{message}"):
+        compute_totals(PLAN, path, unit_register=tmp_path / name, is_unattended=True)
