@@ -28,7 +28,6 @@ LEAD_SECONDS = 1.0  # From a barrier to the night. A fault that arrives "before"
 SETTLE_SECONDS = 2.0
 NO_FAULT = Fault()
 OUTAGE_NIGHT_COUNT = 7
-DRAIN_RELEASER_INTERVAL = 8  # One releaser process in this many has a new night during the drain.
 
 
 class HostRun:
@@ -94,43 +93,42 @@ class HostRun:
         return end_time < night.start_time + timeout_seconds
 
     def run_drain(self) -> None:
-        """Log seven nights while no shard is reachable, then time the drain and a new night of some sites."""
+        """Log seven nights while no shard is reachable, then time the drain.
+
+        The sites of one releaser process on each host have no backlog, and release as the outage ends.
+        """
+        backlogged, current = copy.copy(self._clients), copy.copy(self._clients)
+        backlogged.releasers, current.releasers = self._clients.releasers[:-1], self._clients.releasers[-1:]
         shards = [node for node in self._statuses if node.role == "aggregator"]
         first_count = self._count_shard_leaves(shards)
         self._injector.apply_fault(self._inspect_fleet(0).cut_shards())
         for _ in range(OUTAGE_NIGHT_COUNT):
             night = dataclasses.replace(self._create_night(), wait_for="logged")
-            self._clients.schedule_night(night)
-            self._clients.wait_for_releases()
+            backlogged.schedule_night(night)
+            backlogged.wait_for_releases()
             self._barrier.exchange_values()
-            self._record_night(self._clients, "drain", "logged in the outage", night, RELEASE_TIMEOUT_SECONDS)
-        clients = copy.copy(self._clients)
-        clients.releasers = clients.releasers[::DRAIN_RELEASER_INTERVAL]
-        process_count = len(self._clients.releasers)
-        own_count = sum(
-            index % process_count % DRAIN_RELEASER_INTERVAL == 0 for index in range(len(self._sites))
-        )
-        night_count = OUTAGE_NIGHT_COUNT * self._site_count
-        night_count += sum(self._barrier.exchange_values(own_count).values())
+            record = self._record_night(backlogged, "drain", "logged only", night, RELEASE_TIMEOUT_SECONDS)
+        backlogged_count = sum(self._barrier.exchange_values(len(record.sites)).values())
+        night_count = OUTAGE_NIGHT_COUNT * backlogged_count + self._site_count - backlogged_count
         replica_count = sum(node.group == "shard-0" for node in self._all_nodes)
         expected_count = first_count + replica_count * QUERY_COUNT * night_count
         night = self._create_night()
-        clients.schedule_night(night)
+        current.schedule_night(night)
         time.sleep(max(0, night.start_time - time.time()))
         self._injector.remove_fault()
-        while (count := self._count_shard_leaves(shards)) < expected_count:
-            seconds = time.time() - night.start_time
-            self._print_progress(seconds=round(seconds, 2), missing_leaf_count=expected_count - count)
-            time.sleep(0.25)
+        while self._count_shard_leaves(shards) < expected_count:
+            time.sleep(0.1)
         drain_seconds = time.time() - night.start_time
-        clients.wait_for_releases()
-        self._record_night(clients, "drain", "during the drain", night, RELEASE_TIMEOUT_SECONDS)
+        current.wait_for_releases()
+        self._record_night(current, "drain", "no backlog", night, RELEASE_TIMEOUT_SECONDS)
         peaks = self._barrier.exchange_values({node.name: _read_peak_mib(node) for node in self._statuses})
         peak_mib = {
             role: max(peaks[node.host][node.name] for node in self._all_nodes if node.role == role)
             for role in ("gate", "aggregator")
         }
-        self._print_progress(drain_seconds=round(drain_seconds, 2), peak_mib=peak_mib)
+        self._print_progress(
+            backlogged_count=backlogged_count, drain_seconds=round(drain_seconds, 2), peak_mib=peak_mib
+        )
         self._wait_for_recovery()
 
     def check_history(self) -> None:
