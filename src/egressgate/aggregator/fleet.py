@@ -33,7 +33,7 @@ class FleetSite(msgspec.Struct, frozen=True, kw_only=True):
     plan_sha256: str | None = None
     rho_remaining: int | None = None
     last_delivery_time: int | None = None
-    conflicts: list[vendor.Conflict] = msgspec.field(default_factory=list)
+    conflicts: list[vendor.MirrorConflict] = msgspec.field(default_factory=list)
     is_checked: bool = False  # False unless the model log and two of the site's witnesses replied.
     # The base versions in the site's newest run that the model log lacks. A merge excludes such updates.
     unknown_base_versions: list[int] = msgspec.field(default_factory=list)

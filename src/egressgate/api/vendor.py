@@ -76,7 +76,7 @@ class StatusRequest(Message, frozen=True, kw_only=True):
     window: datetime.date
 
 
-class Conflict(Message, frozen=True, kw_only=True):
+class MirrorConflict(Message, frozen=True, kw_only=True):
     """Two witnessed checkpoints of one log that the shard could not reconcile."""
 
     refused_checkpoint: str
@@ -90,7 +90,7 @@ class SiteStatus(Message, frozen=True, kw_only=True):
     plan_sha256: str | None = None
     rho_remaining: int | None = None
     last_delivery_time: int | None = None
-    conflicts: list[Conflict] = msgspec.field(default_factory=list)
+    conflicts: list[MirrorConflict] = msgspec.field(default_factory=list)
 
 
 class StatusReply(Message, frozen=True, kw_only=True):

@@ -20,7 +20,7 @@ LOCK_POLL_INTERVAL_SECONDS = 0.02
 MAX_INPUT_FILE_BYTES = 128 * 2**20  # The topology of 65,536 sites fits.
 
 
-class _FileHeader(msgspec.Struct):
+class _FormatHeader(msgspec.Struct):
     format: int
 
 
@@ -33,7 +33,7 @@ def read_json_file(path: Path, value_type: type[Value]) -> Value:
     """Read a file that `write_json_file` wrote from a struct with a `format` field."""
     data = read_text_file(path)
     try:
-        if (file_format := msgspec.json.decode(data, type=_FileHeader).format) > FILE_FORMAT:
+        if (file_format := msgspec.json.decode(data, type=_FormatHeader).format) > FILE_FORMAT:
             raise UpgradeNeededError(f"upgrade needed: {path} has format {file_format}")
         return msgspec.json.decode(data, type=value_type)
     except (msgspec.DecodeError, RecursionError) as error:

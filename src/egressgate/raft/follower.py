@@ -3,7 +3,7 @@
 from egressgate.errors import FormatError, VerificationError
 from egressgate.raft.messages import AppendReply, AppendRequest
 from egressgate.raft.replica import MemberState
-from egressgate.storage.entries import Entry, decode_entry
+from egressgate.storage.entries import RaftEntry, decode_entry
 
 
 class Followership:
@@ -53,7 +53,7 @@ class Followership:
         replica = self._replica
         replica.commit_index = max(replica.commit_index, min(leader_commit_index, self._match_index))
 
-    def _decode_entries(self, request: AppendRequest) -> list[Entry]:
+    def _decode_entries(self, request: AppendRequest) -> list[RaftEntry]:
         entries = list(map(decode_entry, request.entries))
         previous = self._replica.log.get_position(request.previous_index)
         for entry in entries:
@@ -65,7 +65,7 @@ class Followership:
             previous = entry.position
         return entries
 
-    def _append_entry(self, entry: Entry) -> None:
+    def _append_entry(self, entry: RaftEntry) -> None:
         log, index = self._replica.log, entry.position.log_index
         if index <= log.last.log_index:
             if log.contains_prefix(index, entry.position.digest):

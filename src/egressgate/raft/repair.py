@@ -13,7 +13,7 @@ from egressgate.node.waiting import RequestSet, open_task_scope
 from egressgate.raft.calls import CallChannel
 from egressgate.raft.messages import CallKind
 from egressgate.raft.replica import MemberState
-from egressgate.storage.entries import DamagedEntryError, Entry, LogPosition, decode_entry
+from egressgate.storage.entries import DamagedEntryError, EntryPosition, RaftEntry, decode_entry
 from egressgate.storage.log_file import LogFile
 
 # A member that has just started has no links yet, and its first requests are dropped. So the timeout starts
@@ -73,9 +73,9 @@ class LogRepairer:
     def _get_last_stored_index(self) -> int:
         return min(self._replica.log.durable_index, self._log_file.last.log_index)
 
-    async def _fetch_first_copy(self, position: LogPosition) -> tuple[Entry | None, str | None]:
+    async def _fetch_first_copy(self, position: EntryPosition) -> tuple[RaftEntry | None, str | None]:
         """Ask all peers at once. Return the first intact copy, and the errors so far, if there are any."""
-        copies: list[Entry] = []
+        copies: list[RaftEntry] = []
 
         async def request_copy(member_id: int) -> None:
             request = _REQUEST.pack(position.log_index, position.digest)

@@ -6,7 +6,7 @@ from typing import NamedTuple
 import msgspec
 
 from egressgate.raft.messages import NO_INCARNATION, Message
-from egressgate.storage.entries import Entry
+from egressgate.storage.entries import RaftEntry
 from egressgate.storage.log_window import LogWindow
 
 NO_MEMBER = -1
@@ -25,7 +25,7 @@ class Write(msgspec.Struct, frozen=True, gc=False):
 
     vote: Vote | None
     kept_index: int  # Stored entries after this index are removed.
-    entries: list[Entry]
+    entries: list[RaftEntry]
 
 
 class Ready(msgspec.Struct, frozen=True, gc=False):

@@ -11,7 +11,7 @@ from egressgate.ledger.log_state import LogState
 from egressgate.shard.peer_messages import Answer, Offer
 from egressgate.shard.peers import Peer
 from egressgate.shard.record_log import RecordLog
-from egressgate.shard.records import AppendLeaves, Record, StoreConflict, decode_record, encode_record
+from egressgate.shard.records import MirrorLeaves, Record, StoreConflict, decode_record, encode_record
 from egressgate.shard.snapshot import Heads, MirrorState, Snapshot
 from egressgate.shard.store import Replay, ShardStore
 
@@ -46,7 +46,7 @@ class Exchanger:
         self._log.require_loaded()
         if not self._store.is_new_record(record):
             return None
-        if replay is None and isinstance(record, AppendLeaves):
+        if replay is None and isinstance(record, MirrorLeaves):
             replay = self._store.replay_leaves(record)
         with self._store.reuse_record(record, replay):
             self._log.append_record(encoded := encoded or encode_record(record))

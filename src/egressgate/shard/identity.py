@@ -7,7 +7,7 @@ from pathlib import Path
 from egressgate.errors import UpgradeNeededError
 from egressgate.raft.inspection import iterate_stored_records
 from egressgate.shard.record_log import ENTRY_FILE_NAME
-from egressgate.shard.records import AppendLeaves, decode_record
+from egressgate.shard.records import MirrorLeaves, decode_record
 from egressgate.signedlog.identity import parse_genesis_enrolment
 from egressgate.storage.group_identity import GroupBinding, GroupIdentity
 
@@ -31,7 +31,7 @@ def _find_foreign_shard(identity: GroupIdentity, directory: Path) -> str | None:
             record = decode_record(data)
         except UpgradeNeededError:
             return "a gate or the model log"
-        if isinstance(record, AppendLeaves) and record.start == 0:
+        if isinstance(record, MirrorLeaves) and record.start == 0:
             enrolment = parse_genesis_enrolment(record.leaves[0])
             if enrolment.mirror is not None:
                 owner = _build_identity(enrolment.mirror.shard, enrolment.vendor_key)

@@ -131,12 +131,14 @@ class OperatorEndpoints:
             conflicts=[conflict for mirror in mirrors for conflict in self._list_conflicts(mirror.origin)],
         )
 
-    def _list_conflicts(self, origin: str) -> list[vendor.Conflict]:
+    def _list_conflicts(self, origin: str) -> list[vendor.MirrorConflict]:
         """Use this replica's newest state, which has the evidence from the answers of its peers."""
         if (mirror := self._store.find_mirror(origin)) is None:
             return []
         return [
-            vendor.Conflict(refused_checkpoint=note.decode(), mirror_checkpoint=mirror.checkpoint.decode())
+            vendor.MirrorConflict(
+                refused_checkpoint=note.decode(), mirror_checkpoint=mirror.checkpoint.decode()
+            )
             for note in self._store.segments.list_conflicts(mirror)
         ]
 

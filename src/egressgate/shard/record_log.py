@@ -15,7 +15,7 @@ from egressgate.node.waiting import ChangeSignal
 from egressgate.shard.records import SkipDamagedRecord, encode_record
 from egressgate.shard.store import ShardStore
 from egressgate.storage.derived_state import CORRUPTION_ERRORS, DerivedState
-from egressgate.storage.entries import DamagedEntryError, EntryKind, LogPosition, create_entry
+from egressgate.storage.entries import DamagedEntryError, EntryKind, EntryPosition, create_entry
 from egressgate.storage.interfaces import Disk
 from egressgate.storage.log_file import LogFile
 from egressgate.storage.log_window import LogWindow
@@ -184,7 +184,7 @@ class RecordLog:
         self._has_marker = False
         self._disk.delete_marker()
         self._handle_loss()
-        previous = LogPosition(first_index - 1, 0, b"")
+        previous = EntryPosition(first_index - 1, 0, b"")
         skip = create_entry(previous, 0, EntryKind.APPLICATION, encode_record(SkipDamagedRecord()))
         self.derived.apply_entries([skip])
 

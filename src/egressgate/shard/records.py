@@ -11,7 +11,7 @@ from egressgate.shard.log_kinds import MirroredLedger, ModelLogCopy
 from egressgate.storage.records import create_record_decoder
 
 
-class AppendLeaves(msgspec.Struct, frozen=True, array_like=True, tag="mirror/1"):
+class MirrorLeaves(msgspec.Struct, frozen=True, array_like=True, tag="mirror/1"):
     """Leaves up to a checkpoint whose signatures a replica has verified. Known leaves are skipped."""
 
     ledger_type: ClassVar[type[MirroredLedger]] = SiteLedger
@@ -23,7 +23,7 @@ class AppendLeaves(msgspec.Struct, frozen=True, array_like=True, tag="mirror/1")
     leaves: list[Leaf]
 
 
-class AppendModelLeaves(AppendLeaves, frozen=True, tag="model-mirror/1"):
+class AppendModelLeaves(MirrorLeaves, frozen=True, tag="model-mirror/1"):
     ledger_type: ClassVar[type[MirroredLedger]] = ModelLogCopy
 
 
@@ -52,6 +52,6 @@ class SkipDamagedRecord(msgspec.Struct, frozen=True, array_like=True, tag="damag
     """Stands in for an unreadable record during a replay. It is never stored."""
 
 
-Record = AppendLeaves | AppendModelLeaves | StoreConflict | DropBranch | StoreProposal | SkipDamagedRecord
+Record = MirrorLeaves | AppendModelLeaves | StoreConflict | DropBranch | StoreProposal | SkipDamagedRecord
 decode_record: Callable[[bytes], Record] = create_record_decoder(Record)
 encode_record: Callable[[Record], bytes] = msgspec.msgpack.Encoder().encode

@@ -6,9 +6,9 @@ import msgspec
 from msgspec.structs import replace
 
 from egressgate.ledger.log_state import Leaf, LogState
-from egressgate.shard.records import AppendLeaves, decode_record
+from egressgate.shard.records import MirrorLeaves, decode_record
 from egressgate.shard.snapshot import MirrorState
-from egressgate.storage.tables import ReportDamage, Table
+from egressgate.storage.tables import ScheduleRebuild, Table
 from egressgate.tlog.checkpoint import parse_checkpoint
 from egressgate.tlog.merkle import Frontier, hash_leaf
 from egressgate.tlog.note import parse_note
@@ -19,7 +19,7 @@ Mirror = MirrorState[LogState]
 
 
 class Segment(msgspec.Struct, frozen=True, array_like=True):
-    """The leaves that one `AppendLeaves` record added."""
+    """The leaves that one `MirrorLeaves` record added."""
 
     start_frontier: Frontier
     end: int
@@ -29,29 +29,31 @@ class Segment(msgspec.Struct, frozen=True, array_like=True):
 
 class SegmentReader:
     def __init__(
-        self, table: Table[Segment], read_record: Callable[[int], bytes], report_damage: ReportDamage
+        self, table: Table[Segment], read_record: Callable[[int], bytes], schedule_rebuild: ScheduleRebuild
     ) -> None:
         self.table = table  # By log ID and end.
         self._read_record = read_record
-        self._report_damage = report_damage
+        self._schedule_rebuild = schedule_rebuild
 
     def iterate_segments(self, mirror: Mirror, start: int) -> Iterator[Segment]:
         """Yield the segment that holds leaf `start`, and all later ones of `mirror`."""
         while start < mirror.ledger.size:
             segments = self.table.list_values_after(mirror.log_id, start, _SEGMENT_PAGE_COUNT)
             if not segments:
-                raise self._report_damage(f"the derived state has no segment for leaf {start}")
+                raise self._schedule_rebuild(f"the derived state has no segment for leaf {start}")
             for segment in segments:
                 if not segment.start_frontier.size <= start < segment.end:
-                    raise self._report_damage(f"the derived state has no segment for leaf {start}")
+                    raise self._schedule_rebuild(f"the derived state has no segment for leaf {start}")
                 yield segment
                 if (start := segment.end) == mirror.ledger.size:
                     return  # The table can be ahead of `mirror`, with leaves that no majority holds.
 
-    def read_segment(self, segment: Segment) -> AppendLeaves:
+    def read_segment(self, segment: Segment) -> MirrorLeaves:
         record, start = decode_record(self._read_record(segment.record_index)), segment.start_frontier.size
-        if not isinstance(record, AppendLeaves) or record.start + len(record.leaves) != segment.end:
-            raise self._report_damage(f"the segment that ends at leaf {segment.end} names the wrong record")
+        if not isinstance(record, MirrorLeaves) or record.start + len(record.leaves) != segment.end:
+            raise self._schedule_rebuild(
+                f"the segment that ends at leaf {segment.end} names the wrong record"
+            )
         return replace(record, start=start, leaves=record.leaves[start - record.start :])
 
     def read_leaves(

@@ -21,7 +21,7 @@ from egressgate.shard.log_kinds import (
     refuse_ended_generation,
     verify_delivered_checkpoint,
 )
-from egressgate.shard.records import AppendLeaves, AppendModelLeaves, StoreConflict
+from egressgate.shard.records import AppendModelLeaves, MirrorLeaves, StoreConflict
 from egressgate.shard.replica import ShardReplica
 from egressgate.shard.snapshot import PROPOSAL_KEY, MirrorState, Snapshot
 from egressgate.tlog.checkpoint import Checkpoint, parse_checkpoint
@@ -84,7 +84,7 @@ class SiteEndpoints:
         """Verify the leaves and append them to this replica. Return their record, if they fit."""
         if not _continues_mirror(delivery, self._store.find_mirror(origin)):
             return None
-        record_type = AppendModelLeaves if chain.enrolment.is_model_log else AppendLeaves
+        record_type = AppendModelLeaves if chain.enrolment.is_model_log else MirrorLeaves
         record = record_type(origin, delivery.start, 0, delivery.checkpoint, delivery.leaves)
         # 1. The leaves obey the ledger's rules, and lead to the checkpoint's root.
         replay = self._store.replay_leaves(record)

@@ -36,7 +36,7 @@ class MirrorState(msgspec.Struct, Generic[Ledger], frozen=True, gc=False):
         return self.ledger.chain.roster.origin
 
 
-class Head(msgspec.Struct, frozen=True, array_like=True, order=True, gc=False):
+class SnapshotHead(msgspec.Struct, frozen=True, array_like=True, order=True, gc=False):
     """A tree's size and root; for the proposal, its rank and digest."""
 
     origin: str
@@ -44,7 +44,7 @@ class Head(msgspec.Struct, frozen=True, array_like=True, order=True, gc=False):
     root: bytes
 
 
-Heads = tuple[Head, ...]  # By generation. Two replicas with equal heads hold the same leaves.
+Heads = tuple[SnapshotHead, ...]  # By generation. Two replicas with equal heads hold the same leaves.
 
 
 class Snapshot(msgspec.Struct, frozen=True, gc=False):
@@ -86,6 +86,6 @@ class Snapshot(msgspec.Struct, frozen=True, gc=False):
         ]
 
 
-def build_proposal_head(record: StoreProposal) -> Head:
+def build_proposal_head(record: StoreProposal) -> SnapshotHead:
     rank = record.time * (MAX_PROPOSAL_SEQUENCE + 1) + record.sequence
-    return Head(PROPOSAL_KEY, rank, hashlib.sha256(record.proposal.encode()).digest())
+    return SnapshotHead(PROPOSAL_KEY, rank, hashlib.sha256(record.proposal.encode()).digest())

@@ -19,8 +19,8 @@ from egressgate.ledger.entries import CommandEntry
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.shard.log_kinds import MirroredLedger, ModelLogCopy
 from egressgate.shard.records import (
-    AppendLeaves,
     DropBranch,
+    MirrorLeaves,
     Record,
     SkipDamagedRecord,
     StoreConflict,
@@ -28,8 +28,8 @@ from egressgate.shard.records import (
     decode_record,
 )
 from egressgate.shard.segments import Segment, SegmentReader
-from egressgate.shard.snapshot import PROPOSAL_KEY, Head, MirrorState, Snapshot, build_proposal_head
-from egressgate.storage.tables import ReportDamage, Table
+from egressgate.shard.snapshot import PROPOSAL_KEY, MirrorState, Snapshot, SnapshotHead, build_proposal_head
+from egressgate.storage.tables import ScheduleRebuild, Table
 from egressgate.tlog.note import parse_note
 
 MAX_CONFLICT_COUNT = 8  # For each log.
@@ -40,7 +40,7 @@ class Replay:
     """The result of applying a record's leaves to a copy of their mirror's ledger."""
 
     ledger: MirroredLedger
-    head: Head
+    head: SnapshotHead
     plans: dict[str, bytes]  # The plans that the leaves approve, by digest.
 
 
@@ -54,9 +54,9 @@ class _Totals(msgspec.Struct):
 
 
 class ShardStore:
-    def __init__(self, read_record: Callable[[int], bytes], report_damage: ReportDamage) -> None:
+    def __init__(self, read_record: Callable[[int], bytes], schedule_rebuild: ScheduleRebuild) -> None:
         self._read_record = read_record
-        self._report_damage = report_damage
+        self._schedule_rebuild = schedule_rebuild
         self._mirrors: dict[str, MirrorState[Any]] = {}  # By the generation's origin, dropped ones too.
         self._snapshots: dict[str, Snapshot] = {}  # By key, in the order of their last change.
         self._change_count = 0  # A reload does not reset it, so that a peer's cursor misses nothing.
@@ -65,13 +65,13 @@ class ShardStore:
         self.totals = _Totals()
 
     def load_state(self, database: sqlite3.Connection) -> None:
-        create_table = functools.partial(Table, database, self._report_damage)
+        create_table = functools.partial(Table, database, self._schedule_rebuild)
         self._mirror_tables: dict[type, Table[MirrorState[Any]]] = {  # Each is by log ID.
             SiteLedger: create_table("mirrors", MirrorState[SiteLedger]),
             ModelLogCopy: create_table("model_mirrors", MirrorState[ModelLogCopy]),
         }
         self.segments = SegmentReader(
-            create_table("segments", Segment), self._read_record, self._report_damage
+            create_table("segments", Segment), self._read_record, self._schedule_rebuild
         )
         self._plan_table: Table[bytes] = create_table("plans", bytes)  # By digest.
         self._totals_table: Table[_Totals] = create_table("totals", _Totals)
@@ -93,7 +93,7 @@ class ShardStore:
     def apply_record(self, index: int, data: bytes) -> None:
         """Skip a record that does not fit. A replay meets such records after a damaged one."""
         record, replay = self._prepared or (decode_record(data), None)
-        if isinstance(record, AppendLeaves):
+        if isinstance(record, MirrorLeaves):
             with contextlib.suppress(VerificationError):
                 self._append_leaves(record, replay or self.replay_leaves(record), index, len(data))
         elif isinstance(record, SkipDamagedRecord):
@@ -129,7 +129,7 @@ class ShardStore:
         if isinstance(record, StoreProposal):
             return (build_proposal_head(record),) > self.get_snapshot(PROPOSAL_KEY).heads
         mirror = self.find_mirror(record.origin)
-        if isinstance(record, AppendLeaves):
+        if isinstance(record, MirrorLeaves):
             return record.start + len(record.leaves) > (mirror.ledger.size if mirror else 0)
         if mirror is None:
             return False
@@ -141,7 +141,7 @@ class ShardStore:
             )
         return mirror.checkpoint == record.checkpoint
 
-    def replay_leaves(self, record: AppendLeaves) -> Replay:
+    def replay_leaves(self, record: MirrorLeaves) -> Replay:
         """Check that the record's new leaves extend this replica's prefix. It checks no cosignature."""
         mirror = self.find_mirror(record.origin)
         ledger = mirror.ledger.copy_state() if mirror else record.ledger_type()
@@ -160,7 +160,7 @@ class ShardStore:
             for entry, leaf in zip(entries, leaves, strict=True)
             if type(entry) is CommandEntry and entry.payload_sha256 is not None
         }
-        return Replay(ledger, Head(checkpoint.origin, checkpoint.size, checkpoint.root), plans)
+        return Replay(ledger, SnapshotHead(checkpoint.origin, checkpoint.size, checkpoint.root), plans)
 
     @contextlib.contextmanager
     def reuse_record(self, record: Record, replay: Replay | None) -> Iterator[None]:
@@ -186,10 +186,10 @@ class ShardStore:
     def find_plan(self, plan_sha256: str) -> bytes | None:
         plan = self._plan_table.find_value(0, plan_sha256)
         if plan is None and plan_sha256 in self.totals.plan_digests:
-            raise self._report_damage(f"the derived state lacks plan {plan_sha256}")
+            raise self._schedule_rebuild(f"the derived state lacks plan {plan_sha256}")
         return plan
 
-    def _append_leaves(self, record: AppendLeaves, replay: Replay, index: int, size_bytes: int) -> None:
+    def _append_leaves(self, record: MirrorLeaves, replay: Replay, index: int, size_bytes: int) -> None:
         previous, totals = self.find_mirror(record.origin), self.totals
         log_id = previous.log_id if previous else totals.log_count
         start_frontier = (previous.ledger if previous else record.ledger_type()).frontier
@@ -204,9 +204,11 @@ class ShardStore:
         totals.log_count += previous is None
         totals.leaf_count += segment.end - start_frontier.size
 
-    def _set_mirror(self, mirror: MirrorState[Any], record_index: int, head: Head | None = None) -> None:
+    def _set_mirror(
+        self, mirror: MirrorState[Any], record_index: int, head: SnapshotHead | None = None
+    ) -> None:
         ledger, chain = mirror.ledger, mirror.ledger.chain
-        head = head or Head(chain.roster.origin, ledger.size, ledger.frontier.compute_root())
+        head = head or SnapshotHead(chain.roster.origin, ledger.size, ledger.frontier.compute_root())
         self._mirrors[head.origin] = self._changed_mirrors[mirror.log_id] = mirror
         previous = self.get_snapshot(chain.enrolment.origin)
         logs = [

@@ -20,7 +20,7 @@ from egressgate.node.environment import Environment
 from egressgate.signedlog.keyring import Keyring
 from egressgate.signedlog.records import StoreCheckpoint
 from egressgate.signedlog.send_journal import SendJournal
-from egressgate.storage.tables import ReportDamage
+from egressgate.storage.tables import ScheduleRebuild
 from egressgate.tlog.checkpoint import Checkpoint
 from egressgate.tlog.keys import SigningKey, parse_verifier_key
 from egressgate.tlog.merkle import Frontier, hash_leaf
@@ -70,7 +70,7 @@ class Outbound:
         member_id: int,
         keyring: Keyring,
         get_chain: Callable[[], RosterChain],
-        schedule_rebuild: ReportDamage,
+        schedule_rebuild: ScheduleRebuild,
     ) -> None:
         self.journal = SendJournal(environment.disk, environment.random)
         self._environment = environment

@@ -20,7 +20,7 @@ from egressgate.signedlog.records import (
     StoreSetting,
     decode_record,
 )
-from egressgate.storage.tables import ReportDamage, Table
+from egressgate.storage.tables import ScheduleRebuild, Table
 from egressgate.tlog.checkpoint import Checkpoint
 from egressgate.tlog.encoding import HASH_SIZE_BYTES
 from egressgate.tlog.merkle import SubtreeReader, compute_root, count_subtrees, locate_subtree
@@ -70,7 +70,7 @@ class LogStore(Generic[State]):
         state_type: type[State],
         read_record: Callable[[int], bytes],
         notify_change: Callable[[], None],
-        schedule_rebuild: ReportDamage,
+        schedule_rebuild: ScheduleRebuild,
     ) -> None:
         self._state_type = state_type
         self._read_record = read_record

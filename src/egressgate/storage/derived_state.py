@@ -7,7 +7,7 @@ import struct
 from typing import Protocol
 
 from egressgate.errors import CorruptStateError
-from egressgate.storage.entries import EMPTY_LOG_POSITION, DamagedEntryError, Entry, EntryKind
+from egressgate.storage.entries import EMPTY_LOG_POSITION, DamagedEntryError, EntryKind, RaftEntry
 from egressgate.storage.interfaces import Disk
 from egressgate.storage.log_window import LogWindow
 from egressgate.storage.sealed import seal, unseal
@@ -63,7 +63,7 @@ class DerivedState:
             self.discard_state(error)
             self.open_state(log)
 
-    def apply_entries(self, entries: list[Entry]) -> list[tuple[int, object]]:
+    def apply_entries(self, entries: list[RaftEntry]) -> list[tuple[int, object]]:
         """Apply one batch. Return the index and result of each application record."""
         if self._database is None:
             raise CorruptStateError("the derived state is not loaded")

@@ -33,7 +33,7 @@ class EntryKind(IntEnum):
 _MAX_KIND = max(EntryKind).value
 
 
-class LogPosition(msgspec.Struct, frozen=True, gc=False):
+class EntryPosition(msgspec.Struct, frozen=True, gc=False):
     """The identity of the log prefix that ends at `log_index`."""
 
     log_index: int
@@ -41,11 +41,11 @@ class LogPosition(msgspec.Struct, frozen=True, gc=False):
     digest: bytes
 
 
-EMPTY_LOG_POSITION = LogPosition(0, 0, bytes(DIGEST_SIZE_BYTES))
+EMPTY_LOG_POSITION = EntryPosition(0, 0, bytes(DIGEST_SIZE_BYTES))
 
 
-class Entry(msgspec.Struct, frozen=True, gc=False):
-    position: LogPosition
+class RaftEntry(msgspec.Struct, frozen=True, gc=False):
+    position: EntryPosition
     previous_digest: bytes
     kind: int
     encoded: bytes
@@ -53,7 +53,7 @@ class Entry(msgspec.Struct, frozen=True, gc=False):
     def get_data(self) -> bytes:
         return self.encoded[HEADER_SIZE_BYTES:]
 
-    def is_successor_of(self, previous: LogPosition) -> bool:
+    def is_successor_of(self, previous: EntryPosition) -> bool:
         return self.previous_digest == previous.digest and self.position.log_index == previous.log_index + 1
 
 
@@ -65,13 +65,15 @@ class DamagedEntryError(CorruptStateError):
         self.index = index
 
 
-def create_entry(previous: LogPosition, term: int, kind: EntryKind, data: bytes) -> Entry:
+def create_entry(previous: EntryPosition, term: int, kind: EntryKind, data: bytes) -> RaftEntry:
     index = previous.log_index + 1
     fields = _FIELDS.pack(previous.digest, ENTRY_VERSION, kind, index, term, len(data))
     hasher = hashlib.sha256(fields)
     hasher.update(data)
     digest = hasher.digest()
-    return Entry(LogPosition(index, term, digest), previous.digest, kind, b"".join((digest, fields, data)))
+    return RaftEntry(
+        EntryPosition(index, term, digest), previous.digest, kind, b"".join((digest, fields, data))
+    )
 
 
 def parse_encoded_size_bytes(header: bytes) -> int:
@@ -84,7 +86,7 @@ def parse_encoded_size_bytes(header: bytes) -> int:
     return HEADER_SIZE_BYTES + data_size_bytes
 
 
-def decode_entry(encoded: bytes) -> Entry:
+def decode_entry(encoded: bytes) -> RaftEntry:
     """Verify and parse exactly one entry."""
     size_bytes = parse_encoded_size_bytes(encoded)
     if size_bytes != len(encoded):
@@ -95,4 +97,4 @@ def decode_entry(encoded: bytes) -> Entry:
     previous_digest, version, kind, index, term, _ = _FIELDS.unpack_from(encoded, DIGEST_SIZE_BYTES)
     if version != ENTRY_VERSION or kind > _MAX_KIND:
         raise UpgradeNeededError(f"log entry {index} has the unknown version {version} or kind {kind}")
-    return Entry(LogPosition(index, term, digest), previous_digest, kind, encoded)
+    return RaftEntry(EntryPosition(index, term, digest), previous_digest, kind, encoded)

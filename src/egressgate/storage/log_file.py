@@ -16,8 +16,8 @@ from egressgate.storage.entries import (
     MAX_BATCH_ENTRY_COUNT,
     MAX_BATCH_SIZE_BYTES,
     DamagedEntryError,
-    Entry,
-    LogPosition,
+    EntryPosition,
+    RaftEntry,
     decode_entry,
     parse_encoded_size_bytes,
 )
@@ -32,11 +32,11 @@ MAX_UNSYNCED_SIZE_BYTES = 64 << 20
 
 
 class Slot(msgspec.Struct, frozen=True, gc=False):
-    position: LogPosition
+    position: EntryPosition
     start_offset: int
     end_offset: int
 
-    def create_successor(self, entry: Entry) -> "Slot":
+    def create_successor(self, entry: RaftEntry) -> "Slot":
         return Slot(entry.position, self.end_offset, self.end_offset + len(entry.encoded))
 
     def encode(self) -> bytes:
@@ -54,10 +54,10 @@ def _decode_slot(encoded: bytes, index: int) -> Slot | None:
         log_index, term, digest, start_offset, end_offset = _SLOT.unpack(unseal(encoded))
     except (CorruptStateError, struct.error):
         return None
-    return Slot(LogPosition(index, term, digest), start_offset, end_offset) if log_index == index else None
+    return Slot(EntryPosition(index, term, digest), start_offset, end_offset) if log_index == index else None
 
 
-def _decode_stored_entry(encoded: bytes, slot: Slot) -> Entry:
+def _decode_stored_entry(encoded: bytes, slot: Slot) -> RaftEntry:
     try:
         entry = decode_entry(encoded)
     except FormatError as error:
@@ -91,10 +91,10 @@ class LogFile:
             self._set_last_slot(slot)
         await self.truncate_after(self.last.log_index)
 
-    def read_position(self, index: int) -> LogPosition:
+    def read_position(self, index: int) -> EntryPosition:
         return self._read_slot(index).position
 
-    def read_entries(self, first_index: int, last_index: int) -> list[Entry]:
+    def read_entries(self, first_index: int, last_index: int) -> list[RaftEntry]:
         """Return one batch, each entry verified against its digest and its slot."""
         slots = self._read_batch_slots(first_index, last_index)
         base_offset = slots[0].start_offset
@@ -118,7 +118,7 @@ class LogFile:
                 low_index = middle_index + 1
         return low_index
 
-    async def append_entries(self, entries: list[Entry]) -> None:
+    async def append_entries(self, entries: list[RaftEntry]) -> None:
         self._entry_file.append(b"".join([entry.encoded for entry in entries]))
         await self._entry_file.sync()
         slot, encoded_slots = self._last_slot, []
@@ -146,7 +146,7 @@ class LogFile:
             self._entry_file.truncate(self.size_bytes)
             await self._entry_file.sync()
 
-    async def repair_entry(self, entry: Entry) -> None:
+    async def repair_entry(self, entry: RaftEntry) -> None:
         """Overwrite the stored copy of `entry`, unless the log no longer holds it."""
         index = entry.position.log_index
         if index <= self.last.log_index and (slot := self._read_slot(index)).position == entry.position:
@@ -172,7 +172,7 @@ class LogFile:
                     return slot
         return _EMPTY_LOG_SLOT
 
-    def _scan_entry(self, offset: int) -> Entry | None:
+    def _scan_entry(self, offset: int) -> RaftEntry | None:
         try:
             size_bytes = parse_encoded_size_bytes(self._entry_file.read(offset, HEADER_SIZE_BYTES))
             return decode_entry(self._entry_file.read(offset, size_bytes))

@@ -2,7 +2,7 @@
 
 from typing import Protocol
 
-from egressgate.storage.entries import MAX_BATCH_ENTRY_COUNT, MAX_BATCH_SIZE_BYTES, Entry, LogPosition
+from egressgate.storage.entries import MAX_BATCH_ENTRY_COUNT, MAX_BATCH_SIZE_BYTES, EntryPosition, RaftEntry
 
 # Durable entries that wait to be applied stay in memory up to this size.
 MAX_CACHE_SIZE_BYTES = 16 << 20
@@ -11,11 +11,11 @@ MAX_CACHE_SIZE_BYTES = 16 << 20
 class StoredLog(Protocol):
     """The durable entries. Both reads may raise `DamagedEntryError`."""
 
-    last: LogPosition
+    last: EntryPosition
 
-    def read_position(self, index: int) -> LogPosition: ...
+    def read_position(self, index: int) -> EntryPosition: ...
 
-    def read_entries(self, first_index: int, last_index: int) -> list[Entry]:
+    def read_entries(self, first_index: int, last_index: int) -> list[RaftEntry]:
         """Return one nonempty batch that starts at `first_index` and ends at or before `last_index`."""
 
 
@@ -25,14 +25,14 @@ class LogWindow:
     def __init__(self, stored: StoredLog) -> None:
         self._stored = stored
         self._base = stored.last  # The position before the first entry in memory.
-        self._entries: list[Entry] = []
+        self._entries: list[RaftEntry] = []
         self.cached_size_bytes = 0
         self._submitted_index = stored.last.log_index
         self._is_truncation_pending = False
         self.last = stored.last
         self.durable_index = stored.last.log_index
 
-    def get_position(self, index: int) -> LogPosition:
+    def get_position(self, index: int) -> EntryPosition:
         if index > self._base.log_index:
             return self._entries[index - self._base.log_index - 1].position
         return self._base if index == self._base.log_index else self._stored.read_position(index)
@@ -40,7 +40,7 @@ class LogWindow:
     def contains_prefix(self, index: int, digest: bytes) -> bool:
         return index <= self.last.log_index and self.get_position(index).digest == digest
 
-    def get_entries(self, first_index: int, last_index: int) -> list[Entry]:
+    def get_entries(self, first_index: int, last_index: int) -> list[RaftEntry]:
         """Return one nonempty batch that starts at `first_index` and ends at or before `last_index`."""
         base_index = self._base.log_index
         if first_index <= base_index:
@@ -56,7 +56,7 @@ class LogWindow:
                 return batch[:count]
         return batch
 
-    def append_entry(self, entry: Entry) -> None:
+    def append_entry(self, entry: RaftEntry) -> None:
         self._entries.append(entry)
         self.cached_size_bytes += len(entry.encoded)
         self.last = entry.position
@@ -74,7 +74,7 @@ class LogWindow:
     def has_unsubmitted_changes(self) -> bool:
         return self._is_truncation_pending or self._submitted_index < self.last.log_index
 
-    def submit_changes(self) -> tuple[int, list[Entry]]:
+    def submit_changes(self) -> tuple[int, list[RaftEntry]]:
         """Return the last stored index to keep, and the entries to store after it."""
         kept_index = self._submitted_index
         self._submitted_index = self.last.log_index

@@ -15,7 +15,7 @@ from egressgate.storage.sealed import seal, unseal
 
 Value = TypeVar("Value")
 Key = int | str
-ReportDamage = Callable[[str], CorruptStateError]  # Starts a rebuild, and returns the error to raise.
+ScheduleRebuild = Callable[[str], CorruptStateError]  # Starts a rebuild, and returns the error to raise.
 
 _COMPARISONS = {"=": operator.eq, ">": operator.gt}
 
@@ -24,7 +24,7 @@ class Table(Generic[Value]):
     """An ordered map from `(generation, key)` to a value."""
 
     def __init__(
-        self, database: sqlite3.Connection, schedule_rebuild: ReportDamage, name: str, value_type: Any
+        self, database: sqlite3.Connection, schedule_rebuild: ScheduleRebuild, name: str, value_type: Any
     ) -> None:
         database.execute(
             f"CREATE TABLE IF NOT EXISTS {name} (generation, key, value, PRIMARY KEY (generation, key))"

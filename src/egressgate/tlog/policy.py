@@ -23,7 +23,7 @@ class Group:
 
 
 @dataclass(frozen=True, slots=True)
-class Policy:
+class WitnessPolicy:
     """Names are opaque bytes. `groups` is in file order, so each group follows all of its members."""
 
     logs: tuple[VerifierKey, ...]
@@ -53,7 +53,7 @@ class Policy:
         return self.quorum in satisfied
 
 
-def parse_policy(data: bytes) -> Policy:
+def parse_policy(data: bytes) -> WitnessPolicy:
     check_size(data, MAX_POLICY_BYTES, "policy")
     if _CONTROL_PATTERN.search(data):
         raise FormatError("policy contains a control character other than tab and newline")
@@ -67,7 +67,7 @@ def parse_policy(data: bytes) -> Policy:
                 raise FormatError(f"policy line {line_number}: {error.detail}") from error
     if parser.quorum is None:
         raise FormatError("policy has no quorum line")
-    return Policy(tuple(parser.logs), parser.witnesses, parser.groups, parser.quorum)
+    return WitnessPolicy(tuple(parser.logs), parser.witnesses, parser.groups, parser.quorum)
 
 
 class _PolicyParser:

@@ -74,8 +74,8 @@ class HttpServer:
         self.limits = limits
         self.port = 0
         self.loop = asyncio.get_running_loop()
-        self.connections: OrderedDict[_Connection, None] = OrderedDict()  # Least recently used first.
-        self.tasks: dict[_Connection, asyncio.Task[None]] = {}
+        self.connections: OrderedDict[_HttpConnection, None] = OrderedDict()  # Least recently used first.
+        self.tasks: dict[_HttpConnection, asyncio.Task[None]] = {}
         self.buffered_bytes = 0
         self.request_count = 0
         self.accept_count = 0
@@ -97,7 +97,7 @@ class HttpServer:
             "http_open_connections": len(self.connections),
         }
 
-    def add_connection(self, connection: "_Connection") -> None:
+    def add_connection(self, connection: "_HttpConnection") -> None:
         self._connection_count += 1
         self.connections[connection] = None
         if len(self.connections) > self._max_connections:
@@ -127,7 +127,7 @@ class HttpServer:
         return UnavailableError("the server is overloaded")
 
 
-class _Connection(MessageReader[HttpRequestParser]):
+class _HttpConnection(MessageReader[HttpRequestParser]):
     """One client. A handler keeps running if its client disconnects."""
 
     def __init__(self, server: HttpServer) -> None:
@@ -319,7 +319,7 @@ async def serve_http(
 ) -> AsyncIterator[HttpServer]:
     """Listen on `address`. On exit, active requests get `DRAIN_TIMEOUT_SECONDS` to finish."""
     server = HttpServer(handler, limits)
-    listener = await create_listener(address, partial(_Connection, server), context)
+    listener = await create_listener(address, partial(_HttpConnection, server), context)
     for listening_socket in listener.sockets:  # Accepted sockets inherit its options.
         enable_keepalive(listening_socket, HTTP_KEEPALIVE_INTERVAL_SECONDS)
     server.port = listener.sockets[0].getsockname()[1]

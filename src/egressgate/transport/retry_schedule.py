@@ -32,7 +32,7 @@ FIRST_ATTEMPT_TIMEOUT_SECONDS = 12.0
 
 
 @dataclass(slots=True)
-class _Member:
+class _MemberRetries:
     url: str
     retry_time: float
     attempt_start_time: float | None = None
@@ -57,7 +57,7 @@ class RetrySchedule:
         use_long_polls: bool,
         hedge_delay_seconds: float,
     ) -> None:
-        self._members = [_Member(url, retry_time=start_time) for url in urls]
+        self._members = [_MemberRetries(url, retry_time=start_time) for url in urls]
         self._members[leader_id].attempt_start_time = start_time
         self._use_long_polls = use_long_polls
         self._leader_id = leader_id

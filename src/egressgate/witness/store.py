@@ -33,12 +33,12 @@ MAX_WRITE_DELAY_SECONDS = 1.0
 logger = logging.getLogger(__name__)
 
 
-class _Record(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, tag_field="type"):
+class _JournalRecord(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, tag_field="type"):
     format: Literal[1] = 1
     origin: str
 
 
-class ChainRecord(_Record, frozen=True, kw_only=True, tag="chain"):
+class ChainRecord(_JournalRecord, frozen=True, kw_only=True, tag="chain"):
     """A site's longest roster chain. `origin` is that of generation 0."""
 
     roster_notes: RosterNotes
@@ -56,7 +56,7 @@ class Conflict(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     refused: str
 
 
-class LogRecord(_Record, frozen=True, kw_only=True, tag="log"):
+class LogRecord(_JournalRecord, frozen=True, kw_only=True, tag="log"):
     marker_id: str | None = None  # The marker under which the witness last caught up on this log.
     cosigned: str | None = None  # The note of the largest tree that this witness cosigned.
     witnessed: str | None = None  # The note of the largest tree known to have reached its witness quorum.

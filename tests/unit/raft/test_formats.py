@@ -52,7 +52,7 @@ def finish_coroutine(coroutine) -> None:
         pass
 
 
-def create_entries(previous, term: int, count: int) -> list[entries.Entry]:
+def create_entries(previous, term: int, count: int) -> list[entries.RaftEntry]:
     created = []
     for _ in range(count):
         created.append(create_entry(previous, term, EntryKind.APPLICATION, b"data" * term))

@@ -11,7 +11,7 @@ from typing import Protocol, Self
 
 from egressgate.errors import EgressGateError
 from egressgate.ledger.log_state import Entry
-from egressgate.tlog.merkle import Frontier, hash_leaf
+from egressgate.tlog.merkle import Frontier, hash_leaf, locate_subtree
 
 TILE_LEVEL = 10
 TILE_SIZE = 1 << TILE_LEVEL
@@ -66,7 +66,7 @@ class TiledEntries:
         tile.hashes += hashes
         self.size += len(entries)
         if len(tile.entries) == TILE_SIZE:
-            self._upper_hashes += tile.hashes[_get_hash_offset(TILE_LEVEL, 0) :]
+            self._upper_hashes += tile.hashes[locate_subtree(TILE_LEVEL, 0)[1] :]
             self._cache_tile(self.size // TILE_SIZE - 1, tile)
             self._partial = _Tile()
 
@@ -85,9 +85,9 @@ class TiledEntries:
 
     def read_subtree(self, level: int, index: int) -> bytes:
         if level >= TILE_LEVEL:
-            return self._upper_hashes[_get_hash_offset(level - TILE_LEVEL, index)]
+            return self._upper_hashes[locate_subtree(level - TILE_LEVEL, index)[1]]
         tile_index, index = divmod(index, TILE_SIZE >> level)
-        return self._read_tile(tile_index).hashes[_get_hash_offset(level, index)]
+        return self._read_tile(tile_index).hashes[locate_subtree(level, index)[1]]
 
     def _read_tile(self, tile_index: int) -> _Tile:
         if tile_index == self.size // TILE_SIZE:
@@ -111,9 +111,3 @@ class TiledEntries:
         if frontier.hashes != [self.read_subtree(TILE_LEVEL, tile_index)]:
             raise source.storage.create_corruption_error(f"an entry from index {start} on has changed")
         return _Tile([self._decode_entry(entry) for entry, _ in rows], [size for _, size in rows], hashes)
-
-
-def _get_hash_offset(level: int, index: int) -> int:
-    # The first n leaves complete 2n - popcount(n) subtrees; the next leaf completes this one.
-    leaf_count = ((index + 1) << level) - 1
-    return 2 * leaf_count - leaf_count.bit_count() + level
