@@ -1,0 +1,27 @@
+"""Bounds, in virtual time, on what a hung witness and a hung gate replica add to an auditor's calls."""
+
+import asyncio
+
+from tests.simulation.runtime.loop import get_loop_seconds
+from tests.simulation.system.clients import SiteClients
+from tests.simulation.system.deployment import Deployment
+from tests.simulation.test_system import simulate_deployment
+
+
+@simulate_deployment
+async def test_polls_and_audits_wait_out_no_hung_peer(deployment: Deployment, clients: SiteClients) -> None:
+    auditor = clients._auditor
+    await auditor.run_audit()
+    for host in (deployment.witness_hosts[0], clients.site.hosts[0]):
+        host.process.pause()
+    for _ in range(200):  # They span several cross-checks.
+        start_seconds = get_loop_seconds()
+        status = await auditor.poll()
+        assert get_loop_seconds() - start_seconds < 0.3
+        await asyncio.sleep(1)
+    assert {"witness-report", "journal-unavailable"} <= {finding.check for finding in status.warnings}
+
+    await auditor.run_audit()  # It follows any cross-check that is in progress.
+    start_seconds = get_loop_seconds()
+    assert (await auditor.run_audit()).ok
+    assert get_loop_seconds() - start_seconds < 2
