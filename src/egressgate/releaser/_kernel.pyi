@@ -36,6 +36,9 @@ def find_irregular_row(
 ) -> tuple[int, int, int, int, bytes]:
     """Return the status, start, end, line count and prefix of the ScannedRow of row_scan.h."""
 
+def parse_plain_vectors(cells: Rows, /) -> tuple[bytes, bytes] | None:
+    """Return the float64 elements and int64 offsets, or None unless every cell is like `[1.5, -2e-3]`."""
+
 def split_json_lines(
     text: bytes, default_cells: tuple[bytes, ...], find_column: Callable[[bytes], int], /
 ) -> tuple[bytes, list[tuple[bytes, bytes, int, int]]]:

@@ -23,8 +23,10 @@ def check_copy_names(files: Sequence[OutcomeFile]) -> None:
         _check_related_names(group)
 
 
-def find_equal_files(row_counts: Mapping[OutcomeFile, int]) -> Iterator[Anomaly]:
-    """Yield a finding for each group of files with the same bytes.
+def find_equal_files(
+    row_counts: Mapping[OutcomeFile, int], first_unit_hashes: Mapping[OutcomeFile, bytes]
+) -> Iterator[Anomaly]:
+    """Yield an Anomaly for each group of files that have rows and the same bytes.
 
     One unit's rows can decide whether two files are equal, so an unattended pass can neither refuse the day
     nor leave one of the files out.
@@ -40,7 +42,10 @@ def find_equal_files(row_counts: Mapping[OutcomeFile, int]) -> Iterator[Anomaly]
             name if is_own_part else None,
         )
 
-    groups = _group_files([[file for file, row_count in row_counts.items() if row_count]], get_key)
+    groups = _group_files(
+        _group_files([list(first_unit_hashes)], lambda file: (file.size_bytes, first_unit_hashes[file])),
+        get_key,
+    )
     for group in _group_files(_group_files(groups, _hash_sample), _hash_content):
         yield Anomaly(Cause.EQUAL_FILES, _join_paths(group), len(group) - 1)
 

@@ -56,17 +56,18 @@ def _walk_local_directory(directory: str, real_ancestors: tuple[str, ...]) -> It
                     continue  # A writer renamed or removed its temporary file.
                 raise
             if not stat.S_ISDIR(status.st_mode):
-                yield _describe_local_entry(child.path, status)
+                known_path = None if child.is_symlink() else f"{real_ancestors[-1].rstrip('/')}/{child.name}"
+                yield _describe_local_entry(child.path, status, known_path)
             elif (real_path := os.path.realpath(child.path)) not in real_ancestors:
                 yield from _walk_local_directory(child.path, (*real_ancestors, real_path))
 
 
-def _describe_local_entry(path: str, status: os.stat_result) -> DirectoryEntry:
+def _describe_local_entry(path: str, status: os.stat_result, real_path: str | None = None) -> DirectoryEntry:
     if not stat.S_ISREG(status.st_mode):
         raise InputError(f"{path}: not a regular file")
     if not path.isascii() and path != path.encode(errors="replace").decode():
         raise InputError(f"{path!a}: the path is not UTF-8; rename the file")
     # Some network file systems give unrelated files one inode number, but then report a single link.
     is_hard_link = status.st_nlink > 1
-    identity = (status.st_dev, status.st_ino) if is_hard_link else os.path.realpath(path)
+    identity = (status.st_dev, status.st_ino) if is_hard_link else real_path or os.path.realpath(path)
     return DirectoryEntry(path, status.st_size, identity)

@@ -6,18 +6,26 @@ from bisect import bisect_right
 import pyarrow as pa
 
 from egressgate.errors import InputError
+from egressgate.releaser._kernel import parse_plain_vectors
 from egressgate.releaser.causes import Anomaly
 from egressgate.releaser.layout import ValueColumn
 from egressgate.releaser.results import RowStatus
-from egressgate.releaser.rows import FORMAT_CODES, Rows, build_statuses, view_values
+from egressgate.releaser.rows import FORMAT_CODES, Rows, build_statuses, view_texts, view_values
 
-_TEXT_TYPES = frozenset((pa.string(), pa.large_string(), pa.string_view()))
+_PLAIN_TEXT_TYPES = frozenset((pa.string(), pa.large_string()))
+_TEXT_TYPES = _PLAIN_TEXT_TYPES | {pa.string_view()}
 
 
 def encode_numbers(array: pa.Array, column: ValueColumn, anomalies: list[Anomaly]) -> Rows:
     """Return rows of a type in FORMAT_CODES. A scalar is a row of length 1, and a null element is NaN."""
     array = _unwrap_array(array)
     statuses = build_statuses(array)
+    if (
+        column.is_vector
+        and array.type in _PLAIN_TEXT_TYPES
+        and (parsed := parse_plain_vectors(view_texts(array)))
+    ):
+        return Rows(len(array), memoryview(parsed[0]).cast("d"), memoryview(parsed[1]).cast("q"), statuses)
     elements, offsets = _flatten_rows(array)
     elements = _unwrap_array(elements)
     if elements.type in _TEXT_TYPES:

@@ -2,19 +2,21 @@
 
 from collections.abc import Callable, Generator, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import partial
+from itertools import groupby
 
 import pyarrow as pa
 
 from egressgate.errors import InputError
-from egressgate.releaser.batches import EncodedBatch
+from egressgate.releaser.batches import EncodedBatch, encode_anomalies
+from egressgate.releaser.causes import Anomaly
 from egressgate.releaser.file_names import FileFormat
 from egressgate.releaser.layout import Layout
 from egressgate.releaser.outcome_file import OutcomeFile
 from egressgate.releaser.read_ahead import read_ahead
 from egressgate.releaser.readers import arrow, delimited, json_lines, parquet
-from egressgate.releaser.readers.base import DamagedFileError, Segment
+from egressgate.releaser.readers.base import DamagedFileError, NotSmallError, Reader, Segment
 from egressgate.releaser.resources import MemoryBudget
 from egressgate.releaser.workers import Workers
 
@@ -22,16 +24,22 @@ from egressgate.releaser.workers import Workers
 FileBatch = tuple[EncodedBatch, list[tuple[OutcomeFile, int]]]
 FileSegment = Callable[[Workers], Iterator[FileBatch]]
 
-_SEGMENT_LISTERS: dict[FileFormat, Callable[[OutcomeFile, Layout], list[Segment]]] = {
-    "parquet": parquet.list_segments,
-    "arrow": arrow.list_segments,
-    "jsonl": json_lines.list_segments,
-    "csv": delimited.list_segments,
+_READERS: dict[FileFormat, Reader] = {
+    "parquet": parquet,
+    "arrow": arrow,
+    "jsonl": json_lines,
+    "csv": delimited,
 }
+_MAX_SMALL_FILE_SIZE_BYTES, _MAX_RUN_SIZE_BYTES, _MAX_RUN_FILE_COUNT = 2**20, 4 * 2**20, 256
+_MAX_RUN_DECODED_SIZE_BYTES = 32 * 2**20
+_READ_ERRORS = (InputError, OSError, ValueError, ArithmeticError, pa.ArrowException)
 
 
 def list_segments(files: Iterable[OutcomeFile], layout: Layout) -> list[FileSegment]:
-    return [segment for file in files for segment in _list_file_segments(file, layout)]
+    segments: list[FileSegment] = []
+    for run in _list_runs(files):
+        segments += [partial(_read_run, run, layout)] if len(run) > 1 else _list_file_segments(run[0], layout)
+    return segments
 
 
 def read_segments(
@@ -55,13 +63,69 @@ def read_segments(
         )
 
 
+def _list_runs(files: Iterable[OutcomeFile]) -> Iterator[list[OutcomeFile]]:
+    """Yield the files in order. Small ones of one format and partition come together, and others alone."""
+    for _, similar_files in groupby(files, lambda file: (file.format, file.partition_values)):
+        run: list[OutcomeFile] = []
+        size_bytes = 0
+        for file in similar_files:
+            is_small = file.size_bytes <= _MAX_SMALL_FILE_SIZE_BYTES
+            cost_bytes = (
+                max(file.size_bytes, _MAX_RUN_SIZE_BYTES // _MAX_RUN_FILE_COUNT)
+                if is_small
+                else _MAX_RUN_SIZE_BYTES
+            )
+            if run and size_bytes + cost_bytes > _MAX_RUN_SIZE_BYTES:
+                yield run
+                run, size_bytes = [], 0
+            run.append(file)
+            size_bytes += cost_bytes
+        yield run
+
+
+def _read_run(files: list[OutcomeFile], layout: Layout, workers: Workers) -> Iterator[FileBatch]:
+    """Encode small files together, because most of that cost is for each batch, not for each row.
+
+    No cell is read differently beside other cells. If anything must be refused, the files are read again one
+    by one, so that the message names the right one.
+    """
+    batches = None
+    with suppress(*_READ_ERRORS):
+        batches = _encode_run(files, layout)
+    if batches is not None and (
+        layout.options.is_unattended or not any(batch.anomalies for batch, _ in batches)
+    ):
+        yield from batches
+        return
+    for file in files:
+        for segment in _list_file_segments(file, layout):
+            yield from segment(workers)
+
+
+def _encode_run(files: list[OutcomeFile], layout: Layout) -> list[FileBatch]:
+    reader, anomalies, parts, size_bytes = _READERS[files[0].format], list[Anomaly](), [], 0
+    for file in files:
+        for table in reader.read_small_file(file, layout, anomalies):
+            parts.append((file, table))
+            if (size_bytes := size_bytes + table.get_total_buffer_size()) > _MAX_RUN_DECODED_SIZE_BYTES:
+                raise NotSmallError
+    batches: list[FileBatch] = [(encode_anomalies(anomalies, layout), [(files[0], 0)])] if anomalies else []
+    for _, group in groupby(parts, lambda part: part[1].schema):
+        sources, tables = zip(*group, strict=True)
+        batch = reader.encode_table(pa.concat_tables(tables), files[0], layout, [])
+        batches.append((batch, list(zip(sources, map(len, tables), strict=True))))
+    return batches
+
+
 def _list_file_segments(file: OutcomeFile, layout: Layout) -> list[FileSegment]:
     def read_segment(segment: Segment, workers: Workers) -> Iterator[FileBatch]:
         with _attribute_errors(file):
             yield from ((batch, [(file, batch.units.keys.row_count)]) for batch in segment(workers))
 
     with _attribute_errors(file):
-        return [partial(read_segment, segment) for segment in _SEGMENT_LISTERS[file.format](file, layout)]
+        return [
+            partial(read_segment, segment) for segment in _READERS[file.format].list_segments(file, layout)
+        ]
 
 
 @contextmanager

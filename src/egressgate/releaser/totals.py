@@ -114,7 +114,7 @@ def compute_file_totals(
                 break
     results = accumulator.get_results()
     with convert_file_errors("cannot compare the outcome files"):
-        causes.add_anomalies(find_equal_files(counts.by_file))
+        causes.add_anomalies(find_equal_files(counts.by_file, counts.first_unit_hashes))
     query_diagnostics = {query.name: results[query.name][1] for query in layout.queries}
     causes.add_anomalies(_list_table_anomalies(layout, accumulator.ambiguous_unit_count, query_diagnostics))
     return Totals(
@@ -134,12 +134,19 @@ def compute_file_totals(
 class _RowCounts:
     def __init__(self) -> None:
         self.by_file = Counter[OutcomeFile]()
+        self.first_unit_hashes: dict[OutcomeFile, bytes] = {}
         self.null_unit_count = self.unregistered_unit_count = 0
 
     def add_batch(self, batch: EncodedBatch, sources: list[tuple[OutcomeFile, int]]) -> None:
+        row, statuses = 0, batch.units.keys.statuses or b""
         for file, row_count in sources:
+            if row_count and file not in self.first_unit_hashes:
+                is_skipped = statuses and statuses[row] != RowStatus.USED
+                self.first_unit_hashes[file] = (
+                    b"" if is_skipped else batch.units.key_hashes[8 * row : 8 * row + 8]
+                )
             self.by_file[file] += row_count
-        statuses = batch.units.keys.statuses or b""
+            row += row_count
         self.null_unit_count += statuses.count(RowStatus.NULL_VALUE)
         self.unregistered_unit_count += statuses.count(UNREGISTERED_STATUS)
 

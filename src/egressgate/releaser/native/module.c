@@ -1,6 +1,7 @@
 /* The Python module (see _kernel.pyi). It checks every argument, then runs the kernel without the GIL. */
 #include "hash_set.h"
 #include "text_functions.h"
+#include "vector_text.h"
 
 enum { MAX_DENSE_BIN_COUNT = 64, MAX_QUERY_SIZE = 65536, MAX_CODE_COUNT = 1 << 24 };
 
@@ -263,6 +264,7 @@ static PyMethodDef module_functions[] = {
     {"hash_keys", hash_keys, METH_O, NULL},
     {"build_hash_set", build_hash_set, METH_VARARGS, NULL},
     {"mark_absent_rows", mark_absent_rows, METH_VARARGS, NULL},
+    {"parse_plain_vectors", parse_plain_vectors, METH_O, NULL},
     {"fold_labels", fold_labels, METH_VARARGS, NULL},
     {"find_irregular_row", scan_rows, METH_VARARGS, NULL},
     {"split_json_lines", split_json_lines, METH_VARARGS, NULL},

@@ -9,6 +9,7 @@ import pyarrow as pa
 
 from egressgate.errors import InputError
 from egressgate.releaser.batches import EncodedBatch, encode_batch
+from egressgate.releaser.causes import Anomaly
 from egressgate.releaser.layout import Layout
 from egressgate.releaser.outcome_file import OutcomeFile
 from egressgate.releaser.readers.base import (
@@ -17,6 +18,7 @@ from egressgate.releaser.readers.base import (
     build_partition_columns,
     find_column_indexes,
     get_batch_row_count,
+    get_columns,
 )
 from egressgate.releaser.readers.dictionary_deltas import hoist_dictionary_deltas
 from egressgate.releaser.readers.validation import validate_structure
@@ -29,6 +31,16 @@ _MAX_RESIDENT_SIZE_BYTES = 64 * 2**20
 
 def list_segments(file: OutcomeFile, layout: Layout) -> list[Segment]:
     return [partial(_encode_batches, file, layout)]
+
+
+def read_small_file(file: OutcomeFile, layout: Layout, anomalies: list[Anomaly]) -> Iterator[pa.Table]:
+    return (pa.Table.from_batches([batch]) for batch in _read_file(file, layout))
+
+
+def encode_table(
+    table: pa.Table, file: OutcomeFile, layout: Layout, anomalies: list[Anomaly]
+) -> EncodedBatch:
+    return encode_batch(get_columns(table), layout, anomalies)
 
 
 def _encode_batches(file: OutcomeFile, layout: Layout, workers: Workers) -> Batches:

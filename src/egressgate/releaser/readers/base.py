@@ -2,12 +2,14 @@
 
 import difflib
 from collections.abc import Callable, Iterator, Sequence
+from typing import Protocol
 
 import pyarrow as pa
 
 from egressgate.errors import InputError
 from egressgate.privacy.plan import normalize_label
 from egressgate.releaser.batches import EncodedBatch
+from egressgate.releaser.causes import Anomaly
 from egressgate.releaser.layout import Layout
 from egressgate.releaser.outcome_file import OutcomeFile
 from egressgate.releaser.workers import Workers
@@ -18,6 +20,26 @@ Batches = Iterator[EncodedBatch]
 Segment = Callable[[Workers], Batches]
 
 BATCH_VALUE_COUNT = 2**21
+
+
+class Reader(Protocol):
+    """The module of one file format."""
+
+    def list_segments(self, file: OutcomeFile, layout: Layout) -> list[Segment]: ...
+
+    def read_small_file(
+        self, file: OutcomeFile, layout: Layout, anomalies: list[Anomaly]
+    ) -> Iterator[pa.Table]:
+        """Yield tables that `encode_table` accepts, alone or concatenated with those of other files."""
+
+    def encode_table(
+        self, table: pa.Table, file: OutcomeFile, layout: Layout, anomalies: list[Anomaly]
+    ) -> EncodedBatch:
+        """`file` supplies the partition columns."""
+
+
+class NotSmallError(ValueError):
+    """A small file has too many values to be decoded at once."""
 
 
 class DamagedFileError(ValueError):
@@ -37,6 +59,13 @@ def get_partition_values(file: OutcomeFile, layout: Layout) -> dict[str, str | N
 def build_partition_columns(file: OutcomeFile, layout: Layout, row_count: int) -> dict[str, pa.Array]:
     values = get_partition_values(file, layout)
     return {name: pa.repeat(pa.scalar(value, pa.string()), row_count) for name, value in values.items()}
+
+
+def get_columns(table: pa.Table) -> dict[str, pa.Array]:
+    arrays = (
+        column.chunk(0) if column.num_chunks == 1 else column.combine_chunks() for column in table.columns
+    )
+    return dict(zip(table.column_names, arrays, strict=True))
 
 
 def find_column_indexes(

@@ -7,7 +7,7 @@ string.
 
 import csv
 import re
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from functools import partial
 from itertools import dropwhile, islice
 
@@ -16,12 +16,18 @@ from pyarrow import csv as arrow_csv
 
 from egressgate.errors import InputError
 from egressgate.privacy.plan import normalize_label
-from egressgate.releaser.batches import EncodedBatch, encode_anomalies, encode_batch
-from egressgate.releaser.causes import MAX_ROW_SIZE_BYTES, Cause
+from egressgate.releaser.batches import EncodedBatch, encode_batch
+from egressgate.releaser.causes import MAX_ROW_SIZE_BYTES, Anomaly, Cause
 from egressgate.releaser.layout import Layout
 from egressgate.releaser.options import ReadOptions
 from egressgate.releaser.outcome_file import OutcomeFile
-from egressgate.releaser.readers.base import Batches, Segment, build_partition_columns, find_column_indexes
+from egressgate.releaser.readers.base import (
+    Batches,
+    Segment,
+    build_partition_columns,
+    find_column_indexes,
+    get_columns,
+)
 from egressgate.releaser.readers.row_splitter import (
     DELIMITERS,
     Block,
@@ -36,12 +42,37 @@ from egressgate.releaser.workers import Workers
 _MAX_HEADER_LINE_COUNT = 1000
 _ROW_CHARACTER_PATTERN = re.compile(rb"[^\r\n]")
 
+_BlockParser = Callable[[Block], pa.Table]
+
 
 def list_segments(file: OutcomeFile, layout: Layout) -> list[Segment]:
     return [partial(_read_batches, file, layout)]
 
 
+def read_small_file(file: OutcomeFile, layout: Layout, anomalies: list[Anomaly]) -> Iterator[pa.Table]:
+    for block, parse_block in _split_file(file, layout):
+        table = parse_block(block)
+        anomalies += block.anomalies
+        yield table
+
+
+def encode_table(
+    table: pa.Table, file: OutcomeFile, layout: Layout, anomalies: list[Anomaly]
+) -> EncodedBatch:
+    columns = build_partition_columns(file, layout, table.num_rows)
+    columns |= {name: column for name, column in get_columns(table).items() if name in layout.column_names}
+    return encode_batch(columns, layout, anomalies, has_typed_nulls=False)
+
+
 def _read_batches(file: OutcomeFile, layout: Layout, workers: Workers) -> Batches:
+    def encode_block(item: tuple[Block, _BlockParser]) -> EncodedBatch:
+        block, parse_block = item
+        return encode_table(parse_block(block), file, layout, block.anomalies)
+
+    return workers.map_items(encode_block, _split_file(file, layout))
+
+
+def _split_file(file: OutcomeFile, layout: Layout) -> Iterator[tuple[Block, _BlockParser]]:
     with file.open_stream() as stream:
         splitter = RowSplitter(read_chunks(stream))
         header = _read_header(splitter.read_lines())
@@ -52,8 +83,8 @@ def _read_batches(file: OutcomeFile, layout: Layout, workers: Workers) -> Batche
             raise InputError(f"{error}; the first row must be the header, with no title above it") from None
         quoting = _choose_quoting(header, delimiter.encode(), layout.options)
         dialect = Dialect(delimiter.encode(), len(names), header, quoting)
-        parse_block = partial(_parse_block, dialect=dialect, indexes=indexes, file=file, layout=layout)
-        yield from workers.map_items(parse_block, splitter.read_blocks(dialect))
+        parse_block = partial(_parse_block, dialect=dialect, indexes=indexes)
+        yield from ((block, parse_block) for block in splitter.read_blocks(dialect))
 
 
 def _read_header(lines: Iterator[bytes]) -> bytes:
@@ -103,13 +134,12 @@ def _split_header(header: str, delimiter: str) -> list[str]:
         return []
 
 
-def _parse_block(
-    block: Block, dialect: Dialect, indexes: dict[str, int], file: OutcomeFile, layout: Layout
-) -> EncodedBatch:
+def _parse_block(block: Block, dialect: Dialect, indexes: dict[str, int]) -> pa.Table:
+    """Return the columns of `indexes`. If there are none, a column without a name gives the row count."""
     # The leading newline stops pyarrow from taking a cell's U+FEFF for a byte-order mark.
     text = repair_encoding(b"".join([b"\n", *block.pieces]), block.first_line_number - 1, block.anomalies)
     if not _ROW_CHARACTER_PATTERN.search(text):
-        return encode_anomalies(block.anomalies, layout)
+        return pa.table(dict.fromkeys(indexes or [""], pa.nulls(0, pa.string())))
     selected_names = [str(index) for index in indexes.values() or [0]]
     table = arrow_csv.read_csv(
         pa.BufferReader(text),
@@ -132,7 +162,4 @@ def _parse_block(
             quoted_strings_can_be_null=False,
         ),
     )
-    (batch,) = table.combine_chunks().to_batches()
-    columns = build_partition_columns(file, layout, batch.num_rows)
-    columns |= {name: batch[str(index)] for name, index in indexes.items()}
-    return encode_batch(columns, layout, block.anomalies, has_typed_nulls=False)
+    return table.rename_columns(list(indexes or [""]))

@@ -18,8 +18,9 @@ from egressgate.releaser.batches import EncodedBatch, encode_anomalies, encode_b
 from egressgate.releaser.causes import MAX_ROW_SIZE_BYTES, Anomaly, Cause
 from egressgate.releaser.layout import Layout
 from egressgate.releaser.outcome_file import OutcomeFile
-from egressgate.releaser.readers.base import Batches, Segment, get_partition_values
+from egressgate.releaser.readers.base import Batches, Segment, get_columns, get_partition_values
 from egressgate.releaser.readers.text import TRUNCATED_MESSAGE, count_lines, read_chunks, repair_encoding
+from egressgate.releaser.rows import view_texts
 from egressgate.releaser.unit_text import format_cell, format_unit
 from egressgate.releaser.workers import Workers
 
@@ -38,18 +39,31 @@ def list_segments(file: OutcomeFile, layout: Layout) -> list[Segment]:
     return [partial(_read_batches, file, layout)]
 
 
-def _read_batches(file: OutcomeFile, layout: Layout, workers: Workers) -> Batches:
-    partition_values = get_partition_values(file, layout)
-    default_cells = tuple(json.dumps(partition_values.get(name)).encode() for name in layout.column_names)
-    parse_block = partial(_parse_block, layout=layout, default_cells=default_cells)
-    missing_names, has_rows = set(layout.column_names) - set(partition_values), False
+def read_small_file(file: OutcomeFile, layout: Layout, anomalies: list[Anomaly]) -> Iterator[pa.Table]:
+    scanner = _FileScanner(file, layout)
     with file.open_stream() as stream:
-        for batch, present_names in workers.map_items(parse_block, _number_blocks(read_chunks(stream))):
-            missing_names -= present_names
-            has_rows |= batch.units.keys.row_count > 0
-            yield batch
-    if has_rows and missing_names:
-        anomalies = [Anomaly(Cause.MISSING_KEY, f"missing column {name!r}") for name in sorted(missing_names)]
+        yield from (scanner.scan_block(block, anomalies) for block in _number_blocks(read_chunks(stream)))
+    anomalies += scanner.list_missing_keys()
+
+
+def encode_table(
+    table: pa.Table, file: OutcomeFile, layout: Layout, anomalies: list[Anomaly]
+) -> EncodedBatch:
+    columns = {
+        name: _convert_column(cells, name, layout, anomalies) for name, cells in get_columns(table).items()
+    }
+    return encode_batch(columns, layout, anomalies)
+
+
+def _read_batches(file: OutcomeFile, layout: Layout, workers: Workers) -> Batches:
+    def encode_block(block: tuple[int, bytes]) -> EncodedBatch:
+        anomalies: list[Anomaly] = []
+        return encode_table(scanner.scan_block(block, anomalies), file, layout, anomalies)
+
+    scanner = _FileScanner(file, layout)
+    with file.open_stream() as stream:
+        yield from workers.map_items(encode_block, _number_blocks(read_chunks(stream)))
+    if anomalies := scanner.list_missing_keys():
         yield encode_anomalies(anomalies, layout)
 
 
@@ -75,36 +89,49 @@ def _join_lines(chunks: Iterator[bytes]) -> Iterator[bytes]:
         yield rest
 
 
-def _parse_block(
-    block: tuple[int, bytes], layout: Layout, default_cells: tuple[bytes, ...]
-) -> tuple[EncodedBatch, set[str]]:
-    """Return the block's rows, and the columns whose key some row has."""
-    (first_line_number, text), anomalies = block, list[Anomaly]()
-    text = repair_encoding(
-        _blank_oversized_lines(text, first_line_number, anomalies), first_line_number, anomalies
-    )
-    statuses, scanned_columns = split_json_lines(text, default_cells, partial(_find_column, layout=layout))
-    if statuses[-1] == _LINE_MALFORMED and not text.endswith((b"\r", b"\n")):
-        line_number = first_line_number + len(statuses) - 1
-        raise InputError(f"line {line_number} is not one JSON object: {TRUNCATED_MESSAGE}")
-    row_count = statuses.count(_LINE_ROW)
-    if match := _UNUSABLE_STATUS_PATTERN.search(statuses):
-        line_count = len(statuses) - row_count - statuses.count(_LINE_BLANK)
-        anomalies.append(
-            Anomaly(Cause.MALFORMED_JSON, f"line {first_line_number + match.start()}", line_count)
+class _FileScanner:
+    """Divides the blocks of one file into cells of JSON text, on any threads, and notes which keys occur."""
+
+    def __init__(self, file: OutcomeFile, layout: Layout) -> None:
+        values, self._names = get_partition_values(file, layout), layout.column_names
+        self._default_cells = tuple(
+            json.dumps(values[name]).encode() if name in values else b"null" for name in self._names
         )
-    columns, present_names = {}, set()
-    for name, scanned_column in zip(layout.column_names, scanned_columns, strict=True):
-        offsets, data, present_row_count, duplicate_row_count = scanned_column
-        if present_row_count:
-            present_names.add(name)
-        if duplicate_row_count:
-            anomalies.append(Anomaly(Cause.DUPLICATE_KEY, f"column {name!r}", duplicate_row_count))
-        cells = pa.Array.from_buffers(
-            pa.large_string(), row_count, [None, *map(pa.py_buffer, (offsets, data))]
+        self._missing_names, self._has_rows = set(self._names) - set(values), False
+
+    def list_missing_keys(self) -> list[Anomaly]:
+        names = sorted(self._missing_names) if self._has_rows else []
+        return [Anomaly(Cause.MISSING_KEY, f"missing column {name!r}") for name in names]
+
+    def scan_block(self, block: tuple[int, bytes], anomalies: list[Anomaly]) -> pa.Table:
+        first_line_number, text = block
+        text = repair_encoding(
+            _blank_oversized_lines(text, first_line_number, anomalies), first_line_number, anomalies
         )
-        columns[name] = _convert_column(cells, data, name, layout, anomalies)
-    return encode_batch(columns, layout, anomalies), present_names
+        statuses, scanned_columns = split_json_lines(
+            text, self._default_cells, partial(_find_column, self._names)
+        )
+        if statuses[-1] == _LINE_MALFORMED and not text.endswith((b"\r", b"\n")):
+            line_number = first_line_number + len(statuses) - 1
+            raise InputError(f"line {line_number} is not one JSON object: {TRUNCATED_MESSAGE}")
+        if row_count := statuses.count(_LINE_ROW):
+            self._has_rows = True
+        if match := _UNUSABLE_STATUS_PATTERN.search(statuses):
+            line_count = len(statuses) - row_count - statuses.count(_LINE_BLANK)
+            anomalies.append(
+                Anomaly(Cause.MALFORMED_JSON, f"line {first_line_number + match.start()}", line_count)
+            )
+        columns = []
+        for name, (offsets, data, present_count, duplicate_count) in zip(
+            self._names, scanned_columns, strict=True
+        ):
+            if present_count:
+                self._missing_names.discard(name)
+            if duplicate_count:
+                anomalies.append(Anomaly(Cause.DUPLICATE_KEY, f"column {name!r}", duplicate_count))
+            buffers = [None, pa.py_buffer(offsets), pa.py_buffer(data)]
+            columns.append(pa.Array.from_buffers(pa.large_string(), row_count, buffers))
+        return pa.Table.from_arrays(columns, self._names)
 
 
 def _blank_oversized_lines(text: bytes, first_line_number: int, anomalies: list[Anomaly]) -> bytes:
@@ -118,17 +145,16 @@ def _blank_oversized_lines(text: bytes, first_line_number: int, anomalies: list[
     return b"".join(lines)
 
 
-def _find_column(quoted_key: bytes, layout: Layout) -> int:
+def _find_column(column_names: tuple[str, ...], quoted_key: bytes) -> int:
     name = normalize_label(str(_decode_scalar(quoted_key.decode())))
-    return layout.column_names.index(name) if name in layout.column_names else -1
+    return column_names.index(name) if name in column_names else -1
 
 
-def _convert_column(
-    cells: pa.Array, data: bytes, name: str, layout: Layout, anomalies: list[Anomaly]
-) -> pa.Array:
-    """Convert `cells`, which are JSON text and whose concatenation is `data`."""
+def _convert_column(cells: pa.Array, name: str, layout: Layout, anomalies: list[Anomaly]) -> pa.Array:
+    """Convert `cells`, which are JSON text."""
     import pyarrow.compute as pc  # It takes 30 ms to import, and typed files do not need it.
 
+    data = bytes(view_texts(cells).elements)
     if name == layout.unit_column:
         if b"[" in data or b"{" in data:
             is_nested = pc.match_substring_regex(cells, r"^[\[{]")

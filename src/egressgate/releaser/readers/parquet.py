@@ -6,21 +6,25 @@ are decoded in large batches by a second reader, on another thread if there is o
 
 from collections.abc import Callable, Iterator
 from contextlib import suppress
-from functools import partial
+from functools import lru_cache, partial
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from egressgate.privacy.plan import normalize_label
 from egressgate.releaser.batches import EncodedBatch, encode_batch
+from egressgate.releaser.causes import Anomaly
 from egressgate.releaser.layout import Layout
 from egressgate.releaser.outcome_file import OutcomeFile
 from egressgate.releaser.readers.base import (
     Batches,
     DamagedFileError,
+    NotSmallError,
     Segment,
     build_partition_columns,
     find_column_indexes,
     get_batch_row_count,
+    get_columns,
 )
 from egressgate.releaser.readers.validation import validate_structure
 from egressgate.releaser.workers import Workers
@@ -47,6 +51,35 @@ def list_segments(file: OutcomeFile, layout: Layout) -> list[Segment]:
     if sum(metadata.row_group(index).num_rows for index in group_indexes) < metadata.num_rows:
         raise DamagedFileError("the row groups have fewer rows than the footer states")
     return [partial(_read_row_group, file, layout, metadata, fields, index) for index in group_indexes]
+
+
+def read_small_file(file: OutcomeFile, layout: Layout, anomalies: list[Anomaly]) -> Iterator[pa.Table]:
+    with file.open_random_access() as source:
+        parquet_file = pq.ParquetFile(source, pre_buffer=False, page_checksum_verification=True)
+        reader, row_count = parquet_file.reader, parquet_file.metadata.num_rows
+        if row_count > get_batch_row_count(layout):
+            raise NotSmallError
+        indexes = _select_leaf_columns(tuple(path[0] for path in reader.column_paths), layout.column_names)
+        table = reader.read_all(indexes, use_threads=False)
+    if table.num_rows != row_count:
+        raise DamagedFileError("the row groups do not have the number of rows that the footer states")
+    yield table
+
+
+@lru_cache(maxsize=64)
+def _select_leaf_columns(leaf_names: tuple[str, ...], column_names: tuple[str, ...]) -> list[int]:
+    return [index for index, name in enumerate(leaf_names) if normalize_label(name) in column_names]
+
+
+def encode_table(
+    table: pa.Table, file: OutcomeFile, layout: Layout, anomalies: list[Anomaly]
+) -> EncodedBatch:
+    indexes = find_column_indexes(table.column_names, file, layout)
+    for column in table.columns:
+        for chunk in column.chunks if pa.types.is_dictionary(column.type) else ():
+            validate_structure(chunk)  # pyarrow does not check dictionary indexes.
+    columns = get_columns(table.select(list(indexes.values())).rename_columns(list(indexes)))
+    return encode_batch(build_partition_columns(file, layout, table.num_rows) | columns, layout, anomalies)
 
 
 def _read_row_group(
