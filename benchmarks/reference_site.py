@@ -20,7 +20,7 @@ import time
 from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
 from contextlib import ExitStack, contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import get_args
 
@@ -32,6 +32,14 @@ from egressgate.privacy.plan import Plan
 
 PEERS = ("pyarrow-table", "pyarrow-stream", "polars", "duckdb", "pipelinedp")
 PEER_SCRIPT = Path(__file__).with_name("reference_site_peers.py")
+API_SCRIPT = """
+import datetime, sys, time, msgspec
+from egressgate.releaser.client import release_outcomes
+start_seconds = time.perf_counter()
+report = release_outcomes(sys.argv[1], sys.argv[2], datetime.date.fromisoformat(sys.argv[3]))
+seconds = time.perf_counter() - start_seconds
+sys.stdout.buffer.write(msgspec.json.encode({"releases": report.releases, "seconds": seconds}))
+"""
 MAX_RELEASE_COUNT = 35  # Each run needs a new window within the default look-back.
 
 
@@ -61,6 +69,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--format", choices=workload.FILE_FORMATS, default="parquet")
     parser.add_argument("--key-kind", choices=get_args(workload.KeyKind), default="string")
     parser.add_argument("--unit-shape", choices=get_args(workload.UnitShape), default="skewed")
+    parser.add_argument("--api", action="store_true", help="time `release_outcomes`, after its imports")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--cores", type=int, nargs="+", default=[1, 4])
     parser.add_argument("--repeats", type=int, default=3)
@@ -139,12 +148,17 @@ def measure_command(command: list[str], cores: list[int]) -> tuple[Measurement, 
     return Measurement(wall_seconds, usage.ru_utime + usage.ru_stime, usage.ru_maxrss / 1024), output
 
 
-def measure_release(python: str, config: Path, site: Site, run_index: int, cores: list[int]) -> Measurement:
+def measure_release(
+    python: str, config: Path, site: Site, run_index: int, cores: list[int], uses_api: bool
+) -> Measurement:
     window = datetime.datetime.now(datetime.UTC).date() - datetime.timedelta(days=run_index)
     options = ["--window", str(window), "--config", str(config), "--json"]
-    measurement, output = measure_command(
-        [python, "-m", "egressgate", "release", str(site.outcome_file), *options], cores
-    )
+    command = [python, "-m", "egressgate", "release", str(site.outcome_file), *options]
+    if uses_api:
+        command = [python, "-c", API_SCRIPT, str(config), str(site.outcome_file), str(window)]
+    measurement, output = measure_command(command, cores)
+    if uses_api:
+        measurement = replace(measurement, wall_seconds=json.loads(output)["seconds"])
     for query, release in zip(site.plan.queries, json.loads(output)["releases"], strict=True):
         if (release["query"], release["status"], release["duplicate"]) != (query.name, "delivered", False):
             raise SystemExit(f"query {query.name!r} was not newly delivered: {release}")
@@ -189,7 +203,9 @@ def main() -> None:
         site = load_site(arguments, arguments.data_directory or directory)
         if arguments.generate_only:
             return
-        size_mib = site.outcome_file.stat().st_size / 2**20
+        size_mib = (
+            sum(path.stat().st_size for path in (site.outcome_file, *site.outcome_file.glob("*/*"))) / 2**20
+        )
         print(
             f"{arguments.rows:,} rows, {site.unit_count:,} units, {size_mib:,.0f} MiB of {arguments.format}"
         )
@@ -203,7 +219,9 @@ def main() -> None:
             measurements: dict[str, list[Measurement]] = {name: [] for name in (*pythons, *arguments.peers)}
             for run_index in range(index * arguments.repeats, (index + 1) * arguments.repeats):
                 for name, python in pythons.items():
-                    measurements[name].append(measure_release(python, configs[name], site, run_index, cores))
+                    measurements[name].append(
+                        measure_release(python, configs[name], site, run_index, cores, arguments.api)
+                    )
                 for peer in arguments.peers:
                     measurements[peer].append(measure_peer(arguments.peer_python, peer, site, cores))
             print_results(len(cores), measurements)

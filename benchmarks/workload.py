@@ -1,6 +1,11 @@
 """Seeded outcome tables, the 40-query plan, and a plain reference that shares no code with the releaser."""
 
+import datetime
+import hashlib
 import json
+import multiprocessing
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 from pathlib import Path
 from typing import Literal
 
@@ -13,11 +18,13 @@ import tomli_w
 from numpy.typing import NDArray
 
 from egressgate.privacy.plan import Plan, Query, parse_plan_toml
+from egressgate.releaser.writer import OutcomeWriter
 
 REFERENCE_ROW_COUNT = 2_000_000
 REFERENCE_DIMENSION = 64
 ROWS_PER_UNIT = 20
-FILE_FORMATS = ("parquet", "arrow", "jsonl", "csv")
+FILE_FORMATS = ("parquet", "arrow", "jsonl", "csv", "row-parts", "table-parts")
+PART_ROW_COUNT = 100
 FILTER_COLUMN = "task_type"
 LABELS = {
     FILTER_COLUMN: ["extract", "classify", "redline", "summarize", "compare", "score", "route", "draft"],
@@ -29,7 +36,7 @@ LABELS = {
     "jurisdiction": ["us-ny", "us-de", "us-ca", "uk", "de", "fr", "sg", "jp"],
 }
 
-KeyKind = Literal["string", "long-string", "integer"]
+KeyKind = Literal["string", "long-string", "integer", "binary"]
 UnitShape = Literal["skewed", "one-row-per-unit", "one-hot-unit"]
 
 
@@ -111,6 +118,8 @@ def _build_keys(unit_count: int, key_kind: KeyKind) -> pa.Array:
     numbers = np.arange(1, unit_count + 1, dtype=np.uint64) * np.uint64(0x9E3779B97F4A7C15)
     if key_kind == "integer":
         return pa.array(numbers.view(np.int64))
+    if key_kind == "binary":
+        return pa.array([hashlib.sha256(number.tobytes()).digest()[:16] for number in numbers])
     prefix = "contract" if key_kind == "string" else "https://documents.example/" + "legal/contracts/" * 10
     return pa.array([f"{prefix}{number:016x}" for number in numbers.tolist()])
 
@@ -122,6 +131,10 @@ def write_outcomes(table: pa.Table, path: Path) -> None:
     elif path.suffix == ".arrow":
         with pa.ipc.new_file(path, table.schema) as writer:
             writer.write_table(table)
+    elif path.suffix.endswith("-parts"):
+        shares = (table.take(rows) for rows in np.array_split(np.arange(len(table)), 8))
+        with ProcessPoolExecutor(8, multiprocessing.get_context("spawn")) as executor:
+            list(executor.map(partial(_write_parts, directory=path), shares))
     elif path.suffix == ".jsonl":
         with path.open("w") as output:
             for batch in table.to_batches(10_000):
@@ -133,6 +146,16 @@ def write_outcomes(table: pa.Table, path: Path) -> None:
                 texts = pc.binary_join_element_wise("[", pc.binary_join(elements, ","), "]", "")
                 rows = batch.drop_columns("update").append_column("update", texts)
                 pyarrow.csv.write_csv(rows, output, pyarrow.csv.WriteOptions(include_header=index == 0))
+
+
+def _write_parts(table: pa.Table, directory: Path) -> None:
+    writer = OutcomeWriter(directory, datetime.date(2027, 2, 10))
+    for offset in range(0, len(table), PART_ROW_COUNT):
+        part = table.slice(offset, PART_ROW_COUNT)
+        if directory.suffix == ".row-parts":
+            writer.write_rows(part.to_pylist())
+        else:
+            writer.write_table(part)
 
 
 def compute_reference(plan: Plan, table: pa.Table) -> dict[str, NDArray[np.float64]]:

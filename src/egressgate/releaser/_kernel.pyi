@@ -19,6 +19,9 @@ def build_hash_set(hashes: bytes, /) -> bytes:
 def mark_absent_rows(hash_set: bytes, hashes: bytes, statuses: bytes, absent_status: int, /) -> bytes:
     """Return `statuses`, with `absent_status` for each used row whose hash is not in `hash_set`."""
 
+def count_byte(text: bytes | memoryview, byte: bytes, /) -> int:
+    """Like `bytes.count`, which is about ten times slower."""
+
 def fold_labels(
     labels: Rows, fold_table: bytes, elements: pa.Buffer, offsets: pa.Buffer, is_irregular: pa.Buffer, /
 ) -> int:
@@ -40,9 +43,16 @@ def parse_plain_vectors(cells: Rows, /) -> tuple[bytes, bytes] | None:
     """Return the float64 elements and int64 offsets, or None unless every cell is like `[1.5, -2e-3]`."""
 
 def split_json_lines(
-    text: bytes, default_cells: tuple[bytes, ...], find_column: Callable[[bytes], int], /
+    text: bytes,
+    default_cells: tuple[bytes, ...],
+    quoted_names: tuple[bytes, ...],
+    find_column: Callable[[bytes], int],
+    /,
 ) -> tuple[bytes, list[tuple[bytes, bytes, int, int]]]:
-    """Return each line's LineStatus, and for each column the offsets, cells and counts of json_scan.h."""
+    """Return each line's LineStatus, and for each column the offsets, cells and counts of json_scan.h.
+
+    `find_column` is called for each distinct key that is not one of `quoted_names`.
+    """
 
 class Kernel:
     """The sums of a partition of the units. Methods release the GIL; calls on one kernel must not overlap."""

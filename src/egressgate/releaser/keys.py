@@ -50,7 +50,7 @@ def convert_to_text(array: pa.Array, name: str) -> pa.Array:
         return convert_to_text(array.dictionary, name).take(array.indices)
     if pa.types.is_integer(array.type):
         return array.cast(pa.large_string())
-    if array.type in (pa.string_view(), pa.binary_view()):
+    if array.type in (pa.string_view(), pa.binary_view()) or pa.types.is_fixed_size_binary(array.type):
         return array.cast(pa.large_binary())
     return pa.array(_format_cells(array, name), pa.large_binary())
 

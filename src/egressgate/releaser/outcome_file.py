@@ -1,7 +1,9 @@
 """One file of outcome rows, as the readers receive it."""
 
+import io
 from collections.abc import Mapping
 from dataclasses import dataclass, field
+from typing import BinaryIO, cast
 
 import pyarrow as pa
 from pyarrow.fs import FileSystem, LocalFileSystem
@@ -27,6 +29,13 @@ class OutcomeFile:
     def open_stream(self) -> pa.NativeFile:
         """Open the decompressed content for sequential reading."""
         return self.filesystem.open_input_stream(self.path, compression=self.codec)
+
+    def open_small_stream(self) -> BinaryIO:
+        """Like `open_stream`, but a plain local file is read at once, with fewer waits for the GIL."""
+        if self.codec is not None or not self.is_local:
+            return cast(BinaryIO, self.open_stream())
+        with open(self.path, "rb", buffering=0) as source:  # noqa: PTH123
+            return io.BytesIO(source.read())
 
     def open_random_access(self) -> pa.NativeFile:
         if self.codec is not None:

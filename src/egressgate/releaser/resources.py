@@ -11,7 +11,8 @@ _MAX_THREAD_COUNT = 8
 _MIN_THREADED_SIZE_BYTES = 32 * _MIB
 _MIN_THREADED_SEGMENT_SIZE_BYTES = _MIB  # The measured break-even (journal/command-times.md).
 # Measured: the interpreter with its libraries, and the buffers of one thread (journal/memory-limit.md).
-_BASE_SIZE_BYTES, _THREAD_SIZE_BYTES = 128 * _MIB, 64 * _MIB
+_BASE_SIZE_BYTES, _THREAD_SIZE_BYTES = 128 * _MIB, 72 * _MIB
+_MIB_PER_THREAD = 256
 
 
 class MemoryBudget(NamedTuple):
@@ -26,7 +27,7 @@ def choose_thread_count(files: Sequence[OutcomeFile], segment_count: int, memory
     if size_bytes < max(_MIN_THREADED_SIZE_BYTES, segment_count * _MIN_THREADED_SEGMENT_SIZE_BYTES):
         return 1
     core_count = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
-    return min(core_count, _MAX_THREAD_COUNT, memory_limit_mib * _MIB // 4 // _THREAD_SIZE_BYTES)
+    return min(core_count, _MAX_THREAD_COUNT, memory_limit_mib // _MIB_PER_THREAD)
 
 
 def divide_memory(memory_limit_mib: int, thread_count: int, register_size_bytes: int) -> MemoryBudget:

@@ -7,6 +7,8 @@ from collections.abc import Iterable, Iterator
 from contextlib import closing
 from itertools import count
 
+import pyarrow as pa
+
 from egressgate.errors import UnavailableError
 from egressgate.privacy.plan import Plan, encode_plan
 from egressgate.releaser.accumulator import Accumulator
@@ -112,6 +114,7 @@ def compute_file_totals(
                     accumulator.add_batch(batch)
             if not accumulator.finish_pass():
                 break
+            pa.default_memory_pool().release_unused()  # The next pass has new threads, with new buffers.
     results = accumulator.get_results()
     with convert_file_errors("cannot compare the outcome files"):
         causes.add_anomalies(find_equal_files(counts.by_file, counts.first_unit_hashes))

@@ -62,7 +62,9 @@ def _fold_labels(labels: pa.Array) -> tuple[pa.Array, pa.Array | None] | None:
     rows = view_texts(labels)
     sizes = (rows.size_bytes, 8 * (len(labels) + 1), len(labels))
     elements, offsets, flags = buffers = [pa.allocate_buffer(size_bytes) for size_bytes in sizes]
-    result = fold_labels(rows, b"", *buffers)
+    result = fold_labels(
+        rows, _build_fold_table() if _build_fold_table.cache_info().currsize else b"", *buffers
+    )
     if result == _KEYS_NEED_FOLD_TABLE:
         result = fold_labels(rows, _build_fold_table(), *buffers)
     if result == _KEYS_UNCHANGED:

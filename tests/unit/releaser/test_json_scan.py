@@ -52,7 +52,7 @@ def test_scanner_agrees_with_the_standard_library_on_mutated_lines() -> None:
         if isinstance(members, tuple):
             expected_rows.append([[value for name, value in members if name == key] for key in KEYS])
     text = "".join(line + generator.choice(("\r\n", " \n", "\r")) for line in lines).encode()
-    statuses, columns = split_json_lines(text, (b"7", b"7"), find_column)
+    statuses, columns = split_json_lines(text, (b"7", b"7"), (b'"a"',), find_column)
     assert list(statuses) == expected_statuses
     assert min(statuses.count(ROW), statuses.count(MALFORMED)) > 5000
     for index, (offset_bytes, data, _, _) in enumerate(columns):
@@ -65,9 +65,12 @@ def test_scanner_agrees_with_the_standard_library_on_mutated_lines() -> None:
 @pytest.mark.parametrize(("depth", "expected_status"), [(512, ROW), (513, TOO_DEEP), (10**6, TOO_DEEP)])
 def test_depth_limit_is_fixed(depth: int, expected_status: int) -> None:
     line = b'{"a": %s%s}' % (b"[" * (depth - 1), b"]" * (depth - 1))
-    assert list(split_json_lines(line + b"\n{", (b"", b""), find_column)[0]) == [expected_status, MALFORMED]
+    assert list(split_json_lines(line + b"\n{", (b"", b""), (), find_column)[0]) == [
+        expected_status,
+        MALFORMED,
+    ]
 
 
 def test_column_index_out_of_range_is_rejected() -> None:
     with pytest.raises(ValueError, match="out of range"):
-        split_json_lines(b'{"b": 1}', (b"",), find_column)
+        split_json_lines(b'{"b": 1}', (b"",), (), find_column)

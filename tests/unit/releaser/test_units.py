@@ -1,6 +1,7 @@
 """Which labels name one unit, in every format and through OutcomeWriter."""
 
 import datetime
+import random
 import uuid
 from decimal import Decimal
 from pathlib import Path
@@ -21,7 +22,7 @@ from egressgate.releaser.layout import compile_layout
 from egressgate.releaser.options import ReadOptions, UnitMatching
 from egressgate.releaser.totals import compute_totals
 from egressgate.releaser.unit_text import _NULL_MARKERS, _SUMMARY_LABELS, read_unit
-from egressgate.releaser.units import encode_units
+from egressgate.releaser.units import _build_fold_table, encode_units
 from egressgate.releaser.writer import OutcomeWriter
 from tests.unit.releaser.outcomes import FORMATS, build_plan, write_table
 
@@ -165,6 +166,13 @@ def check_keys(labels: list[bytes | None]) -> None:
     units = [None if label is None or (unit := read_unit(label)).cause else unit for label in labels]
     assert read_keys(labels, "normalized") == [unit and unit.key for unit in units]
     assert read_keys(labels, "exact") == [unit and unit.spelling for unit in units]
+
+
+def test_random_binary_labels_agree_with_the_definition_without_the_fold_table() -> None:
+    generator = random.Random(1)
+    _build_fold_table.cache_clear()
+    check_keys([*(generator.randbytes(12) for _ in range(20_000)), "É".encode(), "É".encode() + b"\xff"])
+    assert _build_fold_table.cache_info().currsize == 0
 
 
 @settings(derandomize=True, deadline=None, max_examples=1000)

@@ -42,8 +42,7 @@ static const char *skip_word(const char *text, const char *word) {
 
 static const char *skip_digits(const char *text) {
     if (!is_digit(*text)) return NULL;
-    while (is_digit(*text)) text++;
-    return text;
+    return is_digit(text[1]) ? text + strspn(text, "0123456789") : text + 1;
 }
 
 static const char *skip_number(const char *text) {

@@ -265,6 +265,7 @@ static PyMethodDef module_functions[] = {
     {"build_hash_set", build_hash_set, METH_VARARGS, NULL},
     {"mark_absent_rows", mark_absent_rows, METH_VARARGS, NULL},
     {"parse_plain_vectors", parse_plain_vectors, METH_O, NULL},
+    {"count_byte", count_byte, METH_VARARGS, NULL},
     {"fold_labels", fold_labels, METH_VARARGS, NULL},
     {"find_irregular_row", scan_rows, METH_VARARGS, NULL},
     {"split_json_lines", split_json_lines, METH_VARARGS, NULL},

@@ -4,6 +4,28 @@
 #include "row_scan.h"
 #include "unit_keys.h"
 
+/* count_byte */
+
+MULTIVERSIONED size_t count_occurrences(const char *text, size_t size_bytes, char byte) {
+    size_t count = 0, offset = 0;
+    for (; offset + 128 <= size_bytes; offset += 128) {
+        uint8_t block_count = 0; /* A narrow counter fills the vector registers. */
+        for (size_t index = 0; index < 128; index++) block_count += text[offset + index] == byte;
+        count += block_count;
+    }
+    for (; offset < size_bytes; offset++) count += text[offset] == byte;
+    return count;
+}
+
+PyObject *count_byte(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    Py_buffer text;
+    char byte;
+    if (!PyArg_ParseTuple(arguments, "y*c", &text, &byte)) return NULL;
+    size_t count = count_occurrences(text.buf, (size_t)text.len, byte);
+    PyBuffer_Release(&text);
+    return PyLong_FromSize_t(count);
+}
+
 /* fold_labels */
 
 PyObject *fold_labels(PyObject *Py_UNUSED(module), PyObject *arguments) {
@@ -68,12 +90,21 @@ PyObject *scan_rows(PyObject *Py_UNUSED(module), PyObject *arguments) {
 
 typedef struct {
     PyObject *function;
+    PyObject *quoted_names;
     size_t column_count;
     PyThreadState *thread_state;
 } ColumnFinder;
 
 static long call_column_finder(void *context, Span key) {
     ColumnFinder *finder = context;
+    for (Py_ssize_t index = 0; index < PyTuple_GET_SIZE(finder->quoted_names); index++) {
+        PyObject *name = PyTuple_GET_ITEM(finder->quoted_names, index); /* Immutable, so it needs no GIL. */
+        if ((size_t)index < finder->column_count && PyBytes_Check(name) &&
+            (size_t)PyBytes_GET_SIZE(name) == key.size_bytes &&
+            memcmp(PyBytes_AS_STRING(name), key.start, key.size_bytes) == 0) {
+            return (long)index;
+        }
+    }
     PyEval_RestoreThread(finder->thread_state);
     PyObject *result = PyObject_CallFunction(finder->function, "y#", key.start, (Py_ssize_t)key.size_bytes);
     long index = result == NULL ? KEY_ERROR : PyLong_AsLong(result);
@@ -104,7 +135,10 @@ static PyObject *build_json_result(const JsonScanner *scanner) {
 PyObject *split_json_lines(PyObject *Py_UNUSED(module), PyObject *arguments) {
     PyObject *data, *defaults, *result = NULL;
     ColumnFinder finder;
-    if (!PyArg_ParseTuple(arguments, "SO!O", &data, &PyTuple_Type, &defaults, &finder.function)) return NULL;
+    if (!PyArg_ParseTuple(arguments, "SO!O!O", &data, &PyTuple_Type, &defaults, &PyTuple_Type,
+                          &finder.quoted_names, &finder.function)) {
+        return NULL;
+    }
     JsonScanner scanner = {.find_column = call_column_finder, .context = &finder, .hash_key = hash_key};
     scanner.column_count = finder.column_count = (size_t)PyTuple_GET_SIZE(defaults);
     if ((scanner.columns = calloc(scanner.column_count + 1, sizeof(JsonColumn))) == NULL)

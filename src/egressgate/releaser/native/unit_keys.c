@@ -36,7 +36,22 @@ static bool may_be_special(const uint8_t *text, size_t size) {
     return text[index] == '.' && memchr(text + index + 1, '.', size - index - 1) == NULL;
 }
 
+/* Return false only if the bytes are not UTF-8. */
+static bool may_be_utf8(const uint8_t *text, size_t size) {
+    for (size_t index = 0; index < size;) {
+        uint8_t lead = text[index++];
+        if (lead < 0x80) continue;
+        if (lead < 0xc2 || lead > 0xf4) return false;
+        for (size_t count = 1 + (lead >= 0xe0) + (lead >= 0xf0); count > 0; count--) {
+            if (index == size || (text[index++] & 0xc0) != 0x80) return false;
+        }
+    }
+    return true;
+}
+
+/* Without `fold_table`, any text that is not ASCII is irregular. */
 static TextResult fold_text(const uint8_t *text, size_t size, const uint16_t *fold_table, uint8_t *key) {
+    if (!may_be_utf8(text, size)) return TEXT_NOT_UTF8;
     for (size_t index = 0; index < size;) {
         uint8_t lead = text[index];
         if (lead < 0x80) {
@@ -44,12 +59,10 @@ static TextResult fold_text(const uint8_t *text, size_t size, const uint16_t *fo
             continue;
         }
         size_t length = lead < 0xe0 ? 2 : 3;
-        if (lead < 0xc2 || lead > 0xf4 || size - index < length) return TEXT_NOT_UTF8;
+        if (fold_table == NULL) return TEXT_IRREGULAR;
         uint32_t code = lead & (length == 2 ? 0x1f : 0x0f);
-        for (size_t position = 1; position < length; position++) {
-            if ((text[index + position] & 0xc0) != 0x80) return TEXT_NOT_UTF8;
+        for (size_t position = 1; position < length; position++)
             code = code << 6 | (text[index + position] & 0x3f);
-        }
         if (lead >= 0xf0 || (length == 3 && code < 0x800) || (code = fold_table[code]) == 0)
             return TEXT_IRREGULAR;
         for (size_t position = length - 1; position > 0; position--, code >>= 6)
@@ -60,15 +73,15 @@ static TextResult fold_text(const uint8_t *text, size_t size, const uint16_t *fo
     return TEXT_FOLDED;
 }
 
-/* Write the key of one label, and return its size. `fold_table` is NULL if the label is ASCII. */
-static size_t fold_label(const uint8_t *label, size_t label_size, const uint16_t *fold_table,
+/* Write the key of one label, and return its size. */
+static size_t fold_label(const uint8_t *label, size_t label_size, bool is_ascii, const uint16_t *fold_table,
                          uint8_t *restrict key, uint8_t *is_irregular) {
     const uint8_t *text = label;
     size_t size = label_size;
     while (size > 0 && is_space(text[0])) text++, size--;
     while (size > 0 && is_space(text[size - 1])) size--;
     TextResult result = TEXT_FOLDED;
-    if (fold_table == NULL) {
+    if (is_ascii) {
         for (size_t index = 0; index < size; index++)
             key[index] = text[index] | is_upper_case(text[index]) << 5;
     } else {
@@ -99,16 +112,18 @@ MULTIVERSIONED FoldResult fold_unit_labels(const Rows *labels, const uint16_t *f
         has_upper_case |= is_upper_case(elements[index]);
     }
     bool is_ascii = all_bits < 0x80;
-    if (!is_ascii && fold_table == NULL) return KEYS_NEED_FOLD_TABLE;
     if (is_ascii && !has_upper_case && !has_padded_or_special_label(labels)) return KEYS_UNCHANGED;
-    size_t key_offset = 0;
+    size_t key_offset = 0, irregular_count = 0;
     keys.offsets[0] = 0;
     for (size_t row = 0; row < labels->end_row; row++) {
         size_t offset = get_offset(labels, row);
         size_t size = get_status(labels, row) == ROW_USED ? get_offset(labels, row + 1) - offset : 0;
-        key_offset += fold_label(elements + offset, size, is_ascii ? NULL : fold_table,
+        key_offset += fold_label(elements + offset, size, is_ascii, fold_table,
                                  (uint8_t *)keys.elements + key_offset, &keys.is_irregular[row]);
         keys.offsets[row + 1] = (int64_t)key_offset;
+        irregular_count += keys.is_irregular[row];
     }
-    return KEYS_FOLDED;
+    /* A few random binary labels are UTF-8 by chance, which does not justify building the table. */
+    bool needs_table = !is_ascii && fold_table == NULL && irregular_count > labels->end_row / 64;
+    return needs_table ? KEYS_NEED_FOLD_TABLE : KEYS_FOLDED;
 }

@@ -10,7 +10,7 @@ enum { FOLD_TABLE_SIZE = 0x10000 };
 typedef enum {
     KEYS_UNCHANGED,       /* Every label is its own key, and the output is not written. */
     KEYS_FOLDED,          /* The output is written. */
-    KEYS_NEED_FOLD_TABLE, /* Some label is not ASCII, and `fold_table` is NULL. */
+    KEYS_NEED_FOLD_TABLE, /* Many labels are irregular and not ASCII, and `fold_table` is NULL. */
 } FoldResult;
 
 typedef struct {

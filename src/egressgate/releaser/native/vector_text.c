@@ -1,6 +1,8 @@
 /* Every value is correctly rounded, as pyarrow's are, so it does not matter which of the two reads a cell. */
 #include "vector_text.h"
 
+#include "text_functions.h"
+
 enum { MAX_EXACT_POWER = 27, MAX_DIGIT_COUNT = 19, MAX_NUMBER_SIZE_BYTES = 64, MAX_EXPONENT = 9999 };
 
 typedef unsigned __int128 UInt128;
@@ -111,15 +113,9 @@ static bool read_vectors(const Rows *cells, UnalignedFloat64 *values, UnalignedI
 }
 
 /* Each element but the first of its row follows a comma. */
-MULTIVERSIONED static size_t get_max_element_count(const Rows *cells) {
-    size_t count = cells->end_row, end = get_offset(cells, cells->end_row);
-    for (size_t start = get_offset(cells, 0); start < end; start += 128) {
-        uint8_t block_count = 0;
-        size_t size = end - start < 128 ? end - start : 128;
-        for (size_t index = 0; index < size; index++) block_count += cells->elements[start + index] == ',';
-        count += block_count;
-    }
-    return count;
+static size_t get_max_element_count(const Rows *cells) {
+    size_t start = get_offset(cells, 0), end = get_offset(cells, cells->end_row);
+    return cells->end_row + count_occurrences(cells->elements + start, end - start, ',');
 }
 
 PyObject *parse_plain_vectors(PyObject *Py_UNUSED(module), PyObject *argument) {

@@ -7,13 +7,13 @@ becomes the text that a CSV file would hold, so no row can change how another is
 import json
 import re
 from collections.abc import Callable, Iterator
-from functools import partial
+from functools import lru_cache, partial
 
 import pyarrow as pa
 
 from egressgate.errors import InputError
 from egressgate.privacy.plan import normalize_label
-from egressgate.releaser._kernel import split_json_lines
+from egressgate.releaser._kernel import count_byte, split_json_lines
 from egressgate.releaser.batches import EncodedBatch, encode_anomalies, encode_batch
 from egressgate.releaser.causes import MAX_ROW_SIZE_BYTES, Anomaly, Cause
 from egressgate.releaser.layout import Layout
@@ -41,7 +41,7 @@ def list_segments(file: OutcomeFile, layout: Layout) -> list[Segment]:
 
 def read_small_file(file: OutcomeFile, layout: Layout, anomalies: list[Anomaly]) -> Iterator[pa.Table]:
     scanner = _FileScanner(file, layout)
-    with file.open_stream() as stream:
+    with file.open_small_stream() as stream:
         yield from (scanner.scan_block(block, anomalies) for block in _number_blocks(read_chunks(stream)))
     anomalies += scanner.list_missing_keys()
 
@@ -109,7 +109,7 @@ class _FileScanner:
             _blank_oversized_lines(text, first_line_number, anomalies), first_line_number, anomalies
         )
         statuses, scanned_columns = split_json_lines(
-            text, self._default_cells, partial(_find_column, self._names)
+            text, self._default_cells, _quote_names(self._names), partial(_find_column, self._names)
         )
         if statuses[-1] == _LINE_MALFORMED and not text.endswith((b"\r", b"\n")):
             line_number = first_line_number + len(statuses) - 1
@@ -145,6 +145,11 @@ def _blank_oversized_lines(text: bytes, first_line_number: int, anomalies: list[
     return b"".join(lines)
 
 
+@lru_cache(maxsize=64)
+def _quote_names(column_names: tuple[str, ...]) -> tuple[bytes, ...]:
+    return tuple(json.dumps(name, ensure_ascii=False).encode() for name in column_names)
+
+
 def _find_column(column_names: tuple[str, ...], quoted_key: bytes) -> int:
     name = normalize_label(str(_decode_scalar(quoted_key.decode())))
     return column_names.index(name) if name in column_names else -1
@@ -154,9 +159,9 @@ def _convert_column(cells: pa.Array, name: str, layout: Layout, anomalies: list[
     """Convert `cells`, which are JSON text."""
     import pyarrow.compute as pc  # It takes 30 ms to import, and typed files do not need it.
 
-    data = bytes(view_texts(cells).elements)
+    data = view_texts(cells).elements
     if name == layout.unit_column:
-        if b"[" in data or b"{" in data:
+        if count_byte(data, b"[") or count_byte(data, b"{"):
             is_nested = pc.match_substring_regex(cells, r"^[\[{]")
             if is_nested.true_count:
                 anomalies.append(Anomaly(Cause.NESTED_UNIT, f"column {name!r}", is_nested.true_count))
@@ -166,9 +171,9 @@ def _convert_column(cells: pa.Array, name: str, layout: Layout, anomalies: list[
     if any(column.name == name for column in layout.label_columns):
         labels = cells.dictionary_encode()
         return pa.DictionaryArray.from_arrays(labels.indices, _format_cells(labels.dictionary, format_cell))
-    if b"\\" in data:
+    if count_byte(data, b"\\"):
         cells = _replace_cells(cells, cells, pc.match_substring(cells, "\\"), format_cell)
-    return pc.if_else(pc.equal(cells, "null"), None, cells) if b"u" in data else cells
+    return pc.if_else(pc.equal(cells, "null"), None, cells) if count_byte(data, b"u") else cells
 
 
 def _replace_cells(

@@ -55,9 +55,9 @@ def list_segments(file: OutcomeFile, layout: Layout) -> list[Segment]:
 
 def read_small_file(file: OutcomeFile, layout: Layout, anomalies: list[Anomaly]) -> Iterator[pa.Table]:
     with file.open_random_access() as source:
-        parquet_file = pq.ParquetFile(source, pre_buffer=False, page_checksum_verification=True)
-        reader, row_count = parquet_file.reader, parquet_file.metadata.num_rows
-        if row_count > get_batch_row_count(layout):
+        reader = pq.ParquetReader()  # With the settings of ParquetFile, but without its work for each column.
+        reader.open(source, pre_buffer=False, page_checksum_verification=True, arrow_extensions_enabled=True)
+        if (row_count := reader.metadata.num_rows) > get_batch_row_count(layout):
             raise NotSmallError
         indexes = _select_leaf_columns(tuple(path[0] for path in reader.column_paths), layout.column_names)
         table = reader.read_all(indexes, use_threads=False)

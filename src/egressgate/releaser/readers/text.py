@@ -7,6 +7,7 @@ from itertools import chain
 
 import pyarrow as pa
 
+from egressgate.releaser._kernel import count_byte
 from egressgate.releaser.causes import Anomaly, Cause
 
 BLOCK_SIZE_BYTES = 4 * 2**20  # With 1 MiB, waiting for the GIL doubled the time on four threads.
@@ -32,7 +33,7 @@ def read_chunks(stream: pa.NativeFile) -> Iterator[bytes]:
 
 def count_lines(text: bytes) -> int:
     """Return the number of line endings."""
-    return text.count(b"\n") + (text.count(b"\r") - text.count(b"\r\n") if b"\r" in text else 0)
+    return count_byte(text, b"\n") + (text.count(b"\r") - text.count(b"\r\n") if b"\r" in text else 0)
 
 
 def repair_encoding(block: bytes, first_line_number: int, anomalies: list[Anomaly]) -> bytes:
