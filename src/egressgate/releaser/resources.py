@@ -9,7 +9,8 @@ from egressgate.releaser.outcome_file import OutcomeFile
 _MIB = 2**20
 _MAX_THREAD_COUNT = 8
 _MIN_THREADED_SIZE_BYTES = 32 * _MIB
-_MIN_THREADED_SEGMENT_SIZE_BYTES = _MIB  # The measured break-even (journal/command-times.md).
+# Measured break-evens (journal/small-files.md). A segment needs 1 MiB.
+_MIN_THREADED_FILE_SIZE_BYTES = {"parquet": 2**18, "arrow": 2**19, "jsonl": 2**16, "csv": 2**17}
 # Measured: the interpreter with its libraries, and the buffers of one thread (journal/memory-limit.md).
 _BASE_SIZE_BYTES, _THREAD_SIZE_BYTES = 128 * _MIB, 72 * _MIB
 _MIB_PER_THREAD = 256
@@ -22,9 +23,10 @@ class MemoryBudget(NamedTuple):
 
 
 def choose_thread_count(files: Sequence[OutcomeFile], segment_count: int, memory_limit_mib: int) -> int:
-    # Small segments are mostly decoded under the GIL, so threads only add contention.
+    # Small files and segments are mostly decoded under the GIL, so threads only add contention.
     size_bytes = sum(file.size_bytes for file in files)
-    if size_bytes < max(_MIN_THREADED_SIZE_BYTES, segment_count * _MIN_THREADED_SEGMENT_SIZE_BYTES):
+    file_cost_bytes = sum(_MIN_THREADED_FILE_SIZE_BYTES[file.format] for file in files)
+    if size_bytes < max(_MIN_THREADED_SIZE_BYTES, segment_count * _MIB, file_cost_bytes):
         return 1
     core_count = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
     return min(core_count, _MAX_THREAD_COUNT, memory_limit_mib // _MIB_PER_THREAD)

@@ -4,9 +4,14 @@
 #include "row_scan.h"
 #include "unit_keys.h"
 
+/* Return NULL, and keep the GIL, if waiting for it again would cost more than work on `size_bytes`. */
+static PyThreadState *release_gil_for(size_t size_bytes) {
+    return size_bytes < (1 << 20) ? NULL : PyEval_SaveThread();
+}
+
 /* count_byte */
 
-MULTIVERSIONED size_t count_occurrences(const char *text, size_t size_bytes, char byte) {
+MULTIVERSIONED static size_t count_in_blocks(const char *text, size_t size_bytes, char byte) {
     size_t count = 0, offset = 0;
     for (; offset + 128 <= size_bytes; offset += 128) {
         uint8_t block_count = 0; /* A narrow counter fills the vector registers. */
@@ -14,6 +19,13 @@ MULTIVERSIONED size_t count_occurrences(const char *text, size_t size_bytes, cha
         count += block_count;
     }
     for (; offset < size_bytes; offset++) count += text[offset] == byte;
+    return count;
+}
+
+size_t count_occurrences(const char *text, size_t size_bytes, char byte) {
+    PyThreadState *state = release_gil_for(size_bytes);
+    size_t count = count_in_blocks(text, size_bytes, byte);
+    if (state != NULL) PyEval_RestoreThread(state);
     return count;
 }
 
@@ -116,7 +128,12 @@ static long call_column_finder(void *context, Span key) {
 }
 
 static PyObject *copy_bytes(ByteVector vector) {
-    return PyBytes_FromStringAndSize(vector.data, (Py_ssize_t)vector.size_bytes);
+    PyObject *bytes = PyBytes_FromStringAndSize(NULL, (Py_ssize_t)vector.size_bytes);
+    if (bytes == NULL || vector.size_bytes == 0) return bytes;
+    PyThreadState *state = release_gil_for(vector.size_bytes);
+    memcpy(PyBytes_AS_STRING(bytes), vector.data, vector.size_bytes);
+    if (state != NULL) PyEval_RestoreThread(state);
+    return bytes;
 }
 
 static PyObject *build_json_result(const JsonScanner *scanner) {

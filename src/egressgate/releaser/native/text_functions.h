@@ -3,6 +3,7 @@
 
 #include "batch.h"
 
+/* Call this with the GIL. */
 size_t count_occurrences(const char *text, size_t size_bytes, char byte);
 
 PyObject *count_byte(PyObject *module, PyObject *arguments);

@@ -80,7 +80,8 @@ def _join_lines(chunks: Iterator[bytes]) -> Iterator[bytes]:
     """Yield whole lines. The middle of an oversized line is dropped, but it remains oversized."""
     rest = b""
     for chunk in chunks:
-        if end := max(chunk.rfind(b"\n"), chunk.rfind(b"\r")) + 1:
+        line_feed_end = chunk.rfind(b"\n") + 1
+        if end := max(line_feed_end, chunk.rfind(b"\r", line_feed_end) + 1):
             yield b"".join((rest, memoryview(chunk)[:end]))
             rest = chunk[end:]
         elif len(rest) <= MAX_ROW_SIZE_BYTES:
