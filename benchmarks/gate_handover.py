@@ -40,14 +40,15 @@ class Trial:
 
     async def time_release(self, timeout_seconds: float = 120) -> float | None:
         """Return None if the release has no receipt within `timeout_seconds`."""
-        await asyncio.sleep(0.5)
         start_time, window = time.monotonic(), datetime.datetime.now(datetime.UTC).date()
         async with ReleaseClient.from_config_file(self._cluster.get_config("releaser")) as client:
             totals = {next(self._query_names): encode_grid_values([0])}
             report = await client.submit_totals(
                 await client.fetch_plan(), totals, window, timeout_seconds=timeout_seconds
             )
-        return round(time.monotonic() - start_time, 3) if report.releases[0].status == "delivered" else None
+        seconds = round(time.monotonic() - start_time, 3)
+        await asyncio.sleep(0.5)  # Afterwards, so that a fault directly precedes the next release.
+        return seconds if report.releases[0].status == "delivered" else None
 
     async def inject_fault(self, fault: str) -> None:
         cluster = self._cluster

@@ -13,6 +13,9 @@ milliseconds for a CPU. `python -m benchmarks.gate_handover`, one run each, in s
 | The same, after a shard outage | 9.0, 0.08 | 1.02, 0.15 | 8.4, 0.03 |
 | A witness hangs | 0.07, 0.05 | 0.07, 0.08 | 6.0, 0.20 |
 
+In these runs the fault preceded the release by 0.5 s, which could have hidden part of the detection time. With no gap, the hung leader
+cost 0.47 to 0.67 s in four runs, and the other rows did not change.
+
 **Choice.** Each detector needs a comparison, not only a timeout.
 
 - *Hung.* A waiting client's long poll switches the followers' detector on, so an idle group pays nothing. The probe is a pre-vote request
