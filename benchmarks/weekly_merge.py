@@ -1,176 +1,291 @@
-"""The weekly merge: 7 nights of 40 releases from each of 340 sites, to a witnessed manifest.
+"""The weekly merge, to a witnessed manifest, beside the time to read and hash the same payloads.
 
-    python -m benchmarks.weekly_merge [--sites 340] [--shards 1] [--weeks 3]
+    python -m benchmarks.weekly_merge [--sites 340] [--shards 1] [--dimension 100000] [--operator-python FILE]
 
-Each week is released through real gates. Then two new processes are timed, after their imports: one only
-reads that week's leaves from the shards and hashes each payload, and one merges. The model and statistics are
-checked against the values that the gates returned, and one site audits its usage.
+Scripted sites deliver to real shards and witnesses. They have 4 to 28 nights each, and 7 on average. A night
+is the reference plan's 40 releases or, with --dimension, a count and an update of that size. Two new
+processes are then timed, after their imports: one fetches the leaves and hashes each payload, and one merges.
+Every value of the model and the statistics is checked against a plain reference, and `model verify` passes.
 """
 
 import argparse
 import asyncio
 import datetime
+import functools
 import hashlib
 import json
 import multiprocessing
-import statistics
+import os
+import random
+import subprocess
+import sys
 import tempfile
 import time
-from collections.abc import Awaitable, Callable
+from collections import Counter, deque
+from collections.abc import Sequence
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from benchmarks import workload
-from egressgate.aggregator.inspection import fetch_model, recompute_version
+from benchmarks.vendor_load import Vendor
+from egressgate.aggregator import Session, describe_version, fetch_model, recompute_version, run_operation
 from egressgate.aggregator.mirror_heads import batch_by_shard
-from egressgate.aggregator.session import Session, run_operation
-from egressgate.aggregator.versions import merge_releases
-from egressgate.api import vendor
-from egressgate.audit.auditor import open_auditor
-from egressgate.audit.config import AuditorConfig
-from egressgate.cluster.control import Cluster
+from egressgate.aggregator.registry import get_enrolment_path
+from egressgate.api import shard, witness
+from egressgate.api.vendor import READ_RANGES, LeafRange, RangesRequest
 from egressgate.cluster.local import ClusterOptions, start_cluster
+from egressgate.ledger.entries import ReleaseEntry
 from egressgate.ledger.roster import Mirror
 from egressgate.lineage.model_file import decode_model
 from egressgate.privacy.accounting import GRID_BOUND
-from egressgate.privacy.plan import encode_plan
-from egressgate.releaser.client import ReleaseClient
-from egressgate.transport.config import load_config
-from egressgate.transport.rpc import GroupClient
+from egressgate.privacy.plan import Query, parse_plan_toml
+from egressgate.tlog.keys import parse_verifier_key
+from egressgate.tlog.witness_protocol import AddCheckpoint
+from egressgate.transport.http_client import PooledHttpClient
+from egressgate.transport.interfaces import Request
+from egressgate.transport.rpc import GroupClient, call_endpoint
+from egressgate.transport.signed import Credentials
+from tests.support.site_log import PLAN_TOML, START_DATE, SiteLogBuilder
+from tests.unit.aggregator.vendor import change_enrolment
 
-PLAN = workload.build_plan()
-NIGHT_COUNT = 7
-WEEK_SIZE = NIGHT_COUNT * len(PLAN.queries)
+NIGHT_COUNTS = (28, 10, *[7] * 10, *[4] * 8)  # By slot, repeated.
 FIRST_RELEASE_INDEX = 4  # After the genesis entry, the budget, the plan and the period.
-START_TIME = datetime.datetime(2030, 2, 15, 12, tzinfo=datetime.UTC)
-CONCURRENT_SITE_COUNT = 16
+UNIT_COUNT = 1000  # In each release.
+EPSILON = "100"
+TIMEOUT_SECONDS = 900
+REQUESTS_PER_SHARD = 3  # As in a merge.
 
-Totals = dict[str, np.ndarray]
+# It uses only the API of 0.1.0, so that another checkout's Python can run it.
+MERGE_SCRIPT = f"""
+import json, os, pathlib, re, resource, sys, time
+from egressgate.aggregator.session import run_operation
+from egressgate.aggregator.versions import merge_releases
+start_seconds, start_cpu_seconds = time.perf_counter(), sum(os.times()[:4])
+merge = lambda session: merge_releases(session, "week", max_input_bytes=2**62)
+result = run_operation(pathlib.Path(sys.argv[1]), merge, {TIMEOUT_SECONDS})
+print(json.dumps(dict(
+    merge_seconds=time.perf_counter() - start_seconds,
+    merge_cpu_seconds=sum(os.times()[:4]) - start_cpu_seconds,
+    peak_mib=int(re.search(r"VmHWM:\\s*(\\d+)", pathlib.Path("/proc/self/status").read_text())[1]) >> 10,
+    child_peak_mib=resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss >> 10,
+    unchecked_site_count=len(getattr(result, "unchecked_sites", ())),
+    release_count=result.release_count,
+)))
+"""
 
-
-async def release_week(site_directories: list[Path], week: int) -> Totals:
-    """Return the sum of the released values of each query."""
-    totals = {query.name: np.zeros(query.size) for query in PLAN.queries}
-    encoded_plan, slots = encode_plan(PLAN), asyncio.Semaphore(CONCURRENT_SITE_COUNT)
-
-    async def release_site(index: int, directory: Path) -> None:
-        generator = np.random.default_rng([week, index])
-        async with slots, ReleaseClient.from_config_file(directory / "releaser.toml") as client:
-            for night in range(week * NIGHT_COUNT, (week + 1) * NIGHT_COUNT):
-                payloads = {
-                    query.name: generator.integers(50 * GRID_BOUND, 100 * GRID_BOUND, query.size).tobytes()
-                    for query in PLAN.queries
-                }
-                window = START_TIME.date() - datetime.timedelta(days=night)
-                for release in (await client.submit_totals(encoded_plan, payloads, window)).releases:
-                    if release.status != "delivered":
-                        raise ValueError(f"{directory.name}: {release}")
-                    totals[release.query] += release.values
-
-    await asyncio.gather(*(release_site(*item) for item in enumerate(site_directories)))
-    return totals
+Sums = dict[tuple[str, int], NDArray[np.int64]]  # In grid units, by query and by the sites' number of nights.
 
 
-async def read_and_hash(session: Session, week: int) -> int:
-    """The floor: fetch the week's leaves from every shard at once, and hash each payload."""
-    enrolments = session.load_enrolments()
-    start = FIRST_RELEASE_INDEX + week * WEEK_SIZE
-
-    async def read_batch(mirror: Mirror, slots: list[int]) -> int:
-        group, digests = GroupClient(session.http, mirror.urls), []
-        starts = {enrolments[slot].origin: start for slot in slots}
-        while starts := {origin: index for origin, index in starts.items() if index < start + WEEK_SIZE}:
-            ranges = [
-                vendor.LeafRange(origin=origin, generation=0, start=index, end=start + WEEK_SIZE)
-                for origin, index in starts.items()
-            ]
-            page = await group.call(vendor.READ_RANGES, vendor.RangesRequest(ranges=ranges), 60)
-            for item, leaves in zip(ranges, page.leaves, strict=False):
-                digests += [hashlib.sha256(leaf.payload).digest() for leaf in leaves]
-                starts[item.origin] += len(leaves)
-        return len(digests)
-
-    batches = [(mirror, slots) for mirror, lists in batch_by_shard(enrolments).items() for slots in lists]
-    return sum(await asyncio.gather(*(read_batch(*batch) for batch in batches)))
+def get_night_count(slot: int) -> int:
+    return NIGHT_COUNTS[slot % len(NIGHT_COUNTS)]
 
 
-async def merge_week(session: Session, week: int) -> int:
-    return (await merge_releases(session, f"week-{week}")).release_count
+def build_site_log(vendor: Vendor, slot: int, plan_toml: bytes) -> SiteLogBuilder:
+    mirror = vendor.config.shards[slot % len(vendor.config.shards)]
+    log = change_enrolment(SiteLogBuilder(f"scripted-{slot}", slot), vendor.key, mirror=mirror)
+    roster = replace(log.ledger.chain.roster, witnesses=vendor.witness_groups[0])
+    log.witness_keys = vendor.witness_keys[0]
+    log.start_log((roster.sign_note(log.owner_key),))
+    return log.enable_releases(EPSILON, plan_toml=plan_toml)
 
 
-def time_operation(
-    config_file: Path, operation: Callable[[Session, int], Awaitable[int]], week: int
-) -> tuple[float, int]:
+async def deliver_site(
+    vendor: Vendor, http: PooledHttpClient, slot: int, plan_toml: bytes, sums: Sums
+) -> None:
+    log, generator = build_site_log(vendor, slot, plan_toml), np.random.default_rng(slot)
+    chain, schedule, mirror = log.ledger.chain, log.ledger.get_schedule(), log.ledger.chain.enrolment.mirror
+    get_enrolment_path(vendor.config.registry_directory, chain.enrolment.site).write_text(
+        chain.roster.enrolment
+    )
+    night_count, values = get_night_count(slot), {}
+    for query in parse_plan(plan_toml).queries:
+        highest = int(UNIT_COUNT * GRID_BOUND / query.size**0.5)
+        lowest = highest if query.kind == "count" else highest // 2
+        values[query.name] = generator.integers(lowest, highest, (night_count, query.size), endpoint=True)
+        sums[query.name, night_count] = sums.get((query.name, night_count), 0) + values[query.name].sum(
+            axis=0
+        )
+    credentials = Credentials(
+        log.replica_keys[0], mirror.shard, parse_verifier_key(mirror.key), random.Random()
+    )
+    group, start, leaves = GroupClient(http, mirror.urls, credentials), 0, log.leaves
+    for night in range(night_count):
+        releases = [
+            ReleaseEntry(
+                time=log.time_seconds,
+                window=START_DATE - datetime.timedelta(days=night),
+                query=name,
+                plan_sha256=schedule.plan_sha256,
+                rho=charge.rho,
+                grid_sigma=charge.grid_sigma,
+                base_version=None,
+            ).build_leaf(values[name][night].tobytes())
+            for name, charge in schedule.charges.items()
+        ]
+        log.ledger.apply_leaves(releases)
+        checkpoint = log.sign_checkpoint([log.time_seconds] * 2, [log.time_seconds] * 3)
+        delivery = shard.Delivery(
+            roster_notes=chain.notes,
+            generation=0,
+            start=start,
+            leaves=leaves + releases,
+            checkpoint=checkpoint,
+        )
+        start, leaves = (await group.call(shard.DELIVER, delivery, TIMEOUT_SECONDS)).size, []
+    request = Request("POST", witness.ADD_CHECKPOINT_PATH, AddCheckpoint(0, [], checkpoint).encode())
+    for target in chain.roster.witnesses:
+        roster = witness.AddRoster(roster_notes=chain.notes)
+        await call_endpoint(http, target.url, witness.ADD_ROSTER, roster, TIMEOUT_SECONDS)
+        if (response := await http.send_request(target.url, request, TIMEOUT_SECONDS)).status != 200:
+            raise RuntimeError(f"{target.url} refused the checkpoint: {response}")
+
+
+parse_plan = functools.cache(parse_plan_toml)
+
+
+def deliver_sites(directory: Path, plan_toml: bytes, slots: Sequence[int]) -> Sums:
+    vendor, queue = Vendor(directory), deque(slots)
+    sums: Sums = {}
+
+    async def deliver_queue() -> None:
+        async with PooledHttpClient(vendor.context, vendor.outbound) as http:
+            while queue:
+                await deliver_site(vendor, http, queue.popleft(), plan_toml, sums)
+
+    async def deliver_concurrently() -> None:
+        await asyncio.gather(*(deliver_queue() for _ in range(4)))
+
+    asyncio.run(deliver_concurrently())
+    return sums
+
+
+async def read_and_hash(session: Session, query_count: int) -> int:
+    """The floor: fetch the releases from every shard at once, and hash each payload."""
+    enrolments = {slot: enrolment for slot, enrolment in session.load_enrolments().items() if slot}
+
+    async def read_batches(mirror: Mirror, queue: deque[list[int]]) -> int:
+        group, digest_count = GroupClient(session.http, mirror.urls), 0
+        while queue:
+            starts = dict.fromkeys(queue.popleft(), FIRST_RELEASE_INDEX)
+            ends = {slot: start + get_night_count(slot) * query_count for slot, start in starts.items()}
+            while starts := {slot: start for slot, start in starts.items() if start < ends[slot]}:
+                ranges = [
+                    LeafRange(origin=enrolments[slot].origin, generation=0, start=start, end=ends[slot])
+                    for slot, start in starts.items()
+                ]
+                page = await group.call(READ_RANGES, RangesRequest(ranges=ranges), TIMEOUT_SECONDS)
+                for slot, leaves in zip(starts, page.leaves, strict=False):
+                    digest_count += len([hashlib.sha256(leaf.payload).digest() for leaf in leaves])
+                    starts[slot] += len(leaves)
+        return digest_count
+
+    queues = [(mirror, deque(batches)) for mirror, batches in batch_by_shard(enrolments).items()]
+    return sum(await asyncio.gather(*(read_batches(*queue) for queue in queues * REQUESTS_PER_SHARD)))
+
+
+def time_floor(config_file: Path, query_count: int) -> tuple[float, int]:
     start_seconds = time.perf_counter()
-    release_count = run_operation(config_file, lambda session: operation(session, week))
+    release_count = run_operation(config_file, lambda session: read_and_hash(session, query_count))
     return time.perf_counter() - start_seconds, release_count
 
 
-def check_version(config_file: Path, weeks: list[Totals], site_count: int) -> None:
-    for item in run_operation(config_file, recompute_version).statistics:
-        np.testing.assert_allclose(item.totals, weeks[-1][item.query.name], rtol=1e-9)
-    tensors = decode_model(run_operation(config_file, fetch_model))
-    for query in PLAN.queries:
-        if query.kind == "vector_sum":
-            expected = sum(totals[query.name] for totals in weeks) / (site_count * NIGHT_COUNT)
-            np.testing.assert_allclose(tensors[PLAN.definition_digests[query.name]], expected, rtol=1e-9)
-
-
-async def check_usage(site_directory: Path, week_count: int) -> None:
-    async with open_auditor(load_config(site_directory / "auditor.toml", AuditorConfig)) as auditor:
-        report = await auditor.run_audit()
-    if not report.ok or [version.release_count for version in report.versions] != [WEEK_SIZE] * week_count:
-        raise ValueError(f"the audit of {site_directory.name} does not show every release merged once")
-
-
-def measure_weeks(directory: Path, week_count: int) -> list[dict[str, float]]:
-    config_file, site_directories = directory / "vendor" / "operator.toml", sorted(directory.glob("sites/*"))
-    weeks, results = [], []
-    for week in range(week_count):
-        weeks.append(asyncio.run(release_week(site_directories, week)))
-        result = {}
-        for name, operation in (("read_and_hash_seconds", read_and_hash), ("merge_seconds", merge_week)):
-            with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as pool:
-                result[name], release_count = pool.submit(
-                    time_operation, config_file, operation, week
-                ).result()
-            if release_count != WEEK_SIZE * len(site_directories):
-                raise ValueError(f"{operation.__name__} covered {release_count} releases")
-        check_version(config_file, weeks, len(site_directories))
-        results.append(result | {"ratio": result["merge_seconds"] / result["read_and_hash_seconds"]})
-        print(
-            json.dumps(
-                {"release_count": release_count} | {key: round(x, 3) for key, x in results[-1].items()}
-            ),
-            flush=True,
+def compute_reference_step(
+    query: Query, sums: Sums, site_counts: Counter[int], sigmas: dict[str, float], algorithm: int
+) -> NDArray[np.float64]:
+    """The formulas of docs/models.md, for sites that need no clipping. Equal sites share a row."""
+    nights, multiplicities = np.array(list(site_counts), float), np.array(list(site_counts.values()))
+    variances, counts = nights * sigmas[query.name] ** 2, nights * (UNIT_COUNT if query.denominator else 1)
+    sizes = counts
+    if query.denominator:
+        margins = 6 * np.sqrt(nights) * sigmas[query.denominator]
+        sizes = np.clip(
+            np.average(counts, weights=multiplicities / nights), counts - margins, counts + margins
         )
-    asyncio.run(check_usage(site_directories[-1], week_count))
-    return results
+    signals, noises = 0.2 * sizes**2 + sizes, query.size * variances
+    prediction = (multiplicities * sizes * noises) @ (1 / (signals + noises))
+    prediction /= (multiplicities * sizes**2) @ (1 / (signals + noises))
+    weights = (signals + sizes * prediction) / (signals + noises)
+    if algorithm == 1:
+        weights = counts / (variances + counts / query.size)
+    divisor = (multiplicities * weights) @ counts
+    mean = weights @ np.array([sums[query.name, count] for count in site_counts]) / GRID_BOUND / divisor
+    noise_energy = query.size * (multiplicities * weights**2) @ variances / divisor**2
+    return mean * query.clip_norm / (1 + noise_energy if query.denominator else 1)
+
+
+def check_version(config_file: Path, plan_toml: bytes, sums: Sums, slots: range) -> float:
+    """Return the time of the recomputation, in seconds."""
+    plan, site_counts = parse_plan(plan_toml), Counter(map(get_night_count, slots))
+    start_seconds = time.perf_counter()
+    recomputation = run_operation(config_file, recompute_version, TIMEOUT_SECONDS)
+    verify_seconds = time.perf_counter() - start_seconds
+    totals = {item.query.name: item.totals for item in recomputation.statistics}
+    tensors = decode_model(run_operation(config_file, fetch_model))
+    charges = SiteLogBuilder().enable_releases(EPSILON, plan_toml=plan_toml).ledger.get_schedule().charges
+    sigmas = {name: charge.grid_sigma / GRID_BOUND for name, charge in charges.items()}
+    for query in plan.queries:
+        expected = sum(sums[query.name, count] for count in site_counts) / GRID_BOUND * query.clip_norm
+        np.testing.assert_allclose(totals[query.name], expected, rtol=1e-9)
+        if query.kind == "vector_sum":
+            algorithm = recomputation.summary.recipe.algorithm
+            expected = compute_reference_step(query, sums, site_counts, sigmas, algorithm)
+            np.testing.assert_allclose(tensors[plan.definition_digests[query.name]], expected, rtol=1e-9)
+    release_counts = [site.release_count for site in run_operation(config_file, describe_version).sites[1:]]
+    if release_counts != [get_night_count(slot) * len(plan.queries) for slot in slots]:
+        raise ValueError("the version does not list every release of every site")
+    return verify_seconds
+
+
+def measure_week(directory: Path, arguments: argparse.Namespace) -> dict[str, float]:
+    plan_toml = workload.build_plan_toml()
+    if arguments.dimension:
+        plan_toml = PLAN_TOML.replace(b"dimension = 4", b"dimension = %d" % arguments.dimension)
+    config_file, slots = directory / "operator.toml", range(1, arguments.sites + 1)  # Slot 0 is a real site.
+    context, sums = multiprocessing.get_context("spawn"), Counter()
+    with ProcessPoolExecutor(arguments.clients, context) as pool:
+        parts = np.array_split(slots, arguments.clients)
+        for part in pool.map(
+            functools.partial(deliver_sites, directory, plan_toml), map(np.ndarray.tolist, parts)
+        ):
+            for key, values in part.items():
+                sums[key] += values
+    time.sleep(5)  # The replicas' repairs and index writes finish meanwhile.
+    with ProcessPoolExecutor(1, context) as pool:
+        query_count = len(parse_plan(plan_toml).queries)
+        floor_seconds, release_count = pool.submit(time_floor, config_file, query_count).result()
+    result = json.loads(subprocess.check_output([arguments.operator_python, "-c", MERGE_SCRIPT, config_file]))
+    if result["release_count"] != release_count or result.pop("unchecked_site_count"):
+        raise ValueError(f"the merge did not check and use all {release_count} releases: {result}")
+    return result | {
+        "read_and_hash_seconds": floor_seconds,
+        "ratio": result["merge_seconds"] / floor_seconds,
+        "verify_seconds": check_version(config_file, plan_toml, sums, slots),
+    }
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(
-        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
-    )
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--sites", type=int, default=340)
     parser.add_argument("--shards", type=int, default=1)
-    parser.add_argument("--weeks", type=int, default=3, choices=range(1, 6))
+    parser.add_argument("--dimension", type=int)
+    parser.add_argument(
+        "--clients", type=int, default=len(os.sched_getaffinity(0)) // 2 or 1, help="processes"
+    )
+    parser.add_argument(
+        "--operator-python", default=sys.executable, help="runs the merge of another checkout"
+    )
     arguments = parser.parse_args()
-    options = ClusterOptions(
-        site_count=arguments.sites, shard_count=arguments.shards, plan=PLAN, epsilon="1e6", clock=START_TIME
-    )
     with tempfile.TemporaryDirectory(prefix="weekly-merge-") as directory:
+        cluster = start_cluster(Path(directory), ClusterOptions(site_count=1, shard_count=arguments.shards))
         try:
-            start_cluster(Path(directory), options)
-            results = measure_weeks(Path(directory), arguments.weeks)
+            result = measure_week(Path(directory) / "vendor", arguments)
         finally:
-            Cluster(Path(directory)).stop_nodes()
-    print(
-        "median week:",
-        *(f"{key}={statistics.median(result[key] for result in results):.3f}" for key in results[0]),
-    )
+            cluster.stop_nodes()
+    print(json.dumps({key: round(value, 2) for key, value in result.items()}))
 
 
 if __name__ == "__main__":

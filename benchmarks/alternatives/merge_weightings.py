@@ -138,11 +138,9 @@ def train_model(fleet_name: str, weighting: str, seed: int) -> tuple[float, floa
         )
         weights = WEIGHTINGS[weighting](sites)
         if weighting in ("no noise", "plain"):
-            mean = estimator.divide_weighted(sites, sums, weights).mean
+            mean = estimator.divide_weighted(sites, weights, is_clipped=False).mean
         elif weighting == "algorithm 1":
-            mean = estimator.divide_weighted(sites, estimator.clip_toward_median(sites), weights).shrink_mean(
-                1
-            )
+            mean = estimator.divide_weighted(sites, weights, is_clipped=True).shrink_mean(1)
         else:
             mean = pooling.compute_pooled_mean(sites, weights, 1.0)
         model += LEARNING_RATE * fleet.clip_norm * mean.reshape(model.shape)

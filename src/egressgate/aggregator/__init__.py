@@ -1,1 +1,90 @@
-"""The vendor's operator: merging, inspection and fleet status."""
+"""The vendor's operator: merging, inspection and fleet status.
+
+`__all__` is the public API; see `docs/models.md`. Each name is imported at its first use, so that a command
+that merges nothing does not load NumPy.
+"""
+
+from importlib import import_module
+from typing import TYPE_CHECKING
+
+if TYPE_CHECKING:
+    from egressgate.aggregator.config import OperatorConfig
+    from egressgate.aggregator.fleet import FleetSite, fetch_fleet_status, propose_plan
+    from egressgate.aggregator.inspection import (
+        Recomputation,
+        describe_version,
+        fetch_model,
+        list_versions,
+        recompute_version,
+    )
+    from egressgate.aggregator.results import MergePreview, VersionDetail, VersionResult, VersionSummary
+    from egressgate.aggregator.session import Session, open_session, run_operation
+    from egressgate.aggregator.statistics_export import StatisticsExport, export_statistics
+    from egressgate.aggregator.versions import (
+        initialize_model,
+        merge_preview,
+        merge_releases,
+        preview_merge,
+        publish_model,
+        revert_model,
+    )
+    from egressgate.lineage.recipe import Recipe
+
+__all__ = [
+    "FleetSite",
+    "MergePreview",
+    "OperatorConfig",
+    "Recipe",
+    "Recomputation",
+    "Session",
+    "StatisticsExport",
+    "VersionDetail",
+    "VersionResult",
+    "VersionSummary",
+    "describe_version",
+    "export_statistics",
+    "fetch_fleet_status",
+    "fetch_model",
+    "initialize_model",
+    "list_versions",
+    "merge_preview",
+    "merge_releases",
+    "open_session",
+    "preview_merge",
+    "propose_plan",
+    "publish_model",
+    "recompute_version",
+    "revert_model",
+    "run_operation",
+]
+
+_NAMES_BY_MODULE = {
+    "aggregator.config": ("OperatorConfig",),
+    "aggregator.fleet": ("FleetSite", "fetch_fleet_status", "propose_plan"),
+    "aggregator.inspection": (
+        "Recomputation",
+        "describe_version",
+        "fetch_model",
+        "list_versions",
+        "recompute_version",
+    ),
+    "aggregator.results": ("MergePreview", "VersionDetail", "VersionResult", "VersionSummary"),
+    "aggregator.session": ("Session", "open_session", "run_operation"),
+    "aggregator.statistics_export": ("StatisticsExport", "export_statistics"),
+    "aggregator.versions": (
+        "initialize_model",
+        "merge_preview",
+        "merge_releases",
+        "preview_merge",
+        "publish_model",
+        "revert_model",
+    ),
+    "lineage.recipe": ("Recipe",),
+}
+
+
+def __getattr__(name: str) -> object:
+    for module, names in _NAMES_BY_MODULE.items():
+        if name in names:
+            return getattr(import_module(f"egressgate.{module}"), name)
+    raise AttributeError(f"module {__name__!r} has no attribute {name!r}")

@@ -1,12 +1,15 @@
 """The operations that read model versions: list, show, recompute, and export their statistics."""
 
+import contextlib
+import datetime
+from collections.abc import AsyncIterator
 from dataclasses import dataclass
 
 from msgspec.structs import asdict, replace
 
 from egressgate.aggregator.mirror_heads import SiteRead
-from egressgate.aggregator.mirror_reader import read_mirrors
 from egressgate.aggregator.model_log_client import History
+from egressgate.aggregator.release_reader import open_release_store, read_releases
 from egressgate.aggregator.results import (
     ListedRelease,
     SiteSummary,
@@ -19,7 +22,7 @@ from egressgate.errors import InputError, UnavailableError, VerificationError
 from egressgate.lineage.manifest import compute_staleness, decode_manifest, list_inheriting_versions
 from egressgate.lineage.model_file import encode_model
 from egressgate.lineage.model_ledger import LoggedVersion, VersionPayload, verify_sites
-from egressgate.lineage.releases import Definition
+from egressgate.lineage.release_table import Definitions, ReleaseStore
 from egressgate.lineage.statistics import Statistic
 from egressgate.lineage.version_builder import MergeInput, VersionHeader, build_merge, build_payload
 
@@ -34,7 +37,6 @@ class Recomputation:
     summary: VersionSummary
     site_count: int  # Enrolled when the version was added.
     statistics: list[Statistic]
-    definitions: dict[str, Definition]  # The releases that it used.
 
 
 async def list_versions(session: Session) -> list[VersionSummary]:
@@ -68,7 +70,8 @@ async def describe_version(
         if not include_releases:
             return detail
         previous = await _fetch_previous(session, history, logged)
-        releases = _list_releases(payload, await _read_listed_ranges(session, payload, previous))
+        with open_release_store() as store:
+            releases = _list_releases(payload, await _read_listed_ranges(session, payload, previous, store))
     return replace(
         detail,
         releases=[release for release in releases if release.reason is None],
@@ -78,6 +81,22 @@ async def describe_version(
 
 async def recompute_version(session: Session, version: int | None = None) -> Recomputation:
     """Rebuild `version`, or the newest, from the shards. Raises `VerificationError` if any bit differs."""
+    async with open_recomputation(session, version) as (recomputation, _):
+        return recomputation
+
+
+@contextlib.asynccontextmanager
+async def open_recomputation(
+    session: Session, version: int | None
+) -> AsyncIterator[tuple[Recomputation, Definitions]]:
+    """Also yield the releases that the version used, whose values can be read until the block ends."""
+    with open_release_store() as store:
+        yield await _rebuild_version(session, version, store)
+
+
+async def _rebuild_version(
+    session: Session, version: int | None, store: ReleaseStore
+) -> tuple[Recomputation, Definitions]:
     async with session.limit_duration("recomputing the version"):
         history = await session.model_log_client.fetch_history()
         logged = history.get_version(version)
@@ -85,10 +104,11 @@ async def recompute_version(session: Session, version: int | None = None) -> Rec
         previous = await _fetch_previous(session, history, logged)
         # 1. The ranges continue the previous version's, and the mirrors hash to their roots.
         verify_sites(logged.manifest, payload.sites, previous.sites if previous else ())
-        source = await _read_listed_ranges(session, payload, previous)
+        source = await _read_listed_ranges(session, payload, previous, store)
 
     # 2. The recipe, applied to those releases, gives the same exclusions, model and statistics.
-    manifest, statistics, definitions = logged.manifest, [], {}
+    manifest, statistics = logged.manifest, []
+    definitions: Definitions = {}
     header = VersionHeader(
         manifest.version,
         manifest.label,
@@ -103,7 +123,7 @@ async def recompute_version(session: Session, version: int | None = None) -> Rec
         output = build_merge(header, source, previous.model if previous else encode_model({}), staleness)
         rebuilt, statistics, definitions = output.payload, output.statistics, output.definitions
     else:
-        rebuilt = build_payload(header, MergeInput(source.cursors, {}, {}), payload.model, [], {})
+        rebuilt = build_payload(header, MergeInput(source.cursors, {}, {}), payload.model)
     for name, value in asdict(decode_manifest(rebuilt.manifest)).items():
         if value != getattr(manifest, name):
             raise VerificationError(
@@ -113,7 +133,7 @@ async def recompute_version(session: Session, version: int | None = None) -> Rec
         raise VerificationError(
             "recomputation", f"version {manifest.version} has other release counts or model bytes"
         )
-    return Recomputation(summarize_version(logged), len(payload.sites), statistics, definitions)
+    return Recomputation(summarize_version(logged), len(payload.sites), statistics), definitions
 
 
 async def _fetch_previous(session: Session, history: History, logged: LoggedVersion) -> VersionPayload | None:
@@ -123,7 +143,7 @@ async def _fetch_previous(session: Session, history: History, logged: LoggedVers
 
 
 async def _read_listed_ranges(
-    session: Session, payload: VersionPayload, previous: VersionPayload | None
+    session: Session, payload: VersionPayload, previous: VersionPayload | None, store: ReleaseStore
 ) -> MergeInput:
     enrolments = session.load_enrolments()
     earlier = {usage.slot: usage for usage in (previous.sites if previous else ())}
@@ -139,31 +159,36 @@ async def _read_listed_ranges(
                 raise InputError(f"the registry has no enrolment for {usage.site}, so its shard is unknown")
             heads = [(item.end, bytes.fromhex(item.root)) for item in usage.ranges]
             reads.append(SiteRead(usage.slot, enrolments[usage.slot], list(cursor.frontiers), heads))
-    plans = await read_mirrors(session.http, reads, session.shard_timeout_seconds)
-    for read in reads:
+    completed, plans = await read_releases(session, reads, store)
+    for read in completed.values():
         if isinstance(read.error, VerificationError):
             raise VerificationError(read.error.check, f"{read.enrolment.site}: {read.error.detail}")
         if read.error is not None:
             raise UnavailableError(f"{read.enrolment.site}: {read.error}")
-    return MergeInput(cursors, {read.slot: read.releases for read in reads if read.releases}, plans)
+    sites = {slot: read.releases for slot, read in completed.items() if read.releases}
+    return MergeInput(cursors, sites, store.take_definitions(plans, sites))
 
 
 def _list_releases(payload: VersionPayload, source: MergeInput) -> list[ListedRelease]:
-    listed = []
-    for usage in payload.sites:
-        reasons = [
-            {item.index: item.reason for item in usage_range.exclusions} for usage_range in usage.ranges
-        ]
-        listed += [
-            ListedRelease(
-                site=usage.site,
-                generation=release.generation,
-                index=release.index,
-                window=release.window,
-                query=release.query,
-                payload_sha256=release.payload_sha256,
-                reason=reasons[release.generation].get(release.index),
+    names = {usage.slot: usage.site for usage in payload.sites}
+    reasons = {
+        (usage.slot, generation, item.index): item.reason
+        for usage in payload.sites
+        for generation, usage_range in enumerate(usage.ranges)
+        for item in usage_range.exclusions
+    }
+    listed = {}
+    for definition in source.definitions.values():
+        columns = definition.rows[["slot", "generation", "window", "index", "source"]].tolist()
+        digests = definition.iterate_payload_digests()
+        for (slot, generation, day, index, source_index), digest in zip(columns, digests, strict=True):
+            listed[slot, generation, index] = ListedRelease(
+                site=names[slot],
+                generation=generation,
+                index=index,
+                window=datetime.date.fromordinal(day),
+                query=definition.sources[source_index][1].name,
+                payload_sha256=digest,
+                reason=reasons.get((slot, generation, index)),
             )
-            for release in (source.sites[usage.slot].releases if usage.slot in source.sites else ())
-        ]
-    return listed
+    return [listed[position] for position in sorted(listed)]

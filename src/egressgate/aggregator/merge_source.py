@@ -1,101 +1,127 @@
 """Selects and reads the releases of the next version: everything new, or what a dry run used."""
 
-from collections.abc import Collection, Iterable, Mapping
+import datetime
+from collections.abc import Iterable, Mapping
 
 from msgspec.structs import replace
 
 from egressgate.aggregator.mirror_heads import SiteRead
-from egressgate.aggregator.mirror_reader import read_mirrors
+from egressgate.aggregator.release_reader import open_release_store, read_releases
 from egressgate.aggregator.session import Session
 from egressgate.aggregator.version_attempt import Attempt
 from egressgate.errors import InputError, RefusedError, UnavailableError
 from egressgate.ledger.roster import TreeHead
-from egressgate.lineage.releases import Release
+from egressgate.lineage.release_table import Definitions, ReleaseStore
 from egressgate.lineage.version_builder import MergeInput
 from egressgate.privacy.plan import Plan
 
 
-async def read_new_releases(session: Session, attempt: Attempt, max_input_bytes: int) -> MergeInput:
+async def read_new_releases(
+    session: Session, attempt: Attempt, store: ReleaseStore, max_input_bytes: int | None
+) -> MergeInput:
     """Read every mirror up to its head, and record in `attempt` the sites that are deferred or unchecked."""
-    reads = _create_reads(attempt)
-    witnesses = session.create_witness_reader(attempt.history)
-    plans = await read_mirrors(
-        session.http, reads.values(), session.shard_timeout_seconds, max_input_bytes, witnesses
-    )
+    reads, plans = await read_releases(session, _create_reads(attempt), store, attempt.history)
+    _apply_input_limit(reads.values(), max_input_bytes)
     errors = [read.error for read in reads.values() if isinstance(read.error, UnavailableError | InputError)]
-    if errors and not any(read.releases and read.releases.releases for read in reads.values()):
+    if errors and not any(read.releases and read.releases.release_count for read in reads.values()):
         raise errors[0]  # An empty version would only use up the label.
     for cursor in attempt.cursors:
         if (read := reads.get(cursor.slot)) is None or read.releases is None:
             attempt.deferred_sites[cursor.site] = str(read.error) if read else "the registry has no enrolment"
         elif read.witnessed is None:
             attempt.unchecked_sites.append(cursor.site)
-    return _build_input(attempt, reads, reads, plans)
+    return _build_input(attempt, reads, reads, store, plans)
 
 
 async def read_pinned_releases(
-    session: Session, attempt: Attempt, heads: Mapping[int, tuple[TreeHead, ...]], max_input_bytes: int
-) -> tuple[MergeInput, list[SiteRead]]:
+    session: Session,
+    attempt: Attempt,
+    store: ReleaseStore,
+    heads: Mapping[int, tuple[TreeHead, ...]],
+    max_input_bytes: int | None,
+) -> tuple[MergeInput, dict[int, SiteRead]]:
     """Read each slot in `heads` up to those heads. Also return a read of the entries after them."""
-    reads = {slot: read for slot, read in _create_reads(attempt).items() if slot in heads}
-    if missing_slots := heads.keys() - reads.keys():
+    pinned = [read for read in _create_reads(attempt) if read.slot in heads]
+    if missing_slots := heads.keys() - {read.slot for read in pinned}:
         raise InputError(f"the dry run used slot {min(missing_slots)}, which the registry does not list")
-    for slot, read in reads.items():
-        read.heads = [(head.size, bytes.fromhex(head.root)) for head in heads[slot]]
+    for read in pinned:
+        read.heads = [(head.size, bytes.fromhex(head.root)) for head in heads[read.slot]]
         if len(read.heads) < len(read.cursors):
             raise InputError(f"the dry run omits a generation of {read.enrolment.site}")
-    timeout_seconds = session.shard_timeout_seconds
-    plans = await read_mirrors(session.http, reads.values(), timeout_seconds, max_input_bytes)
+    reads, plans = await read_releases(session, pinned, store)
+    _apply_input_limit(reads.values(), max_input_bytes)
     _raise_first_error(reads.values())
-    later_reads = {
-        slot: SiteRead(slot, read.enrolment, list(read.releases.frontiers), roster_head=read.roster_head)
+    later = [
+        SiteRead(slot, read.enrolment, list(read.releases.frontiers), roster_head=read.roster_head)
         for slot, read in reads.items()
         if read.releases is not None
-    }
-    witnesses = session.create_witness_reader(attempt.history)
-    await read_mirrors(session.http, later_reads.values(), timeout_seconds, max_input_bytes, witnesses)
+    ]
+    with open_release_store() as later_store:
+        later_reads, _ = await read_releases(session, later, later_store, attempt.history)
     _raise_first_error(later_reads.values())
     attempt.unchecked_sites.extend(
         read.enrolment.site for read in later_reads.values() if read.witnessed is None
     )
-    return _build_input(attempt, reads, later_reads, plans), list(later_reads.values())
+    return _build_input(attempt, reads, later_reads, store, plans), later_reads
 
 
-def refuse_later_withdrawals(
-    source: MergeInput, excluded: Collection[Release], later_reads: Iterable[SiteRead]
-) -> None:
-    for read in later_reads:
-        for withdrawal in read.releases.withdrawals if read.releases else ():
-            for release in source.sites[read.slot].releases:
-                if release not in excluded and withdrawal.matches_release(release.window, release.query):
-                    raise RefusedError(
-                        f"since the dry run, {read.enrolment.site} has withdrawn {release.query} of "
-                        f"{release.window}; run the dry run again"
-                    )
+def refuse_later_withdrawals(used: Definitions, later_reads: Mapping[int, SiteRead]) -> None:
+    withdrawals = {
+        slot: read.releases.withdrawals
+        for slot, read in later_reads.items()
+        if read.releases and read.releases.withdrawals
+    }
+    for definition in used.values():
+        withdrawn = definition.select_rows(definition.find_withdrawn(withdrawals))
+        if len(withdrawn.rows):
+            slot, day = withdrawn.rows[["slot", "window"]][0].item()
+            raise RefusedError(
+                f"since the dry run, {later_reads[slot].enrolment.site} has withdrawn {withdrawn.query.name} "
+                f"of {datetime.date.fromordinal(day)}; run the dry run again"
+            )
 
 
-def _create_reads(attempt: Attempt) -> dict[int, SiteRead]:
-    return {
-        cursor.slot: SiteRead(cursor.slot, enrolment, list(cursor.frontiers), roster_head=cursor.roster_head)
+def _create_reads(attempt: Attempt) -> list[SiteRead]:
+    return [
+        SiteRead(cursor.slot, enrolment, list(cursor.frontiers), roster_head=cursor.roster_head)
         for cursor in attempt.cursors
         if (enrolment := attempt.enrolments.get(cursor.slot)) is not None
-    }
+    ]
+
+
+def _apply_input_limit(reads: Iterable[SiteRead], max_input_bytes: int | None) -> None:
+    """In slot order, fail each read that does not fit. A site is used whole, withdrawals included."""
+    if (free_bytes := max_input_bytes) is None:
+        return
+    for read in reads:
+        if read.releases is None:
+            continue
+        if read.releases.size_bytes <= free_bytes:
+            free_bytes -= read.releases.size_bytes
+            continue
+        read.releases = None
+        read.error = InputError(
+            f"the new releases exceed the merge's limit of {max_input_bytes:,} bytes; "
+            "merge again, or raise --max-input-bytes"
+        )
 
 
 def _build_input(
     attempt: Attempt,
     reads: Mapping[int, SiteRead],
     head_reads: Mapping[int, SiteRead],
+    store: ReleaseStore,
     plans: Mapping[str, Plan],
 ) -> MergeInput:
-    """Take the releases from `reads`, and each site's newest roster from `head_reads`."""
+    """Take the releases of the `reads` that succeeded, and each site's newest roster from `head_reads`."""
     cursors = [
         replace(cursor, roster_head=head_reads[cursor.slot].roster_head)
         if cursor.slot in head_reads
         else cursor
         for cursor in attempt.cursors
     ]
-    return MergeInput(cursors, {slot: read.releases for slot, read in reads.items() if read.releases}, plans)
+    sites = {slot: read.releases for slot, read in reads.items() if read.releases}
+    return MergeInput(cursors, sites, store.take_definitions(plans, sites))
 
 
 def _raise_first_error(reads: Iterable[SiteRead]) -> None:

@@ -5,11 +5,10 @@ from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 
-from egressgate.aggregator.witness_reader import LogPosition, WitnessReader
+from egressgate.aggregator.witness_reader import LogPosition, MirroredSite, WitnessReader
 from egressgate.api import vendor
 from egressgate.errors import EgressGateError, UnavailableError, VerificationError
 from egressgate.ledger.chain import TrustAnchor, verify_chain
-from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.roster import Enrolment, Mirror
 from egressgate.lineage.model_ledger import RosterHead
 from egressgate.lineage.releases import SiteReleases
@@ -35,7 +34,6 @@ class SiteRead:
     roster_head: RosterHead | None = None
     releases: SiteReleases | None = None
     error: EgressGateError | None = None  # Set exactly when `releases` is not.
-    leaves: list[list[Leaf]] = field(default_factory=list)
     mirrored: LogPosition = field(default_factory=LogPosition)
     witness_urls: list[str] | None = None  # Of the mirror's newest roster.
     witnessed: LogPosition | None = None  # None unless two witnesses replied.
@@ -77,11 +75,8 @@ class HeadReader:
         await self._fetch_mirrored(reads)
         if self._witnesses is not None:
             valid_reads = [read for read in reads if read.error is None]
-            positions = await asyncio.gather(
-                *(
-                    self._witnesses.fetch_position(read.enrolment, read.mirrored, read.witness_urls)
-                    for read in valid_reads
-                )
+            positions = await self._witnesses.fetch_positions(
+                [MirroredSite(read.enrolment, read.mirrored, read.witness_urls) for read in valid_reads]
             )
             for read, position in zip(valid_reads, positions, strict=True):
                 read.witnessed = position

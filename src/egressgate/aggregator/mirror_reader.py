@@ -1,66 +1,50 @@
 """Reads each site's new leaves from the shards, trusting only witnessed checkpoints and recorded roots."""
 
 import asyncio
-import math
+import random
 from collections import deque
-from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
+from collections.abc import Iterable, Mapping, Sequence
 
 from egressgate.aggregator.mirror_heads import HeadReader, SiteRead, batch_by_shard
+from egressgate.aggregator.model_log_client import History
+from egressgate.aggregator.session import Session
 from egressgate.aggregator.witness_reader import WitnessReader
 from egressgate.api import vendor
-from egressgate.errors import InputError, NotFoundError, UnavailableError, VerificationError
+from egressgate.errors import NotFoundError, UnavailableError, VerificationError
 from egressgate.ledger.canonical import compute_digest
-from egressgate.ledger.log_state import Leaf
-from egressgate.lineage.releases import read_site_releases
+from egressgate.lineage.release_table import ReleaseStore
+from egressgate.lineage.releases import RangeVerifier, Release
 from egressgate.privacy.plan import Plan, decode_plan
 from egressgate.tlog.merkle import Frontier
+from egressgate.transport.hedge_schedule import MemberRanking
 from egressgate.transport.hedged_client import HedgedClient
-from egressgate.transport.interfaces import HttpClient
 
-# While one batch is hashed here, the shard reads the next.
+# While one page is hashed here, the shard reads the next.
 _WORKERS_PER_SHARD = 3
 
 
-@dataclass(slots=True)
-class _MemoryLimit:
-    """Bounds the leaves that all reads hold. A site is read whole or not at all, withdrawals included."""
-
-    max_size_bytes: float
-    size_bytes: int = 0
-
-    def add_leaves(self, read: SiteRead, generation: int, leaves: list[Leaf]) -> None:
-        """Add `leaves` to `read`, or fail `read` and free its leaves if they exceed the limit."""
-        read.leaves[generation] += leaves
-        self.size_bytes += _count_bytes(leaves)
-        if self.size_bytes > self.max_size_bytes:
-            self.size_bytes -= sum(map(_count_bytes, read.leaves))
-            read.leaves = []
-            read.error = InputError(
-                f"the new releases exceed the merge's limit of {self.max_size_bytes:,} bytes; "
-                "merge again, or raise --max-input-bytes"
-            )
-
-
 async def read_mirrors(
-    http: HttpClient,
+    session: Session,
     reads: Iterable[SiteRead],
-    timeout_seconds: float,
-    max_size_bytes: float = math.inf,
-    witnesses: WitnessReader | None = None,
+    store: ReleaseStore,
+    history: History | None,
+    ranking_seed: int = 0,
 ) -> dict[str, Plan]:
-    """Complete every read, from all shards concurrently. Return the releases' plans, by digest."""
+    """Complete every read, from all shards concurrently. Return the releases' plans, by digest.
+
+    `store` also gets releases of sites that fail later. `ranking_seed` chooses each shard's first replica.
+    """
     reads_by_slot = {read.slot: read for read in reads}
+    witnesses = session.create_witness_reader(history) if history else None
     plans: dict[str, Plan] = {}
-    memory_limit = _MemoryLimit(max_size_bytes)
     workers = []
     for mirror, batches in batch_by_shard(
         {slot: read.enrolment for slot, read in reads_by_slot.items()}
     ).items():
         queue = deque([reads_by_slot[slot] for slot in batch] for batch in batches)
-        reader = _ShardReader(
-            HedgedClient(http, mirror.urls), mirror.shard, plans, memory_limit, witnesses, timeout_seconds
-        )
+        ranking = MemberRanking(len(mirror.urls), random.Random(ranking_seed))
+        group = HedgedClient(session.http, mirror.urls, ranking=ranking)
+        reader = _ShardReader(group, mirror.shard, plans, store, witnesses, session.shard_timeout_seconds)
         workers += [asyncio.create_task(reader.read_batches(queue)) for _ in range(_WORKERS_PER_SHARD)]
     try:
         await asyncio.gather(*workers)
@@ -76,7 +60,7 @@ class _ShardReader:
         group: HedgedClient,
         shard: str,
         plans: dict[str, Plan],
-        memory_limit: _MemoryLimit,
+        store: ReleaseStore,
         witnesses: WitnessReader | None,
         timeout_seconds: float,
     ) -> None:
@@ -84,7 +68,7 @@ class _ShardReader:
         self._heads = HeadReader(group, witnesses, timeout_seconds)
         self._shard = shard
         self._plans = plans
-        self._memory_limit = memory_limit
+        self._store = store
         self._timeout_seconds = timeout_seconds
 
     async def read_batches(self, queue: deque[list[SiteRead]]) -> None:
@@ -92,10 +76,13 @@ class _ShardReader:
             batch = queue.popleft()
             try:
                 await self._heads.fetch_heads([read for read in batch if read.heads is None])
-                await self._fetch_leaves([read for read in batch if read.error is None])
+                verifiers = {read.slot: _create_verifier(read) for read in batch if read.error is None}
+                # Each page adds a leaf or fails a site, so the number of leaves bounds the loop.
+                while pending := _list_pending_ranges(batch, verifiers):
+                    await self._read_page(pending, verifiers)
                 for read in batch:
                     if read.error is None:
-                        await self._verify_leaves(read)
+                        await self._finish_read(read, verifiers[read.slot])
             except UnavailableError as error:
                 # The other batches would each wait for the same timeout.
                 for read in [*batch, *(read for waiting in queue for read in waiting)]:
@@ -103,45 +90,30 @@ class _ShardReader:
                         read.error = UnavailableError(f"{self._shard} is unreachable: {error}")
                 queue.clear()
 
-    async def _fetch_leaves(self, reads: Sequence[SiteRead]) -> None:
-        pending: list[tuple[SiteRead, int, int]] = []
-        for read in reads:
-            heads = read.heads or []
-            read.cursors += [Frontier() for _ in heads[len(read.cursors) :]]
-            read.leaves = [[] for _ in heads]
-            pending += [(read, generation, size) for generation, (size, _) in enumerate(heads)]
-        # Each round adds a leaf or fails a site, so the number of leaves bounds the loop.
-        while pending := [
-            item for item in pending if item[0].error is None and _find_next_index(*item[:2]) < item[2]
-        ]:
-            ranges = [
-                vendor.LeafRange(
-                    origin=read.enrolment.origin,
-                    generation=generation,
-                    start=_find_next_index(read, generation),
-                    end=end,
+    async def _read_page(
+        self, pending: Sequence[tuple[SiteRead, vendor.LeafRange]], verifiers: Mapping[int, RangeVerifier]
+    ) -> None:
+        request = vendor.RangesRequest(ranges=[item for _, item in pending])
+        page = await self._group.call(vendor.READ_RANGES, request, self._timeout_seconds)
+        releases: list[Release] = []
+        for (read, item), leaves in zip(pending, page.leaves or [[]], strict=False):
+            if read.error is not None:
+                continue
+            if not leaves:
+                read.error = UnavailableError(
+                    f"its mirror has fewer than {item.end} entries until its gate refills it"
                 )
-                for read, generation, end in pending
-            ]
-            request = vendor.RangesRequest(ranges=ranges)
-            page = await self._group.call(vendor.READ_RANGES, request, self._timeout_seconds)
-            for (read, generation, end), leaves in zip(pending, page.leaves or [[]], strict=False):
-                if read.error is not None:
-                    continue
-                if leaves:
-                    self._memory_limit.add_leaves(read, generation, leaves)
-                else:
-                    read.error = UnavailableError(
-                        f"its mirror has fewer than {end} entries until its gate refills it"
-                    )
+                continue
+            try:
+                releases += verifiers[read.slot].add_leaves(item.generation, leaves)
+            except VerificationError as error:
+                read.error = error
+        self._store.add_releases(releases)
 
-    async def _verify_leaves(self, read: SiteRead) -> None:
-        leaves, read.leaves = read.leaves, []
+    async def _finish_read(self, read: SiteRead, verifier: RangeVerifier) -> None:
         try:
-            releases = read_site_releases(
-                read.slot, read.cursors, leaves, [root for _, root in read.heads or []]
-            )
-            for digest in sorted({release.plan_sha256 for release in releases.releases}):
+            releases = verifier.verify_roots([root for _, root in read.heads or []])
+            for digest in sorted(verifier.plan_digests):
                 if digest not in self._plans:
                     self._plans[digest] = await self._fetch_plan(digest)
         except (VerificationError, NotFoundError) as error:
@@ -157,9 +129,18 @@ class _ShardReader:
         return decode_plan(reply.plan)
 
 
-def _count_bytes(leaves: list[Leaf]) -> int:
-    return sum(len(leaf.entry) + len(leaf.payload) for leaf in leaves)
+def _create_verifier(read: SiteRead) -> RangeVerifier:
+    new_generations = (read.heads or [])[len(read.cursors) :]
+    return RangeVerifier(read.slot, [*read.cursors, *(Frontier() for _ in new_generations)])
 
 
-def _find_next_index(read: SiteRead, generation: int) -> int:
-    return read.cursors[generation].size + len(read.leaves[generation])
+def _list_pending_ranges(
+    reads: Sequence[SiteRead], verifiers: Mapping[int, RangeVerifier]
+) -> list[tuple[SiteRead, vendor.LeafRange]]:
+    return [
+        (read, vendor.LeafRange(origin=read.enrolment.origin, generation=generation, start=start, end=end))
+        for read in reads
+        if read.error is None
+        for generation, (end, _) in enumerate(read.heads or [])
+        if (start := verifiers[read.slot].frontiers[generation].size) < end
+    ]

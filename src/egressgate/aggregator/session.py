@@ -24,7 +24,6 @@ from egressgate.transport.interfaces import HttpClient
 Result = TypeVar("Result")
 
 DEFAULT_TIMEOUT_SECONDS = 60.0
-DEFAULT_MAX_INPUT_BYTES = 2 * 2**30  # Of one merge, which needs up to six times as much memory.
 _MAX_SHARD_TIMEOUT_SECONDS = 20.0
 
 
@@ -39,6 +38,7 @@ class Session:
     model_log_serials: ReplicaSerials = field(default_factory=ReplicaSerials)
     outbound_http: HttpClient | None = None  # For the witnesses, if `http` cannot reach them.
     other_witness_urls: tuple[str, ...] = ()
+    config: OperatorConfig | None = None  # From which another process can open a session of its own.
 
     @functools.cached_property
     def model_log_client(self) -> ModelLogClient:
@@ -90,6 +90,7 @@ async def open_session(
             model_log_serials=serials,
             outbound_http=outbound_http,
             other_witness_urls=config.other_witness_urls or (),
+            config=config,
         )
         try:
             yield session

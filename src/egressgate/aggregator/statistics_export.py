@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-from egressgate.aggregator.inspection import recompute_version
+from egressgate.aggregator.inspection import open_recomputation
 from egressgate.aggregator.session import Session
 from egressgate.errors import InputError
 from egressgate.lineage.ratios import Ratio, compute_ratio, pair_releases
@@ -50,16 +50,16 @@ async def export_statistics(
     )
     release_count = 0
     for version in range(first_version, last.version + 1):
-        result = await recompute_version(session, version)
-        release_count += result.summary.release_count
-        for digest, definition in result.definitions.items():
-            if include_updates or definition.query.kind != "vector_sum":
-                statistics[digest].add_releases(definition)
-        for names in dict.fromkeys(ratios):
-            for numerator, denominator in pair_releases(result.definitions, *names):
-                totals = pairs[names, numerator.digest, denominator.digest]
-                totals[0].add_releases(numerator)
-                totals[1].add_releases(denominator)
+        async with open_recomputation(session, version) as (result, definitions):
+            release_count += result.summary.release_count
+            for digest, definition in definitions.items():
+                if include_updates or definition.query.kind != "vector_sum":
+                    statistics[digest].add_releases(definition)
+            for names in dict.fromkeys(ratios):
+                for numerator, denominator in pair_releases(definitions, *names):
+                    totals = pairs[names, numerator.digest, denominator.digest]
+                    totals[0].add_releases(numerator)
+                    totals[1].add_releases(denominator)
     if missing := set(ratios) - {key[0] for key in pairs}:
         raise InputError(f"no site has releases of both {' and '.join(min(missing))} for one window")
     return StatisticsExport(

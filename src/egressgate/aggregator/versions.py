@@ -11,8 +11,9 @@ from egressgate.aggregator.merge_source import (
     refuse_later_withdrawals,
 )
 from egressgate.aggregator.model_log_client import History
+from egressgate.aggregator.release_reader import open_release_store
 from egressgate.aggregator.results import MergePreview, SiteShare, UpdatePreview, VersionResult
-from egressgate.aggregator.session import DEFAULT_MAX_INPUT_BYTES, Session
+from egressgate.aggregator.session import Session
 from egressgate.aggregator.version_attempt import (
     Attempt,
     add_version,
@@ -44,7 +45,7 @@ async def merge_releases(
     label: str,
     recipe: Recipe | None = None,
     excluded_sites: Collection[str] = (),
-    max_input_bytes: int = DEFAULT_MAX_INPUT_BYTES,
+    max_input_bytes: int | None = None,
 ) -> VersionResult:
     """Add a version that uses every delivered release that no earlier version has considered.
 
@@ -54,10 +55,11 @@ async def merge_releases(
     recipe, excluded = recipe and _validate_recipe(recipe), tuple(sorted(set(excluded_sites)))
 
     async def build_version(attempt: Attempt) -> VersionPayload:
-        source = await read_new_releases(session, attempt, max_input_bytes)
-        return _compute_merge(
-            attempt, label, recipe or _inherit_recipe(attempt.history), excluded, source
-        ).payload
+        with open_release_store() as store:
+            source = await read_new_releases(session, attempt, store, max_input_bytes)
+            return _compute_merge(
+                attempt, label, recipe or _inherit_recipe(attempt.history), excluded, source
+            ).payload
 
     def is_same_request(manifest: Manifest, payload: VersionPayload) -> bool:
         if manifest.recipe is None or manifest.is_published or payload.excluded_sites != excluded:
@@ -73,19 +75,21 @@ async def preview_merge(
     label: str,
     recipe: Recipe | None = None,
     excluded_sites: Collection[str] = (),
-    max_input_bytes: int = DEFAULT_MAX_INPUT_BYTES,
+    max_input_bytes: int | None = None,
 ) -> tuple[MergePreview, bytes]:
     """Return what `merge_releases` would add, and its model as a file for `merge_preview`. Change nothing."""
     check_label(label)
     recipe, excluded = recipe and _validate_recipe(recipe), tuple(sorted(set(excluded_sites)))
-    async with session.limit_duration("the dry run"):
-        history = await session.model_log_client.fetch_history()
-        if (logged := history.find_label(label)) is not None:
-            raise ConflictError(f"version {logged.manifest.version} has the label {label!r} already")
-        attempt = await start_attempt(session, history)
-        source = await read_new_releases(session, attempt, max_input_bytes)
-    recipe = recipe or _inherit_recipe(history)
-    output = _compute_merge(attempt, label, recipe, excluded, source)
+    with open_release_store() as store:
+        async with session.limit_duration("the dry run"):
+            history = await session.model_log_client.fetch_history()
+            if (logged := history.find_label(label)) is not None:
+                raise ConflictError(f"version {logged.manifest.version} has the label {label!r} already")
+            attempt = await start_attempt(session, history)
+            source = await read_new_releases(session, attempt, store, max_input_bytes)
+        recipe = recipe or _inherit_recipe(history)
+        output = _compute_merge(attempt, label, recipe, excluded, source)
+        updates = _list_updates(output, recipe)
     payload = output.payload
     pin = MergePin(
         model_log_origin=session.model_log.origin,
@@ -109,13 +113,13 @@ async def preview_merge(
         exclusion_counts=count_exclusions(payload),
         deferred_sites=attempt.deferred_sites,
         unchecked_sites=attempt.unchecked_sites,
-        updates=_list_updates(output, recipe),
+        updates=updates,
     )
     return preview, encode_preview(payload.model, pin)
 
 
 async def merge_preview(
-    session: Session, label: str, preview: bytes, max_input_bytes: int = DEFAULT_MAX_INPUT_BYTES
+    session: Session, label: str, preview: bytes, max_input_bytes: int | None = None
 ) -> VersionResult:
     """Add the version that `preview_merge` returned as `preview`. Later releases wait for the next merge."""
     pin = decode_pin(preview)
@@ -128,9 +132,12 @@ async def merge_preview(
                 f"the dry run previewed version {pin.version}, and the next version is {attempt.version}; "
                 "run the dry run again"
             )
-        source, later_reads = await read_pinned_releases(session, attempt, pin.heads, max_input_bytes)
-        output = _compute_merge(attempt, label, _validate_recipe(pin.recipe), pin.excluded_sites, source)
-        refuse_later_withdrawals(source, output.exclusions, later_reads)
+        with open_release_store() as store:
+            source, later_reads = await read_pinned_releases(
+                session, attempt, store, pin.heads, max_input_bytes
+            )
+            output = _compute_merge(attempt, label, _validate_recipe(pin.recipe), pin.excluded_sites, source)
+        refuse_later_withdrawals(output.definitions, later_reads)
         if (digest := compute_digest(output.payload.model)) != pin.model_sha256:
             raise VerificationError(
                 "recomputation", f"the dry run gave {pin.model_sha256}; its releases give {digest}"
@@ -167,7 +174,7 @@ async def publish_model(
             )
         recipe = Recipe(algorithm=PUBLISH_ALGORITHM)
         header = VersionHeader(attempt.version, label, "merge", parent_version, attempt.salt_seed, recipe)
-        return build_payload(header, MergeInput(attempt.cursors, {}, {}), published_model, [], {})
+        return build_payload(header, MergeInput(attempt.cursors, {}, {}), published_model)
 
     expected = (True, parent_version, compute_digest(published_model))
     return await add_version(
@@ -190,7 +197,7 @@ async def initialize_model(
 
     async def build_version(attempt: Attempt) -> VersionPayload:
         header = VersionHeader(attempt.version, label, "init", 0, attempt.salt_seed)
-        return build_payload(header, MergeInput(attempt.cursors, {}, {}), initial_model, [], {})
+        return build_payload(header, MergeInput(attempt.cursors, {}, {}), initial_model)
 
     expected = ("init", compute_digest(initial_model))
     return await add_version(
@@ -204,7 +211,7 @@ async def revert_model(session: Session, label: str, version: int) -> VersionRes
     async def build_version(attempt: Attempt) -> VersionPayload:
         target = await session.model_log_client.fetch_payload(attempt.history.get_version(version))
         header = VersionHeader(attempt.version, label, "revert", version, attempt.salt_seed)
-        return build_payload(header, MergeInput(attempt.cursors, {}, {}), target.model, [], {})
+        return build_payload(header, MergeInput(attempt.cursors, {}, {}), target.model)
 
     expected = ("revert", version)
     return await add_version(

@@ -2,11 +2,19 @@
 
 import asyncio
 import contextlib
-from collections.abc import Iterable
+from collections import defaultdict
+from collections.abc import AsyncIterator, Iterable, Sequence
 from typing import NamedTuple
 
-from egressgate.api.witness import READ_KNOWN_CHECKPOINTS, KnownCheckpoints, LogQuery
-from egressgate.errors import EgressGateError, UnavailableError, VerificationError
+from egressgate.api.witness import (
+    FIND_LONGER_LOGS,
+    READ_KNOWN_CHECKPOINTS,
+    KnownCheckpoints,
+    LogQuery,
+    LogSize,
+    LogSizes,
+)
+from egressgate.errors import EgressGateError, NotFoundError, UnavailableError, VerificationError
 from egressgate.ledger.chain import TrustAnchor, verify_chain
 from egressgate.ledger.roster import Enrolment
 from egressgate.node.waiting import StragglerTimeout
@@ -25,6 +33,12 @@ class LogPosition(NamedTuple):
     size: int = 0
 
 
+class MirroredSite(NamedTuple):
+    enrolment: Enrolment
+    position: LogPosition  # Of its mirror.
+    witness_urls: Sequence[str] | None  # Of its roster, if the mirror has one. Only the vendor's are called.
+
+
 class WitnessReader:
     """Lasts for one operation, in which a witness that failed once is not asked again."""
 
@@ -33,39 +47,93 @@ class WitnessReader:
         self._timeout_seconds = timeout_seconds
         self._semaphores = {url: asyncio.Semaphore(_MAX_REQUESTS_PER_WITNESS) for url in urls}
         self._failed_urls: set[str] = set()
+        self._unbatched_urls: set[str] = set()  # The witnesses of 0.1.0.
 
-    async def fetch_position(
-        self, enrolment: Enrolment, mirrored: LogPosition, site_urls: Iterable[str] | None
-    ) -> LogPosition | None:
-        """Return the position that two witnesses prove, and at least `mirrored`. None if fewer reply.
+    async def fetch_positions(self, sites: Sequence[MirroredSite]) -> list[LogPosition | None]:
+        """Return the position that two witnesses prove, and at least the mirror's. None if fewer reply."""
+        groups: defaultdict[tuple[str, ...], list[int]] = defaultdict(list)
+        for index, site in enumerate(sites):
+            urls = self._semaphores if site.witness_urls is None else site.witness_urls
+            groups[tuple(url for url in urls if url in self._semaphores)].append(index)
+        replies = await asyncio.gather(
+            *(self._ask_group(urls, [sites[index] for index in indexes]) for urls, indexes in groups.items())
+        )
+        positions: dict[int, LogPosition | None] = {}
+        for indexes, reply in zip(groups.values(), replies, strict=True):
+            positions.update(zip(indexes, reply, strict=True))
+        return [positions[index] for index in range(len(sites))]
 
-        `site_urls` are those of the site's roster, if the mirror has one. Only the vendor's own are called.
-        """
-        urls = [
-            url for url in (self._semaphores if site_urls is None else site_urls) if url in self._semaphores
-        ]
+    async def _ask_group(
+        self, urls: Sequence[str], sites: Sequence[MirroredSite]
+    ) -> list[LogPosition | None]:
         # All but one of them include `_REQUIRED_WITNESS_COUNT` members of any quorum of three.
         stragglers = StragglerTimeout[str](
             lambda replied: len(replied) >= max(len(urls) - 1, _REQUIRED_WITNESS_COUNT)
         )
 
-        async def ask_witness(url: str) -> LogPosition | None:
+        proven: list[list[LogPosition]] = [[] for _ in sites]
+
+        async def ask_witness(url: str) -> None:
             try:
-                return await stragglers.await_reply(url, self._ask_witness(url, enrolment, mirrored))
-            except VerificationError:
-                return None
+                await stragglers.await_reply(url, self._collect_positions(url, sites, proven))
             except EgressGateError:
                 self._failed_urls.add(url)
-                return None
 
-        replies = await asyncio.gather(*map(ask_witness, urls))
-        positions = sorted(position for position in replies if position is not None)
-        return positions[-_REQUIRED_WITNESS_COUNT] if len(positions) >= _REQUIRED_WITNESS_COUNT else None
+        await asyncio.gather(*map(ask_witness, urls))
+        return [
+            sorted(positions)[-_REQUIRED_WITNESS_COUNT] if len(positions) >= _REQUIRED_WITNESS_COUNT else None
+            for positions in proven
+        ]
 
-    async def _ask_witness(self, url: str, enrolment: Enrolment, mirrored: LogPosition) -> LogPosition:
+    async def _collect_positions(
+        self, url: str, sites: Sequence[MirroredSite], proven: Sequence[list[LogPosition]]
+    ) -> None:
+        """Append to each list of `proven` the position that this witness proves for that site."""
+        longer_indexes = await self._find_longer_logs(url, sites)
+        for index in set(range(len(sites))) - longer_indexes:
+            proven[index].append(sites[index].position)
+
+        async def fetch_proof(index: int) -> None:
+            with contextlib.suppress(VerificationError):
+                proven[index].append(
+                    await self._ask_witness(url, sites[index].enrolment, sites[index].position)
+                )
+
+        for result in await asyncio.gather(*map(fetch_proof, sorted(longer_indexes)), return_exceptions=True):
+            if result is not None:
+                raise result
+
+    async def _find_longer_logs(self, url: str, sites: Sequence[MirroredSite]) -> set[int]:
+        """Return the indexes of the sites for which this witness may hold more than the mirror."""
+        indexes = set(range(len(sites)))
+        logs = [
+            LogSize(site.enrolment.format_origin(site.position.generation), site.position.size)
+            for site in sites
+        ]
+        async with self._limit_requests(url):
+            if url not in self._unbatched_urls:
+                try:
+                    reply = await call_endpoint(
+                        self._http, url, FIND_LONGER_LOGS, LogSizes(logs=logs), self._timeout_seconds
+                    )
+                    return indexes.intersection(reply.indexes)
+                except NotFoundError:
+                    self._unbatched_urls.add(url)
+        return indexes
+
+    @contextlib.asynccontextmanager
+    async def _limit_requests(self, url: str) -> AsyncIterator[None]:
         async with self._semaphores[url]:
             if url in self._failed_urls:
                 raise UnavailableError(f"{url} failed earlier in this operation")
+            try:
+                yield
+            except UnavailableError:
+                self._failed_urls.add(url)
+                raise
+
+    async def _ask_witness(self, url: str, enrolment: Enrolment, mirrored: LogPosition) -> LogPosition:
+        async with self._limit_requests(url):
             reply = await self._fetch_checkpoints(url, enrolment.format_origin(mirrored.generation))
             if not reply.roster_notes:
                 return mirrored

@@ -12,11 +12,13 @@ from typing import Annotated
 import msgspec
 
 from egressgate.api.log import MAX_ROSTER_CHAIN_BYTES, Empty, Message
+from egressgate.ledger.canonical import Count
 from egressgate.ledger.chain import MAX_EPOCH_COUNT, RosterNotes
 from egressgate.transport.rpc import Endpoint
 
 ADD_CHECKPOINT_PATH = "/add-checkpoint"
 ROSTER_EPOCH_HEADER = "egressgate-roster-epoch"
+MAX_LOG_SIZE_COUNT = 32
 
 
 class AddRoster(Message, frozen=True, kw_only=True):
@@ -37,6 +39,19 @@ class KnownCheckpoints(Message, frozen=True, kw_only=True):
     checkpoints: list[bytes]  # The newest cosigned note and the newest quorum-witnessed note, where held.
 
 
+class LogSize(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    origin: str  # Of any generation.
+    size: Count
+
+
+class LogSizes(Message, frozen=True, kw_only=True):
+    logs: Annotated[list[LogSize], msgspec.Meta(max_length=MAX_LOG_SIZE_COUNT)]
+
+
+class LongerLogs(Message, frozen=True, kw_only=True):
+    indexes: list[Count]  # Of the logs that have a larger checkpoint or a later generation at this witness.
+
+
 # Needs no request signature, because the owner signed the chain. Idempotent, and durable before the reply.
 ADD_ROSTER = Endpoint("/v1/add-roster", AddRoster, Empty, MAX_ROSTER_CHAIN_BYTES)
 # Signed by any key; the audience is the name of the witness's key, which signs the reply. It reports only
@@ -45,3 +60,5 @@ REPORT_LOG = Endpoint("/v1/report", LogQuery, LogReport)
 # Unsigned, for a witness that is catching up. Every witness and every shard replica answers from whatever
 # it holds, verified or not, because the caller verifies the contents.
 READ_KNOWN_CHECKPOINTS = Endpoint("/v1/known-checkpoints", LogQuery, KnownCheckpoints)
+# Unsigned, for the vendor's operator, which then gets the proof for each from `READ_KNOWN_CHECKPOINTS`.
+FIND_LONGER_LOGS = Endpoint("/v1/longer-logs", LogSizes, LongerLogs)

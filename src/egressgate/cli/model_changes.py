@@ -7,7 +7,7 @@ import msgspec
 import typer
 
 from egressgate.aggregator.results import MergePreview, VersionResult
-from egressgate.aggregator.session import DEFAULT_MAX_INPUT_BYTES, run_operation
+from egressgate.aggregator.session import run_operation
 from egressgate.cli.audit_options import write_output_file
 from egressgate.cli.common import (
     DEFAULT_TIMEOUT_SECONDS,
@@ -50,8 +50,13 @@ def merge_model(
         ),
     ] = None,
     max_input_bytes: Annotated[
-        int, typer.Option(metavar="N", min=1, help="Sites whose releases do not fit wait for the next merge.")
-    ] = DEFAULT_MAX_INPUT_BYTES,
+        int | None,
+        typer.Option(
+            metavar="N",
+            min=1,
+            help="Sites whose releases do not fit wait for the next merge. No limit by default.",
+        ),
+    ] = None,
     is_dry_run: Annotated[
         bool, typer.Option("--dry-run", help="Show each site's share of the step, and publish nothing.")
     ] = False,

@@ -10,7 +10,8 @@ from egressgate.ledger.canonical import compute_digest
 from egressgate.lineage.merge import compute_model, screen_updates
 from egressgate.lineage.model_file import encode_model
 from egressgate.lineage.recipe import Recipe
-from egressgate.lineage.releases import Release, group_by_definition
+from egressgate.lineage.release_table import Selection, group_by_definition
+from egressgate.lineage.releases import Release
 from egressgate.privacy.plan import encode_plan
 from egressgate.releaser.totals import compute_totals
 
@@ -54,7 +55,7 @@ def train_offline(training: Training, mechanism: Mechanism, scratch_file: Path) 
                     )
                     releases.append(release)
         parent = model or encode_model({})
-        excluded = screen_updates(group_by_definition(releases, plans), parent, training.recipe, {})
-        used = [release for release in releases if release not in excluded]
-        model = compute_model(group_by_definition(used, plans), parent, training.recipe)
+        selection = Selection(group_by_definition(releases, plans))
+        screen_updates(selection, parent, training.recipe, {})
+        model = compute_model(selection.definitions, parent, training.recipe)
         yield model

@@ -3,62 +3,51 @@
 `compute_model` sees only the releases that were not excluded, so an excluded release has no effect on it.
 """
 
-import datetime
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping
+from dataclasses import replace
 
 import numpy as np
+from numpy.typing import NDArray
 
 from egressgate.lineage import estimator, pooling
-from egressgate.lineage.estimator import Floats, Updates
+from egressgate.lineage.estimator import Floats, Updates, sum_groups
 from egressgate.lineage.model_file import convert_weights, decode_model, encode_model
 from egressgate.lineage.model_ledger import MAX_MODEL_BYTES
 from egressgate.lineage.recipe import Recipe
-from egressgate.lineage.releases import Definition, Release
-from egressgate.lineage.statistics import stack_releases
-from egressgate.lineage.usage import ExclusionReason
+from egressgate.lineage.release_table import NO_BASE_VERSION, Definition, Definitions, Mask, Selection
+from egressgate.lineage.spool import SpooledMatrix, iterate_chunks
 from egressgate.privacy.plan import VALUE_SIZE_BYTES, Query, normalize_label
 
 TENSOR_HEADER_BYTES = 256  # Bounds one tensor's entry in a safetensors header.
 
-Definitions = Mapping[str, Definition]
-
 
 def screen_updates(
-    definitions: Definitions, parent_model: bytes, recipe: Recipe, staleness: Mapping[int, int]
-) -> dict[Release, ExclusionReason]:
-    """Return the vector sums to exclude. `staleness` has an item for each ancestor of the new version."""
-    exclusions: dict[Release, ExclusionReason] = {}
+    selection: Selection, parent_model: bytes, recipe: Recipe, staleness: Mapping[int, int]
+) -> None:
+    """Exclude the unusable vector sums. `staleness` has an item for each ancestor of the new version."""
+    definitions = dict(selection.definitions)
+    fresh_versions = [version for version, count in staleness.items() if count <= recipe.max_staleness]
     tensor_names = set(decode_model(parent_model))
     free_bytes = MAX_MODEL_BYTES - len(parent_model)
     # New tensors are added for the most widely released definitions first, so one site cannot displace them.
-    for definition in sorted(_select_updates(definitions), key=lambda item: (-item.site_count, item.digest)):
-        counts = _index_counts(definition, definitions)
-        releases = []
-        for release in definition.releases:
-            base_version = release.base_version
-            if base_version is not None and staleness.get(base_version, math.inf) > recipe.max_staleness:
-                exclusions[release] = "stale"
-            elif counts is not None and (release.slot, release.window) not in counts:
-                exclusions[release] = "missing-denominator"
-            else:
-                releases.append(release)
-        if releases and definition.digest not in tensor_names:
+    for definition in sorted(_select_updates(definitions), key=lambda item: (-len(item.slots), item.digest)):
+        is_stale = ~np.isin(definition.rows["base_version"], [NO_BASE_VERSION, *fresh_versions])
+        usable = selection.exclude_rows(definition, is_stale, "stale")
+        if len(usable.rows) and definition.denominator is not None:
+            is_missing = _find_count_rows(usable, definitions) < 0
+            usable = selection.exclude_rows(usable, is_missing, "missing-denominator")
+        if not len(usable.rows):
+            continue
+        if definition.digest not in tensor_names:
             size_bytes = definition.query.size * VALUE_SIZE_BYTES + TENSOR_HEADER_BYTES
             if size_bytes > free_bytes:
-                exclusions.update((release, "model-full") for release in releases)
+                selection.exclude_rows(usable, np.ones(len(usable.rows), np.bool_), "model-full")
                 continue
             free_bytes -= size_bytes
-        if releases and (denominator := definition.denominator) is not None:
-            updates = _stack_updates(releases, counts)
-            bound = (
-                _get_mean_norm(denominator) if _counts_every_row(denominator, definition.query) else math.inf
-            )
-            rows = estimator.find_absurd_rows(
-                updates, _sum_by_site(updates, releases), bound, recipe.outlier_factor
-            )
-            exclusions.update((releases[row], "absurd") for row in rows)
-    return exclusions
+        if (count := definition.denominator) is not None:
+            bound = _get_mean_norm(count) if _counts_every_row(count, definition.query) else math.inf
+            selection.exclude_rows(usable, _find_absurd_rows(usable, definitions, bound, recipe), "absurd")
 
 
 def compute_model(definitions: Definitions, parent_model: bytes, recipe: Recipe) -> bytes:
@@ -66,7 +55,8 @@ def compute_model(definitions: Definitions, parent_model: bytes, recipe: Recipe)
     tensors = decode_model(parent_model)
     for definition in _select_updates(definitions):
         query, denominator = definition.query, definition.denominator
-        sites = _sum_definition(definition, definitions)
+        releases = _load_updates(definition, definitions)
+        sites = _sum_by_site(definition, releases, iterate_chunks(releases.vectors))
         mean = _compute_mean(sites, recipe, _get_mean_norm(denominator) if denominator else math.inf)
         scale = recipe.learning_rate * query.clip_norm / (denominator.clip_norm if denominator else 1.0)
         tensor = tensors.get(definition.digest, np.zeros(query.size))
@@ -79,20 +69,28 @@ def compute_shares(definitions: Definitions, recipe: Recipe) -> dict[str, dict[i
     """Return, by vector sum and slot, the shares of the noised counts and of the step before clipping."""
     shares = {}
     for definition in _select_updates(definitions):
-        sites = _sum_definition(definition, definitions)
+        sites = _sum_scalars(_load_updates(definition, definitions), definition.site_starts)
         counts = np.maximum(sites.counts, 0.0)
         columns = [
             (values / (values.sum() or 1.0)).tolist()
             for values in (counts, counts * _compute_weights(sites, recipe))
         ]
-        slots = dict.fromkeys(release.slot for release in definition.releases)
-        shares[definition.digest] = dict(zip(slots, zip(*columns, strict=True), strict=True))
+        shares[definition.digest] = dict(zip(definition.slots, zip(*columns, strict=True), strict=True))
     return shares
 
 
-def _sum_definition(definition: Definition, definitions: Definitions) -> Updates:
-    updates = _stack_updates(definition.releases, _index_counts(definition, definitions))
-    return _sum_by_site(updates, definition.releases)
+def _find_absurd_rows(
+    definition: Definition, definitions: Definitions, mean_bound: float, recipe: Recipe
+) -> Mask:
+    releases, norms = _load_updates(definition, definitions), np.empty(len(definition.rows))
+
+    def record_norms() -> Iterator[tuple[slice, Floats]]:
+        for index, vectors in iterate_chunks(releases.vectors):
+            norms[index] = estimator.compute_norms(vectors)
+            yield index, vectors
+
+    sites = _sum_by_site(definition, releases, record_norms())
+    return estimator.find_absurd_rows(releases, norms, sites, mean_bound, recipe.outlier_factor)
 
 
 def _compute_weights(sites: Updates, recipe: Recipe) -> Floats:
@@ -106,10 +104,9 @@ def _compute_weights(sites: Updates, recipe: Recipe) -> Floats:
 def _compute_mean(sites: Updates, recipe: Recipe, prior_norm: float) -> Floats:
     weights = _compute_weights(sites, recipe)
     if recipe.weighting == "plain":
-        return estimator.divide_weighted(sites, sites.vectors, weights).mean
+        return estimator.divide_weighted(sites, weights, is_clipped=False).mean
     if recipe.algorithm == 1:
-        estimate = estimator.divide_weighted(sites, estimator.clip_toward_median(sites), weights)
-        return estimate.shrink_mean(prior_norm)
+        return estimator.divide_weighted(sites, weights, is_clipped=True).shrink_mean(prior_norm)
     return pooling.compute_pooled_mean(sites, weights, prior_norm)
 
 
@@ -117,30 +114,48 @@ def _select_updates(definitions: Definitions) -> list[Definition]:
     return [definition for definition in definitions.values() if definition.query.kind == "vector_sum"]
 
 
-def _index_counts(
-    definition: Definition, definitions: Definitions
-) -> dict[tuple[int, datetime.date], Release] | None:
-    """Return the denominator's releases by slot and window, or None if the query names no denominator."""
-    if definition.query.denominator is None:
-        return None
-    counts = definitions.get(definition.plan.definition_digests[definition.query.denominator])
-    return {(release.slot, release.window): release for release in counts.releases} if counts else {}
+def _get_denominator_digest(definition: Definition) -> str:
+    return definition.plan.definition_digests[definition.query.denominator or ""]
 
 
-def _stack_updates(
-    releases: Sequence[Release], counts: Mapping[tuple[int, datetime.date], Release] | None
+def _find_count_rows(definition: Definition, definitions: Definitions) -> NDArray[np.intp]:
+    """Return the row of each release's denominator, which has the same slot and window, or -1."""
+    if (counts := definitions.get(_get_denominator_digest(definition))) is None:
+        return np.full(len(definition.rows), -1)
+    return counts.find_last_rows(definition.compute_window_keys())
+
+
+def _load_updates(definition: Definition, definitions: Definitions) -> Updates:
+    vectors, variances = definition.values, definition.compute_variances()
+    if definition.denominator is None:  # Each release counts as exactly 1.
+        return Updates(vectors, variances, np.ones_like(variances), np.zeros_like(variances))
+    counts = definitions[_get_denominator_digest(definition)]
+    counts = counts.select_rows(_find_count_rows(definition, definitions))
+    return Updates(vectors, variances, counts.values[:, :1][:, 0], counts.compute_variances())
+
+
+def _sum_scalars(releases: Updates, starts: NDArray[np.intp]) -> Updates:
+    """Return each site's count and variances. Of its `vectors`, only the number of columns applies."""
+    columns = (releases.vector_variances, releases.counts, releases.count_variances)
+    return Updates(releases.vectors, *(sum_groups(column, starts) for column in columns))
+
+
+def _sum_by_site(
+    definition: Definition, releases: Updates, chunks: Iterable[tuple[slice, Floats]]
 ) -> Updates:
-    vectors, variances = stack_releases(releases)
-    if counts is None:  # Each release counts as exactly 1.
-        return Updates(vectors, variances, np.ones(len(releases)), np.zeros(len(releases)))
-    values, count_variances = stack_releases([counts[release.slot, release.window] for release in releases])
-    return Updates(vectors, variances, values[:, 0], count_variances)
-
-
-def _sum_by_site(updates: Updates, releases: Sequence[Release]) -> Updates:
-    return updates.sum_groups(
-        [row for row in range(1, len(releases)) if releases[row].slot != releases[row - 1].slot]
-    )
+    """Add up each site's rows of `chunks`, which are those of `releases.vectors`, into the spool."""
+    slots, size = definition.rows["slot"], definition.query.size
+    addresses, partial_sum = [], None
+    for index, vectors in chunks:
+        if partial_sum is not None:
+            vectors[0] += partial_sum
+        sums = sum_groups(vectors, np.flatnonzero(np.append(True, np.diff(slots[index]) != 0)))
+        is_continued = index.stop < len(slots) and slots[index.stop] == slots[index.stop - 1]
+        sums, partial_sum = (sums[:-1], sums[-1]) if is_continued else (sums, None)
+        address = definition.spool.append_bytes(sums.tobytes())
+        addresses.append(address + size * VALUE_SIZE_BYTES * np.arange(len(sums)))
+    site_vectors = SpooledMatrix(definition.spool, np.concatenate(addresses), size, "f8")
+    return replace(_sum_scalars(releases, definition.site_starts), vectors=site_vectors)
 
 
 def _get_mean_norm(denominator: Query) -> float:

@@ -10,7 +10,8 @@ import math
 import numpy as np
 
 from egressgate.lineage import estimator
-from egressgate.lineage.estimator import Estimate, Floats, Updates, sum_rows
+from egressgate.lineage.estimator import Estimate, Floats, Updates, sum_chunks, sum_rows
+from egressgate.lineage.spool import iterate_chunks
 
 # The assumed squared distance between a site's true mean and the fleet's, in squared clip norms.
 BETWEEN_SITE_VARIANCE = 0.2
@@ -63,7 +64,7 @@ def compute_site_weights(sites: Updates) -> Floats:
 def compute_pooled_mean(sites: Updates, weights: Floats, prior_norm: float) -> Floats:
     """Return the fleet's mean: clipped, shrunk, and zero unless the releases show that there was data."""
     rows, row_weights = _combine_small_sites(sites, weights)
-    estimate = estimator.divide_weighted(rows, estimator.clip_toward_median(rows), row_weights)
+    estimate = estimator.divide_weighted(rows, row_weights, is_clipped=True)
     evidence = (_measure_evidence(estimate) - MIN_EVIDENCE_SIGMAS) / (
         FULL_EVIDENCE_SIGMAS - MIN_EVIDENCE_SIGMAS
     )
@@ -76,15 +77,17 @@ def _combine_small_sites(sites: Updates, weights: Floats) -> tuple[Updates, Floa
         return sites, weights
     ranking = np.argsort(-(weights * sites.counts), kind="stable")
     separate, combined = (np.sort(rows) for rows in np.split(ranking, [MAX_SEPARATE_SITE_COUNT]))
-    vector = np.zeros(sites.vectors.shape[1])
-    for row in combined:
-        vector += sites.vectors[row] * weights[row]
+    vectors = np.zeros((MAX_SEPARATE_SITE_COUNT + 1, sites.vectors.shape[1]))
+    for index, chunk in iterate_chunks(sites.vectors, separate):
+        vectors[np.searchsorted(separate, index)] = chunk
+    weighted = (chunk * weights[index, None] for index, chunk in iterate_chunks(sites.vectors, combined))
+    vectors[-1] = sum_chunks(weighted, vectors[-1])
 
     def append_total(values: Floats, factors: Floats) -> Floats:
         return np.append(values[separate], sum_rows((values * factors)[combined]))
 
     rows = Updates(
-        np.vstack([sites.vectors[separate], vector]),
+        vectors,
         append_total(sites.vector_variances, weights * weights),
         append_total(sites.counts, weights),
         append_total(sites.count_variances, weights * weights),

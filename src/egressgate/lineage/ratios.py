@@ -1,11 +1,13 @@
 """Ratios of two queries' totals. A confidence interval covers the noise, not the clipping."""
 
 import math
-from collections.abc import Iterator, Mapping
-from dataclasses import dataclass, replace
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+import numpy as np
 
 from egressgate.errors import InputError
-from egressgate.lineage.releases import Definition, Release
+from egressgate.lineage.release_table import Definition, Definitions
 from egressgate.lineage.statistics import CONFIDENCE_SIGMAS, Interval, Statistic
 
 
@@ -40,19 +42,22 @@ def compute_ratio_interval(
 
 
 def pair_releases(
-    definitions: Mapping[str, Definition], numerator_name: str, denominator_name: str
+    definitions: Definitions, numerator_name: str, denominator_name: str
 ) -> Iterator[tuple[Definition, Definition]]:
     """Yield each pair of definitions that has these names, reduced to the sites' windows that have both."""
     numerators, denominators = (
-        [(item, index) for item in definitions.values() if (index := _index_releases(item, name))]
+        [named for item in definitions.values() if (named := _select_named(item, name)) is not None]
         for name in (numerator_name, denominator_name)
     )
-    for numerator, numerator_index in numerators:
-        for denominator, denominator_index in denominators:
-            if keys := [key for key in numerator_index if key in denominator_index]:
+    for numerator in numerators:
+        keys = numerator.compute_window_keys()
+        keys = keys[np.sort(np.unique(keys, return_index=True)[1])]
+        for denominator in denominators:
+            rows = denominator.find_last_rows(keys)
+            if (is_paired := rows >= 0).any():
                 yield (
-                    replace(numerator, releases=[numerator_index[key] for key in keys]),
-                    replace(denominator, releases=[denominator_index[key] for key in keys]),
+                    numerator.select_rows(numerator.find_last_rows(keys[is_paired])),
+                    denominator.select_rows(rows[is_paired]),
                 )
 
 
@@ -88,6 +93,7 @@ def compute_ratio(names: tuple[str, str], numerator: Statistic, denominator: Sta
     )
 
 
-def _index_releases(definition: Definition, name: str) -> dict[tuple[int, int], Release]:
-    """Return the releases whose own plan calls the definition `name`, by slot and window."""
-    return {(item.slot, item.window.toordinal()): item for item in definition.releases if item.query == name}
+def _select_named(definition: Definition, name: str) -> Definition | None:
+    """Return the releases whose own plan calls the definition `name`, if there are any."""
+    is_named = np.array([query.name == name for _, query in definition.sources])[definition.rows["source"]]
+    return definition.select_rows(is_named) if is_named.any() else None

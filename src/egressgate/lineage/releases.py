@@ -1,19 +1,20 @@
-"""Releases as a merge reads them: rehashed from a site's cursor, and grouped by query definition."""
+"""Releases as a merge reads them: a page at a time, rehashed from a site's cursor."""
 
 import datetime
-import hashlib
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass, field
-from typing import Literal
+from hashlib import sha256
+from typing import Literal, NamedTuple
 
 import msgspec
 
 from egressgate.errors import VerificationError
+from egressgate.ledger.canonical import Count
 from egressgate.ledger.commands import Withdraw
+from egressgate.ledger.entries import ModelVersion
 from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.lineage.usage import find_withdrawal
-from egressgate.privacy.plan import Plan, Query
 from egressgate.tlog.merkle import Frontier
 
 
@@ -28,8 +29,8 @@ class Release(msgspec.Struct, kw_only=True, eq=False, gc=False, tag_field="type"
     window: datetime.date
     query: str
     plan_sha256: str
-    grid_sigma: int
-    base_version: int | None = None
+    grid_sigma: Count
+    base_version: ModelVersion | None = None
     payload_sha256: str | None = None
     slot: int = 0
     generation: int = 0
@@ -40,72 +41,64 @@ class Release(msgspec.Struct, kw_only=True, eq=False, gc=False, tag_field="type"
 _decode_release = msgspec.json.Decoder(Release).decode
 
 
-@dataclass(slots=True)
+class LoggedWithdrawal(NamedTuple):
+    generation: int
+    log_index: int
+    command: Withdraw
+
+
+@dataclass(frozen=True, slots=True)
 class SiteReleases:
-    """The verified contents of one site's ranges."""
+    """The summary of one site's verified ranges. The releases themselves are in a `ReleaseStore`."""
 
     frontiers: list[Frontier]  # At the end of each generation's range.
-    releases: list[Release] = field(default_factory=list)
-    withdrawn: set[Release] = field(default_factory=set)
-    withdrawals: list[Withdraw] = field(default_factory=list)
-
-    def add_withdrawal(self, withdrawal: Withdraw) -> None:
-        self.withdrawals.append(withdrawal)
-        self.withdrawn.update(
-            item for item in self.releases if withdrawal.matches_release(item.window, item.query)
-        )
+    release_count: int = 0
+    size_bytes: int = 0  # Of the entries and payloads.
+    withdrawals: list[LoggedWithdrawal] = field(default_factory=list)
 
 
-@dataclass(slots=True)
-class Definition:
-    """The releases that compute the same thing, whatever each site's plan calls it."""
+class RangeVerifier:
+    """Hashes one site's leaves. A release that it returns is unproven until `verify_roots` has returned."""
 
-    digest: str
-    plan: Plan  # Of the first release.
-    query: Query
-    releases: list[Release] = field(default_factory=list)  # By slot, generation and index.
+    def __init__(self, slot: int, cursors: Sequence[Frontier]) -> None:
+        self.frontiers = [cursor.copy() for cursor in cursors]
+        self.plan_digests: set[str] = set()
+        self.size_bytes = 0
+        self._slot = slot
+        self._release_count = 0
+        self._other_entries: list[tuple[int, int, bytes]] = []  # With the generation and the index.
 
-    @property
-    def denominator(self) -> Query | None:
-        return self.plan.get_query(self.query.denominator) if self.query.denominator else None
-
-    @property
-    def site_count(self) -> int:
-        return len({release.slot for release in self.releases})
-
-
-def read_site_releases(
-    slot: int, cursors: Sequence[Frontier], leaves: Sequence[Sequence[Leaf]], roots: Sequence[bytes]
-) -> SiteReleases:
-    """Check that each generation's `leaves` lead from its cursor to its root, and return their releases."""
-    result = SiteReleases([cursor.copy() for cursor in cursors])
-    for generation, frontier in enumerate(result.frontiers):
-        start = frontier.size
-        frontier.extend_entries([leaf.entry for leaf in leaves[generation]])
-        if frontier.compute_root() != roots[generation]:
-            raise VerificationError("usage-root", f"leaves {start} to {frontier.size} do not match the root")
-        for index, leaf in enumerate(leaves[generation], start):
+    def add_leaves(self, generation: int, leaves: Sequence[Leaf]) -> list[Release]:
+        """Append the next `leaves` of `generation`, and return the releases among them."""
+        frontier, slot, releases = self.frontiers[generation], self._slot, []
+        for index, leaf in enumerate(leaves, frontier.size):
             try:
                 release = _decode_release(leaf.entry)
-            except msgspec.DecodeError:
-                if (withdrawal := find_withdrawal(SiteLedger.decode_entry(leaf.entry))) is not None:
-                    result.add_withdrawal(withdrawal)
+            except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
+                self._other_entries.append((generation, index, leaf.entry))
                 continue
-            if hashlib.sha256(leaf.payload).hexdigest() != release.payload_sha256:
+            if sha256(leaf.payload).hexdigest() != release.payload_sha256:
                 raise VerificationError("payload-digest", f"the payload of entry {index} does not match it")
             release.slot, release.generation, release.index = slot, generation, index
             release.payload = leaf.payload
-            result.releases.append(release)
-    return result
+            releases.append(release)
+        entries = [leaf.entry for leaf in leaves]
+        frontier.extend_entries(entries)
+        self.plan_digests |= {release.plan_sha256 for release in releases}
+        self.size_bytes += sum(map(len, entries)) + sum([len(leaf.payload) for leaf in leaves])
+        self._release_count += len(releases)
+        return releases
 
-
-def group_by_definition(releases: Iterable[Release], plans: Mapping[str, Plan]) -> dict[str, Definition]:
-    """Return the definitions by digest. `plans` holds, by digest, every plan that a release names."""
-    definitions: dict[str, Definition] = {}
-    for release in releases:
-        plan = plans[release.plan_sha256]
-        digest = plan.definition_digests[release.query]
-        if (definition := definitions.get(digest)) is None:
-            definition = definitions[digest] = Definition(digest, plan, plan.get_query(release.query))
-        definition.releases.append(release)
-    return definitions
+    def verify_roots(self, roots: Sequence[bytes]) -> SiteReleases:
+        """Check that each generation's leaves have led from its cursor to its root."""
+        for frontier, root in zip(self.frontiers, roots, strict=True):
+            if frontier.compute_root() != root:
+                raise VerificationError(
+                    "usage-root", f"the leaves up to {frontier.size} do not match the root"
+                )
+        withdrawals = [
+            LoggedWithdrawal(generation, index, command)
+            for generation, index, entry in self._other_entries
+            if (command := find_withdrawal(SiteLedger.decode_entry(entry))) is not None
+        ]
+        return SiteReleases(self.frontiers, self._release_count, self.size_bytes, withdrawals)

@@ -3,14 +3,14 @@
 import datetime
 import hashlib
 import math
-from collections.abc import Iterable, Sequence
-from dataclasses import dataclass, replace
+from collections.abc import Iterable
+from dataclasses import dataclass
 
 import numpy as np
 
 from egressgate.lineage.estimator import Floats, sum_rows
-from egressgate.lineage.releases import Definition, Release
-from egressgate.privacy.accounting import GRID_BOUND
+from egressgate.lineage.release_table import Definition
+from egressgate.lineage.spool import iterate_chunks
 from egressgate.privacy.plan import Query
 
 CONFIDENCE_LEVEL = 0.95
@@ -36,52 +36,45 @@ class Statistic:
     weighted_mean_standard_error: float
 
 
-def stack_releases(releases: Sequence[Release]) -> tuple[Floats, Floats]:
-    """Return one row of values and one noise variance for each release, in units of `clip_norm`."""
-    grid_values = np.frombuffer(b"".join([release.payload for release in releases]), "<i8")
-    sigmas = np.array([release.grid_sigma for release in releases], np.float64) / GRID_BOUND
-    return grid_values.reshape(len(releases), -1).astype(np.float64) / GRID_BOUND, sigmas * sigmas
-
-
 class RunningStatistic:
     """The sums of one definition's releases, which may be added in several parts."""
 
     def __init__(self) -> None:
-        self._definition: Definition | None = None  # Without its releases.
+        self._digest = ""
+        self._query: Query | None = None
         self._slots: set[int] = set()
-        self._windows: set[datetime.date] = set()
+        self._windows: set[int] = set()  # Ordinals, including the first and the last.
         self._release_count = 0
         # Of the values, their variances, the values divided by their variances, and the inverse variances.
         self._sums: list[Floats] = []
 
     def add_releases(self, definition: Definition) -> None:
-        values, variances = stack_releases(definition.releases)
-        sums = [
-            sum_rows(values),
-            sum_rows(variances),
-            sum_rows(values / variances[:, None]),
-            sum_rows(1 / variances),
-        ]
+        variances = definition.compute_variances()
+        total, weighted_total = np.zeros(definition.query.size), np.zeros(definition.query.size)
+        for index, values in iterate_chunks(definition.values):
+            total = sum_rows(values, total)
+            weighted_total = sum_rows(values / variances[index, None], weighted_total)
+        sums = [total, sum_rows(variances), weighted_total, sum_rows(1 / variances)]
         self._sums = [old + new for old, new in zip(self._sums, sums, strict=True)] if self._sums else sums
-        self._definition = self._definition or replace(definition, releases=[])
-        self._slots.update(release.slot for release in definition.releases)
-        self._windows.update(release.window for release in definition.releases)
-        self._release_count += len(definition.releases)
+        self._digest, self._query = definition.digest, self._query or definition.query
+        self._slots.update(definition.slots)
+        self._windows.update((int(definition.rows["window"].min()), int(definition.rows["window"].max())))
+        self._release_count += len(definition.rows)
 
     def get_statistic(self) -> Statistic:
-        if self._definition is None:
+        if self._query is None:
             raise ValueError("a statistic needs at least one release")
         total, variance, weighted_total, precision = self._sums
-        scale = self._definition.query.clip_norm
+        scale = self._query.clip_norm
         totals, standard_error = (total * scale).tolist(), math.sqrt(variance) * scale
         margin = CONFIDENCE_SIGMAS * standard_error
         return Statistic(
-            definition_sha256=self._definition.digest,
-            query=self._definition.query,
+            definition_sha256=self._digest,
+            query=self._query,
             site_count=len(self._slots),
             release_count=self._release_count,
-            first_window=min(self._windows),
-            last_window=max(self._windows),
+            first_window=datetime.date.fromordinal(min(self._windows)),
+            last_window=datetime.date.fromordinal(max(self._windows)),
             totals=totals,
             total_standard_error=standard_error,
             total_intervals=[(value - margin, value + margin) for value in totals],

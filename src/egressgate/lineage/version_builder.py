@@ -1,9 +1,10 @@
 """Builds the payload of the next version. A merge and its later verification both run this code."""
 
 from collections import defaultdict
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 
+import numpy as np
 from msgspec.structs import replace
 
 from egressgate.errors import UpgradeNeededError
@@ -12,10 +13,10 @@ from egressgate.lineage.manifest import Manifest, VersionKind
 from egressgate.lineage.merge import compute_model, screen_updates
 from egressgate.lineage.model_ledger import SiteUsage, UsageTree, VersionPayload
 from egressgate.lineage.recipe import MERGE_ALGORITHM, Recipe
-from egressgate.lineage.releases import Definition, Release, SiteReleases, group_by_definition
+from egressgate.lineage.release_table import Definitions, Rows, Selection, sort_definitions
+from egressgate.lineage.releases import SiteReleases
 from egressgate.lineage.statistics import Statistic, compute_statistic, compute_statistics_digest
 from egressgate.lineage.usage import Exclusion, ExclusionReason, UsageRange
-from egressgate.privacy.plan import Plan
 
 
 @dataclass(frozen=True, slots=True)
@@ -33,15 +34,14 @@ class VersionHeader:
 class MergeInput:
     cursors: Sequence[SiteUsage]  # For every site, by slot: its usage in the previous version.
     sites: Mapping[int, SiteReleases]  # By slot. Any other site gets empty ranges.
-    plans: Mapping[str, Plan]  # By digest.
+    definitions: Definitions  # The releases of `sites`.
 
 
 @dataclass(frozen=True, slots=True)
 class MergeOutput:
     payload: VersionPayload
     statistics: list[Statistic]
-    exclusions: dict[Release, ExclusionReason]
-    definitions: dict[str, Definition]  # The releases that were not excluded.
+    definitions: Definitions  # The releases that were not excluded.
 
 
 def build_merge(
@@ -52,41 +52,38 @@ def build_merge(
         raise UpgradeNeededError(f"upgrade needed: the recipe names merge algorithm {recipe.algorithm}")
 
     # 1. The owner's withdrawals and the operator's exclusions.
-    exclusions: dict[Release, ExclusionReason] = {}
-    releases: list[Release] = []
-    for cursor in source.cursors:
-        if (site := source.sites.get(cursor.slot)) is not None:
-            releases += site.releases
-            if cursor.site in header.excluded_sites:
-                exclusions.update((release, "excluded-site") for release in site.releases)
-            exclusions.update((release, "withdrawn") for release in site.withdrawn)
+    selection = Selection(dict(source.definitions))
+    withdrawals = {slot: site.withdrawals for slot, site in source.sites.items() if site.withdrawals}
+    excluded_sites = set(header.excluded_sites)
+    excluded_slots = [cursor.slot for cursor in source.cursors if cursor.site in excluded_sites]
+    for definition in source.definitions.values():
+        remainder = selection.exclude_rows(definition, definition.find_withdrawn(withdrawals), "withdrawn")
+        selection.exclude_rows(remainder, np.isin(remainder.rows["slot"], excluded_slots), "excluded-site")
 
     # 2. The recipe's exclusions.
-    definitions = group_by_definition(_select_used(releases, exclusions), source.plans)
-    if screened := screen_updates(definitions, parent_model, recipe, staleness):
-        exclusions |= screened
-        definitions = group_by_definition(_select_used(releases, exclusions), source.plans)
+    screen_updates(selection, parent_model, recipe, staleness)
 
     # 3. The model and the statistics, from the remaining releases alone.
+    definitions = sort_definitions(selection.definitions.values())
     model = compute_model(definitions, parent_model, recipe)
     statistics = [compute_statistic(definition) for definition in definitions.values()]
-    return MergeOutput(
-        build_payload(header, source, model, statistics, exclusions), statistics, exclusions, definitions
-    )
+    payload = build_payload(header, source, model, statistics, selection.exclusions)
+    return MergeOutput(payload, statistics, definitions)
 
 
 def build_payload(
     header: VersionHeader,
     source: MergeInput,
     model: bytes,
-    statistics: Sequence[Statistic],
-    exclusions: Mapping[Release, ExclusionReason],
+    statistics: Sequence[Statistic] = (),
+    exclusions: Iterable[tuple[Rows, ExclusionReason]] = (),
 ) -> VersionPayload:
     exclusions_by_log: dict[tuple[int, int], list[Exclusion]] = defaultdict(list)
-    for release in sorted(exclusions, key=lambda release: release.index):
-        exclusions_by_log[release.slot, release.generation].append(
-            Exclusion(release.index, exclusions[release])
-        )
+    for rows, reason in exclusions:
+        for slot, generation, index in rows[["slot", "generation", "index"]].tolist():
+            exclusions_by_log[slot, generation].append(Exclusion(index, reason))
+    for items in exclusions_by_log.values():
+        items.sort(key=lambda item: item.index)
     sites = tuple(
         _advance_cursor(cursor, source.sites.get(cursor.slot), exclusions_by_log) for cursor in source.cursors
     )
@@ -111,10 +108,6 @@ def build_payload(
     )
 
 
-def _select_used(releases: list[Release], excluded: Collection[Release]) -> list[Release]:
-    return [release for release in releases if release not in excluded] if excluded else releases
-
-
 def _advance_cursor(
     cursor: SiteUsage, site: SiteReleases | None, exclusions: Mapping[tuple[int, int], list[Exclusion]]
 ) -> SiteUsage:
@@ -128,5 +121,5 @@ def _advance_cursor(
         )
         for generation, frontier in enumerate(site.frontiers)
     )
-    release_count = len(site.releases) - sum(len(usage_range.exclusions) for usage_range in ranges)
+    release_count = site.release_count - sum(len(usage_range.exclusions) for usage_range in ranges)
     return replace(cursor, ranges=ranges, frontiers=tuple(site.frontiers), release_count=release_count)

@@ -54,6 +54,7 @@ class WitnessService:
         router.add_raw("GET", "/", self._serve_monitoring, None)
         router.add_endpoint(messages.ADD_ROSTER, self._add_roster, None)
         router.add_endpoint(messages.READ_KNOWN_CHECKPOINTS, self._read_known_checkpoints, None)
+        router.add_endpoint(messages.FIND_LONGER_LOGS, self._find_longer_logs, None)
         router.add_signed(messages.REPORT_LOG, self._report_log, key.verifier.name, key)
 
     async def run(self) -> None:
@@ -203,6 +204,22 @@ class WitnessService:
         await self._logs.wait_until_durable(query.origin)
         notes = [note.encode() for note in (record.cosigned, record.witnessed) if note is not None]
         return messages.KnownCheckpoints(roster_notes=roster_notes, checkpoints=notes)
+
+    async def _find_longer_logs(self, query: messages.LogSizes, _request: Request) -> messages.LongerLogs:
+        known_origin = next((log.origin for log in query.logs if log.origin in self._logs.sites), "")
+        await self._wait_for_turn(known_origin, "longer logs")
+        return messages.LongerLogs(
+            indexes=[index for index, log in enumerate(query.logs) if self._is_longer(log)]
+        )
+
+    def _is_longer(self, log: messages.LogSize) -> bool:
+        if (site := self._logs.sites.get(log.origin)) is None:
+            return False
+        record = self._logs.get_record(log.origin)
+        return site.chain.roster.origin != log.origin or any(
+            rules.read_checkpoint(log.origin, note).size > log.size
+            for note in (record.cosigned, record.witnessed)
+        )
 
 
 def _authorize_checkpoint(note: Note, chain: RosterChain, headers: Mapping[str, str]) -> None:

@@ -8,7 +8,8 @@ import pytest
 from egressgate.aggregator.forecast import SiteGroup, forecast_noise
 from egressgate.lineage.estimator import Updates, divide_weighted
 from egressgate.lineage.pooling import compute_site_weights
-from egressgate.lineage.releases import Release, group_by_definition
+from egressgate.lineage.release_table import group_by_definition
+from egressgate.lineage.releases import Release
 from egressgate.lineage.statistics import compute_statistic
 from egressgate.privacy.accounting import GRID_BOUND
 from egressgate.privacy.payload import encode_grid_values
@@ -63,5 +64,5 @@ def test_predicted_errors_are_those_of_the_estimators_that_exist() -> None:
         )
     )
     sites = Updates(np.zeros((32, 4)), variances, unit_counts, variances)
-    estimate = divide_weighted(sites, sites.vectors, compute_site_weights(sites))
+    estimate = divide_weighted(sites, compute_site_weights(sites), is_clipped=False)
     assert forecast.step_noise == pytest.approx(math.sqrt(4 * estimate.variance), rel=0.05)

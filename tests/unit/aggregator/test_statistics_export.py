@@ -9,7 +9,7 @@ from egressgate.aggregator.statistics_export import export_statistics
 from egressgate.aggregator.versions import merge_releases
 from egressgate.errors import InputError
 from egressgate.lineage.ratios import compute_ratio_interval
-from egressgate.lineage.releases import group_by_definition
+from egressgate.lineage.release_table import group_by_definition
 from egressgate.lineage.statistics import RunningStatistic, compute_statistic
 from egressgate.privacy.accounting import GRID_BOUND
 from tests.support.site_log import START_DATE

@@ -14,7 +14,8 @@ from egressgate.ledger.canonical import compute_digest
 from egressgate.lineage import estimator, merge
 from egressgate.lineage.model_file import decode_model, encode_model
 from egressgate.lineage.recipe import Recipe
-from egressgate.lineage.releases import Release, group_by_definition
+from egressgate.lineage.release_table import Selection, group_by_definition
+from egressgate.lineage.releases import Release
 from egressgate.lineage.statistics import compute_statistic, compute_statistics_digest
 from egressgate.privacy.accounting import GRID_BOUND, get_grid_step
 from egressgate.privacy.payload import encode_grid_values
@@ -55,10 +56,12 @@ def build_pair(slot, count, total, *, multiplier=1e-6, plan="standard", day=1) -
 
 def run_merge(pairs, recipe=None, parent=EMPTY_MODEL):
     releases, recipe = [release for pair in pairs for release in pair], recipe or Recipe()
-    exclusions = merge.screen_updates(group_by_definition(releases, PLANS), parent, recipe, {})
-    used = group_by_definition([release for release in releases if release not in exclusions], PLANS)
-    model = merge.compute_model(used, parent, recipe)
-    return decode_model(model), [(release.slot, reason) for release, reason in exclusions.items()]
+    selection = Selection(group_by_definition(releases, PLANS))
+    merge.screen_updates(selection, parent, recipe, {})
+    model = merge.compute_model(selection.definitions, parent, recipe)
+    return decode_model(model), [
+        (slot, reason) for rows, reason in selection.exclusions for slot in rows["slot"]
+    ]
 
 
 def build_honest_pairs(site_count=4):

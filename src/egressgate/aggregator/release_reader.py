@@ -1,0 +1,153 @@
+"""Reads the releases of one operation into temporary files. Several processes share a large fleet.
+
+Such a process runs `serve_job`. It reads one `_Job` from its standard input, does what `read_mirrors` would
+do in its parent, and writes one `_Result`. See journal/merge-streaming.md.
+"""
+
+import asyncio
+import contextlib
+import errno
+import os
+import pickle
+import sys
+import tempfile
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, replace
+from typing import IO, Any
+
+from egressgate.aggregator.config import OperatorConfig
+from egressgate.aggregator.mirror_heads import SiteRead
+from egressgate.aggregator.mirror_reader import read_mirrors
+from egressgate.aggregator.model_log_client import History
+from egressgate.aggregator.session import Session, open_session
+from egressgate.errors import EgressGateError, InputError, UnavailableError
+from egressgate.lineage.release_table import ReleaseStore, RowGroups
+from egressgate.lineage.spool import Spool
+from egressgate.privacy.plan import Plan
+from egressgate.transport.error_body import decode_error, encode_error
+
+MAX_MEMORY_SPOOL_BYTES = 128 * 2**20  # A smaller spool needs no file.
+MAX_PROCESS_COUNT = 8
+MIN_SITES_PER_PROCESS = 400  # A process takes as long to start as about 200 sites take to read.
+
+
+@dataclass(frozen=True, slots=True)
+class _Job:
+    config: OperatorConfig
+    timeout_seconds: float
+    reads: Sequence[SiteRead]
+    history: History | None
+    file_index: int
+    file_descriptor: int
+
+
+@dataclass(frozen=True, slots=True)
+class _Result:
+    reads: list[SiteRead]
+    plans: dict[str, Plan]
+    row_groups: RowGroups
+
+
+@contextlib.contextmanager
+def open_release_store() -> Iterator[ReleaseStore]:
+    """Yield a store whose files have no name, so that no crash leaves one behind."""
+    with _explain_storage_errors(), contextlib.ExitStack() as cleanup:
+        spool = Spool(cleanup.enter_context(tempfile.SpooledTemporaryFile(MAX_MEMORY_SPOOL_BYTES)))
+        cleanup.callback(lambda: [file.close() for file in spool.files.values()])
+        yield ReleaseStore(spool)
+
+
+async def read_releases(
+    session: Session, reads: Sequence[SiteRead], store: ReleaseStore, history: History | None = None
+) -> tuple[dict[int, SiteRead], dict[str, Plan]]:
+    """Return the completed reads by slot, and their plans by digest. With `history`, ask the witnesses."""
+    process_count = min(MAX_PROCESS_COUNT, len(os.sched_getaffinity(0)), len(reads) // MIN_SITES_PER_PROCESS)
+    if process_count < 2 or session.config is None:
+        plans = await read_mirrors(session, reads, store, history)
+        return {read.slot: read for read in reads}, plans
+    # A process then talks to few shards, which bounds its connections and its pages in flight.
+    ordered = sorted(reads, key=lambda read: read.enrolment.mirror.shard if read.enrolment.mirror else "")
+    history, tasks = history and replace(history, versions=[]), []
+    try:
+        for index in range(process_count):
+            part = ordered[index * len(reads) // process_count : (index + 1) * len(reads) // process_count]
+            file_index = len(store.spool.files)
+            file = store.spool.files[file_index] = tempfile.TemporaryFile()  # noqa: SIM115
+            job = _Job(session.config, session.timeout_seconds, part, history, file_index, file.fileno())
+            tasks.append(asyncio.create_task(_run_process(job)))
+        results = await asyncio.gather(*tasks)
+    finally:
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+    for result in results:
+        for key, parts in result.row_groups.items():
+            store.row_groups[key] += parts
+    completed = {read.slot: read for result in results for read in result.reads}
+    plans = {digest: plan for result in results for digest, plan in result.plans.items()}
+    return {read.slot: completed[read.slot] for read in reads}, plans
+
+
+async def _run_process(job: _Job) -> _Result:
+    # `multiprocessing` would run the caller's main module again. -P keeps the working directory off the path.
+    pipe = asyncio.subprocess.PIPE
+    process = await asyncio.create_subprocess_exec(
+        *(sys.executable, "-P", "-c", f"from {__name__} import serve_job; serve_job()"),
+        stdin=pipe,
+        stdout=pipe,
+        pass_fds=[job.file_descriptor],
+    )
+    try:
+        output, _ = await process.communicate(pickle.dumps(job))
+    finally:
+        if process.returncode is None:
+            process.kill()
+            await process.wait()
+    if process.returncode != 0:
+        raise UnavailableError(
+            f"a process that read the mirrors ended with status {process.returncode}; a retry is safe"
+        )
+    result: _Result | EgressGateError = pickle.loads(output)
+    if isinstance(result, EgressGateError):
+        raise result
+    return result
+
+
+def serve_job() -> None:
+    job: _Job = pickle.load(sys.stdin.buffer)
+    result: _Result | EgressGateError
+    try:
+        with _explain_storage_errors(), os.fdopen(job.file_descriptor, "r+b") as file:
+            result = asyncio.run(_run_job(job, file))
+    except EgressGateError as error:
+        result = error
+    _ResultPickler(sys.stdout.buffer, pickle.HIGHEST_PROTOCOL).dump(result)
+
+
+async def _run_job(job: _Job, file: IO[bytes]) -> _Result:
+    store = ReleaseStore(Spool(file, job.file_index))
+    async with open_session(job.config, job.timeout_seconds) as session:
+        plans = await read_mirrors(session, job.reads, store, job.history, ranking_seed=job.file_index)
+    store.compact_rows()
+    return _Result(list(job.reads), plans, store.row_groups)
+
+
+class _ResultPickler(pickle.Pickler):
+    def reducer_override(self, value: object) -> Any:
+        """The default would call an error's constructor with its message."""
+        return (
+            (decode_error, (encode_error(value),)) if isinstance(value, EgressGateError) else NotImplemented
+        )
+
+
+@contextlib.contextmanager
+def _explain_storage_errors() -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        if error.errno not in (errno.ENOSPC, errno.EDQUOT, errno.EFBIG):
+            raise
+        raise InputError(
+            f"the releases do not fit in {tempfile.gettempdir()}: {error.strerror}; "
+            "set TMPDIR to a directory with more free space"
+        ) from error

@@ -1,0 +1,211 @@
+"""The releases of a merge, as one table for each query definition. Their payloads stay in a spool."""
+
+import datetime
+import io
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Iterator, Mapping
+from dataclasses import dataclass, field, replace
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from egressgate.errors import VerificationError
+from egressgate.ledger.canonical import compute_digest
+from egressgate.lineage.releases import LoggedWithdrawal, Release
+from egressgate.lineage.spool import Floats, Integers, Spool, SpooledMatrix
+from egressgate.lineage.usage import ExclusionReason
+from egressgate.privacy.accounting import GRID_BOUND
+from egressgate.privacy.plan import Plan, Query
+
+NO_BASE_VERSION = -1
+ROW_TYPE = np.dtype(
+    [
+        ("slot", "u2"),
+        ("generation", "u2"),
+        ("window", "i4"),  # An ordinal.
+        ("index", "i8"),
+        ("grid_sigma", "i8"),
+        ("address", "i8"),  # Of the payload.
+        ("base_version", "i4"),
+        ("source", "i4"),  # An index into `Definition.sources`.
+    ]
+)
+
+Rows = NDArray[np.void]  # Of `ROW_TYPE`.
+Mask = NDArray[np.bool_]
+RowGroups = dict[tuple[str, str, int], list[Rows]]  # By plan digest, query name and payload size in bytes.
+
+
+@dataclass(frozen=True, slots=True)
+class Definition:
+    """The releases that compute the same thing, whatever each site's plan calls it."""
+
+    digest: str
+    sources: list[tuple[Plan, Query]]
+    rows: Rows  # By slot, generation and index.
+    spool: Spool
+
+    @property
+    def plan(self) -> Plan:
+        """The plan of the first release."""
+        return self.sources[int(self.rows["source"][0])][0]
+
+    @property
+    def query(self) -> Query:
+        return self.sources[int(self.rows["source"][0])][1]
+
+    @property
+    def denominator(self) -> Query | None:
+        return self.plan.get_query(self.query.denominator) if self.query.denominator else None
+
+    @property
+    def site_starts(self) -> NDArray[np.intp]:
+        """The first row of each site."""
+        slots = self.rows["slot"]
+        return np.flatnonzero(np.append(True, slots[1:] != slots[:-1]))
+
+    @property
+    def slots(self) -> list[int]:
+        return list(self.rows["slot"][self.site_starts].tolist())
+
+    @property
+    def values(self) -> SpooledMatrix:
+        """A row for each release, in units of `clip_norm`."""
+        return SpooledMatrix(self.spool, self.rows["address"], self.query.size, "<i8", GRID_BOUND)
+
+    def compute_variances(self) -> Floats:
+        """Return the variance of the noise in each row of `values`."""
+        sigmas: Floats = self.rows["grid_sigma"].astype(np.float64) / GRID_BOUND
+        return sigmas * sigmas
+
+    def iterate_payload_digests(self) -> Iterator[str]:
+        for address in self.rows["address"][:, None]:
+            yield compute_digest(self.spool.read_records(address, self.query.payload_size_bytes).tobytes())
+
+    def select_rows(self, selector: NDArray[Any]) -> "Definition":
+        return replace(self, rows=self.rows[selector])
+
+    def compute_window_keys(self) -> Integers:
+        """Return one integer for each release's slot and window."""
+        keys: Integers = self.rows["slot"].astype(np.int64) << 32 | self.rows["window"]
+        return keys
+
+    def find_last_rows(self, window_keys: Integers) -> NDArray[np.intp]:
+        """Return the last row that has each of `window_keys`, or -1 if none has it."""
+        own_keys = self.compute_window_keys()
+        order = np.argsort(own_keys, kind="stable")
+        rows = order[np.searchsorted(own_keys[order], window_keys, "right") - 1]
+        return np.where(own_keys[rows] == window_keys, rows, -1)
+
+    def find_withdrawn(self, withdrawals: Mapping[int, Collection[LoggedWithdrawal]]) -> Mask:
+        """Return which releases match a later one of `withdrawals`, which are by slot."""
+        is_withdrawn, slots = np.zeros(len(self.rows), np.bool_), self.rows["slot"]
+        indexes = np.flatnonzero(np.isin(slots, list(withdrawals)))
+        columns = self.rows[indexes][["slot", "generation", "window", "index", "source"]].tolist()
+        is_withdrawn[indexes] = [
+            any(
+                (generation, index) < (item.generation, item.log_index)
+                and item.command.matches_release(datetime.date.fromordinal(day), self.sources[source][1].name)
+                for item in withdrawals[slot]
+            )
+            for slot, generation, day, index, source in columns
+        ]
+        return is_withdrawn
+
+
+Definitions = Mapping[str, Definition]  # By digest. Each has at least one release.
+
+
+@dataclass(slots=True)
+class Selection:
+    """The releases that a version uses so far, and those that it has excluded."""
+
+    definitions: dict[str, Definition]
+    exclusions: list[tuple[Rows, ExclusionReason]] = field(default_factory=list)
+
+    def exclude_rows(self, definition: Definition, is_excluded: Mask, reason: ExclusionReason) -> Definition:
+        """Return the rest of `definition`, which may have no row."""
+        if not is_excluded.any():
+            return definition
+        self.exclusions.append((definition.rows[is_excluded], reason))
+        self.definitions[definition.digest] = remainder = definition.select_rows(~is_excluded)
+        if is_excluded.all():
+            del self.definitions[definition.digest]
+        return remainder
+
+
+class ReleaseStore:
+    """Collects releases in any order of sites, before their roots are verified."""
+
+    def __init__(self, spool: Spool) -> None:
+        self.spool = spool
+        self.row_groups: RowGroups = defaultdict(list)
+
+    def add_releases(self, releases: Iterable[Release]) -> None:
+        groups: defaultdict[tuple[str, str, int], list[Release]] = defaultdict(list)
+        for release in releases:
+            groups[release.plan_sha256, release.query, len(release.payload)].append(release)
+        for key, group in groups.items():
+            address = self.spool.append_bytes(b"".join([release.payload for release in group]))
+            rows = np.zeros(len(group), ROW_TYPE)
+            rows["address"] = address + key[2] * np.arange(len(group))
+            rows["slot"] = [release.slot for release in group]
+            rows["generation"] = [release.generation for release in group]
+            rows["index"] = [release.index for release in group]
+            rows["window"] = [release.window.toordinal() for release in group]
+            rows["grid_sigma"] = [release.grid_sigma for release in group]
+            rows["base_version"] = [
+                NO_BASE_VERSION if release.base_version is None else release.base_version for release in group
+            ]
+            self.row_groups[key].append(rows)
+
+    def compact_rows(self) -> None:
+        """Leave one array in each group."""
+        for parts in self.row_groups.values():
+            parts[:] = [_concatenate_rows(parts)]
+
+    def take_definitions(self, plans: Mapping[str, Plan], slots: Collection[int]) -> dict[str, Definition]:
+        """Empty the store, and return the releases of `slots` alone. `plans` holds their plans, by digest."""
+        is_selected = np.zeros(np.iinfo(ROW_TYPE["slot"]).max + 1, np.bool_)
+        is_selected[list(slots)] = True
+        sources: defaultdict[str, list[tuple[Plan, Query]]] = defaultdict(list)
+        parts: defaultdict[str, list[Rows]] = defaultdict(list)
+        for key in list(self.row_groups):
+            rows = _concatenate_rows(self.row_groups.pop(key))
+            if not len(rows := rows.compress(is_selected[rows["slot"]])):
+                continue
+            plan_sha256, name, size_bytes = key
+            query = plans[plan_sha256].queries_by_name.get(name)
+            if query is None or query.payload_size_bytes != size_bytes:
+                raise VerificationError(
+                    "plan", f"plan {plan_sha256} has no query {name!r} of {size_bytes} bytes"
+                )
+            digest = plans[plan_sha256].definition_digests[name]
+            rows["source"] = len(sources[digest])
+            sources[digest].append((plans[plan_sha256], query))
+            parts[digest].append(rows)
+        definitions = []
+        for digest in list(parts):
+            rows = _concatenate_rows(parts.pop(digest))
+            order = np.lexsort((rows["index"], rows["generation"], rows["slot"]))
+            definitions.append(Definition(digest, sources[digest], rows.take(order), self.spool))
+        return sort_definitions(definitions)
+
+
+def sort_definitions(definitions: Iterable[Definition]) -> dict[str, Definition]:
+    """Return `definitions` by digest, in the order of their first releases."""
+    ordered = sorted(definitions, key=lambda item: item.rows[["slot", "generation", "index"]][0].item())
+    return {definition.digest: definition for definition in ordered}
+
+
+def group_by_definition(releases: Collection[Release], plans: Mapping[str, Plan]) -> dict[str, Definition]:
+    """Return the definitions of releases that are in memory."""
+    store = ReleaseStore(Spool(io.BytesIO()))
+    store.add_releases(releases)
+    return store.take_definitions(plans, {release.slot for release in releases})
+
+
+def _concatenate_rows(parts: list[Rows]) -> Rows:
+    # Concatenating records would compare the fields of each part's type, and copy field by field.
+    return np.concatenate([part.view(np.uint8) for part in parts]).view(ROW_TYPE)
