@@ -1,9 +1,9 @@
 """The weekly merge, to a witnessed manifest, beside the time to read and hash the same payloads.
 
-    python -m benchmarks.weekly_merge [--sites 340] [--shards 1] [--dimension 100000] [--operator-python FILE]
+    python -m benchmarks.weekly_merge [--sites 340] [--shards 1] [--values 100000] [--operator-python FILE]
 
 Scripted sites deliver to real shards and witnesses. They have 4 to 28 nights each, and 7 on average. A night
-is the reference plan's 40 releases or, with --dimension, a count and an update of that size. Two new
+is the reference plan's 40 releases or, with --values, a count and two updates that share them. Two new
 processes are then timed, after their imports: one fetches the leaves and hashes each payload, and one merges.
 Every value of the model and the statistics is checked against a plain reference, and `model verify` passes.
 """
@@ -27,6 +27,7 @@ from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 import numpy as np
+import tomli_w
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
@@ -45,11 +46,11 @@ from egressgate.privacy.accounting import GRID_BOUND
 from egressgate.privacy.plan import Query, parse_plan_toml
 from egressgate.tlog.keys import parse_verifier_key
 from egressgate.tlog.witness_protocol import AddCheckpoint
-from egressgate.transport.http_client import PooledHttpClient
-from egressgate.transport.interfaces import Request
+from egressgate.transport.http_client import create_outbound_client
+from egressgate.transport.interfaces import HttpClient, Request
 from egressgate.transport.rpc import GroupClient, call_endpoint
 from egressgate.transport.signed import Credentials
-from tests.support.site_log import PLAN_TOML, START_DATE, SiteLogBuilder
+from tests.support.site_log import START_DATE, SiteLogBuilder
 from tests.unit.aggregator.vendor import change_enrolment
 
 NIGHT_COUNTS = (28, 10, *[7] * 10, *[4] * 8)  # By slot, repeated.
@@ -80,6 +81,16 @@ print(json.dumps(dict(
 Sums = dict[tuple[str, int], NDArray[np.int64]]  # In grid units, by query and by the sites' number of nights.
 
 
+parse_plan = functools.cache(parse_plan_toml)
+
+
+def build_wide_plan(value_count: int) -> bytes:
+    update = {"kind": "vector_sum", "dimension": value_count // 2, "denominator": "tasks", "clip_norm": 1.0}
+    updates = [{"name": name, "column": name, **update} for name in ("encoder", "decoder")]
+    count = {"name": "tasks", "kind": "count", "clip_norm": 1.0}
+    return tomli_w.dumps({"privacy_unit": "contract_id", "query": [count, *updates]}).encode()
+
+
 def get_night_count(slot: int) -> int:
     return NIGHT_COUNTS[slot % len(NIGHT_COUNTS)]
 
@@ -93,9 +104,7 @@ def build_site_log(vendor: Vendor, slot: int, plan_toml: bytes) -> SiteLogBuilde
     return log.enable_releases(EPSILON, plan_toml=plan_toml)
 
 
-async def deliver_site(
-    vendor: Vendor, http: PooledHttpClient, slot: int, plan_toml: bytes, sums: Sums
-) -> None:
+async def deliver_site(vendor: Vendor, http: HttpClient, slot: int, plan_toml: bytes, sums: Sums) -> None:
     log, generator = build_site_log(vendor, slot, plan_toml), np.random.default_rng(slot)
     chain, schedule, mirror = log.ledger.chain, log.ledger.get_schedule(), log.ledger.chain.enrolment.mirror
     get_enrolment_path(vendor.config.registry_directory, chain.enrolment.site).write_text(
@@ -140,11 +149,10 @@ async def deliver_site(
     for target in chain.roster.witnesses:
         roster = witness.AddRoster(roster_notes=chain.notes)
         await call_endpoint(http, target.url, witness.ADD_ROSTER, roster, TIMEOUT_SECONDS)
-        if (response := await http.send_request(target.url, request, TIMEOUT_SECONDS)).status != 200:
+        response = await http.send_request(target.url, request, TIMEOUT_SECONDS)
+        # A witness catches up on a new log, and may have found this checkpoint at the shard.
+        if response.status != 200 and (response.status, response.body) != (409, b"%d\n" % start):
             raise RuntimeError(f"{target.url} refused the checkpoint: {response}")
-
-
-parse_plan = functools.cache(parse_plan_toml)
 
 
 def deliver_sites(directory: Path, plan_toml: bytes, slots: Sequence[int]) -> Sums:
@@ -152,7 +160,7 @@ def deliver_sites(directory: Path, plan_toml: bytes, slots: Sequence[int]) -> Su
     sums: Sums = {}
 
     async def deliver_queue() -> None:
-        async with PooledHttpClient(vendor.context, vendor.outbound) as http:
+        async with create_outbound_client(vendor.outbound) as http:
             while queue:
                 await deliver_site(vendor, http, queue.popleft(), plan_toml, sums)
 
@@ -241,9 +249,7 @@ def check_version(config_file: Path, plan_toml: bytes, sums: Sums, slots: range)
 
 
 def measure_week(directory: Path, arguments: argparse.Namespace) -> dict[str, float]:
-    plan_toml = workload.build_plan_toml()
-    if arguments.dimension:
-        plan_toml = PLAN_TOML.replace(b"dimension = 4", b"dimension = %d" % arguments.dimension)
+    plan_toml = build_wide_plan(arguments.values) if arguments.values else workload.build_plan_toml()
     config_file, slots = directory / "operator.toml", range(1, arguments.sites + 1)  # Slot 0 is a real site.
     context, sums = multiprocessing.get_context("spawn"), Counter()
     with ProcessPoolExecutor(arguments.clients, context) as pool:
@@ -271,7 +277,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--sites", type=int, default=340)
     parser.add_argument("--shards", type=int, default=1)
-    parser.add_argument("--dimension", type=int)
+    parser.add_argument("--values", type=int)
     parser.add_argument(
         "--clients", type=int, default=len(os.sched_getaffinity(0)) // 2 or 1, help="processes"
     )
