@@ -13,7 +13,7 @@ from egressgate.api import vendor
 from egressgate.errors import NotFoundError, UnavailableError, VerificationError
 from egressgate.ledger.canonical import compute_digest
 from egressgate.lineage.release_table import ReleaseStore
-from egressgate.lineage.releases import RangeVerifier, Release
+from egressgate.lineage.releases import RangeVerifier, DecodedRelease
 from egressgate.privacy.plan import Plan, decode_plan
 from egressgate.tlog.merkle import Frontier
 from egressgate.transport.hedge_schedule import MemberRanking
@@ -95,7 +95,7 @@ class _ShardReader:
     ) -> None:
         request = vendor.RangesRequest(ranges=[item for _, item in pending])
         page = await self._group.call(vendor.READ_RANGES, request, self._timeout_seconds)
-        releases: list[Release] = []
+        releases: list[DecodedRelease] = []
         for (read, item), leaves in zip(pending, page.leaves or [[]], strict=False):
             if read.error is not None:
                 continue

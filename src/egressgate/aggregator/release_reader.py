@@ -26,7 +26,7 @@ from egressgate.lineage.spool import Spool
 from egressgate.privacy.plan import Plan
 from egressgate.transport.error_body import decode_error, encode_error
 
-MAX_MEMORY_SPOOL_BYTES = 128 * 2**20  # A smaller spool needs no file.
+MAX_MEMORY_SPOOL_BYTES = 32 * 2**20  # A smaller spool needs no file.
 MAX_PROCESS_COUNT = 8
 MIN_SITES_PER_PROCESS = 400  # A process takes as long to start as about 200 sites take to read.
 

@@ -11,7 +11,7 @@ from egressgate.lineage.merge import compute_model, screen_updates
 from egressgate.lineage.model_file import encode_model
 from egressgate.lineage.recipe import Recipe
 from egressgate.lineage.release_table import Selection, group_by_definition
-from egressgate.lineage.releases import Release
+from egressgate.lineage.releases import DecodedRelease
 from egressgate.privacy.plan import encode_plan
 from egressgate.releaser.totals import compute_totals
 
@@ -39,13 +39,13 @@ def train_offline(training: Training, mechanism: Mechanism, scratch_file: Path) 
     model = None
     for windows in training.weeks:
         weights = task.read_weights(model)
-        releases: list[Release] = []
+        releases: list[DecodedRelease] = []
         for slot, contract_count in enumerate(training.contract_counts):
             for window in windows:
                 task.write_outcomes(scratch_file, slot, window, contract_count, weights)
                 for name, totals in compute_totals(task.PLAN, scratch_file).payloads.items():
                     payload, grid_sigma = mechanism(slot, name, totals)
-                    release = Release(
+                    release = DecodedRelease(
                         window=window,
                         query=name,
                         plan_sha256=_PLAN_SHA256,

@@ -116,7 +116,7 @@ def find_absurd_rows(
 
 
 @dataclass(frozen=True, slots=True)
-class Estimate:
+class FleetMean:
     """A fleet's mean, before shrinkage. Variances are those of the noise."""
 
     mean: Floats
@@ -168,7 +168,7 @@ def clip_toward_median(sites: Updates) -> Iterator[tuple[slice, Floats]]:
         yield index, np.where((norms > limits)[:, None], clipped, vectors)
 
 
-def divide_weighted(sites: Updates, weights: Floats, *, is_clipped: bool) -> Estimate:
+def divide_weighted(sites: Updates, weights: Floats, *, is_clipped: bool) -> FleetMean:
     """Return the ratio of the weighted sums of the vectors and of the counts."""
     chunks = clip_toward_median(sites) if is_clipped else iterate_chunks(sites.vectors)
     total = sum_chunks(vectors * weights[index, None] for index, vectors in chunks)
@@ -177,4 +177,4 @@ def divide_weighted(sites: Updates, weights: Floats, *, is_clipped: bool) -> Est
     count_variance = float(sum_rows(squared_weights * sites.count_variances))
     denominator = max(count, DENOMINATOR_FLOOR_SIGMAS * math.sqrt(count_variance))
     variance = float(sum_rows(squared_weights * sites.vector_variances)) / (denominator * denominator)
-    return Estimate(total / denominator, variance, count, count_variance)
+    return FleetMean(total / denominator, variance, count, count_variance)

@@ -10,7 +10,7 @@ import math
 import numpy as np
 
 from egressgate.lineage import estimator
-from egressgate.lineage.estimator import Estimate, Floats, Updates, sum_chunks, sum_rows
+from egressgate.lineage.estimator import FleetMean, Floats, Updates, sum_chunks, sum_rows
 from egressgate.lineage.spool import iterate_chunks
 
 # The assumed squared distance between a site's true mean and the fleet's, in squared clip norms.
@@ -95,7 +95,7 @@ def _combine_small_sites(sites: Updates, weights: Floats) -> tuple[Updates, Floa
     return rows, np.append(weights[separate], 1.0)
 
 
-def _measure_evidence(estimate: Estimate) -> float:
+def _measure_evidence(estimate: FleetMean) -> float:
     """Return by how many standard deviations the releases exceed those of empty tables."""
     if estimate.count_variance:
         return estimate.count / math.sqrt(estimate.count_variance)

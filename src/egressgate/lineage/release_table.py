@@ -3,7 +3,7 @@
 import datetime
 import io
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from typing import Any
 
@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from egressgate.errors import VerificationError
 from egressgate.ledger.canonical import compute_digest
-from egressgate.lineage.releases import LoggedWithdrawal, Release
+from egressgate.lineage.releases import LoggedWithdrawal, DecodedRelease
 from egressgate.lineage.spool import Floats, Integers, Spool, SpooledMatrix
 from egressgate.lineage.usage import ExclusionReason
 from egressgate.privacy.accounting import GRID_BOUND
@@ -142,23 +142,25 @@ class ReleaseStore:
         self.spool = spool
         self.row_groups: RowGroups = defaultdict(list)
 
-    def add_releases(self, releases: Iterable[Release]) -> None:
-        groups: defaultdict[tuple[str, str, int], list[Release]] = defaultdict(list)
-        for release in releases:
-            groups[release.plan_sha256, release.query, len(release.payload)].append(release)
-        for key, group in groups.items():
-            address = self.spool.append_bytes(b"".join([release.payload for release in group]))
-            rows = np.zeros(len(group), ROW_TYPE)
-            rows["address"] = address + key[2] * np.arange(len(group))
-            rows["slot"] = [release.slot for release in group]
-            rows["generation"] = [release.generation for release in group]
-            rows["index"] = [release.index for release in group]
-            rows["window"] = [release.window.toordinal() for release in group]
-            rows["grid_sigma"] = [release.grid_sigma for release in group]
-            rows["base_version"] = [
-                NO_BASE_VERSION if release.base_version is None else release.base_version for release in group
-            ]
-            self.row_groups[key].append(rows)
+    def add_releases(self, releases: Sequence[DecodedRelease]) -> None:
+        groups: defaultdict[tuple[str, str, int], list[int]] = defaultdict(list)
+        for position, release in enumerate(releases):
+            groups[release.plan_sha256, release.query, len(release.payload)].append(position)
+        payloads, rows = [release.payload for release in releases], np.zeros(len(releases), ROW_TYPE)
+        rows["slot"] = [release.slot for release in releases]
+        rows["generation"] = [release.generation for release in releases]
+        rows["index"] = [release.index for release in releases]
+        rows["window"] = [release.window.toordinal() for release in releases]
+        rows["grid_sigma"] = [release.grid_sigma for release in releases]
+        rows["base_version"] = [
+            NO_BASE_VERSION if release.base_version is None else release.base_version for release in releases
+        ]
+        # A group's payloads are adjacent in the spool, so that one read returns many.
+        for key, positions in groups.items():
+            address = self.spool.append_bytes(b"".join([payloads[position] for position in positions]))
+            group = rows.take(positions)
+            group["address"] = address + key[2] * np.arange(len(group))
+            self.row_groups[key].append(group)
 
     def compact_rows(self) -> None:
         """Leave one array in each group."""
@@ -199,7 +201,7 @@ def sort_definitions(definitions: Iterable[Definition]) -> dict[str, Definition]
     return {definition.digest: definition for definition in ordered}
 
 
-def group_by_definition(releases: Collection[Release], plans: Mapping[str, Plan]) -> dict[str, Definition]:
+def group_by_definition(releases: Sequence[DecodedRelease], plans: Mapping[str, Plan]) -> dict[str, Definition]:
     """Return the definitions of releases that are in memory."""
     store = ReleaseStore(Spool(io.BytesIO()))
     store.add_releases(releases)

@@ -18,7 +18,7 @@ from egressgate.lineage.usage import find_withdrawal
 from egressgate.tlog.merkle import Frontier
 
 
-class Release(msgspec.Struct, kw_only=True, eq=False, gc=False, tag_field="type", tag="release"):
+class DecodedRelease(msgspec.Struct, kw_only=True, eq=False, gc=False, tag_field="type", tag="release"):
     """The fields of a `ReleaseEntry` that a merge needs, then the leaf's position and payload.
 
     An entry decodes straight into it, with none of the ledger's checks: the shard ran them before it stored
@@ -38,7 +38,7 @@ class Release(msgspec.Struct, kw_only=True, eq=False, gc=False, tag_field="type"
     payload: bytes = b""
 
 
-_decode_release = msgspec.json.Decoder(Release).decode
+_decode_release = msgspec.json.Decoder(DecodedRelease).decode
 
 
 class LoggedWithdrawal(NamedTuple):
@@ -68,7 +68,7 @@ class RangeVerifier:
         self._release_count = 0
         self._other_entries: list[tuple[int, int, bytes]] = []  # With the generation and the index.
 
-    def add_leaves(self, generation: int, leaves: Sequence[Leaf]) -> list[Release]:
+    def add_leaves(self, generation: int, leaves: Sequence[Leaf]) -> list[DecodedRelease]:
         """Append the next `leaves` of `generation`, and return the releases among them."""
         frontier, slot, releases = self.frontiers[generation], self._slot, []
         for index, leaf in enumerate(leaves, frontier.size):

@@ -13,7 +13,7 @@ from egressgate.privacy.plan import VALUE_SIZE_BYTES
 Floats = NDArray[np.float64]
 Integers = NDArray[np.int64]
 
-CHUNK_VALUE_COUNT = 2**18  # 2 MiB. A chunk has at least one row.
+CHUNK_VALUE_COUNT = 2**16  # 512 KiB. A chunk has at least one row.
 _OFFSET_BIT_COUNT = 48  # An address is a file's index, and then an offset in that file.
 
 

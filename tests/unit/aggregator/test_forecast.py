@@ -9,7 +9,7 @@ from egressgate.aggregator.forecast import SiteGroup, forecast_noise
 from egressgate.lineage.estimator import Updates, divide_weighted
 from egressgate.lineage.pooling import compute_site_weights
 from egressgate.lineage.release_table import group_by_definition
-from egressgate.lineage.releases import Release
+from egressgate.lineage.releases import DecodedRelease
 from egressgate.lineage.statistics import compute_statistic
 from egressgate.privacy.accounting import GRID_BOUND
 from egressgate.privacy.payload import encode_grid_values
@@ -46,7 +46,7 @@ def test_predicted_errors_are_those_of_the_estimators_that_exist() -> None:
     unit_counts = np.repeat([20_000.0, 500.0], [2, 30])
     variances = np.repeat([forecast.lowest_sigma, forecast.highest_sigma], [2, 30]) ** 2
     releases = [
-        Release(
+        DecodedRelease(
             window=START_DATE,
             query="update",
             plan_sha256="plan",

@@ -15,7 +15,7 @@ from egressgate.lineage import estimator, merge
 from egressgate.lineage.model_file import decode_model, encode_model
 from egressgate.lineage.recipe import Recipe
 from egressgate.lineage.release_table import Selection, group_by_definition
-from egressgate.lineage.releases import Release
+from egressgate.lineage.releases import DecodedRelease
 from egressgate.lineage.statistics import compute_statistic, compute_statistics_digest
 from egressgate.privacy.accounting import GRID_BOUND, get_grid_step
 from egressgate.privacy.payload import encode_grid_values
@@ -38,11 +38,11 @@ MEAN = np.array([0.5, -0.25, 1.0])
 EMPTY_MODEL = encode_model({})
 
 
-def build_pair(slot, count, total, *, multiplier=1e-6, plan="standard", day=1) -> list[Release]:
+def build_pair(slot, count, total, *, multiplier=1e-6, plan="standard", day=1) -> list[DecodedRelease]:
     """Return a count and a vector sum whose sigmas are `multiplier` clip norms. No noise is added."""
     releases = []
     for query, values in zip(PLANS[plan].queries, ([count], total), strict=True):
-        release = Release(
+        release = DecodedRelease(
             window=datetime.date(2030, 1, day),
             query=query.name,
             plan_sha256=plan,
