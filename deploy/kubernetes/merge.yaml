@@ -54,8 +54,10 @@ spec:
                 - {name: config, mountPath: /vendor/operator/outbound-ca.pem, subPath: outbound-ca.pem}
                 - {name: tls, mountPath: /vendor/operator/tls}
                 - {name: registry, mountPath: /vendor/registry, subPath: registry, readOnly: true}
+                - {name: spool, mountPath: /tmp}
           volumes:
             - {name: config, secret: {secretName: operator-config, defaultMode: 288}}  # 0440
             - {name: tls, secret: {secretName: operator-tls, defaultMode: 288}}
             - {name: archive, persistentVolumeClaim: {claimName: registry, readOnly: true}}  # registry.yaml
             - {name: registry, emptyDir: {sizeLimit: 1Gi}}
+            - {name: spool, emptyDir: {}}  # About 1.3 times the week's payloads.

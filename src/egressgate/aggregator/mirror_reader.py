@@ -13,7 +13,7 @@ from egressgate.api import vendor
 from egressgate.errors import NotFoundError, UnavailableError, VerificationError
 from egressgate.ledger.canonical import compute_digest
 from egressgate.lineage.release_table import ReleaseStore
-from egressgate.lineage.releases import RangeVerifier, DecodedRelease
+from egressgate.lineage.releases import DecodedRelease, RangeVerifier
 from egressgate.privacy.plan import Plan, decode_plan
 from egressgate.tlog.merkle import Frontier
 from egressgate.transport.hedge_schedule import MemberRanking

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from egressgate.errors import VerificationError
 from egressgate.ledger.canonical import compute_digest
-from egressgate.lineage.releases import LoggedWithdrawal, DecodedRelease
+from egressgate.lineage.releases import DecodedRelease, LoggedWithdrawal
 from egressgate.lineage.spool import Floats, Integers, Spool, SpooledMatrix
 from egressgate.lineage.usage import ExclusionReason
 from egressgate.privacy.accounting import GRID_BOUND
@@ -201,7 +201,9 @@ def sort_definitions(definitions: Iterable[Definition]) -> dict[str, Definition]
     return {definition.digest: definition for definition in ordered}
 
 
-def group_by_definition(releases: Sequence[DecodedRelease], plans: Mapping[str, Plan]) -> dict[str, Definition]:
+def group_by_definition(
+    releases: Sequence[DecodedRelease], plans: Mapping[str, Plan]
+) -> dict[str, Definition]:
     """Return the definitions of releases that are in memory."""
     store = ReleaseStore(Spool(io.BytesIO()))
     store.add_releases(releases)
