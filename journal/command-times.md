@@ -72,7 +72,7 @@ default eight: each file's work is Python code that contends for the GIL. The sa
 | 1 thread | 0.51 | 0.44 | 0.33 | 0.21 | 0.27 |
 | 4 threads | 2.18 | 0.65 | 0.35 | 0.20 | 0.18 |
 
-The releaser now uses threads only if its files or row groups average 1 MiB.
+The releaser uses threads only if its row groups average 1 MiB. [small-files.md](small-files.md) covers small files.
 
 **Noise dominated wide releases.** OpenDP's exact sampler takes 14 to 20 µs a value, and releases the GIL. 65,536 values took 0.91 to
 1.28 s on one thread, 0.62 to 0.69 s on two and 0.34 to 0.37 s on four. Vectors of 4,096 values or more are now split over up to four.
