@@ -53,3 +53,37 @@ marker carries over, and a rolling upgrade is safe. The two protocols do not tal
 
 - A hedged duplicate could be answered with the state from before its twin, and the gate would have backed off for nothing (2 of the
   first 600 seeds). The delivery now confirms again if the majority's mirror is still at its start.
+
+## Against the smaller alternative
+
+`benchmarks/alternatives/forwarding_shard.patch` keeps Raft and adds 115 lines, against 2,600 with tests for the leaderless shard. A follower
+passes a site's signed request to the leader unopened, and repeats it if the leader changes. It also probes the leader every 50 ms, behind the
+leader's link, event loop and disk. If both followers wait 0.25 s for a probe, they ignore that leader and elect another.
+
+Both designs had the same hedging client, and neither had the later changes to gates, witnesses and auditors. The method is in
+[fault-matrix.md](fault-matrix.md): 340 sites, 80 ms, and four nights for each row, two with the fault 1 s before and two at the peak. It was
+aimed at the shard's leader where there is one, and removed after 10 s. The three Raft columns took turns on one set of machines, and the
+leaderless shard ran on another of the same type. A cell has the p99 of the median night and of the worst, then the worst maximum, in seconds.
+Every value was checked, and no history had a violation.
+
+| Row | 0.1.0 | Forwarding, first version | Forwarding, as in the patch | Leaderless, `007f554` |
+| --- | --- | --- | --- | --- |
+| No fault, 22 nights | 0.88, 1.24; 1.57 | 1.16, 1.46; 1.60 | 1.29, 1.87; 1.89 | 1.16, 1.33; 1.68 |
+| Of those, nights with an election | 0 | 2 | 3 | 0 |
+| Sites cannot reach a shard machine | Until it heals | 1.44, 1.74; 7.15 | 1.62, 2.14; 2.28 | **1.42, 1.47; 1.72** |
+| Its link is capped at 10 Mbit/s | Three nights unfinished | 4.59, 9.12; 10.2 | 1.98, 2.13; 2.33 | **1.40, 1.45; 1.56** |
+| Its syncs take 0.4 s | 2.00, 2.27; 2.28 | 1.87, 2.16; 2.28 | 1.55, 1.79; 1.79 | **1.42, 1.48; 1.53** |
+| A machine with a witness and a follower is cut off | 1.08, 1.20; 1.26 | 4.05, 9.23; 10.5 | 1.48, 1.62; 1.72 | 1.44, 1.56; 1.61 |
+| A gate machine and a shard machine are cut off | 6.13, 7.02; 7.03 | 2.38, 7.68; 8.70 | 2.05, 2.46; 2.48 | **1.85, 2.39; 2.40** |
+
+**The first version's stalls were not those of the handover,** whose log lines came promptly. The suspected cause was the hedge budget: every
+replica leads to one queue, so a hedge rarely wins and is not refunded, and a gate without tokens waits ten times as long. The patch removes that
+factor, and lets a follower abandon its leader repeatedly. The stalls went, and the fault-free night got slower. The leaderless shard had stalls of
+the same size, 4-10 s, at `e41305e`, before winning hedges were refunded.
+
+**Forwarding gets most of the gain for a twentieth of the code,** so the choice was closer than expected. The leaderless shard stays, because it
+is faster in every row, most of all on the worst night, and because it needs no threshold. A probe cannot tell a slow leader from a busy one: 0.25 s
+already replaced a healthy leader in three of 22 fault-free nights, and the replica with slow syncs caused further elections on the night after the
+fault arrived (p99 2.49 s). A longer timeout would add itself to every fault.
+
+Both are 0.3 s slower than 0.1.0 without a fault. Most of that predates them; see [fault-matrix.md](fault-matrix.md).
