@@ -13,6 +13,7 @@ for each dead replica in a request for the mirror's head. Behind nginx, a backlo
 | Hedge after twice the idle round trip alone | Not built. On one machine that is 2 ms, and every delivery at the peak takes longer. Hence the minimum of 0.2 s, and a median for each endpoint, which for deliveries is measured at the peak. |
 | Every hedge costs a token | The first version. A site that meets a different faulty replica in successive nights runs out. |
 | **Only a hedge that loses costs one** | Kept. In a uniform overload the later request rarely wins, so the bound stays where it matters. |
+| **Idle time earns tokens too** | Kept. With nights 5 s apart, three lost hedges emptied the bucket, and a dead replica then cost 8 to 13 s ([fault matrix](fault-matrix.md)). |
 
 With 60 sites on four shared cores, whose nights took 3 to 5 s, none of 180 nightly deliveries was hedged, and 9 of 120 at the start.
 

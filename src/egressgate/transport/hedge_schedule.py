@@ -25,6 +25,8 @@ LATENCY_SAMPLE_COUNT = 5
 # call earns a fraction of one. A failed call empties the bucket, so the end of an outage causes no hedges.
 MAX_HEDGE_TOKENS = 3.0
 HEDGE_TOKENS_PER_CALL = 0.2
+# An idle client adds nothing to an overload, so it earns tokens too, except the first after a failed call.
+HEDGE_TOKENS_PER_IDLE_SECOND = 1.0
 # Without a token the delay grows by this factor, so a dead member still does not cost the whole timeout.
 UNBUDGETED_DELAY_FACTOR = 10
 # It also grows with the body at this rate: after an outage, a backlog waits its turn among the whole fleet's.
@@ -51,6 +53,8 @@ class MemberRanking:
         )
         self._last_latency_seconds = 0.0
         self._hedge_tokens = MAX_HEDGE_TOKENS
+        self.idle_start_time = math.inf  # The time of the last reply, until the next call starts.
+        self._is_recovering = False
 
     def rank_members(self) -> list[int]:
         return sorted(self._base_order, key=self._lags_seconds.__getitem__)
@@ -76,8 +80,14 @@ class MemberRanking:
     def add_tokens(self, token_count: float) -> None:
         self._hedge_tokens = min(MAX_HEDGE_TOKENS, self._hedge_tokens + token_count)
 
+    def record_call_start(self, now: float) -> None:
+        self._is_recovering &= self._hedge_tokens < 1
+        if not self._is_recovering:
+            self.add_tokens(max(0.0, now - self.idle_start_time) * HEDGE_TOKENS_PER_IDLE_SECOND)
+        self.idle_start_time = math.inf
+
     def record_failed_call(self) -> None:
-        self.has_reply, self._hedge_tokens = False, 0.0
+        self.has_reply, self._hedge_tokens, self._is_recovering = False, 0.0, True
 
     def record_lag(self, member_id: int, lag_seconds: float) -> None:
         self._lags_seconds[member_id] = lag_seconds if lag_seconds >= MIN_SIGNIFICANT_LAG_SECONDS else 0.0
@@ -115,6 +125,7 @@ class HedgeSchedule:
         *,
         is_probe: bool,
     ) -> None:
+        ranking.record_call_start(start_time)
         timeout_seconds = FIRST_ATTEMPT_TIMEOUT_SECONDS + request_size_bytes / MIN_BYTES_PER_SECOND
         timeout_seconds = max(timeout_seconds, ranking.get_hedge_delay_seconds(path, request_size_bytes))
         self._members = [_MemberAttempts(url, timeout_seconds) for url in urls]
@@ -174,6 +185,7 @@ class HedgeSchedule:
         if member_ids[0] in self._hedged_ids:
             self._ranking.add_tokens(1)
         self._ranking.record_latency(self._path, now - start_time)
+        self._ranking.idle_start_time = now
         for member_id, member in enumerate(self._members):
             if member_id in member_ids:
                 self._ranking.record_lag(member_id, 0.0)

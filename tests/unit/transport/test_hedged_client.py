@@ -103,6 +103,22 @@ async def test_successful_hedges_do_not_use_up_the_budget() -> None:
         assert await shard.measure_call_seconds() < ROUND_TRIP_SECONDS + MIN_HEDGE_DELAY_SECONDS + 0.01
 
 
+@simulate
+async def test_hedges_lost_in_earlier_bursts_do_not_delay_the_next_one() -> None:
+    shard = ScriptedShard()
+    for _ in range(10):
+        shard.outcomes = [HEALTHY] * 3
+        await shard.measure_call_seconds()
+        await shard.measure_call_seconds()
+        shard.outcomes = [(0.5, REPLY)] * 3
+        await shard.measure_call_seconds()
+    shard.outcomes = [HEALTHY] * 3
+    await shard.measure_call_seconds()
+    await asyncio.sleep(2)
+    shard.outcomes[shard.ranking.rank_members()[0]] = FAULTS["silent"]
+    assert await shard.measure_call_seconds() < ROUND_TRIP_SECONDS + MIN_HEDGE_DELAY_SECONDS + 0.01
+
+
 @parametrize_faults
 def test_first_probe_and_the_next_call_do_not_wait_for_a_faulty_member(fault: Outcome) -> None:
     async def run_scenario() -> None:
