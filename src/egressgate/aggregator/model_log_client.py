@@ -6,10 +6,10 @@ from dataclasses import dataclass
 import msgspec
 
 from egressgate.api import model_log, vendor
-from egressgate.api.log import Empty, RosterView
+from egressgate.api.log import MAX_BATCH_BYTES, Empty, RosterView
 from egressgate.api.replica_serials import ReplicaSerials
 from egressgate.api.vouching import VouchedGroupClient
-from egressgate.errors import NotFoundError, VerificationError
+from egressgate.errors import InputError, NotFoundError, VerificationError
 from egressgate.ledger.canonical import compute_digest, decode_canonical
 from egressgate.ledger.chain import TrustAnchor
 from egressgate.lineage.manifest import Manifest, VersionEntry
@@ -22,6 +22,8 @@ from egressgate.lineage.model_ledger import (
 from egressgate.lineage.site_lineage import SiteLineage
 from egressgate.transport.interfaces import HttpClient
 from egressgate.transport.rpc import call_endpoint
+
+MAX_VERSION_BYTES = MAX_BATCH_BYTES - 64  # The request adds a few bytes.
 
 
 @dataclass(frozen=True, slots=True)
@@ -100,5 +102,16 @@ class ModelLogClient:
 
     async def submit_version(self, payload: VersionPayload) -> None:
         """Return once a version with the payload's label is witnessed. `fetch_history` then proves it."""
-        request = vendor.EncodedVersion(payload=msgspec.msgpack.encode(payload))
+        request = encode_version(payload)
         await self._group.call(vendor.SUBMIT_VERSION, request, self._timeout_seconds)
+
+
+def encode_version(payload: VersionPayload) -> vendor.EncodedVersion:
+    if len(encoded := msgspec.msgpack.encode(payload)) > MAX_VERSION_BYTES:
+        exclusion_count = sum(len(item.exclusions) for usage in payload.sites for item in usage.ranges)
+        raise InputError(
+            f"the version has {len(encoded):,} bytes, and the limit is {MAX_VERSION_BYTES:,}: it holds a "
+            f"model of {len(payload.model):,} bytes, {len(payload.sites):,} sites and {exclusion_count:,} "
+            "exclusions; to spread the exclusions over several versions, merge with --max-input-bytes"
+        )
+    return vendor.EncodedVersion(payload=encoded)

@@ -10,7 +10,7 @@ from egressgate.aggregator.merge_source import (
     read_pinned_releases,
     refuse_later_withdrawals,
 )
-from egressgate.aggregator.model_log_client import History
+from egressgate.aggregator.model_log_client import History, encode_version
 from egressgate.aggregator.release_reader import open_release_store
 from egressgate.aggregator.results import MergePreview, SiteShare, UpdatePreview, VersionResult
 from egressgate.aggregator.session import Session
@@ -91,6 +91,7 @@ async def preview_merge(
         output = _compute_merge(attempt, label, recipe, excluded, source)
         updates = _list_updates(output, recipe)
     payload = output.payload
+    encode_version(payload)  # The merge would refuse a version that is too large.
     pin = MergePin(
         model_log_origin=session.model_log.origin,
         version=attempt.version,

@@ -1,8 +1,9 @@
 """The model log's state machine, and the payload of a version, which only the vendor may read."""
 
+import bisect
 import hashlib
 from collections.abc import Sequence
-from typing import Annotated, Literal
+from typing import Annotated, Literal, TypeVar
 
 import msgspec
 
@@ -31,7 +32,7 @@ class RosterHead(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     sha256: Digest  # `RosterChain.head_sha256`.
 
 
-class SiteUsage(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+class SiteUsage(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, gc=False):
     """The source of one site's usage record, and the cursor at which the next merge starts."""
 
     slot: Annotated[int, msgspec.Meta(ge=0, lt=MAX_SLOT_COUNT)]
@@ -58,16 +59,34 @@ class VersionPayload(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
         return sum(usage.release_count for usage in self.sites)
 
 
+class PublicParts(msgspec.Struct, frozen=True):
+    """The fields of a `VersionPayload` that every site may read. Decoding them skips each site's usage."""
+
+    manifest: bytes
+    model: bytes
+
+
+Parts = TypeVar("Parts", VersionPayload, PublicParts)
+
+
 def decode_version_payload(data: bytes) -> VersionPayload:
+    return _decode_parts(data, VersionPayload)
+
+
+def decode_public_parts(data: bytes) -> PublicParts:
+    return _decode_parts(data, PublicParts)
+
+
+def _decode_parts(data: bytes, parts_type: type[Parts]) -> Parts:
     try:
         msgspec.msgpack.decode(data, type=FormatHeader).verify_format("a model version")
-        return msgspec.msgpack.decode(data, type=VersionPayload)
+        return msgspec.msgpack.decode(data, type=parts_type)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise FormatError(f"invalid model version: {error}") from error
 
 
 def build_version_leaf(payload: bytes, time_seconds: int) -> Leaf:
-    manifest = decode_version_payload(payload).manifest
+    manifest = decode_public_parts(payload).manifest
     entry = VersionEntry(
         time=time_seconds, version=decode_manifest(manifest).version, manifest_sha256=compute_digest(manifest)
     )
@@ -116,6 +135,10 @@ class ModelLedger(LogState, kw_only=True):
 
     def find_label(self, label: str) -> LoggedVersion | None:
         return next((version for version in self.versions if version.manifest.label == label), None)
+
+    def find_site(self, slot: int) -> SiteUsage | None:
+        index = bisect.bisect_left(self.sites, slot, key=lambda usage: usage.slot)
+        return self.sites[index] if index < len(self.sites) and self.sites[index].slot == slot else None
 
     def _apply_entry(self, entry: Entry, payload: bytes) -> None:
         if not isinstance(entry, VersionEntry):

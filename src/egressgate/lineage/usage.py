@@ -31,12 +31,12 @@ EXCLUSION_DESCRIPTIONS: dict[ExclusionReason, str] = {
 }
 
 
-class Exclusion(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class Exclusion(msgspec.Struct, frozen=True, forbid_unknown_fields=True, gc=False):
     index: Count
     reason: ExclusionReason
 
 
-class UsageRange(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+class UsageRange(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, gc=False):
     """The version used every release with `start` <= index < `end`, except those in `exclusions`."""
 
     start: Count

@@ -16,6 +16,7 @@ from egressgate.lineage.model_ledger import (
     ModelLedger,
     UsageTree,
     build_version_leaf,
+    decode_public_parts,
     decode_version_payload,
 )
 from egressgate.lineage.site_lineage import LineageItem
@@ -100,7 +101,7 @@ class ModelLogService:
         return _Routes(log_key if reply_key else None, router)
 
     async def _submit_version(self, request: vendor.EncodedVersion, _: Request) -> Acknowledgement:
-        manifest = decode_manifest(decode_version_payload(request.payload).manifest)
+        manifest = decode_manifest(decode_public_parts(request.payload).manifest)
         async with self._mirror.open_draft() as draft:
             if (earlier := draft.state.find_label(manifest.label)) is not None:
                 index = earlier.index
@@ -111,7 +112,9 @@ class ModelLogService:
             else:
                 with refuse_invalid_entry():
                     index = draft.state.size
-                    draft.add_leaves([build_version_leaf(request.payload, draft.time_seconds)])
+                    leaf = build_version_leaf(request.payload, draft.time_seconds)
+                    # For a large fleet this takes an election timeout, during which heartbeats must go out.
+                    await self.log.environment.run_in_worker(lambda: draft.add_leaves([leaf]))
         return await self.log.acknowledge_leaf(index)
 
     async def _recover_log(self, request: vendor.RecoveryRequest, _: Request) -> vendor.RecoveryResult:
@@ -170,7 +173,7 @@ class ModelLogService:
         self.log.check_serving()
         self._authorize_site(request.roster_notes, signer)
         payload = self._read_payload(self._find_version(request.version).index)
-        return model_log.Model(model=decode_version_payload(payload).model)
+        return model_log.Model(model=decode_public_parts(payload).model)
 
     async def _require_service(self) -> None:
         self.log.check_serving()
@@ -182,7 +185,7 @@ class ModelLogService:
         if enrolment.vendor_key != self._first_chain.enrolment.vendor_key or enrolment.slot is None:
             raise AuthorizationError(f"the vendor of this model log did not enrol {enrolment.site}")
         chain.authorize_reader(signer)
-        usage = next((usage for usage in self.log.store.state.sites if usage.slot == enrolment.slot), None)
+        usage = self.log.store.state.find_site(enrolment.slot)
         if usage is not None and usage.origin != enrolment.origin:
             raise AuthorizationError(f"slot {enrolment.slot} does not belong to {enrolment.site}")
         head = usage.roster_head if usage else None

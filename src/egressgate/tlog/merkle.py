@@ -27,7 +27,7 @@ def hash_children(left: bytes, right: bytes) -> bytes:
     return sha256(b"\x01" + left + right).digest()
 
 
-class Frontier(msgspec.Struct):
+class Frontier(msgspec.Struct, gc=False):
     """The hashes of the maximal complete subtrees, left to right: one per set bit of `size`."""
 
     size: int = 0
