@@ -52,7 +52,22 @@ def convert_to_text(array: pa.Array, name: str) -> pa.Array:
         return array.cast(pa.large_string())
     if array.type in (pa.string_view(), pa.binary_view()) or pa.types.is_fixed_size_binary(array.type):
         return array.cast(pa.large_binary())
+    if array.type == pa.uuid():
+        return _format_uuids(array.storage)
     return pa.array(_format_cells(array, name), pa.large_binary())
+
+
+def _format_uuids(storage: pa.Array) -> pa.Array:
+    """Return what `str` gives for each UUID, which takes 5 microseconds a row."""
+    import pyarrow.compute as pc  # It takes 30 ms to import, and other types do not need it.
+
+    storage = pa.concat_arrays([storage])  # Its offset is 0.
+    validity, data = storage.buffers()
+    digits = pa.py_buffer(memoryview(data or b"").hex().encode())
+    texts = pa.Array.from_buffers(pa.binary(32), len(storage), [validity, digits]).cast(pa.large_binary())
+    for offset in (20, 16, 12, 8):
+        texts = pc.binary_replace_slice(texts, offset, offset, b"-")
+    return texts
 
 
 def is_counted_time(data_type: pa.DataType) -> bool:

@@ -24,11 +24,12 @@ _NANOSECONDS_BY_NUMPY_TYPE = {
 
 def encode_row(row: Mapping[str, Any]) -> bytes:
     """Raise InputError for a value whose type JSON cannot represent."""
-    cells = {key: cell if type(cell) in _JSON_TYPES else _convert_cell(cell) for key, cell in row.items()}
+    if type(row) is not dict or not _JSON_TYPES.issuperset(map(type, row.values())):
+        row = {key: cell if type(cell) in _JSON_TYPES else _convert_cell(cell) for key, cell in row.items()}
     try:
-        return _ENCODER.encode(cells)
+        return _ENCODER.encode(row)
     except (ValueError, RecursionError):
-        return _encode_irregular_value(cells, set())
+        return _encode_irregular_value(row, set())
 
 
 def _encode_irregular_value(value: Any, ancestor_ids: set[int]) -> bytes:

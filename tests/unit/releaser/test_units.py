@@ -18,6 +18,7 @@ from hypothesis import strategies as st
 from egressgate.errors import InputError
 from egressgate.privacy.payload import decode_values
 from egressgate.privacy.plan import Query, encode_plan
+from egressgate.releaser.keys import convert_to_text
 from egressgate.releaser.layout import compile_layout
 from egressgate.releaser.options import ReadOptions, UnitMatching
 from egressgate.releaser.totals import compute_totals
@@ -160,6 +161,13 @@ def test_timestamps_that_python_cannot_hold_are_distinct_units(tmp_path: Path, f
     write_table(tmp_path / f"a.{file_format}", {"unit": pa.array([1, 2, 1], pa.timestamp("ns"))})
     write_table(tmp_path / f"b.{file_format}", {"unit": pa.array([2**62, 2**62 + 1], pa.timestamp("ms"))})
     assert count_units(tmp_path) == 4
+
+
+@pytest.mark.parametrize("row_count", [0, 20])
+def test_uuids_have_the_text_that_python_gives_them(row_count: int) -> None:
+    cells = [uuid.UUID(int=7**index) if index % 3 else None for index in range(25, 25 + row_count)]
+    array = pa.array([bytes(16), *(cell and cell.bytes for cell in cells)], pa.uuid())[1:]
+    assert convert_to_text(array, "unit").to_pylist() == [cell and str(cell).encode() for cell in cells]
 
 
 def check_keys(labels: list[bytes | None]) -> None:
