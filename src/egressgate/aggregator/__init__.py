@@ -1,6 +1,6 @@
 """The vendor's operator: merging, inspection and fleet status.
 
-`__all__` is the public API; see `docs/models.md`. Each name is imported at its first use, so that a command
+`docs/python-api.md` describes `__all__`. Each name is imported at its first use, so that a command
 that merges nothing does not load NumPy.
 """
 

@@ -1,4 +1,4 @@
-"""The customer's auditor and the offline verifier. `__all__` is the public API; see `docs/auditing.md`."""
+"""The customer's auditor and the offline verifier. `__all__` is the public API; see `docs/python-api.md`."""
 
 from egressgate.audit.auditor import Auditor, AuditStatus, open_auditor
 from egressgate.audit.bundle_verifier import verify_file

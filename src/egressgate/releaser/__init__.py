@@ -1,6 +1,6 @@
 """The half of the gate that reads raw rows, clips them per privacy unit and sums them.
 
-`__all__` is the public API; see `docs/releasing.md`. Each name is imported at its first use, so that an agent
+`docs/python-api.md` describes `__all__`. Each name is imported at its first use, so that an agent
 that needs only `OutcomeWriter` loads neither pyarrow nor TLS.
 """
 

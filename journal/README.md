@@ -1,0 +1,86 @@
+# Journal
+
+One entry for each design decision: the problem, the options with their numbers, and what failed. Entries describe the code as it was
+when they were written; `docs/` describes it as it is.
+
+## Privacy and the releaser
+
+- [accountant](accountant.md): zCDP with the Canonne-Kamath-Steinke conversion
+- [integer-grid](integer-grid.md): The integer grid is 2^30
+- [clip-in-the-releaser](clip-in-the-releaser.md): Rows are clipped in the releaser, not in the gate
+- [retry-safety](retry-safety.md): One record holds the charge and the noised bytes
+- [native-sampler](native-sampler.md): A native sampler, off by default
+- [noise-in-advance](noise-in-advance.md): Noise in advance, for an announced release only
+- [lifetime-cap](lifetime-cap.md): A lifetime cap, and the activation of its format
+- [ambiguous-rows](ambiguous-rows.md): Rows that are ambiguous, and what a unit is
+- [field-quoting](field-quoting.md): Quoting in files with tabs or vertical bars
+- [file-discovery](file-discovery.md): Every file is read once, listed or refused
+- [outcome-files](outcome-files.md): Reading outcome files
+- [scheduled-releaser](scheduled-releaser.md): The scheduled releaser keeps no state
+- [replica-vouching](replica-vouching.md): A majority vouches for the replica that gets the totals
+
+## Replication and recovery
+
+- [several-machines](several-machines.md): Several machines, not one process per site
+- [own-raft](own-raft.md): A Raft implementation of our own
+- [restart-rule](restart-rule.md): A marker on tmpfs decides whether a restarted replica is trusted
+- [raft-storage](raft-storage.md): Raft storage: identical logs, repaired in place
+- [raft-batching](raft-batching.md): No batching delay in Raft
+- [raft-failure-detection](raft-failure-detection.md): Failure detection: outage against spurious elections and idle cost
+- [leader-handover](leader-handover.md): Replacing a hung, slow or isolated leader
+- [rollback-check](rollback-check.md): Every new leader asks the witnesses before it admits anything
+- [mirror-check](mirror-check.md): The mirror is evidence of a rollback, for gates and for the model log
+- [group-identity](group-identity.md): A node checks whose disk it has, and whose peer it is
+- [stop](stop.md): Stopping without the outside
+- [witness](witness.md): The witness
+- [witness-quorum](witness-quorum.md): Three of four witnesses
+- [delivery-as-mirroring](delivery-as-mirroring.md): Delivery is replication of the log
+- [leaderless-shard](leaderless-shard.md): Shards without a leader
+- [hedged-requests](hedged-requests.md): The client side of a leaderless shard, and real networks
+- [fair-share](fair-share.md): Authorise first, then give each site a share
+
+## Keys and deployment
+
+- [joining-and-rotation](joining-and-rotation.md): Joining, rotation and recovery
+- [roster-handover](roster-handover.md): A key change is finished by a handover entry
+- [certificate-revocation](certificate-revocation.md): A client certificate is revoked in the roster chain
+- [token-keys](token-keys.md): Keys in a PKCS#11 token
+- [kubernetes-registry](kubernetes-registry.md): The registry on Kubernetes
+- [local-cluster](local-cluster.md): The local cluster
+
+## Audits
+
+- [auditor-views](auditor-views.md): Comparing views that were read at different moments
+- [verdicts](verdicts.md): Proven, incomplete or violated
+- [evidence-bundle](evidence-bundle.md): A bundle from which nothing can be dropped
+- [audit-events](audit-events.md): Events for a SIEM, and acknowledged gaps
+- [watch-memory](watch-memory.md): The memory of a watching auditor
+- [lineage](lineage.md): Proving which versions used a release
+
+## Models
+
+- [merge-weighting](merge-weighting.md): How a merge weighs sites
+- [merge-pooling](merge-pooling.md): Merge algorithm 2: the pooled mean of sites that differ
+- [merge-preview](merge-preview.md): Mirrors that are behind, dry runs and published weights
+- [merge-speed](merge-speed.md): The speed of the weekly merge
+
+## Checks
+
+- [simulation](simulation.md): Deterministic simulation
+- [faults](faults.md): An independent checker, and faults on real processes
+- [separate-machines](separate-machines.md): Faults on separate machines
+- [design-review](design-review.md): Design review
+
+## Speed
+
+- [cold-operations](cold-operations.md): The cost of a commit, a barrier and an RPC with cold caches
+- [command-times](command-times.md): Command times, and what `--timeout` bounds
+- [comparisons](comparisons.md): Comparisons with Tessera and etcd, and interoperability
+- [fleet-night](fleet-night.md): Making the fleet night faster
+- [memory-limit](memory-limit.md): The releaser's memory limit
+- [releaser-kernel](releaser-kernel.md): A native kernel for the releaser
+- [scale](scale.md): Ten times the sites
+- [small-files](small-files.md): Many small files, and text
+- [transport](transport.md): Transport: handshakes, HTTP and finding the leader
+- [vendor-throughput](vendor-throughput.md): Throughput of a shard and a witness
+- [wide-payloads](wide-payloads.md): The path of a wide payload
