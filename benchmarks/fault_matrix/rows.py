@@ -72,10 +72,16 @@ class Fleet:
         )
 
     def cut_shards(self) -> Fault:
-        ports = frozenset(
-            int(node.url.rpartition(":")[2]) for node in self.nodes if node.role == "aggregator"
+        """Ports are assigned for each host, so a witness elsewhere may have the port of a shard replica."""
+        ports = collections.defaultdict(set)
+        for node in self.nodes:
+            if node.role == "aggregator":
+                ports[node.host].add(int(node.url.rpartition(":")[2]))
+        return Fault(
+            losses=tuple(
+                PacketLoss(frozenset([host]), self.site_hosts, ports=frozenset(ports[host])) for host in ports
+            )
         )
-        return Fault(losses=(PacketLoss(self.vendor_hosts, self.site_hosts, ports=ports),))
 
 
 def _slow_shard_host(fleet: Fleet) -> Fault:
