@@ -10,6 +10,7 @@ import msgspec
 
 from egressgate.api import gate, model_log
 from egressgate.api.log import Bootstrap, RosterView
+from egressgate.api.relayed_votes import GET_VOTES, Votes
 from egressgate.api.replica_serials import SERIALS_FILE_NAME
 from egressgate.errors import NotFoundError, UnavailableError
 from egressgate.ledger.chain import RosterNotes
@@ -42,6 +43,7 @@ class StandIn:
         self._replies: dict[str, msgspec.Struct] = {gate.GET_PLAN.path: gate.PlanReply(plan=plan)}
         if behaviour == "replays-roster":
             self._replies["/v1/roster"] = RosterView(roster_notes=roster_notes, leader_id=member_id)
+            self._replies[GET_VOTES.path] = Votes(view=self._replies["/v1/roster"], signatures=[])
             head = model_log.ModelHead(checkpoint=b"", roster_notes=roster_notes)
             self._replies[model_log.READ_MODEL_HEAD.path] = head
 
@@ -99,14 +101,14 @@ def test_replaced_gate_replica_gets_no_totals_and_no_owner_request(cluster: Runn
                 async with serve_stand_in(directory, plan, behaviour) as stand_in:
                     report = await asyncio.to_thread(cluster.run_release, age_days)
                 assert list_statuses(report) == {"delivered"}
-                assert stand_in.paths <= {"/v1/roster"}
+                assert stand_in.paths <= {"/v1/roster", GET_VOTES.path}
                 serials_file.unlink()  # The releaser stored it.
 
             async with serve_stand_in(directory, plan) as stand_in:
                 query = report["releases"][0]
                 totals = {query["query"]: encode_grid_values([0] * len(query["values"]))}
                 assert (await client.submit_totals(plan, totals, TODAY)).exit_code == 0
-            assert stand_in.paths <= {"/v1/roster"}
+            assert stand_in.paths <= {"/v1/roster", GET_VOTES.path}
 
             await asyncio.to_thread(cluster.run_as, "auditor", "audit")
             async with serve_stand_in(directory, plan) as stand_in:
