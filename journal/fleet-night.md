@@ -151,6 +151,63 @@ With the work on the shard, the transport and the releaser, three runs alternati
 against 2.31 s (2.00-2.54). Alternating with `55ce2fc`, single-query requests went from 470 a second (390-500) to 930 (860-1,050).
 
 Nights on one cluster fall into two groups. In one, the p50 is near 0.5 s and the p99 near 0.72 s. In the other they are near 0.8 and
-0.9 s, few sites finish before 0.6 s, and the shard and witnesses use a quarter less CPU, as they do with larger batches. The guess is
-that the scheduler either admits the releasers gradually or lets all sites advance together. It was not traced. Making every night
-the first kind is the largest gain left that needs no less CPU time.
+0.9 s, few sites finish before 0.6 s, and the shard and witnesses use a quarter less CPU, as they do with larger batches.
+
+## Why there are two kinds
+
+`perf record -a` over whole nights of 0.1.0, as busy cores by role in each 0.1 s. Both nights used 21 to 22 CPU-seconds.
+
+| From, s | 0.1 | 0.2 | 0.3 | 0.4 | 0.5 | 0.6 | 0.7 | 0.8 | 0.9 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| p99 0.74 s: busy cores | 31 | 30 | 31 | 32 | 29 | 26 | 7 | | |
+| Sites done by the end | 15 | 41 | 86 | 145 | 220 | 299 | 340 | | |
+| p99 0.94 s: busy cores | 31 | 28 | 28 | 26 | 27 | 22 | 10 | 10 | 4 |
+| Sites done by the end | 12 | 20 | 20 | 31 | 37 | 80 | 190 | 288 | 340 |
+
+**The shard's serial time is either hidden or added.** A shard replica is one event loop that spends about 1 ms on each site, so 0.3 s
+or more on the night. In a fast night, sites reach it steadily and that time overlaps the gates' work. In a slow one they bunch up
+and reach it together at 0.6 s. It then lets through about 100 in each 0.1 s, while two thirds of the cores idle.
+
+What starts the bunching is only partly known. In the slow night above, the leaders ran while the followers and witnesses were nearly idle
+from 0.2 to 0.4 s, which looks like delayed commits. Nine nights of 0.1.0 with timestamps and disk samples, on another host, were all of the fast
+kind. With the leaderless shard, the timestamps put the difference at the shard itself: in a slow night a quarter of the sites were
+witnessed by 0.39 s and delivered by 0.71 s, against 0.34 and 0.51 s in a fast one. The median and the p99 of every step before the
+witnesses were no later in the slow night.
+
+- **The disk was a wrong guess** for the current version. At most 3 threads of 150 sampled replicas were waiting for it at any time, and ext4's
+  single worker for new extents used a tenth of a core. Log files filled with zeros in advance halved that worker's time, and moved the p99
+  from 1.00 s (0.94-1.06) to 0.97 s (0.91-1.01) over seven nights each: nothing.
+- **The largest sites are not the tail.** The six largest finished between 0.3 and 1.02 s, among the others.
+- **Removing the slow kind would now gain about 0.05 s.** The night's 76 ms for each site fill 0.81 s of all cores, so its p99 ranged only
+  from 0.88 to 0.93 s. 0.7 s needs about 60 ms.
+
+## After the correctness fixes
+
+Vouching, the receipt's commit before the reply, a fourth witness and three shard replicas that each verify took a site from 63 ms to
+about 90. [replica-vouching.md](replica-vouching.md) won back 14. By `perf`, the rest is OpenDP 13 (2 of them in `getpid`), the interpreter 20
+across all roles, and the kernel 12. By `cProfile`, the largest Python items are the 40 inclusion proofs, built and verified, at under a
+tenth of the leader's and a sixth of the releaser's profiled time, most of it the profiler's own. Nothing there reaches 10% of the night.
+
+**`releaser serve` prepares one second ahead.** Its votes were 30 minutes old at the send time, and a narrow plan's noise was drawn after
+it. One announcement at 1 s before renews the votes, finds the leader and starts the draw. That took the p99 from 0.88 s (0.87-0.98) to
+0.60 s (0.59-0.67), and the CPU after the send time from 69 to 37 ms, in three nights each. The noise is in memory for 1 s, not from noon,
+and the announcement's time depends on no row. Now 99% of the sites have committed by 0.14 s. They are witnessed by 0.42 s and delivered by
+0.58 s: the witnesses' and the shard's event loops set the time, not the cores.
+
+**The `release` command compiled itself on every run** wherever Python writes no bytecode, because an editable install has none. `make
+install` now compiles it. CPU time of the whole command on a small file, as the minimum and the median of 13 alternating runs on a busy machine:
+
+| Variant, each by itself | CPU, ms | Kept |
+| --- | --- | --- |
+| As it is | 237, 377 | |
+| Without bytecode | 348, 510 | Bytecode |
+| Without `node/imports.py`: the collector runs during imports and at exit | 288, 552 | `imports.py` |
+| Without the NumPy import block: OpenBLAS starts and spins a thread for each of 32 cores | 1,736, 2,031 | The block |
+| No collection from the first line; `os._exit` at the end; without pyarrow's object stores | 256, 372; 286, 391; 275, 370 | No: within the noise |
+| Python that loads only `ssl` and the Parquet decoder, and exits at once | 76, 103 | |
+
+The command's night is all start-up, so these ratios carry over to it. Neither import trick affects the other two forms.
+
+**`node/thread_pool.py` stays,** against `run_in_executor`, switched between nights on one cluster. With the API it ties: 0.93 s (0.88-0.93)
+against 0.91 s (0.88-1.24), and 76 against 79 ms. A shard's CPU time for a delivery tied too, on a busy machine. Under `releaser serve` it gives
+0.60 s (0.59-0.67) against 0.75 s (0.69-0.78), and 37 against 43 ms.
