@@ -26,3 +26,25 @@ draws, with less than 1e-4 unresolved. It links the production sources against a
 
 **A stuck source must not hang the leader.** Constant bits keep a rejection sampler in its loop forever, so a sample may consume 65,536 bits.
 That also bounds every counter, and with it every product.
+
+## Review
+
+By a model that wrote neither the sampler nor `gate/noise_supply.py`. **Verdict: no defect in the distribution or in the single use of a draw.**
+It is not an outside audit, so the sampler stays off by default.
+
+| Question | Method | Result |
+| --- | --- | --- |
+| Is it the published algorithm? | Read beside copies of the authors' `discretegauss.py` | Yes. Their exponent (\|x\| - sigma^2 / t)^2 / (2 sigma^2) at t = sigma is the one here |
+| Is it exact at large sigma? | `test_native_sampler_replay.py`: the same bits through the whole module and through unbounded fractions, for 12 sigmas from 1 to 2^50 | Equal samples |
+| Can that check fail? | 8 mutations: two 64-bit products, a denominator too large by 2^-91 of itself, a cut at 20 sigma, an off-by-one, a reused bit, a reused word, a doubled zero | All detected |
+| Overflow | From the limits: distance^2 < 2^124, and a denominator is at most 2^101 times a trial index below 2^17 | None |
+| Memory errors | ASan and UBSan: 151 sigmas on 3 threads, unaligned and invalid buffers, and a source that fails in mid-draw | None |
+| Threads and fork | All state is on one call's stack | Nothing to share |
+| A failing source | `OSError` in the simulator's leader | The replica exits |
+| A change of leader or budget during a draw | A new test in `test_noise_supply.py` | The draw is not used |
+
+The enumeration ended at sigma 12, while real sigmas exceed 2^30, where only statistics covered the 128-bit arithmetic. The replay closes that gap.
+
+The threat model said that a compromised releaser could cause one unused draw every 120 s. But 20 requests with a total out of range caused 20
+unused draws of the plan, because the range is checked at the addition. That costs only CPU time, so the check stays beside the addition that it guards,
+and the text was wrong. The bit limit detects a constant source, not a periodic or predictable one.

@@ -176,3 +176,34 @@ async def test_release_during_a_slow_draw_waits_for_it_and_draws_nothing_twice(s
     await wait_until(release.done)
     assert release.result() == [0, 1]
     assert sampler.batch_value_counts == [1, 65_536]
+
+
+@pytest.mark.parametrize("change", [transfer_leadership, change_budget])
+def test_draw_that_ends_after_a_change_is_not_used(
+    change: Callable[[SimulatedSite], Awaitable[None]],
+) -> None:
+    @simulate_site(plan_toml=WIDE_PLAN_TOML)
+    async def run_scenario(site: SimulatedSite) -> None:
+        sampler, leader = CountingSampler(site), site.find_leader()
+        is_unblocked = asyncio.Event()
+
+        async def delay_wide_result(function: Callable[[], object]) -> object:
+            result = function()
+            if sampler.batch_value_counts[-1] == 65_536:
+                await is_unblocked.wait()
+            return result
+
+        object.__setattr__(leader.program.log.environment, "run_in_worker", delay_wide_result)
+        await announce_release(site)
+        assert sampler.batch_value_counts == [1, 65_536]
+        await change(site)
+        await asyncio.sleep(2)
+        is_unblocked.set()
+        for _ in range(8):
+            if site.find_leader() is not leader:
+                await transfer_leadership(site)
+                await asyncio.sleep(2)
+        assert site.find_leader() is leader
+        assert min(await list_draw_numbers(site)) >= 2
+
+    run_scenario()
