@@ -21,6 +21,8 @@ def test_model_learns_from_the_releases_and_no_process_remains(tmp_path):
     assert accuracy != exact_accuracy
     for step in ("killed the leader", "the same bytes", "was refused"):
         assert step in result.stderr
+    for figure in ("32 values", "200 to 600 contracts", "sigma of 3.8 clip norms", "would have 41.4"):
+        assert figure in result.stderr
     assert list_running_nodes(tmp_path) == []
     assert "not empty" in run_cli("demo", "--dir", tmp_path, expected_exit_code=2).stderr
 

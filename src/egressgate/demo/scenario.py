@@ -19,11 +19,13 @@ from egressgate.cluster.local import ClusterOptions
 from egressgate.demo import task
 from egressgate.demo.offline_training import Training, skip_noise, train_offline
 from egressgate.errors import UnavailableError, VerificationError
+from egressgate.privacy.accounting import GRID_BOUND, allocate_charges, compute_grid_sigma, compute_rho_cap
 from egressgate.releaser.client import ReleaseClient, WaitFor
 from egressgate.releaser.reports import ReleaseReport
 from egressgate.transport.config import load_config
 
-EPSILON = "8"
+EPSILON, DELTA = "8", "1e-6"
+FULL_PLAN_QUERY_COUNT, FULL_PLAN_RUN_COUNT = 40, 90  # The default limit, on every night of the quarter.
 FIRST_MONDAY = datetime.date(2030, 1, 7)
 WEEK_COUNT = 8
 RELEASE_WEEKDAYS = (0, 2, 4)
@@ -59,8 +61,28 @@ def build_cluster_options(site_count: int) -> ClusterOptions:
         site_count=site_count,
         plan=task.PLAN,
         epsilon=EPSILON,
+        delta=DELTA,
         runs_per_period=RUN_COUNT,
         clock=_get_release_time(FIRST_MONDAY - datetime.timedelta(days=1)),
+    )
+
+
+def describe_sizes(contract_counts: list[int]) -> str:
+    return (
+        f"The plan has {len(task.PLAN.queries)} queries, and its update has {task.DIMENSION} values. "
+        f"Sites have {min(contract_counts)} to {max(contract_counts)} contracts a night, "
+        f"of {task.CLAUSES_PER_CONTRACT} clauses each."
+    )
+
+
+def describe_noise() -> str:
+    rho_cap = compute_rho_cap(EPSILON, DELTA)
+    update_rho = allocate_charges(task.PLAN, rho_cap, RUN_COUNT)["update"]
+    full_plan_rho = rho_cap // (FULL_PLAN_QUERY_COUNT * FULL_PLAN_RUN_COUNT)
+    return (
+        f"The update's noise has a sigma of {compute_grid_sigma(update_rho) / GRID_BOUND:.1f} clip norms. "
+        f"A full plan, {FULL_PLAN_QUERY_COUNT} equal queries on {FULL_PLAN_RUN_COUNT} nights, would have "
+        f"{compute_grid_sigma(full_plan_rho) / GRID_BOUND:.1f}."
     )
 
 
@@ -98,6 +120,8 @@ class _Tour:
         held_out = task.HeldOutSet()
         scratch_file = self._cluster.directory / "outcomes-without-noise.parquet"
         exact_models = train_offline(Training(self._contract_counts, WEEKS), skip_noise, scratch_file)
+        self._report_progress(describe_sizes(self._contract_counts))
+        self._report_progress(describe_noise())
         self._report_progress(f"Untrained held-out accuracy: {held_out.measure_accuracy(None):.1%}")
         accuracy, accuracy_without_noise = [], []
         for week, windows in enumerate(WEEKS, 1):
