@@ -159,7 +159,7 @@ Nights on one cluster fall into two groups. In one, the p50 is near 0.5 s and th
 
 | From, s | 0.1 | 0.2 | 0.3 | 0.4 | 0.5 | 0.6 | 0.7 | 0.8 | 0.9 |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| p99 0.74 s: busy cores | 31 | 30 | 31 | 32 | 29 | 26 | 7 | | |
+| p99 0.74 s: busy cores | 31 | 30 | 30 | 30 | 29 | 26 | 7 | | |
 | Sites done by the end | 15 | 41 | 86 | 145 | 220 | 299 | 340 | | |
 | p99 0.94 s: busy cores | 31 | 28 | 28 | 26 | 27 | 22 | 10 | 10 | 4 |
 | Sites done by the end | 12 | 20 | 20 | 31 | 37 | 80 | 190 | 288 | 340 |
@@ -172,12 +172,12 @@ What starts the bunching is only partly known. In the slow night above, the lead
 from 0.2 to 0.4 s, which looks like delayed commits. Nine nights of 0.1.0 with timestamps and disk samples, on another host, were all of the fast
 kind. With the leaderless shard, the timestamps put the difference at the shard itself: in a slow night a quarter of the sites were
 witnessed by 0.39 s and delivered by 0.71 s, against 0.34 and 0.51 s in a fast one. The median and the p99 of every step before the
-witnesses were no later in the slow night.
+witnesses were at most 0.01 s later in the slow night.
 
 - **The disk was a wrong guess** for the current version. At most 3 threads of 150 sampled replicas were waiting for it at any time, and ext4's
   single worker for new extents used a tenth of a core. Log files filled with zeros in advance halved that worker's time, and moved the p99
   from 1.00 s (0.94-1.06) to 0.97 s (0.91-1.01) over seven nights each: nothing.
-- **The largest sites are not the tail.** The six largest finished between 0.3 and 1.02 s, among the others.
+- **The largest sites do not make a night slow.** In a fast night the largest ends last, at 0.76 to 0.83 s. In a slow one it ends with the rest.
 - **Removing the slow kind would now gain about 0.05 s.** The night's 76 ms for each site fill 0.81 s of all cores, so its p99 ranged only
   from 0.88 to 0.93 s. 0.7 s needs about 60 ms.
 
