@@ -5,7 +5,7 @@ from collections import Counter
 from collections.abc import Callable
 from urllib.parse import urlsplit
 
-from tests.faults.scenario import SUCCESS_TIMEOUT_SECONDS, Scenario, get_statuses
+from tests.faults.scenario import MODEL_LOG, SUCCESS_TIMEOUT_SECONDS, Scenario, get_statuses
 from tests.history.proxy import ProxiedRequest
 from tests.support.cluster import SITE, wait_until
 
@@ -27,7 +27,9 @@ def test_lost_requests_and_replies_only_cost_time(scenario: Scenario) -> None:
 
 def test_release_is_logged_but_not_delivered_while_no_receipt_arrives(scenario: Scenario) -> None:
     async def drop_shard_reply(request: ProxiedRequest) -> bool:
-        return request.upstream.role != "shard" or request.response is None
+        # The merge needs the model log's own receipt, so only the sites lose theirs.
+        is_for_site = request.upstream.role == "shard" and not request.sender.startswith(MODEL_LOG)
+        return not is_for_site or request.response is None
 
     scenario.proxy.interceptors.append(drop_shard_reply)
     batch = scenario.take_batch()
