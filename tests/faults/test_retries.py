@@ -5,7 +5,7 @@ from collections import Counter
 from collections.abc import Callable
 from urllib.parse import urlsplit
 
-from tests.faults.scenario import MODEL_LOG, SUCCESS_TIMEOUT_SECONDS, Scenario, get_statuses
+from tests.faults.scenario import MODEL_LOG, OTHER_SITE, SUCCESS_TIMEOUT_SECONDS, Scenario, get_statuses
 from tests.history.proxy import ProxiedRequest
 from tests.support.cluster import SITE, wait_until
 
@@ -25,7 +25,14 @@ def test_lost_requests_and_replies_only_cost_time(scenario: Scenario) -> None:
     scenario.verify_history()
 
 
-def test_release_is_logged_but_not_delivered_while_no_receipt_arrives(scenario: Scenario) -> None:
+def test_release_is_logged_but_not_delivered_while_no_receipt_arrives(
+    create_scenario: Callable[..., Scenario],
+) -> None:
+    # A loaded site's mirror falls behind its witnesses without receipts, and a merge defers such a site.
+    scenario = create_scenario()
+    scenario.start_load([OTHER_SITE])
+    scenario.require_progress()
+
     async def drop_shard_reply(request: ProxiedRequest) -> bool:
         # The merge needs the model log's own receipt, so only the sites lose theirs.
         is_for_site = request.upstream.role == "shard" and not request.sender.startswith(MODEL_LOG)
@@ -34,7 +41,8 @@ def test_release_is_logged_but_not_delivered_while_no_receipt_arrives(scenario: 
     scenario.proxy.interceptors.append(drop_shard_reply)
     batch = scenario.take_batch()
     scenario.release(batch, status="logged")
-    scenario.merge()
+    result = scenario.merge()
+    assert SITE not in result.deferred_sites and result.release_count >= len(batch.query_names)
     scenario.release(batch, status="logged", input_index=1)
     scenario.proxy.interceptors.clear()
     scenario.release(batch, input_index=1)
