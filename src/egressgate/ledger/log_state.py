@@ -23,7 +23,7 @@ from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
 from egressgate.ledger.roster import Roster
 from egressgate.tlog.checkpoint import Checkpoint
 from egressgate.tlog.merkle import Frontier
-from egressgate.tlog.note import Note, parse_note
+from egressgate.tlog.note import parse_note
 from egressgate.tlog.tiles import MAX_ENTRY_BYTES
 
 ENTRY_FORMAT = 1
@@ -148,9 +148,7 @@ class LogState(msgspec.Struct, kw_only=True):
 
     def verify_checkpoint(self, note_bytes: bytes) -> Checkpoint:
         """Check that `note_bytes` is a witnessed checkpoint of exactly the entries applied so far."""
-        return self.verify_checkpoint_note(parse_note(note_bytes))
-
-    def verify_checkpoint_note(self, note: Note) -> Checkpoint:
+        note = parse_note(note_bytes)
         for roster in self.list_active_rosters():
             checkpoint = roster.verify_checkpoint(note)
         if checkpoint != self.build_checkpoint():

@@ -120,23 +120,32 @@ class Roster(Statement, frozen=True, kw_only=True, dict=True):
 
     def verify_replica_signatures(self, note: Note) -> Checkpoint:
         """Return the checkpoint if the log key and a replica majority signed it."""
-        checkpoint = parse_checkpoint(note.text)
-        log_key = self.signer_keys[0]
-        if checkpoint.origin != log_key.name or checkpoint.encode() != note.text:
-            raise VerificationError("checkpoint-origin", f"the note is not a checkpoint of {log_key.name}")
-        signers = verify_signatures(note, self.internal_keys)
-        if log_key not in signers:
-            raise VerificationError("log-signature", f"size {checkpoint.size} lacks the log key's signature")
-        if not self.has_replica_quorum(signers):
-            raise VerificationError("replica-quorum", f"size {checkpoint.size} lacks a replica majority")
+        checkpoint = self.parse_own_checkpoint(note)
+        self.require_replica_quorum(checkpoint, verify_signatures(note, self.internal_keys))
         return checkpoint
 
     def verify_checkpoint(self, note: Note) -> Checkpoint:
         """Return the checkpoint if the log key, a replica majority and a witness quorum signed it."""
         checkpoint = self.verify_replica_signatures(note)
-        if not self.has_witness_quorum(verify_signatures(note, self.list_witness_keys())):
-            raise VerificationError("witness-quorum", f"size {checkpoint.size} lacks a witness quorum")
+        self.require_witness_quorum(checkpoint, verify_signatures(note, self.list_witness_keys()))
         return checkpoint
+
+    def parse_own_checkpoint(self, note: Note) -> Checkpoint:
+        checkpoint = parse_checkpoint(note.text)
+        if checkpoint.origin != self.origin or checkpoint.encode() != note.text:
+            raise VerificationError("checkpoint-origin", f"the note is not a checkpoint of {self.origin}")
+        return checkpoint
+
+    def require_replica_quorum(self, checkpoint: Checkpoint, signers: Collection[VerifierKey]) -> None:
+        """Raise unless the verified `signers` include the log key and a replica majority."""
+        if self.signer_keys[0] not in signers:
+            raise VerificationError("log-signature", f"size {checkpoint.size} lacks the log key's signature")
+        if not self.has_replica_quorum(signers):
+            raise VerificationError("replica-quorum", f"size {checkpoint.size} lacks a replica majority")
+
+    def require_witness_quorum(self, checkpoint: Checkpoint, signers: Collection[VerifierKey]) -> None:
+        if not self.has_witness_quorum(signers):
+            raise VerificationError("witness-quorum", f"size {checkpoint.size} lacks a witness quorum")
 
     def find_replica_time(self, cosignatures: Cosignatures) -> int | None:
         """Return the latest time that a replica majority has reached, if a majority is within tolerance."""

@@ -4,7 +4,8 @@ A replica stores only records that extend its own prefix, so an exchange never l
 """
 
 from collections.abc import Callable
-from dataclasses import dataclass
+
+import msgspec
 
 from egressgate.errors import UnavailableError, VerificationError
 from egressgate.ledger.log_state import LogState
@@ -19,8 +20,7 @@ MAX_UNSENT_ANSWER_BYTES = 64 << 20
 PAGE_SIZE_BYTES = 1 << 20  # Of the records in one offer or answer. A larger record travels alone.
 
 
-@dataclass(frozen=True, slots=True)
-class Outcome:
+class Outcome(msgspec.Struct, frozen=True):
     """The end of an exchange. Without `diverged_origins`, the peer has synced exactly `snapshot`."""
 
     snapshot: Snapshot  # This replica's.
@@ -48,8 +48,11 @@ class Exchanger:
             return None
         if replay is None and isinstance(record, MirrorLeaves):
             replay = self._store.replay_leaves(record)
-        with self._store.reuse_record(record, replay):
+        self._store.prepared_record = (record, replay)
+        try:
             self._log.append_record(encoded := encoded or encode_record(record))
+        finally:
+            self._store.prepared_record = None
         return encoded
 
     async def agree_with(self, peer: Peer, key: str, records: list[bytes]) -> Outcome:

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import logging
 import random
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from typing import Any
 
 import msgspec
@@ -37,9 +37,13 @@ class Peer:
 
     async def call(self, request: PeerRequest) -> Any:
         """Return the reply of the type that `request` asks for, or raise `UnavailableError`."""
-        with self._register_call() as (call_id, future):
+        call_id = self._call_id = self._call_id + 1
+        future = self._replies[call_id] = asyncio.get_running_loop().create_future()
+        try:
             self.send_message(call_id, request)
             reply = await future
+        finally:
+            del self._replies[call_id]
         if isinstance(reply, Refusal):
             raise UnavailableError(f"member {self.member_id}: {reply.reason}")
         return reply
@@ -66,15 +70,6 @@ class Peer:
     def fail_calls(self, reason: str) -> None:
         for call_id in self._replies:
             self.handle_reply(call_id, Refusal(reason))
-
-    @contextlib.contextmanager
-    def _register_call(self) -> Iterator[tuple[int, asyncio.Future[PeerReply]]]:
-        call_id = self._call_id = self._call_id + 1
-        future = self._replies[call_id] = asyncio.get_running_loop().create_future()
-        try:
-            yield call_id, future
-        finally:
-            del self._replies[call_id]
 
     def _send_frame(self) -> None:
         if self._queue:

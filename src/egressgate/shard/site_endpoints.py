@@ -1,7 +1,6 @@
 """The endpoints that a shard offers to logs and witnesses: deliveries, and reads of a log's own mirror."""
 
 import contextlib
-import functools
 import logging
 
 from msgspec.structs import replace
@@ -31,8 +30,6 @@ from egressgate.tlog.note import parse_note
 from egressgate.transport.interfaces import Request
 from egressgate.transport.rpc import Router
 
-_CACHED_RECEIPT_COUNT = 8192
-
 logger = logging.getLogger(__name__)
 
 
@@ -41,7 +38,6 @@ class SiteEndpoints:
         self.delivery_count = 0  # Those that this replica has answered.
         self._replica = replica
         self._store = replica.store
-        self._sign_receipt = functools.lru_cache(_CACHED_RECEIPT_COUNT)(self._sign_uncached_receipt)
 
     def add_routes(self, router: Router) -> None:
         settings = self._replica.settings
@@ -68,35 +64,39 @@ class SiteEndpoints:
         #    crash before its end leaves them on some replicas, from which the others copy them.
         record = None
         with contextlib.suppress(VerificationError):
-            record = self._store_leaves(delivery, chain, origin)
+            record = await self._store_leaves(delivery, chain, origin)
         snapshot, chain = await self._confirm_site(delivery.roster_notes, record)
 
         # 3. This replica may have been behind, so only the majority's state can justify an answer.
         chain.authorize_replica(signer)
         await self._refuse_conflict(chain, mirror := snapshot.find_mirror(origin), delivery)
         if _continues_mirror(delivery, mirror):
-            snapshot = await self._replica.confirm_state(key, self._store_leaves(delivery, chain, origin))
+            record = await self._store_leaves(delivery, chain, origin)
+            snapshot = await self._replica.confirm_state(key, record)
             await self._refuse_conflict(chain, mirror := snapshot.find_mirror(origin), delivery)
         self.delivery_count += 1
         return self._build_head(mirror)
 
-    def _store_leaves(self, delivery: shard.Delivery, chain: RosterChain, origin: str) -> bytes | None:
+    async def _store_leaves(self, delivery: shard.Delivery, chain: RosterChain, origin: str) -> bytes | None:
         """Verify the leaves and append them to this replica. Return their record, if they fit."""
-        if not _continues_mirror(delivery, self._store.find_mirror(origin)):
-            return None
         record_type = AppendModelLeaves if chain.enrolment.is_model_log else MirrorLeaves
         record = record_type(origin, delivery.start, 0, delivery.checkpoint, delivery.leaves)
-        # 1. The leaves obey the ledger's rules, and lead to the checkpoint's root.
-        replay = self._store.replay_leaves(record)
-        # 2. The log's quorums signed the checkpoint.
-        verify_delivered_checkpoint(chain, replay.ledger, parse_note(delivery.checkpoint))
-        # 3. The log is the named generation of the signer's own site.
-        chain.select_longer(replay.ledger.chain)
-        if replay.head.origin != origin:
-            raise VerificationError("checkpoint-origin", f"the leaves are not those of {origin}")
-        # A slow clock here must not date the receipt before its leaves.
-        time_seconds = max(self._replica.get_time_seconds(), replay.ledger.time)
-        return self._replica.store_record(replace(record, time=time_seconds), replay)
+        while _continues_mirror(delivery, mirror := self._store.find_mirror(origin)):
+            # 1. The leaves obey the ledger's rules, and lead to the checkpoint's root.
+            replay = self._store.replay_leaves(record)
+            # 2. The log's quorums signed the checkpoint.
+            note = parse_note(delivery.checkpoint)
+            await verify_delivered_checkpoint(self._replica.verifier, chain, replay.ledger, note)
+            # 3. The log is the named generation of the signer's own site.
+            chain.select_longer(replay.ledger.chain)
+            if replay.head.origin != origin:
+                raise VerificationError("checkpoint-origin", f"the leaves are not those of {origin}")
+            # 4. No other record changed the mirror during step 2. Otherwise the replay is outdated.
+            if self._store.find_mirror(origin) is mirror:
+                # A slow clock here must not date the receipt before its leaves.
+                time_seconds = max(self._replica.get_time_seconds(), replay.ledger.time)
+                return self._replica.store_record(replace(record, time=time_seconds), replay)
+        return None
 
     async def _refuse_conflict(
         self, chain: RosterChain, mirror: MirrorState[LogState] | None, delivery: shard.Delivery
@@ -210,7 +210,7 @@ class SiteEndpoints:
         receipt = self._sign_receipt(mirror.ledger.build_checkpoint(), mirror.receipt_time)
         return shard.MirrorHead(size=mirror.ledger.size, checkpoint=mirror.checkpoint, receipt=receipt)
 
-    def _sign_uncached_receipt(self, head: Checkpoint, time_seconds: int) -> str:
+    def _sign_receipt(self, head: Checkpoint, time_seconds: int) -> str:
         """The time is the stored record's. Replicas differ in it only if each took the delivery itself."""
         receipt = Receipt(origin=head.origin, size=head.size, root=head.root.hex(), time=time_seconds)
         return receipt.sign_note(self._replica.settings.key)

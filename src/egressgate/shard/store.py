@@ -7,8 +7,7 @@ import contextlib
 import functools
 import itertools
 import sqlite3
-from collections.abc import Callable, Iterator
-from dataclasses import dataclass
+from collections.abc import Callable
 from typing import Any
 
 import msgspec
@@ -35,8 +34,7 @@ from egressgate.tlog.note import parse_note
 MAX_CONFLICT_COUNT = 8  # For each log.
 
 
-@dataclass(frozen=True, slots=True)
-class Replay:
+class Replay(msgspec.Struct, frozen=True):
     """The result of applying a record's leaves to a copy of their mirror's ledger."""
 
     ledger: MirroredLedger
@@ -61,7 +59,8 @@ class ShardStore:
         self._snapshots: dict[str, Snapshot] = {}  # By key, in the order of their last change.
         self._change_count = 0  # A reload does not reset it, so that a peer's cursor misses nothing.
         self._changed_mirrors: dict[int, MirrorState[Any]] = {}
-        self._prepared: tuple[Record, Replay | None] | None = None
+        # While it is set, `apply_record` takes this in place of a second decoding and replay.
+        self.prepared_record: tuple[Record, Replay | None] | None = None
         self.totals = _Totals()
 
     def load_state(self, database: sqlite3.Connection) -> None:
@@ -92,7 +91,7 @@ class ShardStore:
 
     def apply_record(self, index: int, data: bytes) -> None:
         """Skip a record that does not fit. A replay meets such records after a damaged one."""
-        record, replay = self._prepared or (decode_record(data), None)
+        record, replay = self.prepared_record or (decode_record(data), None)
         if isinstance(record, MirrorLeaves):
             with contextlib.suppress(VerificationError):
                 self._append_leaves(record, replay or self.replay_leaves(record), index, len(data))
@@ -161,15 +160,6 @@ class ShardStore:
             if type(entry) is CommandEntry and entry.payload_sha256 is not None
         }
         return Replay(ledger, SnapshotHead(checkpoint.origin, checkpoint.size, checkpoint.root), plans)
-
-    @contextlib.contextmanager
-    def reuse_record(self, record: Record, replay: Replay | None) -> Iterator[None]:
-        """Spare the `apply_record` within the block a second decoding and replay."""
-        self._prepared = (record, replay)
-        try:
-            yield
-        finally:
-            self._prepared = None
 
     def get_snapshot(self, key: str) -> Snapshot:
         return self._snapshots.get(key) or Snapshot(key)
