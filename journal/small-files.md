@@ -33,3 +33,23 @@ perfectly used cores, before listing and summing, which is the whole allowance. 
 Two ways remain, and neither was built. A binary format for `write_rows` would need pyarrow in the agent, or a format that 0.1.0 cannot read.
 Its column types would also be inferred from a part's rows, so one unit could change how the others are read. Worker processes would avoid the
 GIL, for at most about 2.5 times on four cores.
+
+## Against 0.1.0
+
+The whole command on 4 cores, alternately, at a load average of 12 to 40. Median (range) of 3, in seconds. Differences under 20% are ties.
+
+| Input | 0.1.0 | Now |
+| --- | --- | --- |
+| The reference site | 2.75 (2.68-2.79) | 2.92 (2.75-3.18); Polars 6.5, DuckDB 8.2 |
+| The same through `release_outcomes` | 0.84 (0.78-0.90) | 0.94 (0.91-1.14) |
+| 1,000 rows | 0.66 (0.54-0.72) | 0.50 (0.48-0.58) |
+| The same through `release_outcomes` | 0.10 (0.09-0.11) | 0.14 (0.10-0.15) |
+| Binary units | 1.49 (1.39-1.65) | 1.70 (1.48-1.74) |
+| One row for each unit | 2.76 (2.45-2.76), 1,851 MiB | 4.59 (4.09-6.19), 1,018 MiB |
+| 500,000 rows of CSV | 5.03 (4.38-5.06) | 2.79 (2.17-2.82) |
+| 500,000 rows of JSON Lines | 5.14 (4.71-5.74) | 2.70 (2.69-3.29) |
+
+On the reference site, folding labels and validating dictionaries add about 40 ms of CPU. A read-ahead of 85 MiB in place of 192 cost nothing
+(0.86 s against 0.92 s). Random binary labels went to Python if a prefix looked like irregular UTF-8; the native code now checks the whole
+label first, and 1,000,000 rows take 0.30 s of CPU, against 0.21 s in 0.1.0. The worst gap was a column of type UUID, formatted row by row:
+6 s for 1,000,000 rows, and 0.23 s with one call of `hex` for each batch.
