@@ -22,6 +22,7 @@ from benchmarks.primitives import Results
 
 SITE_COUNT = 340
 ROW_COUNT = 2_000_000
+SHARD_REPLICA_COUNT = 3
 # For each leaf: the payload, the entry and one tree node at 3 gates, 3 shard replicas and the client.
 HASH_COUNT_PER_LEAF = 3 * 7
 
@@ -69,10 +70,18 @@ def compute_bounds_us(counts: RequestCounts, cpu_us: float, costs: Results) -> d
     return {
         "all cores": cpu_us / len(os.sched_getaffinity(0)),
         "disk syncs": counts.sync_count / costs["fdatasync_concurrent"]["syncs_per_second"] * 1e6,
-        "one shard leader": 2 * costs["ed25519_sign"]["cpu_us"]
-        + costs["http_round_trip"]["server_cpu_us"]
-        + counts.query_count * 3 * costs["sha256_merkle_node"]["cpu_us"],
+        "one shard": compute_shard_loop_us(counts.query_count, costs),
     }
+
+
+def compute_shard_loop_us(query_count: int, costs: Results) -> float:
+    """Return what one delivery costs each replica's event loop. A thread verifies the checkpoint."""
+    taking_replica_us = (
+        costs["ed25519_verify"]["cpu_us"]
+        + 2 * costs["ed25519_sign"]["cpu_us"]
+        + costs["http_round_trip"]["server_cpu_us"]
+    )
+    return taking_replica_us / SHARD_REPLICA_COUNT + query_count * 3 * costs["sha256_merkle_node"]["cpu_us"]
 
 
 def measure_decoding_us(directory: Path) -> float:

@@ -2,6 +2,7 @@
 
 Each case reports the CPU time for one request, on the event loop and in the whole node, the duration of
 a burst in which every site sends one request, and the latency of one request on an idle server.
+All requests go to one replica of the shard, whereas sites spread theirs over the three.
 
     python -m benchmarks.vendor_burst
 """
@@ -179,7 +180,7 @@ async def measure_case(
 
 
 async def measure_cases(cluster: Cluster, arguments: argparse.Namespace) -> None:
-    nodes = sorted(await asyncio.to_thread(cluster.get_status), key=lambda node: not node.is_leader)
+    nodes = await asyncio.to_thread(cluster.get_status)
     shard_nodes = [node for node in nodes if node.role == "aggregator"]
     witness_node = next(node for node in nodes if node.role == "witness")
     shard_config = load_config(shard_nodes[0].config_file, ShardConfig)
@@ -198,7 +199,7 @@ async def measure_cases(cluster: Cluster, arguments: argparse.Namespace) -> None
         "mirror-head": (shard_nodes, lambda site: site.build_head_read()),
     }
     print("Microseconds for one request: median (minimum)")
-    print(" " * 20 + "".join(f"{title:>14}" for title in ("loop", "node", "follower", "burst", "idle")))
+    print(" " * 20 + "".join(f"{title:>14}" for title in ("loop", "node", "other replica", "burst", "idle")))
     async with create_outbound_client(witness_config.outbound) as http:
         for site in sites:
             message = witness.AddRoster(roster_notes=site.log.ledger.roster_notes)

@@ -39,13 +39,16 @@ def test_outbound_entries_are_the_same_for_empty_tiny_zero_malformed_and_large_i
     scenario.wait_for_delivery()
     scenario.proxy.interceptors.append(capture_leaves)
     shapes, plan = [], scenario.loop.run_task(clients.releaser.fetch_plan())
-    for rows in inputs:
+    # The attended path refuses the malformed input, which is the last.
+    for rows, is_unattended in [*((rows, False) for rows in inputs[:-1]), *((rows, True) for rows in inputs)]:
         with (tmp_path / "outcomes.csv").open("w", newline="") as file:
             csv.writer(file).writerows([["contract_id", "clause_type", "minutes", "update"], *rows])
         invoked_at, window = time.time(), scenario.take_batch(40).window
-        # These are the two steps of `releaser serve`. The attended path refuses the malformed input.
-        totals = compute_totals(decode_plan(plan), tmp_path / "outcomes.csv", is_unattended=True)
-        report = scenario.loop.run_task(clients.releaser.submit_totals(plan, totals.payloads, window))
+        if is_unattended:  # These are the two steps of `releaser serve`.
+            totals = compute_totals(decode_plan(plan), tmp_path / "outcomes.csv", is_unattended=True)
+            report = scenario.loop.run_task(clients.releaser.submit_totals(plan, totals.payloads, window))
+        else:
+            report = scenario.loop.run_task(clients.releaser.release(tmp_path / "outcomes.csv", window))
         scenario.recorder.record_release(invoked_at, msgspec.to_builtins(report))
         assert get_statuses(report) == {"delivered"}
         entries = [(decode_canonical(entry, ReleaseEntry), len(payload)) for entry, payload in leaves.items()]

@@ -30,6 +30,7 @@ CHECK_BY_MUTATION = {
     "re-noising-on-retry": "P2-second-payload",
     "draw-used-twice": "P2-noise-used-twice",
     "signing-before-commit": "P1-signed-before-commit",
+    "signing-version-before-commit": "P3-witnessed-before-mirrored",
     "sending-before-quorum": "P1-unwitnessed-send",
     "earlier-resume-ends-stop": "released-after-stop",
     "cursor-moves-back": "P4-used-twice",

@@ -127,6 +127,7 @@ class _Connection(MessageReader[HttpResponseParser]):
         self.connection_lost(None)
 
     def connection_lost(self, error: Exception | None) -> None:
+        super().connection_lost(error)
         self._fail_exchange(ConnectionResetError("the server closed the connection"))
 
     def _fail_exchange(self, error: OSError) -> None:

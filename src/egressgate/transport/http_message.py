@@ -53,6 +53,11 @@ class MessageReader(asyncio.Protocol, ABC, Generic[Parser]):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
 
+    def connection_lost(self, error: Exception | None) -> None:
+        """Break the reference cycle with the parser, which would keep 0.3 MiB of TLS buffers allocated."""
+        self.is_parsing = False
+        vars(self).pop("parser", None)
+
     def data_received(self, data: bytes) -> None:
         if not self.is_parsing:
             return

@@ -163,6 +163,7 @@ class _HttpConnection(MessageReader[HttpRequestParser]):
             self.transport.close()
 
     def connection_lost(self, error: Exception | None) -> None:
+        super().connection_lost(error)
         self._server.connections.pop(self, None)
         self._cancel_timer()
         if self._retirement_timer is not None:

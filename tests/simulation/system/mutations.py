@@ -2,6 +2,7 @@
 
 import contextlib
 import dataclasses
+import functools
 
 from msgspec.structs import replace
 
@@ -38,9 +39,9 @@ async def end_stop_at_any_command(log, _note):
     await stop._commit_stop(log, None)
 
 
-async def sign_then_commit(replica, draft):
+async def sign_then_commit(replica, draft, state_type=SiteLedger):
     """Act as if the followers cosigned whichever tree the leader proposes, and submit it to a witness."""
-    if isinstance(draft.state, SiteLedger) and draft.base_state.size > 0:
+    if isinstance(draft.state, state_type) and draft.base_state.size > 0:
         state, roster = draft.state, draft.state.chain.roster
         text = state.build_checkpoint().encode()
         cosignatures = [
@@ -84,6 +85,14 @@ MUTATIONS.add_mutation(
 )
 MUTATIONS.add_mutation("draw-used-twice", (noise_supply._Reservation, "take_draw", copy_reserved_draw))
 MUTATIONS.add_mutation("signing-before-commit", (LogReplica, "commit_draft", sign_then_commit))
+MUTATIONS.add_mutation(
+    "signing-version-before-commit",
+    (
+        LogReplica,
+        "commit_draft",
+        functools.partialmethod(sign_then_commit, state_type=model_ledger.ModelLedger),
+    ),
+)
 MUTATIONS.add_mutation(
     "sending-before-quorum",
     (LogReplica, "commit_draft", send_then_commit),

@@ -110,7 +110,9 @@ def page(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Page]:
 def test_page_is_self_contained_and_hostile_names_stay_text(
     page: Page, site: FakeSite, report: AuditReport
 ) -> None:
-    page.open_report(site, msgspec.structs.replace(report, warnings=[Finding("stale-view", HOSTILE_TEXT)]))
+    warnings = [Finding(check, HOSTILE_TEXT) for check in ("stale-view", "unavailable")]
+    page.open_report(site, msgspec.structs.replace(report, warnings=warnings))
+    assert HOSTILE_TEXT in page.read_text("release-rows")
     assert all(
         HOSTILE_TEXT in page.read_text(name) for name in ("verdict", "releases", "lineage", "witnesses")
     )
@@ -289,6 +291,7 @@ def test_outage_is_explained_with_an_action_and_no_connection_error(
 
 def test_failed_verification_shows_the_check_and_claims_nothing_else(page: Page, site: FakeSite) -> None:
     page.open_report(site, summarize_findings(Assessment(violations=[Finding("charge", "wrong rho")])))
+    assert page.read_text("verdict").startswith("Violation")
     assert "charge wrong rho What to do: Run egressgate policy pause" in page.read_text("verdict")
     assert page.browser.evaluate("document.querySelectorAll('section, dl').length") == 1
     assert page.browser.list_events("Runtime.exceptionThrown", "Log.entryAdded") == []
