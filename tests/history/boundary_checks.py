@@ -51,7 +51,8 @@ def check_exchanges(history: SiteHistory) -> None:
         time = sent_at.get((release.generation, release.index))
         if time is None:
             continue
-        history.check_quorum(key, time, "a delivery")
+        history.sent_at[key] = time
+        history.check_admission(key, time, "a delivery")
         if history.is_before(history.delivered_at.get(key, math.inf), time):
             history.violations.add(Kind.UNDELIVERED, f"{key} was reported as delivered before it was sent")
 

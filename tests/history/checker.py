@@ -25,6 +25,7 @@ from tests.history.events import (
     Exchange,
     FinalLineage,
     MergeCall,
+    NodeFault,
     ReleaseCall,
     Secrets,
 )
@@ -34,6 +35,7 @@ from tests.history.log_checks import check_final_logs
 from tests.history.recorder import read_lines_by_site
 from tests.history.release_checks import check_release_calls
 from tests.history.site_history import SiteHistory
+from tests.history.stall_checks import check_stalls
 from tests.history.violations import Kind, Violation, ViolationList
 
 MAX_PRINTED_VIOLATION_COUNT = 30
@@ -57,26 +59,44 @@ class Report:
     counts: Counter[str] = field(default_factory=Counter)
     # For each group of checks, the number of sites at which it did not run.
     skipped_checks: Counter[str] = field(default_factory=Counter)
+    # For each call that the stall check covered, its longest wait while every quorum was healthy.
+    healthy_waits_seconds: list[float] = field(default_factory=list)
 
     def format_summary(self) -> str:
         lines = [str(violation) for violation in self.violations[:MAX_PRINTED_VIOLATION_COUNT]]
         lines.append("checked: " + ", ".join(f"{name} {count}" for name, count in self.counts.items()))
+        if waits := sorted(self.healthy_waits_seconds):
+            percentile = waits[len(waits) * 99 // 100]
+            lines.append(
+                f"{len(waits)} waits with healthy quorums: p99 {percentile:.2f} s, max {waits[-1]:.2f} s"
+            )
         lines += [f"not checked at {count} sites: {checks}" for checks, count in self.skipped_checks.items()]
         return "\n".join([*lines, f"{len(self.violations)} violations"])
 
 
 def check_history(
-    paths: Iterable[Path], max_clock_offset_seconds: float = 0.0, process_count: int | None = None
+    paths: Iterable[Path],
+    max_clock_offset_seconds: float = 0.0,
+    process_count: int | None = None,
+    max_stall_seconds: float | None = None,
 ) -> Report:
     """Check the history files `paths` together.
 
     `max_clock_offset_seconds` bounds the difference between the clocks of the machines that recorded them.
     `process_count` defaults to the number of usable cores.
+    `max_stall_seconds` enables the stall check, which needs a `NodeFault` for every injected fault.
     """
     lines_by_site = read_lines_by_site(paths)
     vendor_events = [EVENT_DECODER.decode(line) for line in lines_by_site.pop(VENDOR, [])]
     merges = [event for event in vendor_events if isinstance(event, MergeCall)]
-    check = partial(_check_site, merges=merges, max_clock_offset_seconds=max_clock_offset_seconds)
+    faults = [event for event in vendor_events if isinstance(event, NodeFault)]
+    check = partial(
+        _check_site,
+        merges=merges,
+        faults=faults,
+        max_clock_offset_seconds=max_clock_offset_seconds,
+        max_stall_seconds=max_stall_seconds,
+    )
     process_count = process_count or len(os.sched_getaffinity(0))
     if process_count == 1:
         results = list(map(check, lines_by_site.items()))
@@ -85,7 +105,9 @@ def check_history(
         with ProcessPoolExecutor(process_count, multiprocessing.get_context("forkserver")) as pool:
             results = list(pool.map(check, lines_by_site.items(), chunksize=4))
     report = Report(counts=Counter({"MergeCall": len(merges)}))
+    report.counts.update(f"{kind} faults" for kind, *_ in sorted({(f.kind, f.started_at) for f in faults}))
     for site_report, _ in results:
+        report.healthy_waits_seconds += site_report.healthy_waits_seconds
         report.violations += site_report.violations
         report.counts.update(site_report.counts)
         report.skipped_checks.update(site_report.skipped_checks)
@@ -104,7 +126,11 @@ def _check_client_failures(events: list[AnyEvent], violations: ViolationList) ->
 
 
 def _check_site(
-    item: tuple[str, list[bytes]], merges: list[MergeCall], max_clock_offset_seconds: float
+    item: tuple[str, list[bytes]],
+    merges: list[MergeCall],
+    faults: list[NodeFault],
+    max_clock_offset_seconds: float,
+    max_stall_seconds: float | None,
 ) -> tuple[Report, SiteLineage | None]:
     site, lines = item
     events = [EVENT_DECODER.decode(line) for line in lines]
@@ -122,6 +148,9 @@ def _check_site(
     check_secrets(history)
     lineage = check_site_lineage(history, merges)
     check_audit_calls(history, lineage.versions_by_key if lineage else None, merges)
+    if max_stall_seconds is not None:
+        report.healthy_waits_seconds = check_stalls(history, faults, max_stall_seconds)
+    report.counts["roster changes"] = len(history.logs[-1].rosters) - 1
     report.counts["releases"] = len(history.releases)
     report.counts["successor logs"] = len(history.logs) - 1
     report.skipped_checks.update(

@@ -60,6 +60,42 @@ class QuorumLoss(Event):
     ended_at: float
 
 
+class Stop(Event):
+    """From the acknowledgement of the owner's `policy pause` to the invocation of `policy resume`."""
+
+    started_at: float
+    ended_at: float
+
+
+class NodeFault(Event):
+    """The nodes at `urls` were down, slow, cut off or had a wrong clock. The `site` is `VENDOR`.
+
+    An injector may record one fault twice, with its planned and its actual end.
+    """
+
+    kind: str
+    urls: list[str]
+    started_at: float
+    ended_at: float
+    is_reboot: bool = False  # The nodes returned unverified: after a power loss, or with another disk.
+
+
+class Dependencies(Event):
+    """The members' URLs of each group whose quorum a release needs, and of those that only an audit needs."""
+
+    release_groups: list[list[str]]
+    audit_groups: list[list[str]]
+
+
+class ScheduledDay(Event):
+    """A day was marked complete for `releaser serve`, whose schedule may add `max_delay_seconds`."""
+
+    window: str
+    queries: list[str]
+    marked_at: float
+    max_delay_seconds: float
+
+
 class ClientFailure(Event):
     """A client raised an error other than a timeout or a refusal, such as a failed verification."""
 
@@ -80,6 +116,7 @@ class ReleaseRow(msgspec.Struct, omit_defaults=True):
     rho: int | None = None
     sigma: float | None = None
     values: list[float] | None = None
+    reason: str | None = None
 
     @property
     def is_acknowledged(self) -> bool:
@@ -182,6 +219,10 @@ AnyEvent = (
     Trust
     | Secrets
     | QuorumLoss
+    | Stop
+    | NodeFault
+    | Dependencies
+    | ScheduledDay
     | ClientFailure
     | ReleaseCall
     | AuditCall

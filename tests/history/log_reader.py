@@ -15,7 +15,14 @@ from typing import Any
 import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from tests.history.events import CheckpointRead, FinalLineage, FinalLog, LineageItem, encode_body
+from tests.history.events import (
+    CheckpointRead,
+    Dependencies,
+    FinalLineage,
+    FinalLog,
+    LineageItem,
+    encode_body,
+)
 from tests.history.formats import parse_checkpoint, parse_statement
 from tests.history.recorder import Recorder
 from tests.history.schema import Enrolment, Roster
@@ -49,7 +56,9 @@ def record_final_state(recorder: Recorder, auditor_file: Path, timeout_seconds: 
             )
     for source, checkpoint in reader.read_other_checkpoints(ledger["roster_notes"]).items():
         recorder.write_event(CheckpointRead(reader.site, source, checkpoint.decode()))
-    recorder.write_event(reader.read_lineage(ledger["roster_notes"]))
+    lineage = reader.read_lineage(ledger["roster_notes"])
+    recorder.write_event(lineage)
+    recorder.write_event(reader.list_dependencies(ledger["roster_notes"], lineage))
 
 
 class _LogReader:
@@ -129,6 +138,18 @@ class _LogReader:
                 "items"
             ]
         return FinalLineage(self.site, checkpoint, msgspec.convert(items, list[LineageItem]))
+
+    def list_dependencies(self, roster_notes: list[str], lineage: FinalLineage) -> Dependencies:
+        notes = roster_notes[-1], msgspec.json.decode(lineage.items[0].entry)["roster"]
+        rosters = [parse_statement(note, "roster", Roster, None) for note in notes]
+        witnesses, model_log_witnesses = ([each.url for each in roster.witnesses] for roster in rosters)
+        mirror = parse_statement(rosters[0].enrolment, "enrolment", Enrolment, None).mirror
+        assert mirror is not None
+        return Dependencies(
+            self.site,
+            release_groups=[self._config["gate_urls"], witnesses, list(mirror.urls)],
+            audit_groups=[self._config["model_log_urls"], model_log_witnesses],
+        )
 
     def _call_gate(self, path: str, request: object, accept: Callable[[Any], object] = bool) -> Any:
         return self._call_group(self._config["gate_urls"], path, request, None, accept)

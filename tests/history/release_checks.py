@@ -4,7 +4,7 @@ import math
 import struct
 from collections import defaultdict
 
-from tests.history.events import ReleaseCall, ReleaseRow
+from tests.history.events import ReleaseCall, ReleaseRow, ScheduledDay
 from tests.history.site_history import Key, SiteHistory
 from tests.history.site_log import GRID_BOUND, LoggedRelease
 from tests.history.violations import Kind
@@ -20,12 +20,15 @@ def check_release_calls(history: SiteHistory) -> None:
             key = call.window, row.query
             results[key].append((call, row))
             if row.is_acknowledged:
-                history.check_quorum(key, call.completed_at, "an acknowledgement")
+                history.check_admission(key, call.completed_at, "an acknowledgement")
                 _check_acknowledged_row(history, key, row)
             elif row.values or row.payload_sha256:
                 history.violations.add(Kind.UNLOGGED, f"the {row.status} result for {key} has a payload")
     for key, key_results in results.items():
         _check_retries(history, key, key_results)
+    for day in history.list_events(ScheduledDay):
+        if missing_names := [name for name in day.queries if (day.window, name) not in history.releases]:
+            history.violations.add(Kind.UNDELIVERED, f"scheduled day {day.window} lacks {missing_names}")
 
 
 def _check_acknowledged_row(history: SiteHistory, key: Key, row: ReleaseRow) -> None:

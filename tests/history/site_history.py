@@ -5,7 +5,7 @@ from collections import defaultdict
 from collections.abc import Iterable
 from typing import TypeVar
 
-from tests.history.events import Event, FinalLog, QuorumLoss, ReleaseCall, Trust, decode_body
+from tests.history.events import Event, FinalLog, QuorumLoss, ReleaseCall, Stop, Trust, decode_body
 from tests.history.formats import Checkpoint
 from tests.history.site_log import LoggedRelease, SiteLog
 from tests.history.violations import Kind, ViolationList
@@ -51,6 +51,7 @@ class SiteHistory:
         self.requested_at: dict[Key, float] = {}
         self.acknowledged_at: dict[tuple[Key, str | None], float] = {}  # Also by payload digest.
         self.delivered_at: dict[Key, float] = {}
+        self.sent_at: dict[Key, float] = {}  # When each key first left the site; set by `check_exchanges`.
         for call in self.list_events(ReleaseCall):
             for row in call.releases:
                 store_minimum(self.requested_at, (call.window, row.query), call.invoked_at)
@@ -97,12 +98,14 @@ class SiteHistory:
     def check_checkpoint(self, checkpoint: Checkpoint, subject: str) -> bool:
         return self.check_tree_head(checkpoint.origin, checkpoint.size, checkpoint.root, subject)
 
-    def check_quorum(self, key: Key, observed_at: float, subject: str) -> None:
-        """A release that was first requested during a quorum loss must not be seen before that ends."""
+    def check_admission(self, key: Key, observed_at: float, subject: str) -> None:
+        """A release first requested during a quorum loss or a stop must not be seen before that ends."""
         requested_at = self.requested_at.get(key, -math.inf)
-        for loss in self.list_events(QuorumLoss):
-            if self.is_before(loss.started_at, requested_at) and self.is_before(observed_at, loss.ended_at):
-                self.violations.add(Kind.SENT_WITHOUT_QUORUM, f"{subject} has release {key}")
+        intervals: list[QuorumLoss | Stop] = [*self.list_events(QuorumLoss), *self.list_events(Stop)]
+        for each in intervals:
+            if self.is_before(each.started_at, requested_at) and self.is_before(observed_at, each.ended_at):
+                kind = Kind.UNAUTHORISED if isinstance(each, Stop) else Kind.SENT_WITHOUT_QUORUM
+                self.violations.add(kind, f"{subject} has release {key} during {each}")
 
     def find_missed_delivery(self, invoked_at: float, generation: int, size: int) -> Key | None:
         """Return a release delivered before `invoked_at` that lies beyond `size` entries of `generation`."""

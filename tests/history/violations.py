@@ -24,6 +24,7 @@ class Kind(enum.Enum):
     OPEN_SCHEMA = "P6: a message or entry is outside the closed schema"
     LEAK = "P6: a canary or an exact total left the site"
     UNDELIVERED = "P7: a charged release was not delivered"
+    STALLED = "P7: a call made no progress while a healthy quorum of every group was reachable"
     INCOMPLETE = "the history lacks a record that the checks need"
 
 

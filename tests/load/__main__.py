@@ -2,11 +2,14 @@
 
   prepare  once, on a cluster provisioned with `LOAD_PLAN`, before it is copied to other machines and started
   proxy    for each part, from before the cluster starts until after `finish`
-  run      for each part, while faults are injected; part 0 also merges
-  merge    once, after the faults are healed
+  faults   on each machine of the cluster, and again after its power loss: starts its nodes and injects faults
+  run      for each part, while faults are injected; part 0 also merges, and recovers the model log
+  merge    once, after the faults are healed: merges, and recomputes every version
   finish   for each part: waits for delivery, audits, reads the final logs, and packs the part's history
 
 Site i belongs to part i mod N, whose proxy listens on the part's entry in --proxy-hosts.
+Of every six sites, one releases with `releaser serve` and one exhausts its budget. The owner of every site
+rotates keys, and stops and resumes releases unless they are scheduled.
 """
 
 import argparse
@@ -20,10 +23,14 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from egressgate.cluster.topology import load_topology
+from tests.history.events import VENDOR
 from tests.history.log_reader import record_final_state
 from tests.history.recorder import Recorder, pack_histories
+from tests.load.administration import Administrator, prepare_key_rotations
 from tests.load.clients import RETRY_FRACTION, WINDOW_COUNT, Merger, open_site_clients, record_failure
+from tests.load.node_faults import inject_faults
 from tests.load.proxy_setup import configure_proxies, start_proxy
+from tests.load.scheduled_releaser import run_scheduled_releaser
 from tests.load.workload import LOAD_PLAN
 
 QUERY_COUNTS = (1, 1, 3, 10, 40, 40)
@@ -32,7 +39,9 @@ MEAN_BATCH_SIZE = 10
 CALL_TIMEOUT_SECONDS = 15
 AUDIT_INTERVAL_SECONDS = 15
 MERGE_INTERVAL_SECONDS = 30
+MERGE_TIMEOUT_SECONDS = 20
 READER_THREAD_COUNT = 8
+SITE_KINDS = ("default", "scheduled", "default", "default", "small-budget", "default")
 
 
 def list_sites(directory: Path, part_index: int, part_count: int) -> list[str]:
@@ -49,26 +58,52 @@ def prepare_cluster(directory: Path, proxy_hosts: list[str], first_port: int) ->
     configure_proxies(
         directory, {n.name: f"http://{hosts[n.site]}:{first_port + i}" for i, n in enumerate(gates)}
     )
+    prepare_key_rotations(directory, sorted(hosts))
 
 
 async def run_load(options: argparse.Namespace, sites: list[str], recorder: Recorder) -> None:
     """Pace each site to use its keys in about 80% of the duration, which leaves time for outages."""
     call_count = WINDOW_COUNT * len(LOAD_PLAN.queries) / MEAN_BATCH_SIZE / (1 - RETRY_FRACTION)
     interval_seconds = 0.8 * options.duration / call_count
+    await asyncio.sleep(options.start_time - time.time())
     async with contextlib.AsyncExitStack() as stack:
-        loops = []
+        loops, jobs = [], []
         for site in sites:
             clients = await stack.enter_async_context(open_site_clients(options.dir, site, recorder))
+            owner = Administrator(options.dir, site, recorder, options.timeout)
+            kind = SITE_KINDS[int(site.rpartition("-")[2]) % len(SITE_KINDS)]
+            loops.append(clients.audit_forever(AUDIT_INTERVAL_SECONDS, CALL_TIMEOUT_SECONDS))
+            jobs.append(owner.change_site(options.duration, has_stops=kind != "scheduled"))
+            if kind == "scheduled":
+                jobs.append(
+                    run_scheduled_releaser(options.dir, clients, recorder, options.duration, options.timeout)
+                )
+                continue
+            if kind == "small-budget":
+                jobs.append(owner.reduce_run_count())
             # Two loops, so that calls overlap and one timeout does not idle the site.
             for _ in range(2):
                 loops.append(
                     clients.release_forever(2 * interval_seconds, QUERY_COUNTS, CALL_TIMEOUT_SECONDS)
                 )
-            loops.append(clients.audit_forever(AUDIT_INTERVAL_SECONDS, CALL_TIMEOUT_SECONDS))
         if options.part == 0:
-            loops.append(Merger(options.dir, recorder).merge_forever(MERGE_INTERVAL_SECONDS, options.timeout))
+            operator = Administrator(options.dir, VENDOR, recorder, options.timeout)
+            loops.append(
+                Merger(options.dir, recorder).merge_forever(MERGE_INTERVAL_SECONDS, MERGE_TIMEOUT_SECONDS)
+            )
+            loops.append(operator.maintain_model_log())
+        job_results = asyncio.gather(*jobs)
         with contextlib.suppress(TimeoutError):
             await asyncio.wait_for(asyncio.gather(*loops), options.duration)
+        await job_results
+
+
+def finish_versions(options: argparse.Namespace, recorder: Recorder) -> None:
+    result = asyncio.run(Merger(options.dir, recorder).merge("final", options.timeout, is_quorum_up=True))
+    if result is None:
+        sys.exit("the final merge did not finish")
+    operator = Administrator(options.dir, VENDOR, recorder, options.timeout)
+    asyncio.run(operator.verify_versions(result.version))
 
 
 def finish_sites(options: argparse.Namespace, sites: list[str], recorder: Recorder) -> None:
@@ -89,6 +124,12 @@ def run_step(options: argparse.Namespace) -> None:
     if options.step == "prepare":
         prepare_cluster(options.dir, options.proxy_hosts, options.proxy_port)
         return
+    if options.step == "faults":
+        with Recorder((options.output or options.dir) / f"faults-{time.time_ns()}.jsonl") as recorder:
+            inject_faults(
+                options.dir, options.host, recorder, options.start_time, options.duration, options.fault_count
+            )
+        return
     sites = list_sites(options.dir, options.part, options.parts)
     work_directory = options.dir / "history" / f"part-{options.part}"
     work_directory.mkdir(parents=True, exist_ok=True)
@@ -100,10 +141,7 @@ def run_step(options: argparse.Namespace) -> None:
         elif options.step == "run":
             asyncio.run(run_load(options, sites, recorder))
         elif options.step == "merge":
-            if not asyncio.run(
-                Merger(options.dir, recorder).merge("final", options.timeout, is_quorum_up=True)
-            ):
-                sys.exit("the final merge did not finish")
+            finish_versions(options, recorder)
         else:
             finish_sites(options, sites, recorder)
             output_path = (options.output or work_directory.parent) / f"part-{options.part}.jsonl.xz"
@@ -115,15 +153,18 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
-    parser.add_argument("step", choices=["prepare", "proxy", "run", "merge", "finish"])
+    parser.add_argument("step", choices=["prepare", "proxy", "faults", "run", "merge", "finish"])
     parser.add_argument("--dir", type=Path, required=True, help="the cluster directory")
     parser.add_argument("--part", type=int, default=0)
     parser.add_argument("--parts", type=int, default=1, metavar="N")
     parser.add_argument("--proxy-hosts", nargs="+", default=["127.0.0.1"], help="one for each part")
     parser.add_argument("--proxy-port", type=int, default=9000, help="the first of one port for each gate")
-    parser.add_argument("--duration", type=float, default=300, help="of `run`, in seconds")
+    parser.add_argument("--duration", type=float, default=300, help="of `run` or `faults`, in seconds")
+    parser.add_argument("--start-time", type=float, default=0, help="of `run` or `faults`, in POSIX seconds")
+    parser.add_argument("--host", help="the machine of `faults`")
+    parser.add_argument("--fault-count", type=int, default=200, help="on all machines together")
     parser.add_argument("--timeout", type=float, default=120, help="of a merge or a final read, in seconds")
-    parser.add_argument("--output", type=Path, help="the packed history's directory; default DIR/history")
+    parser.add_argument("--output", type=Path, help="the directory for the history of `finish` or `faults`")
     _, max_open_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_open_files, max_open_files))
     run_step(parser.parse_args())

@@ -62,8 +62,10 @@ class SiteClients:
         self._recorder = recorder
         self._random = random.Random(f"{seed} {self.site}")
         self._batches: list[Batch] = []
-        self._inputs = [recorder.path.with_name(f"{self.site}-{index}.ndjson") for index in range(2)]
-        self.secrets = [write_outcomes(path, self.site, self._random) for path in self._inputs]
+        # New keys are released from the first input, which is Parquet at every second site.
+        suffixes = ("parquet", "ndjson") if int(self.site[-1]) % 2 else ("ndjson", "parquet")
+        self.inputs = [recorder.path.with_name(f"{self.site}.{suffix}") for suffix in suffixes]
+        self.secrets = [write_outcomes(path, self.site, self._random) for path in self.inputs]
         for secrets in self.secrets:
             recorder.write_event(secrets)
         self.reset_windows(WINDOW_COUNT)
@@ -93,7 +95,7 @@ class SiteClients:
         try:
             with record_failure(self._recorder, self.site):
                 report = await self.releaser.release(
-                    self._inputs[input_index],
+                    self.inputs[input_index],
                     batch.window,
                     query_names=batch.query_names,
                     wait_for=wait_for,

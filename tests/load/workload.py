@@ -4,6 +4,9 @@ import json
 import random
 from pathlib import Path
 
+import pyarrow as pa
+import pyarrow.parquet as pq
+
 from egressgate.privacy.payload import decode_grid_values
 from egressgate.privacy.plan import Plan, Query
 from egressgate.releaser.totals import compute_totals
@@ -29,17 +32,21 @@ LOAD_PLAN = Plan(
 def write_outcomes(path: Path, site: str, random_source: random.Random) -> Secrets:
     """Write rows with canaries in the unit, in a label and in an unused column. Return its secrets."""
     canaries = [f"canary-{random_source.randbytes(8).hex()}" for _ in range(3)]
-    with path.open("w") as file:
-        for index in range(random_source.randrange(400, 600)):
-            row = {
-                "contract_id": f"{canaries[0]}-{index}",
-                "clause_type": random_source.choice(["indemnity", "termination", canaries[1]]),
-                "minutes": random_source.random(),
-                # Every 50th vector has the wrong length, so that the releaser has rows to skip.
-                "update": [random_source.random() for _ in range(3 if index % 50 else 2)],
-                "clause_text": canaries[2],
-            }
-            print(json.dumps(row), file=file)
+    rows = [
+        {
+            "contract_id": f"{canaries[0]}-{index}",
+            "clause_type": random_source.choice(["indemnity", "termination", canaries[1]]),
+            "minutes": random_source.random(),
+            # Every 50th vector has the wrong length, so that the releaser has rows to skip.
+            "update": [random_source.random() for _ in range(3 if index % 50 else 2)],
+            "clause_text": canaries[2],
+        }
+        for index in range(random_source.randrange(400, 600))
+    ]
+    if path.suffix == ".parquet":
+        pq.write_table(pa.Table.from_pylist(rows), path)
+    else:
+        path.write_text("".join(f"{json.dumps(row)}\n" for row in rows))
     payloads = compute_totals(LOAD_PLAN, [path]).payloads.values()
     totals = {int(total) for payload in payloads for total in decode_grid_values(payload)}
     return Secrets(site, canaries, sorted(total for total in totals if total >= MIN_TOTAL))

@@ -277,6 +277,18 @@ def release_during_quorum_loss(site: SyntheticSite) -> None:
     site.run_release(["query-2"])
 
 
+@expect_violation(Kind.UNAUTHORISED, "during Stop")
+def release_during_stop(site: SyntheticSite) -> None:
+    site.events.append(events.Stop(site.site, site.clock_seconds, site.clock_seconds + 100))
+    site.run_release(["query-2"])
+
+
+@expect_violation(Kind.UNDELIVERED, "lacks ['query-2']")
+def omit_query_of_scheduled_day(site: SyntheticSite) -> None:
+    window = site.find_event(events.ReleaseCall).window
+    site.events.append(events.ScheduledDay(site.site, window, ["query-0", "query-2"], 0, 0))
+
+
 @expect_violation(Kind.ROLLBACK, "after (0, 6)")
 def roll_back_audit(site: SyntheticSite) -> None:
     site.record_audit(size=5, is_proven=False)

@@ -1,0 +1,103 @@
+"""Owners and the vendor's operator, who run their commands while the load and the faults continue."""
+
+import asyncio
+import random
+import sys
+import time
+from collections.abc import Sequence
+from pathlib import Path
+
+from egressgate.admin.roster_changes import KeyKind, RosterEditor
+from egressgate.errors import UnavailableError
+from tests.history.events import VENDOR, ClientFailure, Stop
+from tests.history.recorder import Recorder
+
+COMMAND_TIMEOUT_SECONDS = 15
+STOP_SECONDS = 6
+RECOVERY_INTERVAL_SECONDS = 10
+SMALL_RUN_COUNT = 10
+
+
+def get_config_file(directory: Path, site: str) -> Path:
+    return directory / ("vendor/operator.toml" if site == VENDOR else f"sites/{site}/owner.toml")
+
+
+def select_rotated_key(site: str) -> tuple[KeyKind, int | None]:
+    """Return the kind and the member of the one key of the replicas that the run rotates."""
+    member_id = random.Random(site).randrange(-3, 3)
+    return ("log", None) if member_id < 0 else ("replica", member_id)
+
+
+def prepare_key_rotations(directory: Path, sites: Sequence[str]) -> None:
+    """Write the new keys now, so that they are copied to the replicas' machines with the rest."""
+    for site in (VENDOR, *sites):
+        editor = RosterEditor(get_config_file(directory, site))
+        editor.rotate_key(*select_rotated_key(site), is_prepare_only=True)
+
+
+class Administrator:
+    def __init__(self, directory: Path, site: str, recorder: Recorder, timeout_seconds: float) -> None:
+        """`site` is `VENDOR` for the operator. `timeout_seconds` bounds the repetitions of one command."""
+        self._config_file = get_config_file(directory, site)
+        self._site = site
+        self._recorder = recorder
+        self._timeout_seconds = timeout_seconds
+        self._random = random.Random(f"administrator {site}")
+        self._lock = asyncio.Lock()
+
+    async def run_command(self, *arguments: object) -> bool:
+        """Repeat the command after each timeout, as the runbooks say. Record any other failure."""
+        options = ("--config", self._config_file, "--json", "--timeout", COMMAND_TIMEOUT_SECONDS)
+        command = [str(each) for each in (sys.executable, "-m", "egressgate", *arguments, *options)]
+        async with self._lock:
+            deadline = time.monotonic() + self._timeout_seconds
+            while True:
+                process = await asyncio.create_subprocess_exec(
+                    *command, stdout=asyncio.subprocess.PIPE, stderr=asyncio.subprocess.STDOUT
+                )
+                output, _ = await process.communicate()
+                if process.returncode != UnavailableError.exit_code or time.monotonic() > deadline:
+                    break
+        if process.returncode:
+            detail = f"{arguments} exited with {process.returncode} at {time.time():.3f}: {output.decode()}"
+            self._recorder.write_event(ClientFailure(self._site, detail))
+        return process.returncode == 0
+
+    async def reduce_run_count(self) -> None:
+        """Raise the charge of each release, so that the load exhausts the budget."""
+        await self.run_command("policy", "set-budget", "--runs-per-period", SMALL_RUN_COUNT, "--yes")
+
+    async def change_site(self, duration_seconds: float, has_stops: bool) -> None:
+        """Make each change once, at random times in the first 80% of `duration_seconds`."""
+        changes = [self._rotate_prepared_key, lambda: self.run_command("roster", "rotate-key", "owner")]
+        if has_stops:
+            changes.insert(self._random.randrange(3), self._stop_and_resume)
+        started_at = time.monotonic()
+        delays_seconds = sorted(self._random.uniform(0, 0.8 * duration_seconds) for _ in changes)
+        for delay_seconds, change in zip(delays_seconds, changes, strict=True):
+            await asyncio.sleep(started_at + delay_seconds - time.monotonic())
+            await change()
+
+    async def maintain_model_log(self) -> None:
+        """Rotate a key, then repeat `model recover`, which leaves a healthy model log unchanged."""
+        await asyncio.sleep(RECOVERY_INTERVAL_SECONDS)
+        await self._rotate_prepared_key()
+        while True:
+            await asyncio.sleep(RECOVERY_INTERVAL_SECONDS)
+            await self.run_command("model", "recover")
+
+    async def verify_versions(self, version_count: int) -> None:
+        for version in range(1, version_count + 1):
+            await self.run_command("model", "verify", version)
+
+    async def _rotate_prepared_key(self) -> bool:
+        kind, member_id = select_rotated_key(self._site)
+        member = () if member_id is None else ("--member", member_id)
+        return await self.run_command("roster", "rotate-key", kind, *member)
+
+    async def _stop_and_resume(self) -> bool:
+        if await self.run_command("policy", "pause"):
+            started_at = time.time()
+            await asyncio.sleep(STOP_SECONDS)
+            self._recorder.write_event(Stop(self._site, started_at, time.time()))
+        return await self.run_command("policy", "resume")
