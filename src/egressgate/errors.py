@@ -4,7 +4,10 @@ from typing import ClassVar
 
 
 class EgressGateError(Exception):
-    """Base class. `code` identifies the subclass on the wire and in JSON output."""
+    """Base class. `code` identifies the subclass on the wire and in JSON output.
+
+    A subclass without its own `code` arrives at a client as its base class.
+    """
 
     code: ClassVar[str] = "error"
     exit_code: ClassVar[int] = 1
@@ -21,6 +24,22 @@ class VerificationError(EgressGateError):
         super().__init__(f"{check}: {detail}")
         self.check = check
         self.detail = detail
+
+
+class SignatureError(VerificationError):
+    """A statement lacks the signature of the key that must sign it."""
+
+
+class SequenceError(VerificationError):
+    """A command or a roster link is not the next one of its log."""
+
+
+class ExhaustedError(VerificationError):
+    """The privacy budget or the payload cap has no room for a release."""
+
+
+class FutureWindowError(VerificationError):
+    """The window of a release has not started."""
 
 
 class FormatError(VerificationError):

@@ -7,6 +7,7 @@ from egressgate.api.gate import ReleaseRequest
 from egressgate.errors import (
     ConflictError,
     EgressGateError,
+    ExhaustedError,
     InputError,
     UnavailableError,
     VerificationError,
@@ -25,8 +26,6 @@ from egressgate.signedlog.draft import Draft
 
 MAX_QUEUED_REQUEST_COUNT = 256
 MAX_QUEUED_BYTES = 16 * 2**20  # Of totals. It also bounds a record, because a batch is the whole queue.
-# After one of these refusals, the rest of the request's queries are refused too.
-_EXHAUSTION_CHECKS = ("budget", "payload-cap")
 
 
 @dataclass(slots=True, eq=False)
@@ -170,9 +169,9 @@ def _admit_queries(
     for index, query in enumerate(queries):
         try:
             charges[query] = ledger.charge_admission(request.window, query, time_seconds)
+        except ExhaustedError as error:  # The rest of the request's queries are refused too.
+            return charges, refusals | dict.fromkeys(queries[index:], str(error))
         except VerificationError as error:
-            if error.check in _EXHAUSTION_CHECKS:
-                return charges, refusals | dict.fromkeys(queries[index:], str(error))
             refusals[query] = str(error)
     return charges, refusals
 

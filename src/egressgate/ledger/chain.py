@@ -5,7 +5,7 @@ from dataclasses import dataclass
 
 import msgspec
 
-from egressgate.errors import AuthorizationError, VerificationError
+from egressgate.errors import AuthorizationError, SequenceError, VerificationError
 from egressgate.ledger.roster import Enrolment, Roster
 from egressgate.ledger.statement import parse_statement
 from egressgate.tlog.keys import VerifierKey
@@ -85,7 +85,7 @@ def verify_chain(notes: RosterNotes) -> RosterChain:
 
     # 2. The link is at its stated position, in the log that it names.
     if (roster.epoch, roster.previous_sha256) != (len(notes) - 1, previous.head_sha256 if previous else None):
-        raise VerificationError("roster-order", f"epoch {roster.epoch} does not follow the previous link")
+        raise SequenceError("roster-order", f"epoch {roster.epoch} does not follow the previous link")
     if roster.origin != enrolment.format_origin(roster.generation):
         raise VerificationError("roster", f"the log key's name {roster.origin} is not the enrolled origin")
 

@@ -7,7 +7,15 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
-from egressgate.errors import FormatError, InputError, UpgradeNeededError, VerificationError
+from egressgate.errors import (
+    ExhaustedError,
+    FormatError,
+    FutureWindowError,
+    InputError,
+    SequenceError,
+    UpgradeNeededError,
+    VerificationError,
+)
 from egressgate.ledger import commands
 from egressgate.ledger.commands import MAX_LOOKBACK_DAYS, Command, SetBudget, SetLifetimeCap
 from egressgate.ledger.entries import CommandEntry, PeriodEntry, ReleaseEntry
@@ -118,7 +126,7 @@ class SiteLedger(LogState, kw_only=True):
         # 2. The window is open, and each key is new.
         today = convert_to_date(time_seconds)
         if window > today:
-            raise VerificationError("future-window", f"window {window} is after today, {today} (UTC)")
+            raise FutureWindowError("future-window", f"window {window} is after today, {today} (UTC)")
         if (today - window).days > budget.lookback_days:
             raise VerificationError("old-window", f"window {window} is over {budget.lookback_days} days old")
         if self.closed_through is not None and window <= self.closed_through:
@@ -137,15 +145,15 @@ class SiteLedger(LogState, kw_only=True):
             rho += charge.rho
             size_bytes += charge.payload_size_bytes
         if period.is_forfeited:
-            raise VerificationError("budget", "a recovery counted this period's whole budget as spent")
+            raise ExhaustedError("budget", "a recovery counted this period's whole budget as spent")
         if rho > (remaining_rho := period.rho_cap - period.rho_spent):
-            raise VerificationError("budget", f"the charge {rho} exceeds the remaining rho {remaining_rho}")
+            raise ExhaustedError("budget", f"the charge {rho} exceeds the remaining rho {remaining_rho}")
         if (lifetime_rho := self.compute_remaining_lifetime_rho()) is not None and rho > lifetime_rho:
             detail = f"the charge {rho} exceeds the remaining rho {lifetime_rho} of the lifetime cap"
-            raise VerificationError("budget", detail)
+            raise ExhaustedError("budget", detail)
         if (size_bytes := period.payload_size_bytes + size_bytes) > schedule.payload_cap_bytes:
             detail = f"the period's {schedule.payload_cap_bytes} bytes are used"
-            raise VerificationError("payload-cap", detail)
+            raise ExhaustedError("payload-cap", detail)
         return charges, replace(period, rho_spent=period.rho_spent + rho, payload_size_bytes=size_bytes)
 
     def verify_lifetime_cap(self, cap: SetLifetimeCap) -> None:
@@ -278,7 +286,7 @@ class SiteLedger(LogState, kw_only=True):
         roster = self.chain.roster
         command = parse_statement(entry.command, Command).verify_signer(roster.owner_key)
         if (command.origin, command.sequence) != (roster.origin, self.next_sequence):
-            raise VerificationError(
+            raise SequenceError(
                 "command-sequence", f"the next command of {roster.origin} has sequence {self.next_sequence}"
             )
         action = command.action

@@ -6,7 +6,7 @@ from typing import ClassVar, Generic, TypeVar
 
 import msgspec
 
-from egressgate.errors import FormatError, UpgradeNeededError, VerificationError
+from egressgate.errors import FormatError, SignatureError, UpgradeNeededError
 from egressgate.ledger.canonical import compute_digest, decode_canonical, encode_canonical
 from egressgate.tlog.keys import KeyType, MessageSigner, parse_verifier_key
 from egressgate.tlog.note import Note, parse_note, sign_text, verify_signatures
@@ -44,7 +44,7 @@ class SignedStatement(Generic[Body]):
         """Return the body if the verifier key `key` signed it."""
         verifier = parse_verifier_key(key)
         if verifier.key_type != KeyType.ED25519 or not verify_signatures(self.note, [verifier]):
-            raise VerificationError(f"{self.body.kind}-signature", f"not signed by {verifier.name}")
+            raise SignatureError(f"{self.body.kind}-signature", f"not signed by {verifier.name}")
         return self.body
 
     def compute_text_digest(self) -> str:

@@ -5,7 +5,7 @@ from collections.abc import Iterable, Mapping
 
 from msgspec.structs import replace
 
-from egressgate.errors import InputError, VerificationError
+from egressgate.errors import FutureWindowError, InputError, VerificationError
 from egressgate.ledger.period import compute_period_bounds
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.privacy.accounting import compute_rho_cap, get_grid_step
@@ -49,9 +49,9 @@ def estimate_charges(
             continue
         try:
             charge = ledger.charge_admission(window, query.name, time_seconds)
+        except FutureWindowError as error:
+            raise InputError(error.detail) from None
         except VerificationError as error:
-            if error.check == "future-window":
-                raise InputError(error.detail) from None
             estimates.append(Estimate(query=query.name, status="refused", reason=str(error)))
             continue
         sigma = charge.grid_sigma * get_grid_step(query)

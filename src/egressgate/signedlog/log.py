@@ -16,6 +16,8 @@ from egressgate.errors import (
     InputError,
     NotLeaderError,
     RefusedError,
+    SequenceError,
+    SignatureError,
     UnavailableError,
     VerificationError,
 )
@@ -327,9 +329,9 @@ def refuse_invalid_entry() -> Iterator[None]:
         yield
     except FormatError as error:
         raise InputError(error.detail) from error
+    except SignatureError as error:
+        raise AuthorizationError(f"the request is {error.detail}") from error
+    except SequenceError as error:
+        raise ConflictError(error.detail) from error
     except VerificationError as error:
-        if error.check.endswith("-signature"):
-            raise AuthorizationError(f"the request is {error.detail}") from error
-        if error.check in ("command-sequence", "roster-order"):
-            raise ConflictError(error.detail) from error
         raise RefusedError(error.detail) from error

@@ -14,7 +14,7 @@ MAX_MESSAGE_CHARACTERS = 2000
 _ERROR_TYPES: dict[str, type[errors.EgressGateError]] = {
     value.code: value
     for value in vars(errors).values()
-    if isinstance(value, type) and issubclass(value, errors.EgressGateError)
+    if isinstance(value, type) and issubclass(value, errors.EgressGateError) and "code" in vars(value)
 }
 
 logger = logging.getLogger(__name__)
