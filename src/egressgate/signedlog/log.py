@@ -34,6 +34,7 @@ from egressgate.signedlog.records import StoreSetting
 from egressgate.signedlog.refill import Refiller
 from egressgate.signedlog.replica import LogReplica, ReplicaSettings
 from egressgate.signedlog.rollback_check import describe_recovery
+from egressgate.signedlog.view import LogView
 from egressgate.tlog.keys import SigningKey
 from egressgate.tlog.merkle import build_inclusion_proof
 from egressgate.transport.interfaces import PeerNetwork
@@ -62,7 +63,7 @@ class SignedLog(Generic[State]):
         self._replica = replica = LogReplica(settings, state_type, environment, peers)
         self._node = replica.node
         self.environment = environment
-        self.store = replica.store  # Only committed records change it.
+        self.store: LogView[State] = replica.store
         self.features = FeatureNegotiator(replica, feature_names)
         self.refiller = Refiller(replica, self._get_publisher, self.get_mirror)
         self._bootstrap = settings.bootstrap

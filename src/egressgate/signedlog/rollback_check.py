@@ -17,6 +17,7 @@ from egressgate.ledger.roster import Witness
 from egressgate.node.waiting import RequestSet, Spawn
 from egressgate.signedlog.outbound import Outbound
 from egressgate.signedlog.store import LogStore
+from egressgate.signedlog.view import LogView
 from egressgate.signedlog.witness_signing import list_active_witnesses, read_conflict_size
 from egressgate.tlog.checkpoint import Checkpoint, parse_checkpoint
 from egressgate.tlog.keys import VerifierKey, parse_verifier_key
@@ -124,7 +125,7 @@ def describe_recovery(chain: RosterChain) -> str:
     return "the owner must run `egressgate gate recover`"
 
 
-def describe_difference(report: Report, store: LogStore[Any]) -> str | None:
+def describe_difference(report: Report, store: LogView[Any]) -> str | None:
     """Return what `report` proves and the log lacks, or None."""
     state, checkpoint = store.state, report.checkpoint
     if state.roster_notes[: len(report.chain.notes)] != report.chain.notes:
