@@ -4,8 +4,9 @@
 that merges nothing does not load NumPy.
 """
 
-from importlib import import_module
 from typing import TYPE_CHECKING
+
+from egressgate.node.imports import create_lazy_getattr
 
 if TYPE_CHECKING:
     from egressgate.aggregator.config import OperatorConfig
@@ -58,33 +59,9 @@ __all__ = [
     "run_operation",
 ]
 
-_NAMES_BY_MODULE = {
-    "aggregator.config": ("OperatorConfig",),
-    "aggregator.fleet": ("FleetSite", "fetch_fleet_status", "propose_plan"),
-    "aggregator.inspection": (
-        "Recomputation",
-        "describe_version",
-        "fetch_model",
-        "list_versions",
-        "recompute_version",
-    ),
-    "aggregator.results": ("MergePreview", "VersionDetail", "VersionResult", "VersionSummary"),
-    "aggregator.session": ("Session", "open_session", "run_operation"),
-    "aggregator.statistics_export": ("StatisticsExport", "export_statistics"),
-    "aggregator.versions": (
-        "initialize_model",
-        "merge_preview",
-        "merge_releases",
-        "preview_merge",
-        "publish_model",
-        "revert_model",
-    ),
-    "lineage.recipe": ("Recipe",),
-}
-
-
-def __getattr__(name: str) -> object:
-    for module, names in _NAMES_BY_MODULE.items():
-        if name in names:
-            return getattr(import_module(f"egressgate.{module}"), name)
-    raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
+# The modules with the fewest dependencies come first.
+__getattr__ = create_lazy_getattr(
+    __name__,
+    __all__,
+    ("config", "session", "fleet", "results", "inspection", "statistics_export", "versions"),
+)

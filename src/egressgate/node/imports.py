@@ -2,6 +2,7 @@
 
 import gc
 import importlib
+from collections.abc import Callable, Collection, Sequence
 from types import ModuleType
 
 
@@ -16,3 +17,17 @@ def import_frozen_module(name: str) -> ModuleType:
     finally:
         gc.freeze()
         gc.enable()
+
+
+def create_lazy_getattr(
+    package: str, public_names: Collection[str], modules: Sequence[str]
+) -> Callable[[str], object]:
+    """Return a `__getattr__` for `package` that imports `modules`, in order, until one has the name."""
+
+    def load_public_name(name: str) -> object:
+        for module_name in modules if name in public_names else ():
+            if hasattr(module := importlib.import_module(f"{package}.{module_name}"), name):
+                return getattr(module, name)
+        raise AttributeError(f"module {package!r} has no attribute {name!r}")
+
+    return load_public_name

@@ -4,8 +4,9 @@
 that needs only `OutcomeWriter` loads neither pyarrow nor TLS.
 """
 
-from importlib import import_module
 from typing import TYPE_CHECKING
+
+from egressgate.node.imports import create_lazy_getattr
 
 if TYPE_CHECKING:
     from egressgate.releaser.client import ReleaseClient, release_outcomes
@@ -30,18 +31,7 @@ __all__ = [
     "release_outcomes",
 ]
 
-_NAMES_BY_MODULE = {
-    "client": ("ReleaseClient", "release_outcomes"),
-    "config": ("ReleaserConfig",),
-    "reports": ("DryRunReport", "Estimate", "Release", "ReleaseReport"),
-    "results": ("Diagnostics", "QueryDiagnostics", "Totals"),
-    "totals": ("compute_totals",),
-    "writer": ("OutcomeWriter",),
-}
-
-
-def __getattr__(name: str) -> object:
-    for module, names in _NAMES_BY_MODULE.items():
-        if name in names:
-            return getattr(import_module(f"{__name__}.{module}"), name)
-    raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
+# The modules with the fewest dependencies come first.
+__getattr__ = create_lazy_getattr(
+    __name__, __all__, ("writer", "config", "results", "reports", "client", "totals")
+)
