@@ -24,6 +24,7 @@ from egressgate.cli.common import (
     format_example,
     print_result,
 )
+from egressgate.cli.option_groups import expand_option_groups
 from egressgate.errors import InputError, NotFoundError
 from egressgate.transport.config import load_config
 
@@ -39,20 +40,15 @@ _CONFIG = "--config DIR/sites/site-0000/auditor.toml"
     subcommand_metavar="[show INDEX]",
     epilog=format_example(f"egressgate audit --html report.html --export bundle.jsonl {_CONFIG}"),
 )
+@expand_option_groups
 def audit_site(
     context: typer.Context,
     config: Annotated[
         Path | None,
         typer.Option("--config", envvar="EGRESSGATE_CONFIG", metavar="FILE", help="Configuration file."),
     ] = None,
-    since: options.SinceOption = None,
-    until: options.UntilOption = None,
-    queries: options.QueryOption = None,
-    model_version: options.VersionOption = None,
-    includes_inherited: options.InheritedOption = False,
-    has_all_rows: options.AllOption = False,
-    html_file: options.HtmlOption = None,
-    csv_file: options.CsvOption = None,
+    *,
+    report_options: options.ReportOptions,
     bundle_file: Annotated[
         Path | None,
         typer.Option("--export", metavar="BUNDLE", help="Write the evidence for `egressgate verify`."),
@@ -85,8 +81,7 @@ def audit_site(
         raise InputError("--metrics-listen and --events need --watch")
     if events_file == STANDARD_OUTPUT and is_json:
         raise InputError("--events - and --json cannot share stdout")
-    selection = options.create_filter(since, until, queries, model_version, includes_inherited)
-    output = options.ReportOutput(selection, html_file, csv_file, has_all_rows, is_json)
+    output = report_options.create_output(is_json)
 
     async def run_audit() -> AuditReport:
         auditor_config = load_config(config, AuditorConfig)

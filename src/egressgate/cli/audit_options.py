@@ -24,42 +24,47 @@ def _create_date_option(name: str, help_text: str) -> typer.models.OptionInfo:
     return option
 
 
-SinceOption = Annotated[datetime.date | None, _create_date_option("--since", "List windows from this date.")]
-UntilOption = Annotated[datetime.date | None, _create_date_option("--until", "List windows up to this date.")]
-QueryOption = Annotated[
-    list[str] | None, typer.Option("--query", metavar="NAME", help="List this query; repeatable.")
-]
-VersionOption = Annotated[
-    int | None, typer.Option("--model-version", metavar="N", min=1, help="List what this version merged.")
-]
-InheritedOption = Annotated[
-    bool, typer.Option("--inherited", help="Also list what --model-version inherits, or may.")
-]
 AllOption = Annotated[bool, typer.Option("--all", help="Print everything, not one screen.")]
-HtmlOption = Annotated[
-    Path | None, typer.Option("--html", metavar="FILE", help="Write a self-contained page.")
-]
-CsvOption = Annotated[Path | None, typer.Option("--csv", metavar="FILE", help="Write the release table.")]
 
 
-def create_filter(
-    since: datetime.date | None,
-    until: datetime.date | None,
-    queries: list[str] | None,
-    model_version: int | None,
-    includes_inherited: bool,
-) -> ReleaseFilter:
-    if includes_inherited and model_version is None:
-        raise InputError("--inherited needs --model-version")
-    if since and until and since > until:
-        raise InputError(f"--since {since} is after --until {until}")
-    return ReleaseFilter(
-        first_window=since or datetime.date.min,
-        last_window=until or datetime.date.max,
-        queries=frozenset(query.strip().lower() for query in queries or ()),
-        model_version=model_version,
-        includes_inherited=includes_inherited,
+@dataclass(frozen=True)
+class ReportOptions:
+    since: Annotated[datetime.date | None, _create_date_option("--since", "List windows from this date.")] = (
+        None
     )
+    until: Annotated[
+        datetime.date | None, _create_date_option("--until", "List windows up to this date.")
+    ] = None
+    queries: Annotated[
+        list[str] | None, typer.Option("--query", metavar="NAME", help="List this query; repeatable.")
+    ] = None
+    model_version: Annotated[
+        int | None, typer.Option("--model-version", metavar="N", min=1, help="List what this version merged.")
+    ] = None
+    includes_inherited: Annotated[
+        bool, typer.Option("--inherited", help="Also list what --model-version inherits, or may.")
+    ] = False
+    has_all_rows: AllOption = False
+    html_file: Annotated[
+        Path | None, typer.Option("--html", metavar="FILE", help="Write a self-contained page.")
+    ] = None
+    csv_file: Annotated[
+        Path | None, typer.Option("--csv", metavar="FILE", help="Write the release table.")
+    ] = None
+
+    def create_output(self, is_json: bool) -> "ReportOutput":
+        if self.includes_inherited and self.model_version is None:
+            raise InputError("--inherited needs --model-version")
+        if self.since and self.until and self.since > self.until:
+            raise InputError(f"--since {self.since} is after --until {self.until}")
+        selection = ReleaseFilter(
+            first_window=self.since or datetime.date.min,
+            last_window=self.until or datetime.date.max,
+            queries=frozenset(query.strip().lower() for query in self.queries or ()),
+            model_version=self.model_version,
+            includes_inherited=self.includes_inherited,
+        )
+        return ReportOutput(selection, self.html_file, self.csv_file, self.has_all_rows, is_json)
 
 
 @dataclass(frozen=True, slots=True)
