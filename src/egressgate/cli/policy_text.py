@@ -3,15 +3,32 @@
 import datetime
 
 from egressgate.admin.withdrawal import WithdrawalEffect
+from egressgate.api.log import Acknowledgement
 from egressgate.api.stop import Stop, StopReply
-from egressgate.cli.common import (
-    format_table,
-)
+from egressgate.cli.common import format_table, print_result
 from egressgate.ledger.commands import SetBudget
-from egressgate.owner.policy import (
-    Policy,
-)
+from egressgate.owner.client import Owner
+from egressgate.owner.policy import Policy
 from egressgate.privacy.accounting import compute_epsilon, compute_rho_cap
+
+EXAMPLE_CONFIG = "--config acme/owner.toml"
+
+
+def print_change(
+    owner: Owner, acknowledgement: Acknowledgement, subject: str, is_json: bool, is_deferred: bool = False
+) -> None:
+    print_result(*describe_change(owner, acknowledgement, subject, is_deferred), is_json)
+
+
+def describe_change(
+    owner: Owner, acknowledgement: Acknowledgement, subject: str, is_deferred: bool = False
+) -> tuple[dict[str, object], str]:
+    """Return the JSON result and the text."""
+    text = f"{subject} is entry {acknowledgement.index} of the log of {owner.config.site}, and is witnessed."
+    if is_deferred:
+        text += " It takes effect when the next period opens; until then the present one applies."
+    result = {"site": owner.config.site, "index": acknowledgement.index, "is_deferred": is_deferred}
+    return result | {"proof": acknowledgement}, text
 
 
 def format_effect(effect: WithdrawalEffect) -> str:
