@@ -4,12 +4,13 @@ import datetime
 import json
 import tarfile
 from pathlib import Path
+from typing import Any
 
 import pytest
 
 from egressgate.admin.renewal import replace_authority
 from egressgate.cluster.runtime import generate_runtime_root, get_shared_directory
-from egressgate.ledger.log_state import ENTRY_FORMAT
+from egressgate.ledger.site_ledger import LOG_FORMAT
 from egressgate.owner.files import hold_lock
 from egressgate.provision.organisation import OUTBOUND_CA_FILE_NAME, Organisation
 from egressgate.provision.site import load_site_record
@@ -31,7 +32,7 @@ def adapt_to_this_machine(directory: Path, old_runtime_root: str) -> None:
         ca_file.write_bytes((vendor / "authority" / "ca.pem").read_bytes())
 
 
-@pytest.fixture(params=range(1, ENTRY_FORMAT + 1))
+@pytest.fixture(params=range(1, LOG_FORMAT + 1))
 def stored_cluster(request, tmp_path):
     with tarfile.open(FIXTURE_DIRECTORY / f"format-{request.param}.tar.xz") as archive:
         archive.extractall(tmp_path, filter="data")
@@ -53,6 +54,18 @@ def select_keys(actual, expected):
     if isinstance(expected, list):
         return [select_keys(*pair) for pair in zip(actual, expected, strict=True)]
     return actual
+
+
+def check_format_2_state(cluster: RunningCluster, expected: dict[str, Any]) -> None:
+    """Check the revocation, the lifetime cap, the stop and the auditor's files, and end the stop."""
+    for name in ("roster", "policy"):
+        assert select_keys(cluster.run_as("owner", name, "show"), expected[name]) == expected[name]
+    fields = {key: expected["audit"][key] for key in ("acknowledged", "lifetime")}
+    assert select_keys(cluster.run_as("auditor", "audit"), fields) == fields
+    statuses = [release["status"] for release in cluster.run_release(expected_exit_code=3)["releases"]]
+    assert statuses == ["refused", "refused"]
+    cluster.run_as("owner", "policy", "resume")
+    assert cluster.read_new_events("policy-change")[0]["index"] == expected["audit"]["tree_size"]
 
 
 def test_stored_cluster_keeps_its_history_and_continues(stored_cluster):
@@ -80,6 +93,8 @@ def test_stored_cluster_keeps_its_history_and_continues(stored_cluster):
     assert select_keys(cluster.run_as("auditor", "audit"), fields) == fields
     releases = [release | {"duplicate": True} for release in expected["release"]["releases"]]
     assert select_keys(cluster.run_release(2)["releases"], releases) == releases
+    if "policy" in expected:
+        check_format_2_state(cluster, expected)
     cluster.run_as("owner", "roster", "rotate-key", "owner")
     # The stored log withdrew the query `tasks` on this date, which covers today's window and no later one.
     statuses = [release["status"] for release in cluster.run_release(expected_exit_code=3)["releases"]]
@@ -88,7 +103,7 @@ def test_stored_cluster_keeps_its_history_and_continues(stored_cluster):
     cluster.run_release(-1)
     assert cluster.run_as("operator", "model", "merge", "--label", "third")["release_count"] == 3
 
-    # That merge gave the model log its mirror, with the versions from before the upgrade.
+    # In format 1, that merge gave the model log its mirror, with the versions from before the upgrade.
     members = cluster.list_members("model-log")
     cluster.erase_disks(*members)
     cluster.start_nodes(members)

@@ -97,6 +97,22 @@ class RunningCluster(Cluster):
         arguments = ("release", outcomes, "--window", window, *arguments)
         return self.run_as("releaser", *arguments, site=site, expected_exit_code=expected_exit_code)
 
+    def read_new_events(self, last_type: str) -> list[Any]:
+        """Return the events of `audit --watch` that follow its stored cursor, up to one of `last_type`."""
+        command = [sys.executable, "-m", "egressgate", "audit", "--watch", "--events", "-"]
+        events = []
+        with subprocess.Popen(
+            [*command, "--config", self.get_config("auditor")], stdout=subprocess.PIPE
+        ) as process:
+            assert process.stdout is not None
+            for line in process.stdout:
+                events.append(json.loads(line))
+                if events[-1]["type"] == last_type:
+                    break
+            process.terminate()
+            process.communicate()
+        return events
+
     def get_node(self, name: str) -> NodeStatus:
         return next(node for node in self.get_status() if node.name == name)
 
