@@ -28,6 +28,7 @@ SEEDS_PER_TEST = 50
 JOB_COUNT = min(8, len(os.sched_getaffinity(0)))
 CHECK_BY_MUTATION = {
     "re-noising-on-retry": "P2-second-payload",
+    "noise-not-added": "P1-not-noised",
     "draw-used-twice": "P2-noise-used-twice",
     "signing-before-commit": "P1-signed-before-commit",
     "signing-version-before-commit": "P3-witnessed-before-mirrored",

@@ -123,7 +123,7 @@ def find_draw(deployment: Deployment, key: tuple[str, str], payload: bytes) -> t
     """Return the draw that `payload` adds to some totals that were submitted for `key`, or an empty tuple."""
     for totals in deployment.submitted_totals[key]:
         draw = tuple(map(operator.sub, decode_grid_values(payload), decode_grid_values(totals)))
-        if draw in deployment.sigmas_by_draw:
+        if len(payload) == len(totals) and draw in deployment.sigmas_by_draw:
             return draw
     return ()
 

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from egressgate.aggregator import version_attempt
 from egressgate.errors import EgressGateError
-from egressgate.gate import commands, noise_supply, release, stop
+from egressgate.gate import commands, noise_supply, release, sequencer, stop
 from egressgate.ledger.roster import Roster
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.lineage import model_ledger
@@ -83,6 +83,7 @@ MUTATIONS.add_mutation(
     (commands, "get_stop", lambda _: None),
     (commands, "end_stop", end_stop_at_any_command),
 )
+MUTATIONS.add_mutation("noise-not-added", (sequencer, "add_noise", lambda totals, _noise: totals))
 MUTATIONS.add_mutation("draw-used-twice", (noise_supply._Reservation, "take_draw", copy_reserved_draw))
 MUTATIONS.add_mutation("signing-before-commit", (LogReplica, "commit_draft", sign_then_commit))
 MUTATIONS.add_mutation(

@@ -33,6 +33,17 @@ async def time_release(site, age_days: int) -> float:
     return get_loop_seconds() - start_seconds
 
 
+def delay_other_witnesses(site) -> None:
+    """Make the first witness's reply arrive first, so that a quorum cannot form before it is judged."""
+    for host in site.witnesses[1:]:
+
+        async def handle_late(request, handle_request=host.program.handle_request):
+            await asyncio.sleep(HEDGE_DELAY_SECONDS / 10)
+            return await handle_request(request)
+
+        host.program.handle_request = handle_late
+
+
 @simulate_site()
 async def test_release_asks_each_witness_once(site):
     await asyncio.sleep(1)
@@ -40,6 +51,16 @@ async def test_release_asks_each_witness_once(site):
     await time_release(site, 0)
     await asyncio.sleep(5)
     assert list(counts.values()) == [1] * 4
+
+
+@simulate_site()
+async def test_slowest_witness_is_updated_during_continuous_releases(site):
+    await asyncio.sleep(1)
+    counts = count_witness_requests(site)
+    for age_days in range(30):
+        await time_release(site, age_days)
+        await asyncio.sleep(0.1)
+    assert list(counts.values()) == [30] * 4
 
 
 @simulate_site()
@@ -95,6 +116,7 @@ async def test_silent_follower_delays_no_release(site):
 @simulate_site()
 async def test_witness_with_a_wrong_clock_delays_no_release(site):
     site.witnesses[0].clock_skew_seconds = 86_400
+    delay_other_witnesses(site)
     for age_days in (1, 2):
         assert await time_release(site, age_days) < HEDGE_DELAY_SECONDS
     assert site.find_leader().program.log.delay_reason is None
@@ -122,6 +144,7 @@ def test_lying_witness_delays_no_release(fault):
             return Response(200, bodies[fault])
 
         service.handle_request = falsify_reply
+        delay_other_witnesses(site)
         for age_days in (1, 2, 3):
             assert await time_release(site, age_days) < HEDGE_DELAY_SECONDS
 

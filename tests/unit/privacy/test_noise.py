@@ -32,7 +32,8 @@ def draw_payload(sampler_name: str) -> bytes:
 
 def list_bin_edges(sigma: int, sigma_count: int) -> list[int]:
     """Return the least value of each bin but the first. A bin is an eighth of sigma wide, or one value."""
-    return sorted({index * sigma // 8 for index in range(-8 * sigma_count + 8, 8 * sigma_count + 1)})
+    indexes = range(-8 * sigma_count + 1, 8 * sigma_count + 1)
+    return sorted({max(index * sigma // 8, 1 - sigma_count * sigma) for index in indexes})
 
 
 def count_by_bin(values: Noise, edges: list[int]) -> NDArray[np.int64]:
@@ -53,6 +54,15 @@ def check_chi_square(terms: NDArray[np.float64]) -> None:
     degrees = len(terms) - 1
     # The Laurent-Massart tail bound, at probability exp(-22).
     assert terms.sum() < degrees + 2 * math.sqrt(22 * degrees) + 44
+
+
+@for_each_sampler
+@pytest.mark.parametrize("sigma", [1, 3, 40])
+def test_each_payload_value_has_its_exact_probability(sampler_name: str, sigma: int) -> None:
+    payload = add_noise(bytes(8 * 30_000), draw_values(sampler_name, 30_000, sigma))
+    edges = list(range(1 - 3 * sigma, 3 * sigma + 1))
+    expected = 30_000 * compute_bin_probabilities(sigma, edges)
+    check_chi_square((count_by_bin(np.array(decode_grid_values(payload)), edges) - expected) ** 2 / expected)
 
 
 @pytest.mark.parametrize("sigma", SIGMAS)
