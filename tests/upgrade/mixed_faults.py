@@ -1,0 +1,207 @@
+"""Faults, recoveries and joins while the vendor and the sites run different versions."""
+
+import datetime
+import shutil
+import signal
+import time
+import tomllib
+
+import msgspec
+
+from egressgate.api.gate import SendRecord
+from egressgate.cluster.ports import allocate_ports
+from tests.support.cluster import TODAY
+from tests.upgrade.fleet import Fleet, Version
+
+IDLE_SECONDS = 7  # Several rechecks, whose requests then share a journal record.
+
+
+def format_window(age_days: int) -> str:
+    return str(TODAY - datetime.timedelta(days=age_days))
+
+
+def check_audits(fleet: Fleet, site: int, expected_warnings: frozenset[str] = frozenset()) -> None:
+    """Check that both versions accept the site's history, and report the same."""
+    old, new = (fleet.run_as(version, "auditor", site, "audit") for version in ("old", "new"))
+    for report in (old, new):
+        warnings = {warning["check"] for warning in report.get("warnings", [])}
+        fleet.check(warnings <= expected_warnings, f"site {site} has the warnings {report.get('warnings')}")
+    print(*(f"{report['journalled_request_count']} journalled requests" for report in (old, new)))
+    for name in ("periods", "releases", "versions"):
+        for old_row, new_row in zip(old[name], new[name], strict=True):
+            fleet.check(old_row.items() <= new_row.items(), f"site {site}: {old_row} became {new_row}")
+
+
+def store_successor(fleet: Fleet, site: int) -> None:
+    """With 0.1.0, lose an entry that the mirror lacks, and start a successor log."""
+    cluster = fleet.cluster
+    shards, gates = cluster.list_members("shard-0"), cluster.list_members(f"site-{site:04}-gate")
+    cluster.kill_nodes(*shards)
+    arguments = ("outcomes.jsonl", "--window", format_window(2), "--timeout", 3)
+    fleet.run_as("old", "releaser", site, "release", *arguments, exit_code=75)
+    cluster.erase_disks(*gates)
+    fleet.run("old", "cluster", "start", *shards, *gates, "--dir", ".")
+    result = fleet.run_as("old", "owner", site, "gate", "recover")
+    fleet.check("successor" in str(result), f"gate recover returned {result}")
+
+
+def release_after_withdrawal(fleet: Fleet, site: int, age_days: int) -> None:
+    """A gate of 0.1.0 logs a release of a withdrawn window, which every later verifier must accept."""
+    window = format_window(age_days)
+    fleet.run_as("old", "owner", site, "policy", "withdraw", "--from", window, "--to", window)
+    fleet.release("old", site, age_days)
+
+
+def release_past_silent_nodes(fleet: Fleet, site: int, first_age_days: int) -> None:
+    """Make an upgraded gate hedge its requests and probe, by pausing each shard replica with a witness."""
+    for index, shard in enumerate(fleet.cluster.list_members("shard-0")):
+        names = (shard, f"witness-{index}")
+        for name in names:
+            fleet.cluster.signal_node(name, signal.SIGSTOP)
+        fleet.release("new", site, first_age_days + index)
+        for name in names:
+            fleet.cluster.signal_node(name, signal.SIGCONT)
+        fleet.wait_until_ready(shard)
+    time.sleep(IDLE_SECONDS)
+    paths = fleet.get_config("owner", site).parent.glob("gate-*/data/send-journal")
+    lines = (line for path in paths for line in path.read_text().splitlines()[1:])
+    records = [msgspec.json.decode(line.partition(" ")[2], type=SendRecord) for line in lines]
+    deliveries = {(record.sha256, record.url) for record in records if record.url.endswith("/deliver")}
+    fleet.check(len(deliveries) > len(dict(deliveries)), "no delivery went to two shard replicas")
+    fleet.check(any(record.max_send_count > 1 for record in records), "no journal record is shared")
+    check_audits(fleet, site)
+
+
+def reboot_node(fleet: Fleet, version: Version, name: str) -> None:
+    fleet.cluster.signal_node(name, signal.SIGTERM)
+    shutil.rmtree(fleet.cluster.get_node(name).runtime_dir)
+    fleet.run(version, "cluster", "start", name, "--dir", ".")
+
+
+def refill_gate(fleet: Fleet, version: Version, site: int, age_days: int) -> None:
+    gates = fleet.cluster.list_members(f"site-{site:04}-gate")
+    fleet.cluster.erase_disks(*gates)
+    fleet.run(version, "cluster", "start", *gates, "--dir", ".")
+    result = fleet.run_as(version, "owner", site, "gate", "recover")
+    fleet.check("refill" in str(result), f"gate recover returned {result}")
+    fleet.release(version, site, age_days)
+
+
+def join_site(fleet: Fleet, site_version: Version, vendor_version: Version, vendor_key: str) -> None:
+    """Join, without starting the site: its nodes would not have the cluster's simulated clock."""
+    name = f"{site_version}-site"
+    replicas = ",".join(f"127.0.0.1:{port}" for port in allocate_ports(3))
+    fleet.run(site_version, "site", "init", "--dir", name, "--name", name, "--replicas", replicas)
+    fleet.run_operator(
+        vendor_version, "vendor", "enrol", f"{name}/enrolment-request.json", "--output", "reply"
+    )
+    fleet.run(
+        site_version,
+        "site",
+        "join",
+        "reply",
+        "--dir",
+        name,
+        "--vendor-key",
+        vendor_key,
+        "--plan",
+        "plan.toml",
+    )
+
+
+def check_unsigned_stop(fleet: Fleet, site: int) -> None:
+    """The released clients meet a stop that no entry shows."""
+    key_file = fleet.get_config("owner", site).with_name("owner") / "keys" / "owner-0.key"
+    offline_file = key_file.rename(fleet.directory / "offline.key")
+    fleet.run_as("new", "owner", site, "policy", "pause", exit_code=2)
+    offline_file.rename(key_file)
+    fleet.release("old", site, 30, exit_code=3)
+    fleet.check(fleet.run_as("old", "owner", site, "policy", "show")["is_paused"], "0.1.0 shows no pause")
+    fleet.run_as("old", "auditor", site, "audit")
+    fleet.run_as("old", "owner", site, "policy", "resume", exit_code=3)
+    fleet.release("old", site, 30, exit_code=3)
+    fleet.run_as("old", "owner", site, "policy", "pause")
+    fleet.run_as("old", "owner", site, "policy", "resume")
+    fleet.release("old", site, 30)
+    fleet.check(not fleet.run_as("new", "owner", site, "policy", "show")["is_paused"], "the stop remains")
+
+
+def check_new_site_with_released_vendor(fleet: Fleet, vendor_key: str) -> None:
+    first, *others = fleet.cluster.list_members("site-0000-gate")
+    # Until the last replica is upgraded, one can return to 0.1.0.
+    fleet.upgrade_nodes(first)
+    fleet.elect_leader("site-0000-gate", {first: "new"} | dict.fromkeys(others, "old"), "new")
+    fleet.release("old", 0, 3)
+    fleet.run_as("new", "owner", 0, "roster", "revoke-certificate", "auditor", exit_code=2)
+    fleet.restart_node("old", first)
+    fleet.wait_until_ready(first)
+    fleet.elect_leader("site-0000-gate", dict.fromkeys([first, *others], "old"), "old")
+    release_after_withdrawal(fleet, 0, 4)
+    for name in (first, *others, *fleet.cluster.list_members("site-0002-gate")):
+        reboot_node(fleet, "new", name)
+        fleet.wait_until_ready(name)
+    release_past_silent_nodes(fleet, 0, 5)
+    fleet.run_as("new", "owner", 0, "policy", "activate-format", exit_code=3)
+    refill_gate(fleet, "new", 0, 8)
+    check_unsigned_stop(fleet, 0)
+    join_site(fleet, "new", "old", vendor_key)
+    fleet.run_as("new", "owner", 1, "policy", "pause")
+    fleet.run_as("new", "owner", 1, "policy", "resume")
+    fleet.cluster.erase_disks("site-0001-gate-1")
+    fleet.run_as("new", "owner", 1, "roster", "replace-replica", 1)
+    fleet.run("old", "cluster", "start", "site-0001-gate-1", "--dir", ".")
+    fleet.wait_until_ready("site-0001-gate-1")
+    fleet.run_operator("old", "model", "merge", "--label", "second")
+
+
+def check_released_site_with_new_vendor(fleet: Fleet, vendor_key: str) -> None:
+    cluster = fleet.cluster
+    fleet.upgrade_nodes(*cluster.list_members("model-log"))
+    fleet.run_operator("new", "model", "merge", "--label", "third")
+    for name in cluster.list_members("shard-0"):
+        reboot_node(fleet, "new", name)
+    fleet.run_operator("new", "model", "merge", "--label", "fourth")
+    fleet.upgrade_nodes("witness-0", "witness-1")
+    for version, name in (("old", "witness-2"), ("new", "witness-0")):
+        cluster.erase_disks(name)
+        fleet.run(version, "cluster", "start", name, "--dir", ".")
+        fleet.release("old", 1, 3 if version == "old" else 4)
+    fleet.upgrade_nodes("witness-2", "witness-3")
+    release_after_withdrawal(fleet, 1, 5)
+    refill_gate(fleet, "old", 1, 6)
+    cluster.erase_disks(*cluster.list_members("shard-0"))
+    fleet.run("new", "cluster", "start", *cluster.list_members("shard-0"), "--dir", ".")
+    fleet.release("old", 1, 7)
+    join_site(fleet, "old", "new", vendor_key)
+    fleet.run_operator("new", "plan", "propose", "plan.toml")
+    fleet.run_as("old", "owner", 1, "policy", "review-proposal")
+
+
+def check_mixed_faults(fleet: Fleet) -> None:
+    """Site 0 is upgraded before the vendor, site 1 stays on 0.1.0, and site 2 has a successor log."""
+    fleet.create_cluster(4)
+    try:
+        for site in range(3):
+            release_after_withdrawal(fleet, site, 1)
+        fleet.run_operator("old", "model", "merge", "--label", "first")
+        store_successor(fleet, 2)
+        vendor_key = tomllib.loads(fleet.get_config("operator", 0).read_text())["vendor_key"]
+        check_new_site_with_released_vendor(fleet, vendor_key)
+        check_released_site_with_new_vendor(fleet, vendor_key)
+        fleet.upgrade_nodes(*fleet.cluster.list_members("site-0003-gate"))
+        release_past_silent_nodes(fleet, 3, 5)
+        for site in range(3):
+            check_audits(fleet, site, frozenset({"journal-gap", "successor-log", "budget-exhausted"}))
+        fleet.run_as("new", "owner", 3, "policy", "set-budget", "--lifetime-epsilon", 50)
+        fleet.release("old", 3, 9)
+        fleet.release("old", 1, 9)
+        print(fleet.run_operator("old", "model", "merge", "--label", "old", exit_code=None))
+        fleet.run_operator("new", "model", "merge", "--label", "fifth")
+        for version in range(1, 6):
+            fleet.run_operator("new", "model", "verify", version)
+        fleet.run_as("new", "auditor", 1, "audit", "--export", "bundle")
+        fleet.run("old", "verify", "bundle", "--trust", fleet.get_config("trust", 1), exit_code=2)
+        fleet.run_as("old", "owner", 1, "site", "close", "--confirm", "site-0001", "--export", "bundle")
+        fleet.run("new", "verify", "bundle", "--trust", fleet.get_config("trust", 1))
+    finally:
+        fleet.cluster.stop_nodes()

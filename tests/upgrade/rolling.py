@@ -1,0 +1,225 @@
+"""Upgrades a cluster of 0.1.0 under load, node by node, as CHANGELOG.md says.
+
+Site 0 is upgraded whole, site 1 stays on 0.1.0, and site 2 keeps one replica of 0.1.0. The released
+releaser, `releaser serve` and `audit --watch` run against every site throughout.
+"""
+
+import collections
+import datetime
+import json
+import shutil
+import subprocess
+from pathlib import Path
+from typing import Any
+
+from tests.support.cluster import TODAY, wait_until
+from tests.upgrade.fleet import LOAD_QUERY_COUNT, OUTCOMES, Fleet, Version
+
+SITES = range(3)
+VERSIONS: tuple[Version, ...] = ("old", "new")
+SCHEDULE = '\n[schedule]\ndirectory = "%s"\nretry_interval_seconds = 2\n'
+
+
+class RollingUpgrade:
+    def __init__(self, fleet: Fleet) -> None:
+        self.fleet = fleet
+        self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        self.stored_audits: dict[int, Any] = {}
+        self.model_digests: dict[int, str] = {}
+        self.scheduled_day_count = 0
+        self.ages_by_site = {site: iter([0, *range(5, 15)]) for site in SITES}
+
+    def run(self, is_vendor_first: bool) -> None:
+        self.fleet.create_cluster(len(SITES))
+        try:
+            self.store_history()
+            self.start_load()
+            steps = (self.upgrade_vendor, self.upgrade_sites)
+            for step in steps if is_vendor_first else reversed(steps):
+                step()
+                self.check_released_clients(1)
+            self.check_released_clients(0)
+            self.use_new_features()
+            self.stop_load()
+            self.check_history()
+        finally:
+            for process in self.processes.values():
+                process.kill()
+                process.wait()
+            self.fleet.cluster.stop_nodes()
+
+    def release(self, version: Version, site: int) -> None:
+        self.fleet.release(version, site, next(self.ages_by_site[site]))
+
+    def merge(self, version: Version) -> None:
+        result = self.fleet.run_operator(version, "model", "merge", "--label", f"v{len(self.model_digests)}")
+        self.fleet.check(not result["deferred_sites"], f"{version} merge: {result}")
+        self.model_digests[result["version"]] = result["model_sha256"]
+
+    def store_history(self) -> None:
+        fleet = self.fleet
+        for site in SITES:
+            self.release("old", site)
+        self.merge("old")
+        for site in SITES:
+            fleet.run_as("old", "owner", site, "roster", "rotate-key", "log")
+            fleet.release("old", site, 35)
+            window = TODAY - datetime.timedelta(days=35)
+            fleet.run_as("old", "owner", site, "policy", "withdraw", "--from", window, "--to", window)
+        self.merge("old")
+        for site in SITES:
+            self.stored_audits[site] = fleet.run_as(
+                "old", "auditor", site, "audit", "--export", f"bundle-{site}"
+            )
+
+    def start_load(self) -> None:
+        fleet = self.fleet
+        (fleet.directory / "days").mkdir()
+        for site in SITES:
+            releaser, auditor = fleet.get_config("releaser", site), fleet.get_config("auditor", site)
+            releaser.write_text(releaser.read_text() + SCHEDULE % (fleet.directory / "days"))
+            auditor.write_text(auditor.read_text().replace("interval_seconds = 60.0", "interval_seconds = 3"))
+            window = TODAY - datetime.timedelta(days=15)
+            loop_file = Path(__file__).with_name("release_loop.py")
+            for name, arguments in {
+                "load": (loop_file, releaser, "outcomes.jsonl", window, LOAD_QUERY_COUNT),
+                "serve": ("-m", "egressgate", "releaser", "serve", "--config", releaser),
+                "watch": ("-m", "egressgate", "audit", "--watch", "--json", "--config", auditor),
+            }.items():
+                self.processes[f"{name}-{site}"] = fleet.start_process("old", f"{name}-{site}", *arguments)
+
+    def publish_day(self) -> None:
+        self.scheduled_day_count += 1
+        day = self.fleet.directory / "days" / str(TODAY - datetime.timedelta(days=self.scheduled_day_count))
+        day.mkdir()
+        (day / "part.jsonl").write_text(OUTCOMES)
+        (day / "_SUCCESS").touch()
+
+    def upgrade_vendor(self) -> None:
+        fleet = self.fleet
+        self.publish_day()
+        # The operator's command line comes first, so it meets a released vendor.
+        self.merge("new")
+        fleet.run_operator("new", "model", "verify", 1)
+        fleet.run_operator("new", "fleet", "status")
+        fleet.upgrade_nodes(*(node.name for node in fleet.cluster.nodes if node.role == "witness"))
+        fleet.upgrade_nodes(*fleet.cluster.list_members("shard-0"))
+        first, *others = fleet.cluster.list_members("model-log")
+        fleet.upgrade_nodes(first)
+        versions: dict[str, Version] = {first: "new"} | dict.fromkeys(others, "old")
+        for version in VERSIONS:
+            fleet.elect_leader("model-log", versions, version)
+            self.merge("new")
+        fleet.upgrade_nodes(*others)
+        fleet.run_operator("new", "model", "recover")
+        self.merge("new")
+        self.merge("old")
+        for command in ("model list", "model show", "model verify", "stats export", "fleet status"):
+            fleet.run_operator("old", *command.split())
+        fleet.run_operator("old", "plan", "propose", "plan.toml")
+
+    def upgrade_sites(self) -> None:
+        fleet = self.fleet
+        self.publish_day()
+        first, second, third = fleet.cluster.list_members("site-0002-gate")
+        versions: dict[str, Version] = {first: "new", second: "old", third: "old"}
+        fleet.upgrade_nodes(first)
+        for version in VERSIONS:
+            fleet.elect_leader("site-0002-gate", versions, version)
+            self.release("old", 2)
+        fleet.release("new", 2, 14, exit_code=2)
+        fleet.upgrade_nodes(second)
+        versions[second] = "new"
+        for version in VERSIONS:
+            fleet.elect_leader("site-0002-gate", versions, version)
+            self.release("new", 2)
+            self.pause_and_resume("new", "old", 2)
+            fleet.run_as("new", "auditor", 2, "audit")
+        fleet.run_as("new", "owner", 2, "policy", "activate-format", exit_code=2)
+        fleet.upgrade_nodes(*fleet.cluster.list_members("site-0000-gate"))
+        self.release("new", 0)
+        self.pause_and_resume("new", "old", 0)
+        fleet.run_as("new", "owner", 0, "roster", "revoke-certificate", "owner")
+        for site in (0, 1):
+            fleet.run_as("new", "owner", site, "site", "doctor")
+            fleet.run_as("new", "auditor", site, "audit")
+            fleet.run_as("new", "auditor", site, "model", "pull", "--output", "model")
+
+    def pause_and_resume(self, pause_version: Version, resume_version: Version, site: int) -> None:
+        self.fleet.run_as(pause_version, "owner", site, "policy", "pause")
+        self.fleet.release("old", site, 14, exit_code=3)
+        self.fleet.run_as(resume_version, "owner", site, "policy", "resume")
+
+    def check_released_clients(self, site: int) -> None:
+        fleet = self.fleet
+        self.release("old", site)
+        self.pause_and_resume("old", "old", site)
+        for command in ("policy show", "roster rotate-key replica --member 1", "site doctor"):
+            fleet.run_as("old", "owner", site, *command.split())
+        report = fleet.run_as("old", "auditor", site, "audit")
+        fleet.check((report.get("state"), report.get("warnings")) == ("ok", []), f"{report.get('warnings')}")
+        result = fleet.run_as("old", "auditor", site, "model", "pull", "--output", "model")
+        fleet.check(result.get("version") == max(self.model_digests), f"site {site} pulled {result}")
+
+    def use_new_features(self) -> None:
+        fleet = self.fleet
+        self.publish_day()
+        fleet.run_operator(
+            "new", "model", "publish", "model", "--parent", max(self.model_digests), "--label", "own"
+        )
+        fleet.run_as("old", "auditor", 1, "model", "pull", "--output", "model")
+        self.stop_process("watch-0")
+        fleet.run_as("new", "owner", 0, "policy", "set-budget", "--lifetime-epsilon", 50)
+        fleet.run_as("old", "auditor", 0, "audit", exit_code=2)
+        self.release("old", 0)
+        self.merge("new")
+
+    def stop_process(self, name: str) -> None:
+        process = self.processes[name]
+        self.fleet.check(process.poll() is None or name.startswith("load"), f"{name} exited early")
+        process.terminate()
+        process.wait()
+        errors = (self.fleet.directory / f"{name}.err").read_text()
+        for word in ("Traceback", "violation", "withheld", "upgrade-needed"):
+            self.fleet.check(word not in errors, f"{name}.err has the word {word}")
+
+    def stop_load(self) -> None:
+        def has_scheduled_days(site: int) -> bool:
+            report = self.fleet.run_as("new", "auditor", site, "audit", "--query", "q0", exit_code=None)
+            windows = {row["window"] for row in report["releases"] if row["delivery"] == "delivered"}
+            return windows >= {day.name for day in (self.fleet.directory / "days").iterdir()}
+
+        for site in SITES:
+            wait_until(lambda site=site: has_scheduled_days(site))  # type: ignore[misc]
+        for name in [name for name in self.processes if name != "watch-0"]:
+            self.stop_process(name)
+
+    def check_history(self) -> None:
+        fleet = self.fleet
+        for number, digest in self.model_digests.items():
+            result = fleet.run_operator("new", "model", "verify", number)
+            fleet.check(result.get("model_sha256") == digest, f"version {number} has another digest")
+        for site in SITES:
+            bundle = fleet.run("new", "verify", f"bundle-{site}", "--trust", fleet.get_config("trust", site))
+            fleet.check(
+                bundle["root_hash"] == self.stored_audits[site]["root_hash"], f"bundle-{site} differs"
+            )
+            for version in VERSIONS if site else VERSIONS[1:]:
+                self.check_releases(site, fleet.run_as(version, "auditor", site, "audit")["releases"])
+        # A first audit reads every journal record, also those of the released replicas.
+        for version, site in (("old", 2), ("new", 0)):
+            shutil.rmtree(fleet.get_config("auditor", site).with_name("auditor") / "state")
+            fleet.run_as(version, "auditor", site, "audit")
+
+    def check_releases(self, site: int, rows: list[Any]) -> None:
+        """Check that `rows` holds each stored and each acknowledged release once, at its index."""
+        lines = (self.fleet.directory / f"load-{site}.out").read_text().splitlines()
+        results = [json.loads(line) for line in lines]
+        statuses = collections.Counter(result["status"] for result in results)
+        print(f"site {site}: {dict(statuses)}, slowest {max(result['seconds'] for result in results):.1f} s")
+        self.fleet.check(set(statuses) <= {"delivered", "refused"}, f"site {site} had {statuses}")
+        indexes = {(row["window"], row["query"]): row["index"] for row in rows}
+        self.fleet.check(len(indexes) == len(rows), f"site {site} logged a release twice")
+        delivered = [result for result in results if result["status"] == "delivered"]
+        for row in delivered + self.stored_audits[site]["releases"]:
+            self.fleet.check(indexes.get((row["window"], row["query"])) == row["index"], f"{row} is lost")
