@@ -63,6 +63,7 @@ when they were written; `docs/` describes it as it is.
 - [merge-pooling](merge-pooling.md): Merge algorithm 2: the pooled mean of sites that differ
 - [merge-preview](merge-preview.md): Mirrors that are behind, dry runs and published weights
 - [merge-speed](merge-speed.md): The speed of the weekly merge
+- [merge-streaming](merge-streaming.md): A merge whose memory does not grow with its payloads
 
 ## Checks
 
