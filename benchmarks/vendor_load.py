@@ -105,11 +105,16 @@ class ScriptedSite:
             "POST", witness.ADD_CHECKPOINT_PATH, AddCheckpoint(start, proof, note.encode()).encode()
         )
 
+        async def request_cosignature(url: str) -> Response:
+            # A witness refuses requests beyond its limit of active ones, and a gate then retries.
+            while (response := await self._http.send_request(url, request, TIMEOUT_SECONDS)).status == 503:
+                await asyncio.sleep(random.uniform(0.05, 0.1))
+            if response.status != 200:
+                raise RuntimeError(f"the witness refused a checkpoint: {response}")
+            return response
+
         async def run_night() -> list[Verify]:
-            replies = [
-                asyncio.create_task(self._http.send_request(target.url, request, TIMEOUT_SECONDS))
-                for target in self._witnesses
-            ]
+            replies = [asyncio.create_task(request_cosignature(target.url)) for target in self._witnesses]
             cosigned = note
             for _, reply in zip(
                 range(log.ledger.chain.roster.witness_threshold), asyncio.as_completed(replies), strict=False
