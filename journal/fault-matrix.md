@@ -63,3 +63,9 @@ releaser's three handshakes, explains only the releasers' part. The receipt's co
 
 **3,400 sites** have a p99 of 1.71 s against a target of 1.5 s. A night takes 340 CPU-seconds on the 320 cores of the gate machines, which alone is
 1.06 s. The vendor's 56 cores use 35 CPU-seconds, of which the shards' 17 fill their 24 cores for 0.7 s.
+
+**34,000 scripted sites** took 9.7 to 10.8 s against a target of 6 s. The shards' 17 CPU-seconds for 3,400 real sites already make 7 s for ten times as
+many on 24 cores, since each of three replicas replays every delivery. No profile was taken in that run. In a first attempt, 22 of the 40 client machines
+failed on a witness's reply that was no cosignature, and the others then finished in 3 to 6 s, which says nothing about the whole fleet. Each witness had
+4,250 sites and admits 4,096 active requests, so those were probably refusals for overload. The scripted sites now retry them, as gates do, and none failed.
+In the untimed first round, the fourth witness sometimes answers 409 with the new size, and the benchmark prints that error and goes on.
