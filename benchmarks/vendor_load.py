@@ -107,8 +107,10 @@ class ScriptedSite:
 
         async def request_cosignature(url: str) -> Response:
             # A witness refuses requests beyond its limit of active ones, and a gate then retries.
-            while (response := await self._http.send_request(url, request, TIMEOUT_SECONDS)).status == 503:
+            response = await self._http.send_request(url, request, TIMEOUT_SECONDS)
+            while response.status == 503:
                 await asyncio.sleep(random.uniform(0.05, 0.1))
+                response = await self._http.send_request(url, request, TIMEOUT_SECONDS)
             if response.status != 200:
                 raise RuntimeError(f"the witness refused a checkpoint: {response}")
             return response

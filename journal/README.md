@@ -80,6 +80,7 @@ when they were written; `docs/` describes it as it is.
 - [fleet-night](fleet-night.md): Making the fleet night faster
 - [memory-limit](memory-limit.md): The releaser's memory limit
 - [releaser-kernel](releaser-kernel.md): A native kernel for the releaser
+- [fault-matrix](fault-matrix.md): The fault matrix
 - [scale](scale.md): Ten times the sites
 - [small-files](small-files.md): Many small files, and text
 - [transport](transport.md): Transport: handshakes, HTTP and finding the leader
