@@ -110,3 +110,45 @@ its three replicas instead.
 
 **Predictive decoding.** Every entry of a run is parsed. Verifying a bundle of 300 nights, in four pairs of nine runs side by side,
 went from 3.77-3.85 to 4.19-4.32 times the cost of its hashes and signatures: 1.12 times, within the 1.2 that was allowed.
+
+## One shard without a leader
+
+`python -m benchmarks.vendor_load deliveries`, on a machine with other work, where a verification took 49 to 104 us. Figures are
+microseconds of one replica's event loop for each delivery to the shard. Runs of one version differed by up to 20%.
+
+**Roofline.** The replica that takes a delivery verifies 7 signatures, makes 2 and serves one HTTP request; all three hash the leaf.
+With 104, 39 and 81 us for those, that is 298 us of each loop, or 3,350 deliveries a second: the target itself, with no Python at all.
+With the checkpoint's 6 signatures on a thread it is 90 us.
+
+| Change | Loop | Whole replica | Result |
+| --- | --- | --- | --- |
+| Before | 575-750 | 605-790 | 1,340-1,570 a second; libsodium was 25% of the profile |
+| The checkpoint's signatures on a thread, in one native call for all waiting requests | 460-500 | 615-655 | Kept: 1,820-1,870 a second, under a higher load |
+| No generator context managers or frozen dataclasses on the path | 400-450 | 590-640 | Kept, as it adds no code; not told apart from the noise |
+| 32 handler starts in each iteration, not 8 | 360-450 | 540-630 | Rejected: 8 to 14% fewer deliveries in three pairs of runs |
+| A collector threshold of 20,000 | 390-410 | 580-600 | Rejected: 3% |
+| That, with 16 starts and a save after 16,384 records | 380-420 | 575-610 | Rejected: no further gain |
+
+**Why this thread works.** The earlier pool took the GIL back after each signature. `tlog/_ed25519.c` calls the same libsodium function
+as PyNaCl, in a loop without the GIL. The price is an import of `nacl._sodium` for that function's address. There is no cache: a request
+awaits its own results. Because it now waits between the replay and the append, it checks afterwards that the mirror is unchanged. Without
+that check, a longer conflicting branch replaced a stored one, as a test shows.
+
+**What remains** is flat. As shares of the loop: the request's signature 8%, the two signatures that it makes 3%, socket and TLS writes 8%,
+uvloop and TLS reads 9%, the SQLite save 8%, storing the peers' records 10%, and rounds and exchanges about 10%. Moving the request's
+signature to the thread was estimated at 4%, and not built.
+
+**A witness** was left as it is. Its three verifications are 42% of its loop, and sockets, TLS and uvloop another 23%. No Python function
+has more than 2%. A thread would shorten its queue but save no CPU time, and more witness groups do the same.
+
+## Years of running
+
+`python -m benchmarks.memory_soak` found two causes. SQLite's page caches, the signature cache and the ledger's windows are bounded and small.
+
+| Cause | Before | After |
+| --- | --- | --- |
+| A shard cached 8,192 signed receipts, each to save one 18 us signature. The cache is deleted. | 57 to 86 MiB over a million releases | 62 MiB |
+| A connection and its HTTP parser formed a cycle, so 0.3 MiB of TLS buffers outlived each closed connection until a full collection. | Gate leader 70 to 91 MiB at 300,000, and rising | 76 MiB |
+
+**Wrong guess.** The first soak kept its connections open, and showed a level gate leader. The growth appeared only once the client
+reconnected, as a nightly releaser does.
