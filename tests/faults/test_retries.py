@@ -5,6 +5,8 @@ from collections import Counter
 from collections.abc import Callable
 from urllib.parse import urlsplit
 
+import pytest
+
 from tests.faults.scenario import MODEL_LOG, OTHER_SITE, SUCCESS_TIMEOUT_SECONDS, Scenario, get_statuses
 from tests.history.proxy import ProxiedRequest
 from tests.support.cluster import SITE, wait_until
@@ -25,12 +27,13 @@ def test_lost_requests_and_replies_only_cost_time(scenario: Scenario) -> None:
     scenario.verify_history()
 
 
+@pytest.mark.parametrize("is_site_loaded", [True, False])
 def test_release_is_logged_but_not_delivered_while_no_receipt_arrives(
-    create_scenario: Callable[..., Scenario],
+    create_scenario: Callable[..., Scenario], is_site_loaded: bool
 ) -> None:
-    # A loaded site's mirror falls behind its witnesses without receipts, and a merge defers such a site.
     scenario = create_scenario()
-    scenario.start_load([OTHER_SITE])
+    # A background merge could use the batch before the merge that must count it.
+    scenario.start_load(scenario.sites if is_site_loaded else [OTHER_SITE], has_merges=is_site_loaded)
     scenario.require_progress()
 
     async def drop_shard_reply(request: ProxiedRequest) -> bool:
@@ -41,8 +44,12 @@ def test_release_is_logged_but_not_delivered_while_no_receipt_arrives(
     scenario.proxy.interceptors.append(drop_shard_reply)
     batch = scenario.take_batch()
     scenario.release(batch, status="logged")
-    result = scenario.merge()
-    assert SITE not in result.deferred_sites and result.release_count >= len(batch.query_names)
+    if is_site_loaded:
+        # Without receipts every mirror falls behind its witnesses, so this merge may add no version.
+        scenario.loop.run_task(scenario.merger.merge("without-receipts", SUCCESS_TIMEOUT_SECONDS))
+    else:
+        result = scenario.merge()
+        assert SITE not in result.deferred_sites and result.release_count >= len(batch.query_names)
     scenario.release(batch, status="logged", input_index=1)
     scenario.proxy.interceptors.clear()
     scenario.release(batch, input_index=1)
