@@ -10,6 +10,7 @@ the cursors and the witnesses can.
 | Compare with the cursors only | Misses everything since the last merge, which is what this merge would use |
 | Merge what the mirror has, and warn | A restored mirror can hold a release and lack its acknowledged withdrawal. A merge cannot be undone |
 | Defer the whole site | Chosen. It costs time only, also for a site whose gate logged an entry and cannot reach the shard |
+| Merge with a warning if the witnesses do not reply | The first version. A merge that started during their outage used a withdrawn release from a restored shard, and logged it once they returned. Such a site is deferred too |
 | Believe one witness | One may be faulty, or hold a checkpoint that never had a quorum. Two must hold the larger size |
 | Call the witnesses in each site's roster | A site would choose the addresses that the operator calls. Only the vendor's own are called |
 

@@ -88,6 +88,16 @@ class HeadReader:
         for read in behind:
             read.error = UnavailableError(_describe_lag(read))
 
+    def fail_unconfirmed_reads(self, reads: Sequence[SiteRead]) -> None:
+        """After `fetch_heads`, fail each read whose witnesses did not reply: its mirror may be behind."""
+        for read in reads:
+            is_checkable = self._witnesses is not None and self._witnesses.can_check_site(read.witness_urls)
+            if is_checkable and read.error is None and read.witnessed is None:
+                read.error = UnavailableError(
+                    f"the mirror of {read.enrolment.site} may be behind: fewer than two of its witnesses "
+                    "replied; check them, the operator's firewall and [outbound] in operator.toml"
+                )
+
     async def _fetch_mirrored(self, reads: Sequence[SiteRead]) -> None:
         if not reads:
             return

@@ -75,7 +75,9 @@ class _ShardReader:
         while queue:
             batch = queue.popleft()
             try:
-                await self._heads.fetch_heads([read for read in batch if read.heads is None])
+                unpinned = [read for read in batch if read.heads is None]
+                await self._heads.fetch_heads(unpinned)
+                self._heads.fail_unconfirmed_reads(unpinned)
                 verifiers = {read.slot: _create_verifier(read) for read in batch if read.error is None}
                 # Each page adds a leaf or fails a site, so the number of leaves bounds the loop.
                 while pending := _list_pending_ranges(batch, verifiers):

@@ -29,7 +29,7 @@ class VersionResult(VersionSummary, frozen=True, kw_only=True):
     duplicate: bool  # The label had this version already, and nothing was added.
     exclusion_counts: dict[ExclusionReason, int]
     deferred_sites: dict[str, str]  # The sites whose releases wait for the next version, and why.
-    unchecked_sites: list[str]  # Too few witnesses replied to show that their mirrors are not behind.
+    unchecked_sites: list[str]  # Too few of their witnesses are the vendor's to check their mirrors.
 
 
 class SiteShare(msgspec.Struct, frozen=True):

@@ -53,8 +53,7 @@ class WitnessReader:
         """Return the position that two witnesses prove, and at least the mirror's. None if fewer reply."""
         groups: defaultdict[tuple[str, ...], list[int]] = defaultdict(list)
         for index, site in enumerate(sites):
-            urls = self._semaphores if site.witness_urls is None else site.witness_urls
-            groups[tuple(url for url in urls if url in self._semaphores)].append(index)
+            groups[self._select_urls(site.witness_urls)].append(index)
         replies = await asyncio.gather(
             *(self._ask_group(urls, [sites[index] for index in indexes]) for urls, indexes in groups.items())
         )
@@ -62,6 +61,14 @@ class WitnessReader:
         for indexes, reply in zip(groups.values(), replies, strict=True):
             positions.update(zip(indexes, reply, strict=True))
         return [positions[index] for index in range(len(sites))]
+
+    def can_check_site(self, witness_urls: Sequence[str] | None) -> bool:
+        """Return whether enough of a site's `witness_urls` are the vendor's to prove a position."""
+        return len(self._select_urls(witness_urls)) >= _REQUIRED_WITNESS_COUNT
+
+    def _select_urls(self, witness_urls: Sequence[str] | None) -> tuple[str, ...]:
+        urls = self._semaphores if witness_urls is None else witness_urls
+        return tuple(url for url in urls if url in self._semaphores)
 
     async def _ask_group(
         self, urls: Sequence[str], sites: Sequence[MirroredSite]

@@ -7,7 +7,10 @@ import pytest
 
 from egressgate.aggregator.fleet import fetch_fleet_status
 from egressgate.aggregator.inspection import list_versions
+from egressgate.aggregator.model_log_client import History
+from egressgate.aggregator.session import Session
 from egressgate.aggregator.versions import merge_releases
+from egressgate.aggregator.witness_reader import WitnessReader
 from egressgate.api import witness
 from egressgate.errors import UnavailableError
 from egressgate.ledger.commands import Withdraw
@@ -69,15 +72,36 @@ async def test_delivery_in_flight_and_a_single_witness_defer_nothing(vendor: Sim
 
 
 @simulate_vendor(site_count=1)
-async def test_mirror_that_no_witness_could_check_is_reported(vendor: SimulatedVendor) -> None:
+async def test_merge_waits_while_no_witness_can_show_a_lost_withdrawal(vendor: SimulatedVendor) -> None:
     class BlockedClient:
         async def send_request(self, *_: object) -> None:
             raise UnavailableError(f"{witness.READ_KNOWN_CHECKPOINTS.path} is blocked")
 
     await vendor.deliver_updates()
+    vendor.sites[0].append_command(Withdraw())
+    await vendor.witness_log(vendor.sites[0])
     session = dataclasses.replace(vendor.session, outbound_http=BlockedClient())
-    assert (await merge_releases(session, "week")).unchecked_sites == ["site-0000"]
+    with pytest.raises(UnavailableError, match="fewer than two of its witnesses replied"):
+        await merge_releases(session, "week")
     assert [item.is_checked for item in await fetch_fleet_status(session, START_DATE)] == [False]
+    await vendor.deliver_log(vendor.sites[0])
+    assert (await merge_releases(vendor.session, "week")).exclusion_counts == {"withdrawn": 2}
+
+
+@simulate_vendor(site_count=1)
+async def test_site_whose_witnesses_the_operator_does_not_know_is_merged_and_reported(
+    vendor: SimulatedVendor,
+) -> None:
+    class SessionWithoutWitnesses(Session):
+        def create_witness_reader(self, history: History) -> WitnessReader:
+            return super().create_witness_reader(dataclasses.replace(history, witness_urls=()))
+
+    await vendor.deliver_updates()
+    fields = {
+        field.name: getattr(vendor.session, field.name) for field in dataclasses.fields(Session) if field.init
+    }
+    result = await merge_releases(SessionWithoutWitnesses(**fields | {"other_witness_urls": ()}), "week")
+    assert (result.release_count, result.unchecked_sites) == (2, ["site-0000"])
 
 
 @simulate_vendor()
