@@ -71,6 +71,7 @@ when they were written; `docs/` describes it as it is.
 - [faults](faults.md): An independent checker, and faults on real processes
 - [separate-machines](separate-machines.md): Faults on separate machines
 - [design-review](design-review.md): Design review
+- [upgrade-check](upgrade-check.md): The upgrade from 0.1.0, checked with the released program
 
 ## Speed
 

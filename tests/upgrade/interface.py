@@ -88,7 +88,7 @@ EXPECTED_DIFFERENCES = {
     r"/interface/commands/site/join/--(epsilon|delta|period):": "the same default is applied later",
     r"/interface/commands/model/merge/--max-input-bytes:": "a merge has no limit by default",
     r"/metrics/shard-0-0/raft_": "shards have no leader",
-    r"/metrics/(shard-0|witness)-0/verifier_": "no node starts verifier processes",
+    r"/metrics/.*/verifier_": "no node starts verifier processes",
 }
 INPUT_FILES = {
     "plan.toml": PLAN,

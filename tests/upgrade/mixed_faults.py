@@ -26,7 +26,6 @@ def check_audits(fleet: Fleet, site: int, expected_warnings: frozenset[str] = fr
     for report in (old, new):
         warnings = {warning["check"] for warning in report.get("warnings", [])}
         fleet.check(warnings <= expected_warnings, f"site {site} has the warnings {report.get('warnings')}")
-    print(*(f"{report['journalled_request_count']} journalled requests" for report in (old, new)))
     for name in ("periods", "releases", "versions"):
         for old_row, new_row in zip(old[name], new[name], strict=True):
             fleet.check(old_row.items() <= new_row.items(), f"site {site}: {old_row} became {new_row}")
@@ -178,7 +177,7 @@ def check_released_site_with_new_vendor(fleet: Fleet, vendor_key: str) -> None:
 
 
 def check_mixed_faults(fleet: Fleet) -> None:
-    """Site 0 is upgraded before the vendor, site 1 stays on 0.1.0, and site 2 has a successor log."""
+    """Sites 0 and 2 are upgraded before the vendor, and site 3 after it. Site 1 stays on 0.1.0."""
     fleet.create_cluster(4)
     try:
         for site in range(3):
@@ -195,9 +194,10 @@ def check_mixed_faults(fleet: Fleet) -> None:
         fleet.run_as("new", "owner", 3, "policy", "set-budget", "--lifetime-epsilon", 50)
         fleet.release("old", 3, 9)
         fleet.release("old", 1, 9)
-        print(fleet.run_operator("old", "model", "merge", "--label", "old", exit_code=None))
+        result = fleet.run_operator("old", "model", "merge", "--label", "old")
+        fleet.check(list(result["deferred_sites"]) == ["site-0003"], f"0.1.0 merged a lifetime cap: {result}")
         fleet.run_operator("new", "model", "merge", "--label", "fifth")
-        for version in range(1, 6):
+        for version in range(1, 7):
             fleet.run_operator("new", "model", "verify", version)
         fleet.run_as("new", "auditor", 1, "audit", "--export", "bundle")
         fleet.run("old", "verify", "bundle", "--trust", fleet.get_config("trust", 1), exit_code=2)

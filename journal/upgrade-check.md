@@ -1,0 +1,46 @@
+# The upgrade from 0.1.0, checked with the released program
+
+The suite's compatibility tests use stored files and mocks. A mock shows what its author believed about 0.1.0, so this check runs 0.1.0
+itself (commit 2fd0444) beside the new code. Its author wrote none of that code, and followed only the changelog.
+
+## Method
+
+`python -m tests.upgrade CHECK RELEASED_PYTHON DIRECTORY` creates a local cluster with 0.1.0. Either version's `cluster start NODE` then
+runs a node on the same directory. It is not part of `make test`, because it needs a second installation.
+
+| Check | What it does |
+| --- | --- |
+| `vendor-first`, `sites-first` | Stores releases, versions, withdrawals, key rotations, auditor state and bundles, then upgrades node by node. One site is upgraded, one stays, and one keeps an old replica. Each version leads the mixed gate and the mixed model log. A release loop, `releaser serve` and `audit --watch`, all of 0.1.0, run against each site throughout. At the end every acknowledged release must be in the audit at its index, and every version must recompute |
+| `mixed-faults` | Adds a stored successor log, releases of withdrawn windows, reboots, a downgrade of one replica, paused shard replicas and witnesses, emptied gates, shards and witnesses, an unsigned stop, and joins across versions. It requires that a delivery was hedged and a journal record shared before 0.1.0 audits them |
+| `interface` | Runs 68 command lines and the Python examples of the released docs with each version, on a cluster of that version. It compares exit codes, JSON fields and types, CSV columns, options, signatures, configuration keys, node metrics and the cluster's layout |
+
+The released README's commands, `examples/agent.py` with `releaser serve`, `audit --watch` and the two `curl` examples were run once by
+hand. The systemd, Docker and Kubernetes examples, a site's own witness, a proxy and five replicas were not run across versions.
+
+## Results
+
+RESULTS
+
+## Findings
+
+| Finding | Outcome |
+| --- | --- |
+| An auditor of 0.1.0 ignores `max_send_count`, so behind new gates it counts a shared journal record as one request. One gate's 376 records covered up to 463 requests. The total is stored, so an upgrade does not correct it. Every body is still checked | New step: auditors go before gate replicas. Repeating each record for old auditors was rejected: a gate cannot tell their requests from a new auditor's |
+| The released `OutcomeWriter` example is refused by `release` if the plan reads a key that its one row lacks | Intended, because a renamed key looks the same. The step was addressed to whoever runs `release`; it is now the agent's too |
+| `--max-input-bytes` lost its default, and the merge gained a temporary file, without a changelog item | Added |
+| A stop that the owner's command line of 0.1.0 ends stays in the archive, so a later `gate recover` repeats it | It fails closed and is reported. New step: upgrade every copy of that command line |
+| An operator of 0.1.0 defers a site that has set a lifetime cap, and merges the others | The step now says so |
+| `policy activate-format` exits with 2 for an old gate replica; the manual named only the 3 for an old shard | The manual names both |
+
+The first run reported 20 or more failures in each order. All were the check's own: a duplicated TOML key, and `deferred_sites` compared with
+a list.
+
+## Replaced tests
+
+| Test | Compared with 0.1.0 | Change |
+| --- | --- | --- |
+| `test_quorum_requests.py` | Weaker twice. With all four witnesses asked, a quorum could form before the lying or skewed one was judged. The case of continuous releases was gone | The faulty witness now replies first, and that case is back |
+| `test_noise.py` | Weaker for sigma 3 and 40: all values below about -2 sigma shared a bin, and at 40 a bin held five values | The test of single values is back, through `add_noise` and for both samplers, and the bins reach both tails |
+| `P1-not-noised` | Stricter about sigma, totals and reuse, but it ignored bytes after the last total, and no mutation made it fail | It compares lengths, and the mutation `noise-not-added` must trigger it |
+| The old replica in `test_stop.py` | Faithful: its handler is the one that 0.1.0 installs, with unchanged code | None |
+| The shard refill test | The same assertions, with real noise in place of none | None |
