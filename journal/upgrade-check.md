@@ -19,7 +19,10 @@ hand. The systemd, Docker and Kubernetes examples, a site's own witness, a proxy
 
 ## Results
 
-RESULTS
+No stored data was lost, no verifier rejected the other version's history, and no acknowledged release was missing. Each order delivered
+about 390 releases through the loop while nodes restarted, and the slowest took under 1 s. The loop's only other status was `refused`,
+which the check's own pauses cause. No JSON field, exit code, CSV column, signature, configuration key or path of the released docs
+changed on these inputs. `EXPECTED_DIFFERENCES` in `tests/upgrade/interface.py` lists what did: one option's default, and some metrics.
 
 ## Findings
 
@@ -32,8 +35,7 @@ RESULTS
 | An operator of 0.1.0 defers a site that has set a lifetime cap, and merges the others | The step now says so |
 | `policy activate-format` exits with 2 for an old gate replica; the manual named only the 3 for an old shard | The manual names both |
 
-The first run reported 20 or more failures in each order. All were the check's own: a duplicated TOML key, and `deferred_sites` compared with
-a list.
+The first runs' other failures were the check's own: a duplicated TOML key, and `deferred_sites` compared with a list.
 
 ## Replaced tests
 

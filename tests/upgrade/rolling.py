@@ -27,6 +27,7 @@ class RollingUpgrade:
         self.stored_audits: dict[int, Any] = {}
         self.model_digests: dict[int, str] = {}
         self.scheduled_day_count = 0
+        self.is_vendor_upgraded = False
         self.ages_by_site = {site: iter([0, *range(5, 15)]) for site in SITES}
 
     def run(self, is_vendor_first: bool) -> None:
@@ -112,6 +113,7 @@ class RollingUpgrade:
             self.merge("new")
         fleet.upgrade_nodes(*others)
         fleet.run_operator("new", "model", "recover")
+        self.is_vendor_upgraded = True
         self.merge("new")
         self.merge("old")
         for command in ("model list", "model show", "model verify", "stats export", "fleet status"):
@@ -135,7 +137,9 @@ class RollingUpgrade:
             self.release("new", 2)
             self.pause_and_resume("new", "old", 2)
             fleet.run_as("new", "auditor", 2, "audit")
-        fleet.run_as("new", "owner", 2, "policy", "activate-format", exit_code=2)
+        fleet.run_as(
+            "new", "owner", 2, "policy", "activate-format", exit_code=2 if self.is_vendor_upgraded else 3
+        )
         fleet.upgrade_nodes(*fleet.cluster.list_members("site-0000-gate"))
         self.release("new", 0)
         self.pause_and_resume("new", "old", 0)
