@@ -189,7 +189,7 @@ class SiteEndpoints:
         self._replica.log.require_loaded()
 
     def _authorize_site(self, roster_notes: RosterNotes, signer: VerifierKey) -> str:
-        """Refuse a stranger from this replica's own state, before it causes traffic between the replicas."""
+        """Refuse an unlisted `signer` from local state, before it causes traffic between the replicas."""
         key = verify_chain(roster_notes).enrolment.origin
         authorize_reader(self._select_chain(roster_notes, self._store.get_snapshot(key)), signer)
         return key

@@ -37,7 +37,9 @@ class FeatureNegotiator:
     async def require_feature(self, name: str) -> None:
         """On the leader, return once `name` is enabled, or raise `UpgradeNeededError`."""
         if not self.is_enabled(name):
-            member_ids = [key for key, names in (await self._negotiate()).items() if name not in names]
+            member_ids = [
+                key for key, names in (await self._negotiate_features()).items() if name not in names
+            ]
             if not self.is_enabled(name):
                 raise UpgradeNeededError(
                     f"the feature {name} needs every replica to be upgraded, and member "
@@ -48,10 +50,10 @@ class FeatureNegotiator:
         """A leader task, which ends when every supported feature is enabled."""
         while not all(map(self.is_enabled, self._supported_names)):
             with contextlib.suppress(UnavailableError):
-                await self._negotiate()
+                await self._negotiate_features()
             await asyncio.sleep(PROBE_INTERVAL_SECONDS)
 
-    async def _negotiate(self) -> dict[int, frozenset[str]]:
+    async def _negotiate_features(self) -> dict[int, frozenset[str]]:
         """Enable the features that all members report, and return each follower's report."""
         node = self._replica.node
         member_ids = [member_id for member_id in range(node.member_count) if member_id != node.member_id]

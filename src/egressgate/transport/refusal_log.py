@@ -31,5 +31,5 @@ class RefusalLog:
         self._line_count, self._omitted_count = self._line_count + 1, 0
 
 
-# Separate, so that strangers' handshakes cannot crowd out the refusals of the organisation's own clients.
+# Separate, so that failed handshakes cannot use up the log's rate limit for authenticated clients.
 handshake_refusals, request_refusals = RefusalLog(), RefusalLog()

@@ -163,12 +163,8 @@ async def test_diverged_log_that_is_longer_than_its_mirror_sends_no_second_copy(
     await check_diverged_log(site, mirrored_count=1, diverged_count=2)
 
 
-@simulate_site()
-async def test_mirror_signed_by_keys_that_the_backup_predates_halts_the_log(site: SimulatedSite) -> None:
-    backups = take_backups(site.gates)
-    site.keys.log_key = derive_key("replacement").rename_key(site.keys.log_key.verifier.name)
-    change = RosterChange(roster=site.keys.sign_roster(log_key=site.keys.log_key.verifier.encode()))
-    await site.call_gate("owner", CHANGE_ROSTER, change)
+async def verify_refill_without_witnesses(site: SimulatedSite, backups: list[Any]) -> None:
+    """Release, restore `backups`, and require that the mirror alone halts the log and then refills it."""
     original = await site.release_window()
     for host in site.shards + site.witnesses:
         host.kill_process()
@@ -178,6 +174,15 @@ async def test_mirror_signed_by_keys_that_the_backup_predates_halts_the_log(site
         host.start_process()
     assert (await site.call_gate("owner", gate.RECOVER, Empty())).last_witnessed is None
     assert [each.payload for each in await site.release_window()] == [each.payload for each in original]
+
+
+@simulate_site()
+async def test_mirror_signed_by_keys_that_the_backup_predates_halts_the_log(site: SimulatedSite) -> None:
+    backups = take_backups(site.gates)
+    site.keys.log_key = derive_key("replacement").rename_key(site.keys.log_key.verifier.name)
+    change = RosterChange(roster=site.keys.sign_roster(log_key=site.keys.log_key.verifier.encode()))
+    await site.call_gate("owner", CHANGE_ROSTER, change)
+    await verify_refill_without_witnesses(site, backups)
 
 
 @simulate_site()
@@ -185,15 +190,7 @@ async def test_restored_log_that_still_holds_its_revoked_keys_reads_the_mirror(s
     backups = take_backups(site.gates)
     site.retired_keys = site.keys.replica_keys.copy()
     await replace_replica_keys(site, member_count=3)
-    original = await site.release_window()
-    for host in site.shards + site.witnesses:
-        host.kill_process()
-    await site.restore_gates(backups, is_halt_expected=False)
-    await start_shard_until_halted(site)
-    for host in site.witnesses:
-        host.start_process()
-    assert (await site.call_gate("owner", gate.RECOVER, Empty())).last_witnessed is None
-    assert [each.payload for each in await site.release_window()] == [each.payload for each in original]
+    await verify_refill_without_witnesses(site, backups)
 
 
 @simulate_site()
