@@ -67,3 +67,21 @@ that loses its quorum between the witnesses' cosignatures and storing them is in
 still read then. The fault test stayed as it was. The audit now exits with 75 only if the shard cannot be read either,
 and so takes the shard's word that those entries have not arrived. That is weaker than the review's rule. A gate and a shard that collude get `lagging` with
 a `stale-view` warning from one audit, and `withheld` from `--watch`.
+
+## The review of 0.2.0
+
+It read the manual's limits against the code, and searched the source for duplicates, dead code, long functions and names. It did not
+read the native modules, Raft or the shard's protocol.
+
+| Found | Change | Rejected |
+| --- | --- | --- |
+| A merge only warned if a site's witnesses did not reply, so a restored shard could hide a withdrawal | The site is [deferred](merge-preview.md) | Deferring a site that has fewer than two of the vendor's witnesses: it would never be merged |
+| Three callers chose a refusal by the name of a ledger check | Subclasses of `VerificationError`. The names and codes on the wire are unchanged | New codes, which 0.1.0 would read as an unknown outcome |
+| Two packages listed each lazy public name three times | One loader, which tries the modules from the lightest | Parsing the package's own imports, which needs source files at run time. A further dependency |
+| Services could call the methods that apply records | `LogView`, a protocol that the type checker enforces | A wrapper, which adds a call to every read |
+| The test of a lost receipt had lost its loaded site, and a background merge could take the batch that it counted | It runs both cases | |
+
+| Subject | Assumption | Checked against | Result |
+| --- | --- | --- | --- |
+| RFC 8305 | Attempts start 250 ms apart, and alternate between address families | A published summary, and CPython's `_interleave_addrinfos`; not the RFC's full text | Holds. Both families come from one `getaddrinfo`, so there is no separate resolution delay |
+| `asyncio.staggered` | It cancels the losers and returns each error | Its source in 3.11 | Holds. It does not close a loser's socket, so the caller does. The module is undocumented |

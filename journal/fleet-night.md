@@ -1,6 +1,6 @@
 # Making the fleet night faster
 
-The `baseline` tag is commit `a4d63cb2f1094668ea381d4ff23fc98941121cf9`, the first at which both benchmarks ran to the
+`baseline` is commit `a4d63cb2f1094668ea381d4ff23fc98941121cf9`, the first at which both benchmarks ran to the
 end. On an idle 32-vCPU machine its fleet night has a p99 of 2.21 s (1.85-2.50 over three runs), and its reference site
 takes 3.58 s on one core and 3.12 s on four.
 

@@ -7,7 +7,7 @@ batch, and a gather, a sparse product and a scatter per vector query.
 **Constraint.** A unit's float64 sum must not depend on other units, so its rows are added one at a time in file order.
 That rules out per-thread partial sums, and even adding per-batch subtotals, because removing one unit moves the batch
 boundaries. The scipy version met it by putting each unit's earlier sum first in the sparse product. It is
-`src/egressgate/releaser/accumulator.py` at the `baseline` tag (added in eb60b5c, replaced in e849b95).
+`src/egressgate/releaser/accumulator.py` at a4d63cb (added in eb60b5c, replaced in e849b95).
 
 **Roofline, one core.** A process that only decodes in small batches takes 0.87 s. The sums need about 3.1 GB of memory
 traffic (a 624-byte cell read and written per row, zeroed once and clipped once), which is 0.08 s at the measured
@@ -114,4 +114,4 @@ that holds raw rows, and it needs detection and a fallback.
 
 Nine alternating runs on a busy host, in seconds on one and four cores: `55ce2fc` took 2.08 (1.47-3.13) and 1.06 (0.95-2.09), with
 peaks of 515 and 881 MiB, and the second pass 1.57 (1.38-2.00) and 0.87 (0.74-1.67). A calmer run before the last kernel change showed
-only about 10%. The `baseline` tag was not in these runs; in an earlier comparison it took 2.3x and 2.7x as long as `55ce2fc`.
+only about 10%. The baseline, a4d63cb, was not in these runs; in an earlier comparison it took 2.3x and 2.7x as long as `55ce2fc`.

@@ -60,7 +60,7 @@ Two things followed from having no idle timeout:
 
 ## aiohttp against httptools
 
-The first version used aiohttp on both sides; the tag `baseline` has it. The replacement is about 680 lines of connection
+The first version used aiohttp on both sides; a4d63cb has it. The replacement is about 680 lines of connection
 handling around llhttp, the parser that aiohttp also uses. Range of three or four alternating runs:
 
 | CPU | aiohttp | httptools |
