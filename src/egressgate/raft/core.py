@@ -35,6 +35,8 @@ from egressgate.raft.timing import RaftTiming
 
 # Messages that wait for a vote to become durable. Beyond this, the oldest are dropped, as a network might.
 MAX_HELD_MESSAGE_COUNT = 256
+# The verified members may be unable to reach each other, so an unverified one stands in the end.
+MAX_DEFERRAL_COUNT = 4
 _REPLY_TYPES = (AppendReply, VoteReply)
 
 
@@ -60,6 +62,8 @@ class RaftCore:
         self.is_damaged = False
         self.election_count = 0
         self._leaderless_term_count = 0  # The terms that this member has entered since it last knew a leader.
+        self._deferral_count = 0  # The elections that it has left to others since then.
+        self._deferral_end_seconds = now_seconds
         self._outbox: deque[tuple[int, Message]] = deque(maxlen=MAX_HELD_MESSAGE_COUNT)
         self._durable_vote = replica.vote
         self._write_in_flight: Write | None = None
@@ -200,7 +204,7 @@ class RaftCore:
             return
         if not isinstance(role, Followership) or role.leader_incarnation != request.incarnation:
             role = self.role = Followership(replica, leader_id, request.incarnation)
-            self._leaderless_term_count = 0
+            self._leaderless_term_count = self._deferral_count = 0
         self._trust_leader(role, now_seconds)
         is_verifying = self._is_verification_notice(request) and not self.is_damaged
         if reply := role.handle_request(request, is_verifying=is_verifying):
@@ -261,7 +265,8 @@ class RaftCore:
         )
         self._send_vote_reply(sender_id, request, is_granted=is_granted)
         if not is_granted:
-            self._start_pre_vote(now_seconds)
+            if now_seconds >= self._deferral_end_seconds:
+                self._start_pre_vote(now_seconds)
             return
         if has_priority and isinstance(role, Candidacy) and role.is_pre_vote:
             self.role = None
@@ -302,13 +307,27 @@ class RaftCore:
             return
         role.voters[voter_id] = (reply.incarnation, reply.is_verified)
         level = self._count_votes(role)
-        if level.value and role.is_pre_vote:
+        if level.value and role.is_pre_vote and self._should_defer_election(role):
+            self._deferral_count += 1
+            self._wait_for_leader(now_seconds)
+            self._deferral_end_seconds = self.deadline_seconds
+        elif level.value and role.is_pre_vote:
             self._start_election(now_seconds)
         elif level.value:
             replica.weak_quorum_count += level.is_weak
             self.role = Leadership(replica, self._timing, role.voters)
             self._leaderless_term_count = 0
             self.deadline_seconds = now_seconds + self._timing.heartbeat_seconds
+
+    def _should_defer_election(self, candidacy: Candidacy) -> bool:
+        """Let a verified majority elect one of its own, because it holds every committed entry.
+
+        An unverified log may predate a loss of most disks, and have a higher term than the log that replaced
+        it. As the leader, it would stop every healthy member.
+        """
+        verified_count = sum(is_verified for _, is_verified in candidacy.voters.values())
+        is_needless = not self.replica.is_verified and verified_count > self.replica.member_count // 2
+        return is_needless and self._deferral_count < MAX_DEFERRAL_COUNT
 
     def _count_votes(self, candidacy: Candidacy) -> QuorumLevel:
         verified_flags = (is_verified for _, is_verified in candidacy.voters.values())

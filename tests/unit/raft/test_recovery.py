@@ -258,3 +258,29 @@ async def test_restarted_member_repairs_a_record_without_waiting_for_lost_reques
         await wait_until(lambda: node.is_verified, 0.5)
         group.hosts[0].kill_process()
         await wait_until(group.find_leader, 0.5)
+
+
+@pytest.mark.parametrize("member_id", range(3))
+@pytest.mark.parametrize("seed", range(5))
+async def test_backup_from_before_the_loss_of_all_disks_stops_only_its_own_member(
+    member_id: int, seed: int
+) -> None:
+    group = RaftGroup(seed=seed)
+    await group.start_members()
+    for _ in range(3):
+        await group.call_on(leader := await group.wait_for_leader(), leader.transfer_leadership())
+    await group.commit_records(b"in a high term")
+    await asyncio.sleep(10)
+    backup = group.hosts[member_id].drive.take_backup()
+    for host in group.hosts:
+        host.restore_backup(EMPTY_BACKUP)
+    group.history.clear()
+    await group.start_members()
+    await group.commit_records(b"after the loss")
+
+    group.hosts[member_id].restore_backup(backup)
+    group.hosts[member_id].expected_exit_texts.append("log-matching")
+    group.hosts[member_id].start_process()
+    await wait_until(lambda: not group.hosts[member_id].is_running)
+    await group.commit_records(b"after the restore")
+    assert list(group.history.values()) == [b"after the loss", b"after the restore"]
