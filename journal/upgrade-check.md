@@ -14,13 +14,14 @@ runs a node on the same directory. It is not part of `make test`, because it nee
 | `mixed-faults` | Adds a stored successor log, releases of withdrawn windows, reboots, a downgrade of one replica, paused shard replicas and witnesses, emptied gates, shards and witnesses, an unsigned stop, and joins across versions. It requires that a delivery was hedged and a journal record shared before 0.1.0 audits them |
 | `interface` | Runs 68 command lines and the Python examples of the released docs with each version, on a cluster of that version. It compares exit codes, JSON fields and types, CSV columns, options, signatures, configuration keys, node metrics and the cluster's layout |
 
-The released README's commands, `examples/agent.py` with `releaser serve`, `audit --watch` and the two `curl` examples were run once by
-hand. The systemd, Docker and Kubernetes examples, a site's own witness, a proxy and five replicas were not run across versions.
+The released README's commands, `examples/agent.py` with `releaser serve`, `audit --watch` and the two `curl` examples were run once,
+separately. So was an upgrade, in both orders, of a site with five replicas and its own witness. The systemd, Docker and Kubernetes
+examples and a proxy were not run across versions.
 
 ## Results
 
 No stored data was lost, no verifier rejected the other version's history, and no acknowledged release was missing. Each order delivered
-about 390 releases through the loop while nodes restarted, and the slowest took under 1 s. The loop's only other status was `refused`,
+about 380 releases through the loop while nodes restarted, and the slowest took 1.0 s. The loop's only other status was `refused`,
 which the check's own pauses cause. No JSON field, exit code, CSV column, signature, configuration key or path of the released docs
 changed on these inputs. `EXPECTED_DIFFERENCES` in `tests/upgrade/interface.py` lists what did: one option's default, and some metrics.
 
