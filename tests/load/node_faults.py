@@ -130,6 +130,9 @@ class _Injector:
         self._recorder.write_event(event)
         try:
             with self._hold_fault(fault.kind, nodes):
+                if fault.is_model_log_loss:
+                    # The group's Raft log now starts another branch, to which no earlier backup belongs.
+                    self._copy_disk(None, self._get_disk(nodes[0], "backup"))
                 time.sleep(max(0, ended_at - self.get_time()))
         except Exception:
             self._recorder.write_event(ClientFailure(VENDOR, f"{event}: {traceback.format_exc()}"))
