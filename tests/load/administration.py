@@ -5,6 +5,7 @@ import random
 import sys
 import time
 from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from egressgate.admin.roster_changes import KeyKind, RosterEditor
@@ -30,9 +31,14 @@ def select_rotated_key(site: str) -> tuple[KeyKind, int | None]:
 
 def prepare_key_rotations(directory: Path, sites: Sequence[str]) -> None:
     """Write the new keys now, so that they are copied to the replicas' machines with the rest."""
-    for site in (VENDOR, *sites):
+
+    def prepare_rotation(site: str) -> None:
         editor = RosterEditor(get_config_file(directory, site))
         editor.rotate_key(*select_rotated_key(site), is_prepare_only=True)
+
+    # Each call first waits for its log, which is not running yet.
+    with ThreadPoolExecutor(len(sites) + 1) as pool:
+        list(pool.map(prepare_rotation, (VENDOR, *sites)))
 
 
 class Administrator:
