@@ -7,6 +7,7 @@ from urllib.parse import urlsplit
 
 import pytest
 
+from egressgate.errors import UnavailableError
 from tests.faults.scenario import MODEL_LOG, OTHER_SITE, SUCCESS_TIMEOUT_SECONDS, Scenario, get_statuses
 from tests.history.proxy import ProxiedRequest
 from tests.support.cluster import SITE, wait_until
@@ -45,8 +46,13 @@ def test_release_is_logged_but_not_delivered_while_no_receipt_arrives(
     batch = scenario.take_batch()
     scenario.release(batch, status="logged")
     if is_site_loaded:
-        # Without receipts every mirror falls behind its witnesses, so this merge may add no version.
-        scenario.loop.run_task(scenario.merger.merge("without-receipts", SUCCESS_TIMEOUT_SECONDS))
+        # Without receipts every mirror falls behind its witnesses. The merge may fail for that cause only.
+        merge = scenario.merger.merge_or_raise("without-receipts", SUCCESS_TIMEOUT_SECONDS)
+        try:
+            causes = list(scenario.loop.run_task(merge).deferred_sites.values())
+        except UnavailableError as error:
+            causes = [str(error)]
+        assert [cause for cause in causes if " is behind: " not in cause] == []
     else:
         result = scenario.merge()
         assert SITE not in result.deferred_sites and result.release_count >= len(batch.query_names)

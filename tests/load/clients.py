@@ -160,13 +160,18 @@ class Merger:
         self, label: str, timeout_seconds: float, is_quorum_up: bool = False
     ) -> VersionResult | None:
         """Return None if the merge raised an error."""
-        invoked_at = time.time()
         with record_failure(self._recorder, VENDOR):
-            async with open_session(self._config, timeout_seconds) as session:
-                result = await merge_releases(session, label)
-            self._recorder.record_merge(invoked_at, msgspec.to_builtins(result), is_quorum_up)
-            return result
+            return await self.merge_or_raise(label, timeout_seconds, is_quorum_up)
         return None
+
+    async def merge_or_raise(
+        self, label: str, timeout_seconds: float, is_quorum_up: bool = False
+    ) -> VersionResult:
+        invoked_at = time.time()
+        async with open_session(self._config, timeout_seconds) as session:
+            result = await merge_releases(session, label)
+        self._recorder.record_merge(invoked_at, msgspec.to_builtins(result), is_quorum_up)
+        return result
 
     async def merge_forever(self, interval_seconds: float, timeout_seconds: float) -> None:
         """Run two merges at once, alternately with the same label and with different labels."""
