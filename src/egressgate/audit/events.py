@@ -11,7 +11,7 @@ import sys
 import uuid
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Any, Literal
+from typing import Any
 
 import msgspec
 
@@ -19,12 +19,13 @@ from egressgate.audit.checks.log_copy import SiteCopy
 from egressgate.audit.checks.usage import list_versions
 from egressgate.audit.reports.builder import VerifiedRecords
 from egressgate.audit.reports.report import AuditReport, convert_to_datetime
-from egressgate.errors import CorruptStateError, InputError
+from egressgate.errors import CorruptStateError, InputError, UpgradeNeededError
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.entries import CommandEntry, ReleaseEntry
 from egressgate.storage.files import sync_directory, write_file
 
 EVENT_FORMAT = 1
+CURSOR_FORMAT = 1
 BATCH_EVENT_COUNT = 1000
 STANDARD_OUTPUT = Path("-")
 
@@ -34,7 +35,7 @@ Event = dict[str, Any]
 class _Cursor(msgspec.Struct, kw_only=True):
     """What has been written. The generators below advance it just before they yield an event."""
 
-    format: Literal[1] = 1
+    format: int = CURSOR_FORMAT
     log_sizes: dict[int, int] = {}  # By generation, like `delivered_sizes`.
     delivered_sizes: dict[int, int] = {}
     version_count: int = 0
@@ -62,13 +63,16 @@ class EventStream:
 
     def _read_cursor(self) -> _Cursor:
         try:
-            return msgspec.json.decode(self._cursor_file.read_bytes(), type=_Cursor)
+            cursor = msgspec.json.decode(self._cursor_file.read_bytes(), type=_Cursor)
         except FileNotFoundError:
             return _Cursor()
         except msgspec.DecodeError as error:
             raise CorruptStateError(
                 f"{self._cursor_file} is damaged ({error}); delete it to write all events again"
             ) from error
+        if cursor.format > CURSOR_FORMAT:
+            raise UpgradeNeededError(f"upgrade needed: {self._cursor_file} has format {cursor.format}")
+        return cursor
 
     def _append_lines(self, lines: bytes) -> None:
         """The file is opened for each batch, so it can be rotated by renaming it."""

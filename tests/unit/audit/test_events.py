@@ -10,7 +10,7 @@ from typing import Any
 import pytest
 
 from egressgate.audit import events
-from egressgate.errors import InputError
+from egressgate.errors import InputError, UpgradeNeededError
 from egressgate.ledger.commands import Pause, Resume, SetBudget
 from tests.support.audit_site import MODEL_URL, TIMEOUT_SECONDS, FakeSite
 
@@ -45,6 +45,14 @@ def test_each_change_is_one_event_and_a_rotated_file_continues(site: FakeSite, t
     assert (release["index"], release["payload_sha256"], release["rho"]) == (10, row.payload_sha256, row.rho)
     assert (delivery["start"], delivery["end"], delivery["release_count"]) == (8, 11, 2)
     assert version["ranges"] == [{"generation": 0, "start": 0, "end": 11, "exclusions": []}]
+
+
+def test_cursor_of_a_later_format_asks_for_an_upgrade(site: FakeSite, tmp_path: Path) -> None:
+    write_events(site, tmp_path / "events")
+    (cursor_file,) = (site.config.state_directory / "events").iterdir()
+    cursor_file.write_text('{"format": 2}')
+    with pytest.raises(UpgradeNeededError, match="has format 2"):
+        write_events(site, tmp_path / "events")
 
 
 def test_each_change_of_verdict_is_an_event(site: FakeSite, tmp_path: Path) -> None:
