@@ -1,16 +1,28 @@
 """Several reader processes give the merge of one, on a running cluster."""
 
+import asyncio
 import io
 import os
 import pickle
+import resource
+import tempfile
+from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
 import pytest
 
 from benchmarks.weekly_merge import build_wide_plan, check_version, deliver_sites
-from egressgate.aggregator import merge_preview, preview_merge, release_reader, run_operation
+from egressgate.aggregator import (
+    list_versions,
+    merge_preview,
+    merge_releases,
+    preview_merge,
+    release_reader,
+    run_operation,
+)
 from egressgate.cluster.local import ClusterOptions, start_cluster
-from egressgate.errors import VerificationError
+from egressgate.errors import InputError, UnavailableError, VerificationError
 
 
 def test_reader_processes_give_the_same_version(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
@@ -29,6 +41,60 @@ def test_reader_processes_give_the_same_version(tmp_path: Path, monkeypatch: pyt
         check_version(config_file, plan_toml, sums, slots)
     finally:
         cluster.stop_nodes()
+
+
+@pytest.fixture(scope="module")
+def config_file(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path]:
+    directory = tmp_path_factory.mktemp("cluster")
+    cluster = start_cluster(directory, ClusterOptions(site_count=1, shard_count=2))
+    try:
+        deliver_sites(directory / "vendor", build_wide_plan(600), range(1, 9))
+        yield directory / "vendor" / "operator.toml"
+    finally:
+        cluster.stop_nodes()
+
+
+@pytest.mark.parametrize(
+    ("is_killed", "error_type", "message"),
+    [(True, UnavailableError, "ended with status -9"), (False, InputError, "set TMPDIR")],
+    ids=["killed", "full-spool"],
+)
+def test_failed_reader_process_leaves_no_version_process_or_file(
+    config_file: Path,
+    tmp_path: Path,
+    monkeypatch: pytest.MonkeyPatch,
+    is_killed: bool,
+    error_type: type[Exception],
+    message: str,
+) -> None:
+    processes: list[asyncio.subprocess.Process] = []
+    create_process = asyncio.create_subprocess_exec
+
+    async def create_failing_process(*arguments: str, **options: Any) -> asyncio.subprocess.Process:
+        processes.append(process := await create_process(*arguments, **options))
+        if len(processes) == 2 and is_killed:
+            process.kill()
+        elif len(processes) == 2:
+            resource.prlimit(process.pid, resource.RLIMIT_FSIZE, (10_000, 10_000))
+        return process
+
+    monkeypatch.setattr(release_reader, "MIN_SITES_PER_PROCESS", 4)
+    monkeypatch.setattr(os, "sched_getaffinity", lambda _: {0, 1})
+    monkeypatch.setattr(asyncio, "create_subprocess_exec", create_failing_process)
+    monkeypatch.setattr(tempfile, "tempdir", str(tmp_path))
+    monkeypatch.setenv("PYTHONDONTWRITEBYTECODE", "1")  # The size limit would truncate those files too.
+    with pytest.raises(error_type, match=message):
+        run_operation(config_file, lambda session: merge_releases(session, "week"))
+    assert [process.returncode is not None for process in processes] == [True, True]
+    open_paths = [path.resolve() for path in Path("/proc/self/fd").iterdir()]
+    assert [path for path in [*open_paths, *tmp_path.iterdir()] if path.is_relative_to(tmp_path)] == []
+    assert run_operation(config_file, list_versions) == []
+
+
+@pytest.mark.parametrize("timeout_seconds", [None, 90.0])
+def test_only_an_explicit_timeout_sets_a_deadline(config_file: Path, timeout_seconds: float | None) -> None:
+    session = run_operation(config_file, lambda session: asyncio.sleep(0, session), timeout_seconds)
+    assert (session.has_deadline, session.timeout_seconds) == (bool(timeout_seconds), timeout_seconds or 60)
 
 
 def test_error_from_a_reader_process_keeps_its_check() -> None:

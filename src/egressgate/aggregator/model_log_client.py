@@ -106,12 +106,32 @@ class ModelLogClient:
         await self._group.call(vendor.SUBMIT_VERSION, request, self._timeout_seconds)
 
 
+def select_overflowing_slots(payload: VersionPayload) -> set[int]:
+    """Return the fewest slots without whose exclusions `payload` fits a record, or none if that cannot help.
+
+    The operator's excluded sites are selected last, because a later merge may not exclude them.
+    """
+    if (excess_bytes := len(msgspec.msgpack.encode(payload)) - MAX_VERSION_BYTES) <= 0:
+        return set()
+    excluded_sites, slots = set(payload.excluded_sites), set()
+    sizes = [
+        (usage.site not in excluded_sites, sum(map(len, map(msgspec.msgpack.encode, exclusions))), usage.slot)
+        for usage in payload.sites
+        if (exclusions := [exclusion for item in usage.ranges for exclusion in item.exclusions])
+    ]
+    for _, size_bytes, slot in sorted(sizes, reverse=True):
+        slots.add(slot)
+        if (excess_bytes := excess_bytes - size_bytes) <= 0:
+            return slots
+    return set()
+
+
 def encode_version(payload: VersionPayload) -> vendor.EncodedVersion:
     if len(encoded := msgspec.msgpack.encode(payload)) > MAX_VERSION_BYTES:
         exclusion_count = sum(len(item.exclusions) for usage in payload.sites for item in usage.ranges)
         raise InputError(
             f"the version has {len(encoded):,} bytes, and the limit is {MAX_VERSION_BYTES:,}: it holds a "
             f"model of {len(payload.model):,} bytes, {len(payload.sites):,} sites and {exclusion_count:,} "
-            "exclusions; to spread the exclusions over several versions, merge with --max-input-bytes"
+            "exclusions"
         )
     return vendor.EncodedVersion(payload=encoded)

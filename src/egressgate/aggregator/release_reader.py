@@ -96,6 +96,8 @@ async def _run_process(job: _Job) -> _Result:
         stdin=pipe,
         stdout=pipe,
         pass_fds=[job.file_descriptor],
+        # On import, OpenBLAS starts a spinning thread for each core: 2 s of CPU on 32. A reader needs none.
+        env=os.environ | {"OPENBLAS_NUM_THREADS": "1"},
     )
     try:
         output, _ = await process.communicate(pickle.dumps(job))

@@ -33,12 +33,13 @@ class Session:
     model_log: TrustAnchor
     model_log_urls: tuple[str, ...]
     load_enrolments: Callable[[], Mapping[int, Enrolment]]  # By slot.
-    timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS  # For each operation.
+    timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS  # For each request.
     salt_source: random.Random = field(default_factory=random.SystemRandom)
     model_log_serials: ReplicaSerials = field(default_factory=ReplicaSerials)
     outbound_http: HttpClient | None = None  # For the witnesses, if `http` cannot reach them.
     other_witness_urls: tuple[str, ...] = ()
     config: OperatorConfig | None = None  # From which another process can open a session of its own.
+    has_deadline: bool = True  # Whether `timeout_seconds` also limits each whole operation.
 
     @functools.cached_property
     def model_log_client(self) -> ModelLogClient:
@@ -63,7 +64,7 @@ class Session:
     async def limit_duration(self, operation: str) -> AsyncIterator[None]:
         try:
             # The margin lets a first request that times out report its own, more specific, error.
-            async with asyncio.timeout(self.timeout_seconds + 0.1):
+            async with asyncio.timeout(self.timeout_seconds + 0.1 if self.has_deadline else None):
                 yield
         except TimeoutError:
             raise UnavailableError(
@@ -73,8 +74,9 @@ class Session:
 
 @contextlib.asynccontextmanager
 async def open_session(
-    config: OperatorConfig, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS
+    config: OperatorConfig, timeout_seconds: float | None = None
 ) -> AsyncIterator[Session]:
+    """Without `timeout_seconds`, only requests are limited: a merge's duration grows with its input."""
     async with (
         create_internal_client(config.tls, ["shard", "model-log"]) as http,
         create_outbound_client(config.outbound) as outbound_http,
@@ -86,11 +88,12 @@ async def open_session(
             config.model_log,
             config.model_log_urls,
             load_registry,
-            timeout_seconds,
+            DEFAULT_TIMEOUT_SECONDS if timeout_seconds is None else timeout_seconds,
             model_log_serials=serials,
             outbound_http=outbound_http,
             other_witness_urls=config.other_witness_urls or (),
             config=config,
+            has_deadline=timeout_seconds is not None,
         )
         try:
             yield session
@@ -101,7 +104,7 @@ async def open_session(
 def run_operation(
     config_file: Path,
     operation: Callable[[Session], Awaitable[Result]],
-    timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
+    timeout_seconds: float | None = None,
 ) -> Result:
     """Run one operation from synchronous code, with the `operator.toml` at `config_file`."""
 

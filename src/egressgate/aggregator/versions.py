@@ -10,7 +10,7 @@ from egressgate.aggregator.merge_source import (
     read_pinned_releases,
     refuse_later_withdrawals,
 )
-from egressgate.aggregator.model_log_client import History, encode_version
+from egressgate.aggregator.model_log_client import History, encode_version, select_overflowing_slots
 from egressgate.aggregator.release_reader import open_release_store
 from egressgate.aggregator.results import MergePreview, SiteShare, UpdatePreview, VersionResult
 from egressgate.aggregator.session import Session
@@ -57,7 +57,7 @@ async def merge_releases(
     async def build_version(attempt: Attempt) -> VersionPayload:
         with open_release_store() as store:
             source = await read_new_releases(session, attempt, store, max_input_bytes)
-            return _compute_merge(
+            return _compute_bounded_merge(
                 attempt, label, recipe or _inherit_recipe(attempt.history), excluded, source
             ).payload
 
@@ -88,7 +88,7 @@ async def preview_merge(
             attempt = await start_attempt(session, history)
             source = await read_new_releases(session, attempt, store, max_input_bytes)
         recipe = recipe or _inherit_recipe(history)
-        output = _compute_merge(attempt, label, recipe, excluded, source)
+        output = _compute_bounded_merge(attempt, label, recipe, excluded, source)
         updates = _list_updates(output, recipe)
     payload = output.payload
     encode_version(payload)  # The merge would refuse a version that is too large.
@@ -221,6 +221,22 @@ async def revert_model(session: Session, label: str, version: int) -> VersionRes
         build_version,
         lambda manifest, _: (manifest.kind, manifest.parent_version) == expected,
     )
+
+
+def _compute_bounded_merge(
+    attempt: Attempt, label: str, recipe: Recipe, excluded_sites: tuple[str, ...], source: MergeInput
+) -> MergeOutput:
+    """Defer the sites whose exclusions do not fit the version's record, and record them in `attempt`."""
+    # Omitting sites changes the medians, and so the other sites' exclusions. Each pass omits at least one.
+    while True:
+        output = _compute_merge(attempt, label, recipe, excluded_sites, source)
+        slots = select_overflowing_slots(output.payload)
+        if not slots or not (source := source.omit_sites(slots)).definitions:
+            return output  # If it is too large, `encode_version` refuses it.
+        for slot in sorted(slots):
+            attempt.deferred_sites[attempt.enrolments[slot].site] = (
+                "its excluded releases do not fit in this version's record; merge again under another label"
+            )
 
 
 def _compute_merge(

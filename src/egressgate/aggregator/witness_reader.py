@@ -50,7 +50,7 @@ class WitnessReader:
         self._unbatched_urls: set[str] = set()  # The witnesses of 0.1.0.
 
     async def fetch_positions(self, sites: Sequence[MirroredSite]) -> list[LogPosition | None]:
-        """Return the position that two witnesses prove, and at least the mirror's. None if fewer reply."""
+        """Return each position that a quorum may hold, at least the mirror's. None without two replies."""
         groups: defaultdict[tuple[str, ...], list[int]] = defaultdict(list)
         for index, site in enumerate(sites):
             groups[self._select_urls(site.witness_urls)].append(index)
@@ -87,10 +87,7 @@ class WitnessReader:
                 self._failed_urls.add(url)
 
         await asyncio.gather(*map(ask_witness, urls))
-        return [
-            sorted(positions)[-_REQUIRED_WITNESS_COUNT] if len(positions) >= _REQUIRED_WITNESS_COUNT else None
-            for positions in proven
-        ]
+        return [_select_position(positions) for positions in proven]
 
     async def _collect_positions(
         self, url: str, sites: Sequence[MirroredSite], proven: Sequence[list[LogPosition]]
@@ -154,6 +151,18 @@ class WitnessReader:
     async def _fetch_checkpoints(self, url: str, origin: str) -> KnownCheckpoints:
         query = LogQuery(origin=origin)
         return await call_endpoint(self._http, url, READ_KNOWN_CHECKPOINTS, query, self._timeout_seconds)
+
+
+def _select_position(positions: Sequence[LogPosition]) -> LogPosition | None:
+    """Return the greatest of the replies' `positions` that a quorum of three in four witnesses may hold."""
+    if len(positions) < _REQUIRED_WITNESS_COUNT:
+        return None
+    # Of only two replies, one suffices: the other two members of its quorum may be the silent witnesses.
+    return (
+        max(positions)
+        if len(positions) == _REQUIRED_WITNESS_COUNT
+        else sorted(positions)[-_REQUIRED_WITNESS_COUNT]
+    )
 
 
 def _select_proven(reply: KnownCheckpoints, position: LogPosition, anchor: TrustAnchor) -> LogPosition:

@@ -34,6 +34,16 @@ TimeoutOption = Annotated[
     float,
     typer.Option("--timeout", metavar="S", callback=check_timeout, help="Exit with 75 after S seconds."),
 ]
+# For commands that read a version's releases, whose duration grows with the fleet.
+OptionalTimeoutOption = Annotated[
+    float | None,
+    typer.Option(
+        "--timeout",
+        metavar="S",
+        callback=lambda value: value if value is None else check_timeout(value),
+        help=f"Exit with 75 after S seconds. By default each request gets {DEFAULT_TIMEOUT_SECONDS:g} s.",
+    ),
+]
 
 
 @dataclass(slots=True)

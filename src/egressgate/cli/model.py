@@ -12,6 +12,7 @@ from egressgate.cli.common import (
     DEFAULT_TIMEOUT_SECONDS,
     ConfigOption,
     JsonOption,
+    OptionalTimeoutOption,
     TimeoutOption,
     create_app,
     format_example,
@@ -92,7 +93,7 @@ def show_model(
     include_releases: Annotated[
         bool, typer.Option("--releases", help="List each release, read from the shards and verified.")
     ] = False,
-    timeout_seconds: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
+    timeout_seconds: OptionalTimeoutOption = None,
     is_json: JsonOption = False,
 ) -> None:
     """Show one version's recipe, and what it used from each site."""
@@ -112,7 +113,7 @@ def verify_model(
     config: ConfigOption,
     version: VersionArgument = None,
     version_option: VersionOption = None,
-    timeout_seconds: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
+    timeout_seconds: OptionalTimeoutOption = None,
     is_json: JsonOption = False,
 ) -> None:
     """Recompute a version from its parent and the releases that it lists. Exits with 1 if any bit differs."""

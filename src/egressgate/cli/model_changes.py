@@ -13,6 +13,7 @@ from egressgate.cli.common import (
     DEFAULT_TIMEOUT_SECONDS,
     ConfigOption,
     JsonOption,
+    OptionalTimeoutOption,
     TimeoutOption,
     format_table,
     print_progress,
@@ -68,7 +69,7 @@ def merge_model(
         Path | None,
         typer.Option("--pin", metavar="FILE", help="Merge exactly what this dry run's output used."),
     ] = None,
-    timeout_seconds: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
+    timeout_seconds: OptionalTimeoutOption = None,
     is_json: JsonOption = False,
 ) -> None:
     """Add a version from the releases that were delivered since the last merge."""
@@ -98,7 +99,7 @@ def merge_model(
     else:
         result = run_operation(config, lambda session: merge_releases(session, *arguments), timeout_seconds)
     _print_new_version(result, is_json)
-    migrate_model_log(config, timeout_seconds)
+    migrate_model_log(config, timeout_seconds or DEFAULT_TIMEOUT_SECONDS)
 
 
 def init_model(

@@ -13,10 +13,9 @@ from egressgate.aggregator.session import run_operation
 from egressgate.audit.reports.csv_report import escape_cell
 from egressgate.cli.audit_options import write_output_file
 from egressgate.cli.common import (
-    DEFAULT_TIMEOUT_SECONDS,
     ConfigOption,
     JsonOption,
-    TimeoutOption,
+    OptionalTimeoutOption,
     create_app,
     format_example,
     format_table,
@@ -76,7 +75,7 @@ def show_statistics(
     csv_file: Annotated[
         Path | None, typer.Option("--csv", "--output", metavar="FILE", help="Write one row for each value.")
     ] = None,
-    timeout_seconds: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
+    timeout_seconds: OptionalTimeoutOption = None,
     is_json: JsonOption = False,
 ) -> None:
     """Show each query's fleet-wide values, with confidence intervals and site coverage."""

@@ -1,7 +1,7 @@
 """Builds the payload of the next version. A merge and its later verification both run this code."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -35,6 +35,18 @@ class MergeInput:
     cursors: Sequence[SiteUsage]  # For every site, by slot: its usage in the previous version.
     sites: Mapping[int, SiteReleases]  # By slot. Any other site gets empty ranges.
     definitions: Definitions  # The releases of `sites`.
+
+    def omit_sites(self, slots: Collection[int]) -> "MergeInput":
+        """Return the input that results if `slots` are not read."""
+        remainders = (
+            definition.select_rows(~np.isin(definition.rows["slot"], list(slots)))
+            for definition in self.definitions.values()
+        )
+        return MergeInput(
+            self.cursors,
+            {slot: site for slot, site in self.sites.items() if slot not in slots},
+            sort_definitions(definition for definition in remainders if len(definition.rows)),
+        )
 
 
 @dataclass(frozen=True, slots=True)

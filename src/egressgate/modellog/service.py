@@ -1,8 +1,10 @@
 """A replica of the model log as a service. A site is served only the records at its own slot."""
 
-import functools
+import asyncio
 from collections.abc import Mapping
 from dataclasses import dataclass
+
+from msgspec.structs import replace
 
 from egressgate.api import model_log, vendor
 from egressgate.api.admission import SiteAdmission
@@ -51,7 +53,8 @@ class ModelLogService:
             environment.run_in_worker,
         )
         self._routes = self._build_routes(self._first_chain.roster.log_key)
-        self._get_usage_tree = functools.lru_cache(_CACHED_TREE_COUNT)(self._build_usage_tree)
+        self._usage_trees: dict[str, UsageTree] = {}  # By manifest digest, least recently used first.
+        self._tree_build_lock = asyncio.Lock()
 
     async def run(self) -> None:
         await self.log.run([self._mirror.refill_mirror_forever], self._mirror.prepare_witnessing)
@@ -135,10 +138,7 @@ class ModelLogService:
         versions_by_index = self._index_versions(checkpoint)
         return vendor.VersionList(
             checkpoint=checkpoint.note,
-            items=[
-                self._build_item(index, versions_by_index.get(index), None)
-                for index in range(checkpoint.size)
-            ],
+            items=[self._build_item(index, versions_by_index.get(index)) for index in range(checkpoint.size)],
             release_counts=[version.release_count for version in versions_by_index.values()],
         )
 
@@ -165,9 +165,12 @@ class ModelLogService:
             raise UnavailableError(f"this replica has {checkpoint.size} witnessed entries")
         versions = self._index_versions(checkpoint)
         indexes = range(request.start, min(request.end, checkpoint.size, request.start + _LINEAGE_PAGE_COUNT))
-        return model_log.LineagePage(
-            items=[self._build_item(index, versions.get(index), slot) for index in indexes]
-        )
+        items = {index: self._build_item(index, versions.get(index)) for index in indexes}
+        for index in indexes:
+            if index in versions and slot < versions[index].manifest.usage_size:
+                tree = await self._load_usage_tree(versions[index])
+                items[index] = replace(items[index], record=tree.records[slot], proof=tree.build_proof(slot))
+        return model_log.LineagePage(items=list(items.values()))
 
     async def _read_model(self, request: model_log.ModelRequest, signer: VerifierKey) -> model_log.Model:
         self.log.check_serving()
@@ -210,20 +213,30 @@ class ModelLogService:
             raise UnavailableError(f"this replica has {len(versions)} witnessed versions")
         return versions[version - 1]
 
-    def _build_item(self, index: int, version: LoggedVersion | None, slot: int | None) -> LineageItem:
+    def _build_item(self, index: int, version: LoggedVersion | None) -> LineageItem:
         if version is None:
             return LineageItem(entry=self.log.store.read_leaf(GENERATION, index)[0].entry)
-        entry, manifest = encode_canonical(version.entry), encode_canonical(version.manifest)
-        if slot is None or slot >= version.manifest.usage_size:
-            return LineageItem(entry=entry, manifest=manifest)
-        tree = self._get_usage_tree(index, version.manifest.version)
-        return LineageItem(
-            entry=entry, manifest=manifest, record=tree.records[slot], proof=tree.build_proof(slot)
-        )
+        return LineageItem(entry=encode_canonical(version.entry), manifest=encode_canonical(version.manifest))
 
-    def _build_usage_tree(self, index: int, version: int) -> UsageTree:
-        payload = decode_version_payload(self._read_payload(index))
-        return UsageTree(version, payload.salt_seed, payload.sites)
+    async def _load_usage_tree(self, version: LoggedVersion) -> UsageTree:
+        """For a large fleet a build takes an election timeout, so it runs once, in a worker."""
+        digest, number, trees = version.entry.manifest_sha256, version.manifest.version, self._usage_trees
+        if digest not in trees:
+            async with self._tree_build_lock:
+                if digest not in trees:
+                    payload = self._read_payload(self._find_version(number).index)
+                    trees[digest] = await self.log.environment.run_in_worker(
+                        lambda: _build_usage_tree(number, payload)
+                    )
+        trees[digest] = tree = trees.pop(digest)
+        if len(trees) > _CACHED_TREE_COUNT:
+            del trees[next(iter(trees))]
+        return tree
 
     def _read_payload(self, index: int) -> bytes:
         return self.log.store.read_leaf(GENERATION, index)[0].payload
+
+
+def _build_usage_tree(version: int, encoded_payload: bytes) -> UsageTree:
+    payload = decode_version_payload(encoded_payload)
+    return UsageTree(version, payload.salt_seed, payload.sites)

@@ -9,7 +9,7 @@ from egressgate.aggregator.fleet import fetch_fleet_status
 from egressgate.aggregator.inspection import list_versions
 from egressgate.aggregator.model_log_client import History
 from egressgate.aggregator.session import Session
-from egressgate.aggregator.versions import merge_releases
+from egressgate.aggregator.versions import merge_releases, preview_merge
 from egressgate.aggregator.witness_reader import WitnessReader
 from egressgate.api import witness
 from egressgate.errors import UnavailableError
@@ -45,6 +45,19 @@ async def test_site_is_deferred_whole_because_its_mirror_may_lack_a_withdrawal(
     assert (result.release_count, list(result.deferred_sites)) == (2, ["site-0000"])
     await vendor.deliver_log(site)
     assert (await merge_releases(vendor.session, "second")).exclusion_counts == {"withdrawn": 2}
+
+
+@simulate_vendor()
+async def test_withdrawal_binds_while_two_members_of_its_quorum_are_down(vendor: SimulatedVendor) -> None:
+    await vendor.deliver_updates()
+    await merge_releases(vendor.session, "first")
+    await vendor.deliver_updates(1)
+    vendor.sites[0].append_command(Withdraw())
+    await vendor.witness_log(vendor.sites[0])
+    for host in vendor.witnesses[:2]:
+        host.kill_process()
+    preview, _ = await preview_merge(vendor.session, "second")
+    assert (preview.release_count, list(preview.deferred_sites)) == (2, ["site-0000"])
 
 
 @simulate_vendor(site_count=1)

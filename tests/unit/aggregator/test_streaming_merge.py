@@ -1,5 +1,6 @@
 """A merge hashes and spools pages before it knows that their site is valid, and checks its own bounds."""
 
+import asyncio
 import dataclasses
 import errno
 import functools
@@ -7,12 +8,22 @@ from collections import Counter
 from collections.abc import Callable
 from typing import Any
 
+import msgspec
 import pytest
 
 from egressgate import aggregator
-from egressgate.aggregator import list_versions, merge_releases, model_log_client, preview_merge
+from egressgate.aggregator import (
+    list_versions,
+    merge_preview,
+    merge_releases,
+    model_log_client,
+    preview_merge,
+    recompute_version,
+    versions,
+)
 from egressgate.api import witness
-from egressgate.errors import InputError, NotFoundError
+from egressgate.api.vendor import READ_RANGES
+from egressgate.errors import InputError, NotFoundError, UnavailableError
 from egressgate.ledger.commands import Withdraw
 from egressgate.ledger.log_state import Leaf
 from egressgate.lineage.spool import Spool
@@ -121,3 +132,58 @@ def test_exceeded_bounds_name_their_cause_and_add_no_version(monkeypatch: pytest
         assert await list_versions(vendor.session) == []
 
     run_scenario(exceed_bounds)
+
+
+@pytest.mark.parametrize("is_pinned", [False, True])
+def test_sites_whose_exclusions_overflow_the_record_wait_for_the_next_version(
+    monkeypatch: pytest.MonkeyPatch, is_pinned: bool
+) -> None:
+    async def merge_twice(vendor: SimulatedVendor) -> None:
+        # Sites 1 and 2 have 20 and 30 stale updates, and the operator excludes 70 releases of site 3.
+        for site, night_count, base_version in zip(vendor.sites, (1, 20, 30, 35), (0, 9, 9, 0), strict=True):
+            for age_days in range(night_count):
+                append_update(site, age_days, base_version=base_version)
+            await vendor.deliver_log(site)
+        sizes, session, excluded = [], vendor.session, ["site-0003"]
+        with monkeypatch.context() as patch:
+            patch.setattr(
+                versions, "encode_version", lambda item: sizes.append(len(msgspec.msgpack.encode(item)))
+            )
+            await preview_merge(session, "first", excluded_sites=excluded)
+        monkeypatch.setattr(model_log_client, "MAX_VERSION_BYTES", sizes[0] - 100)
+        preview, candidate = await preview_merge(session, "first", excluded_sites=excluded)
+        assert list(preview.deferred_sites) == ["site-0002"]
+        if is_pinned:
+            first = await merge_preview(session, "first", candidate)
+        else:
+            first = await merge_releases(session, "first", excluded_sites=excluded)
+        assert (first.release_count, first.exclusion_counts) == (22, {"stale": 20, "excluded-site": 70})
+        assert (await recompute_version(session)).summary.model_sha256 == preview.model_sha256
+        second = await merge_releases(session, "second")
+        assert (second.release_count, second.exclusion_counts, second.deferred_sites) == (
+            30,
+            {"stale": 30},
+            {},
+        )
+
+    run_scenario(merge_twice, site_count=4)
+
+
+def test_merge_without_a_deadline_may_outlast_the_request_timeout(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(operator_endpoints, "PAGE_SIZE_BYTES", 1)
+
+    async def merge_slowly(vendor: SimulatedVendor) -> None:
+        class SlowClient:
+            async def send_request(self, url: str, request: Request, timeout_seconds: float) -> Response:
+                await asyncio.sleep(4 if request.path == READ_RANGES.path else 0)
+                return await vendor.session.http.send_request(url, request, timeout_seconds)
+
+        for age_days in range(5):
+            await vendor.deliver_updates(age_days)
+        session = dataclasses.replace(vendor.session, http=SlowClient())
+        with pytest.raises(UnavailableError, match="did not finish within 30 s"):
+            await merge_releases(session, "week")
+        result = await merge_releases(dataclasses.replace(session, has_deadline=False), "week")
+        assert result.release_count == 20
+
+    run_scenario(merge_slowly)
