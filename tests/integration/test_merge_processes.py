@@ -21,6 +21,7 @@ from egressgate.aggregator import (
     release_reader,
     run_operation,
 )
+from egressgate.aggregator.session import run_event_loop
 from egressgate.cluster.local import ClusterOptions, start_cluster
 from egressgate.errors import InputError, UnavailableError, VerificationError
 
@@ -32,8 +33,7 @@ def test_reader_processes_give_the_same_version(tmp_path: Path, monkeypatch: pyt
     try:
         sums = deliver_sites(config_file.parent, plan_toml, slots)
         expected, candidate = run_operation(config_file, lambda session: preview_merge(session, "week"))
-        monkeypatch.setattr(release_reader, "MIN_SITES_PER_PROCESS", 4)
-        monkeypatch.setattr(os, "sched_getaffinity", lambda _: {0, 1})
+        monkeypatch.setattr(release_reader, "_choose_process_count", lambda _: 2)
         monkeypatch.setattr(release_reader, "_run_process", lambda job: jobs.append(job) or run_process(job))
         preview, _ = run_operation(config_file, lambda session: preview_merge(session, "week"))
         assert (preview, len(jobs)) == (expected, 2)
@@ -78,8 +78,7 @@ def test_failed_reader_process_leaves_no_version_process_or_file(
             resource.prlimit(process.pid, resource.RLIMIT_FSIZE, (10_000, 10_000))
         return process
 
-    monkeypatch.setattr(release_reader, "MIN_SITES_PER_PROCESS", 4)
-    monkeypatch.setattr(os, "sched_getaffinity", lambda _: {0, 1})
+    monkeypatch.setattr(release_reader, "_choose_process_count", lambda _: 2)
     monkeypatch.setattr(asyncio, "create_subprocess_exec", create_failing_process)
     monkeypatch.setattr(tempfile, "tempdir", str(tmp_path))
     monkeypatch.setenv("PYTHONDONTWRITEBYTECODE", "1")  # The size limit would truncate those files too.
@@ -95,6 +94,28 @@ def test_failed_reader_process_leaves_no_version_process_or_file(
 def test_only_an_explicit_timeout_sets_a_deadline(config_file: Path, timeout_seconds: float | None) -> None:
     session = run_operation(config_file, lambda session: asyncio.sleep(0, session), timeout_seconds)
     assert (session.has_deadline, session.timeout_seconds) == (bool(timeout_seconds), timeout_seconds or 60)
+
+
+@pytest.mark.parametrize(
+    ("core_count", "site_count", "expected_count"),
+    [(32, 0, 1), (32, 249, 1), (32, 250, 5), (32, 34_000, 8), (2, 340, 1), (2, 400, 2), (1, 34_000, 1)],
+)
+def test_processes_start_only_if_they_save_time(
+    monkeypatch: pytest.MonkeyPatch, core_count: int, site_count: int, expected_count: int
+) -> None:
+    monkeypatch.setattr(os, "sched_getaffinity", lambda _: set(range(core_count)))
+    assert release_reader._choose_process_count(site_count) == expected_count
+
+
+def test_event_loop_does_not_format_its_result() -> None:
+    class Result:
+        format_count = 0
+
+        def __repr__(self) -> str:
+            self.format_count += 1
+            return "Result()"
+
+    assert run_event_loop(asyncio.sleep(0, Result())).format_count == 0
 
 
 def test_error_from_a_reader_process_keeps_its_check() -> None:

@@ -1,5 +1,8 @@
 """The operator's registry: a directory with one vendor-signed enrolment for each site."""
 
+import contextlib
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from egressgate.errors import InputError, VerificationError
@@ -9,6 +12,7 @@ from egressgate.lineage.model_ledger import MAX_SLOT_COUNT
 from egressgate.storage.files import read_bounded_text
 
 ENROLMENT_SUFFIX = ".enrolment"
+_THREAD_COUNT = 4  # Signatures are verified without the interpreter lock. More threads gain nothing.
 
 
 def get_enrolment_path(registry_directory: Path, site: str) -> Path:
@@ -21,15 +25,33 @@ def load_enrolments(registry_directory: Path, vendor_key: str) -> dict[int, Enro
     if not registry_directory.is_dir():
         raise InputError(f"registry_directory {registry_directory} is not a directory")
     enrolments: dict[int, Enrolment] = {}
-    for path in sorted(registry_directory.glob(f"*{ENROLMENT_SUFFIX}")):
-        try:
-            enrolment = parse_statement(read_bounded_text(path, "enrolment"), Enrolment).verify_signer(
-                vendor_key
-            )
-        except (UnicodeDecodeError, VerificationError) as error:
-            raise InputError(f"invalid enrolment {path}: {error}") from error
+    for path, enrolment in _read_verified_files(registry_directory, vendor_key).items():
         if enrolment.slot is None or enrolment.slot >= MAX_SLOT_COUNT or enrolment.mirror is None:
             raise InputError(f"enrolment {path} needs a mirror and a slot below {MAX_SLOT_COUNT}")
         if (other := enrolments.setdefault(enrolment.slot, enrolment)) is not enrolment:
             raise InputError(f"sites {other.site} and {enrolment.site} both have slot {enrolment.slot}")
     return dict(sorted(enrolments.items()))
+
+
+def _read_verified_files(registry_directory: Path, vendor_key: str) -> dict[Path, Enrolment]:
+    statements = []
+    for path in sorted(registry_directory.glob(f"*{ENROLMENT_SUFFIX}"), key=str):
+        with _explain_invalid_file(path):
+            statements.append((path, parse_statement(read_bounded_text(path, "enrolment"), Enrolment)))
+
+    def verify_signatures(thread_index: int) -> None:
+        for path, statement in statements[thread_index::_THREAD_COUNT]:
+            with _explain_invalid_file(path):
+                statement.verify_signer(vendor_key)
+
+    with ThreadPoolExecutor(_THREAD_COUNT, "registry") as executor:
+        list(executor.map(verify_signatures, range(_THREAD_COUNT)))
+    return {path: statement.body for path, statement in statements}
+
+
+@contextlib.contextmanager
+def _explain_invalid_file(path: Path) -> Iterator[None]:
+    try:
+        yield
+    except (UnicodeDecodeError, VerificationError) as error:
+        raise InputError(f"invalid enrolment {path}: {error}") from error

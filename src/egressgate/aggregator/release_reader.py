@@ -19,7 +19,7 @@ from egressgate.aggregator.config import OperatorConfig
 from egressgate.aggregator.mirror_heads import SiteRead
 from egressgate.aggregator.mirror_reader import read_mirrors
 from egressgate.aggregator.model_log_client import History
-from egressgate.aggregator.session import Session, open_session
+from egressgate.aggregator.session import Session, open_session, run_event_loop
 from egressgate.errors import EgressGateError, InputError, UnavailableError
 from egressgate.lineage.release_table import ReleaseStore, RowGroups
 from egressgate.lineage.spool import Spool
@@ -28,7 +28,8 @@ from egressgate.transport.error_body import decode_error, encode_error
 
 MAX_MEMORY_SPOOL_BYTES = 32 * 2**20  # A smaller spool needs no file.
 MAX_PROCESS_COUNT = 8
-MIN_SITES_PER_PROCESS = 400  # A process takes as long to start as about 200 sites take to read.
+MIN_SITES_PER_PROCESS = 50
+PROCESS_START_SITE_COUNT = 200  # A process takes as long to start as this many sites take to read.
 
 
 @dataclass(frozen=True, slots=True)
@@ -61,7 +62,7 @@ async def read_releases(
     session: Session, reads: Sequence[SiteRead], store: ReleaseStore, history: History | None = None
 ) -> tuple[dict[int, SiteRead], dict[str, Plan]]:
     """Return the completed reads by slot, and their plans by digest. With `history`, ask the witnesses."""
-    process_count = min(MAX_PROCESS_COUNT, len(os.sched_getaffinity(0)), len(reads) // MIN_SITES_PER_PROCESS)
+    process_count = _choose_process_count(len(reads))
     if process_count < 2 or session.config is None:
         plans = await read_mirrors(session, reads, store, history)
         return {read.slot: read for read in reads}, plans
@@ -86,6 +87,11 @@ async def read_releases(
     completed = {read.slot: read for result in results for read in result.reads}
     plans = {digest: plan for result in results for digest, plan in result.plans.items()}
     return {read.slot: completed[read.slot] for read in reads}, plans
+
+
+def _choose_process_count(site_count: int) -> int:
+    count = min(MAX_PROCESS_COUNT, len(os.sched_getaffinity(0)), site_count // MIN_SITES_PER_PROCESS)
+    return count if count and site_count / count + PROCESS_START_SITE_COUNT <= site_count else 1
 
 
 async def _run_process(job: _Job) -> _Result:
@@ -120,7 +126,7 @@ def serve_job() -> None:
     result: _Result | EgressGateError
     try:
         with _explain_storage_errors(), os.fdopen(job.file_descriptor, "r+b") as file:
-            result = asyncio.run(_run_job(job, file))
+            result = run_event_loop(_run_job(job, file))
     except EgressGateError as error:
         result = error
     _ResultPickler(sys.stdout.buffer, pickle.HIGHEST_PROTOCOL).dump(result)

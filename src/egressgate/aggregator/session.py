@@ -112,4 +112,15 @@ def run_operation(
         async with open_session(load_config(config_file, OperatorConfig), timeout_seconds) as session:
             return await operation(session)
 
-    return asyncio.run(run_in_session())
+    return run_event_loop(run_in_session())
+
+
+def run_event_loop(operation: Awaitable[Result]) -> Result:
+    """Like `asyncio.run`, which in Python 3.11 formats its task's result: over 1 s for a reader's tables."""
+    results: list[Result] = []
+
+    async def store_result() -> None:
+        results.append(await operation)
+
+    asyncio.run(store_result())
+    return results[0]
