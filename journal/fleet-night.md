@@ -181,10 +181,31 @@ witnesses were at most 0.01 s later in the slow night.
 - **Removing the slow kind would now gain about 0.05 s.** The night's 76 ms for each site fill 0.81 s of all cores, so its p99 ranged only
   from 0.88 to 0.93 s. 0.7 s needs about 60 ms.
 
+## Relayed votes
+
+Under load, the three TLS handshakes of [vouching](replica-vouching.md) cost a site's night 13 ms of CPU, a sixth of it. In commit
+`beb8931`, one replica instead collected every member's signature of the releaser's nonce and the roster chain, and relayed them on one
+connection. Anything less than all signatures fell back to asking each member. 340 sites on 32 cores, five nights each, in turn:
+
+| Votes | p99, s | CPU for each site, ms | Of which the followers; the releaser |
+| --- | --- | --- | --- |
+| Asked directly | 1.07 (0.99-1.10) | 91 | 16.7; 25.1 |
+| Relayed | 0.93 (0.88-0.93) | 76 | 9.8; 19.3 |
+
+**Rejected, because it leaked.** Signatures prove that some roster agrees, not that the current one does. On a local cluster, all three
+replicas were replaced between two runs of the releaser, and `replica-serials.json` was not copied to it. A server at the first address, with
+the old certificate and the three old signing keys, then received the un-noised totals while two current replicas were up. With two of the
+keys it received none. Asking directly needs a majority of the addresses, so it refuses both.
+
+The wrong guess was that this case could be listed as a limit: it is an ordinary replacement of a gate's machines. No check on one
+connection can close it, because the releaser learns of a replacement only from another member.
+The 76 ms in the previous section were measured with relayed votes.
+
 ## After the correctness fixes
 
 Vouching, the receipt's commit before the reply, a fourth witness and three shard replicas that each verify took a site from 63 ms to
-about 90. [replica-vouching.md](replica-vouching.md) won back 14. By `perf`, the rest is OpenDP 13 (2 of them in `getpid`), the interpreter 20
+about 90. [Relayed votes](#relayed-votes) won back 14, and were then removed; this section's figures include them.
+By `perf`, the rest is OpenDP 13 (2 of them in `getpid`), the interpreter 20
 across all roles, and the kernel 12. By `cProfile`, the largest Python items are the 40 inclusion proofs, built and verified, at under a
 tenth of the leader's and a sixth of the releaser's profiled time, most of it the profiler's own. Nothing there reaches 10% of the night.
 

@@ -12,7 +12,8 @@ roster, which the owner did sign, or answer 404 as version 0.1.0 does. Nothing t
 3. Ask every member for its roster, in parallel, and count the answers whose certificates meet the highest serials seen.
 4. Ask the leader alone, and let it collect its followers' signatures over a nonce on the replication links. This needs one
    handshake instead of three. But the client must again guess which member to ask first, so a hung member costs a timer, and
-   it never hears from the third member. A stricter form is now the first attempt; see "Relayed votes".
+   it never hears from the third member. A stricter form was built and removed; see
+   [fleet-night.md](fleet-night.md#relayed-votes).
 
 **Choice.** The third. A replacement finishes only when a majority of the *old* roster has signed its handover, and so has
 applied it. A replica that lost that state is unverified, and does not answer. Any majority of answers therefore includes one
@@ -48,27 +49,3 @@ needs no votes. The vendor's operator sends the weights and every site's usage r
 without the archive. It counts votes through `/v1/model-head`, which released replicas have. That answer has the witnessed chain
 only, so a follower that is cut off just after it signed a handover does not report it; the serials file covers that. The auditor
 sends only indexes, and uses its verified chain so that it reads no journal from a replaced replica.
-
-## Relayed votes
-
-Under load the three handshakes cost a site's night 13 ms of CPU, a sixth of it. Option 4 came back with two changes.
-
-- **Every member signs, not a majority.** With a majority, two replaced members could relay their own votes, and the third member
-  would never be heard. Anything less than all signatures now falls back to option 3, so that case is as before. One case is new: whoever
-  has the signing keys of *all* members of an old roster needs one address instead of two, and no current member is asked. It needs a
-  releaser that has seen no replacement since that roster. Signing with the TLS keys would cost the certificate parsing that this saves.
-- **The fallback counts waits, not time.** A hung member must cost a new client at most 50 ms, but in the fleet night the relayed votes take
-  a median of 120 ms, nearly all of it in the releaser's own run queue. Four waits of 10 ms expire only if the client ran four times and
-  found no reply. All 340 sites got their relayed votes in both nights that were traced, and 100 waits saved only 1 ms more.
-
-The long poll that reports a hung leader after 0.25 s would have opened both connections anyway, because a release under load takes longer.
-Its delay is now 12 times the latency of the relayed votes, from 0.25 s to 1 s; 5 and 24 sites of 340 still sent one. Renewals ask directly.
-
-340 sites on 32 cores, five nights each, in turn on one cluster:
-
-| Votes | p99, s | CPU for each site, ms | Of which the followers; the releaser |
-| --- | --- | --- | --- |
-| Asked directly | 1.07 (0.99-1.10) | 91 | 16.7; 25.1 |
-| Relayed | 0.93 (0.88-0.93) | 76 | 9.8; 19.3 |
-
-In that cluster member 0 mostly leads. Where another does, the releaser makes two handshakes, one after the other.

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator
 from pathlib import Path
 from typing import Any, Literal
 
@@ -10,15 +10,13 @@ import msgspec
 
 from egressgate.api import gate, model_log
 from egressgate.api.log import Bootstrap, RosterView
-from egressgate.api.relayed_votes import GET_VOTES, Votes, VotesRequest, encode_vote
 from egressgate.api.replica_serials import SERIALS_FILE_NAME
 from egressgate.errors import NotFoundError, UnavailableError
-from egressgate.ledger.chain import RosterNotes, verify_chain
+from egressgate.ledger.chain import RosterNotes
 from egressgate.owner.files import read_json_file
 from egressgate.privacy.payload import encode_grid_values
 from egressgate.releaser.client import ReleaseClient
-from egressgate.tlog.keys import SigningKey
-from egressgate.transport.config import TlsConfig, load_config, load_signing_keys
+from egressgate.transport.config import TlsConfig, load_config
 from egressgate.transport.http_server import serve_http
 from egressgate.transport.interfaces import Request, Response
 from egressgate.transport.tls import create_server_context
@@ -34,7 +32,6 @@ class _NodeFile(msgspec.Struct):
     member_id: int
     tls: TlsConfig
     bootstrap_file: Path
-    key_directory: Path
 
 
 class StandIn:
@@ -42,11 +39,9 @@ class StandIn:
 
     def __init__(self, roster_notes: RosterNotes, member_id: int, plan: bytes, behaviour: Behaviour) -> None:
         self.paths: set[str] = set()
-        self.signing_keys: list[SigningKey] = []
-        self._view = RosterView(roster_notes=roster_notes, leader_id=member_id)
         self._replies: dict[str, msgspec.Struct] = {gate.GET_PLAN.path: gate.PlanReply(plan=plan)}
         if behaviour == "replays-roster":
-            self._replies["/v1/roster"] = self._view
+            self._replies["/v1/roster"] = RosterView(roster_notes=roster_notes, leader_id=member_id)
             head = model_log.ModelHead(checkpoint=b"", roster_notes=roster_notes)
             self._replies[model_log.READ_MODEL_HEAD.path] = head
 
@@ -57,26 +52,9 @@ class StandIn:
     async def handle_request(self, request: Request) -> Response:
         if request.path in self._replies:
             return Response(200, msgspec.msgpack.encode(self._replies[request.path]))
-        if request.path == GET_VOTES.path and "/v1/roster" in self._replies:
-            nonce = msgspec.msgpack.decode(request.body, type=VotesRequest).nonce
-            return Response(200, msgspec.msgpack.encode(self._sign_votes(nonce)))
-        if request.path in ("/v1/roster", GET_VOTES.path):
+        if request.path == "/v1/roster":
             raise NotFoundError("no endpoint has this method and path")
         raise UnavailableError("the stand-in only records this request")
-
-    def _sign_votes(self, nonce: bytes) -> Votes:
-        """Sign for each member with its key, if `signing_keys` has it, and otherwise with the log key."""
-        chain = verify_chain(self._view.roster_notes)
-        keys = {key.verifier: key for key in self.signing_keys}
-        log_key, *member_keys = chain.roster.internal_keys
-        signers = [keys.get(key, keys[log_key]) for key in member_keys]
-        message = encode_vote(chain, nonce)
-        return Votes(view=self._view, signatures=[key.sign_message(message) for key in signers])
-
-
-def load_replica_keys(directories: Sequence[Path]) -> list[SigningKey]:
-    nodes = [load_config(directory / "node.toml", _NodeFile) for directory in directories]
-    return [key for node in nodes for key in load_signing_keys(node.key_directory)]
 
 
 @contextlib.asynccontextmanager
@@ -86,7 +64,6 @@ async def serve_stand_in(
     node = load_config(replaced_directory / "node.toml", _NodeFile)
     roster_notes = read_json_file(node.bootstrap_file, Bootstrap).roster_notes
     stand_in = StandIn(roster_notes, node.member_id, plan, behaviour)
-    stand_in.signing_keys = load_replica_keys([replaced_directory])
     context = create_server_context(node.tls, require_client_certificate=False)
     async with serve_http(node.listen, stand_in, context):
         yield stand_in
@@ -122,14 +99,14 @@ def test_replaced_gate_replica_gets_no_totals_and_no_owner_request(cluster: Runn
                 async with serve_stand_in(directory, plan, behaviour) as stand_in:
                     report = await asyncio.to_thread(cluster.run_release, age_days)
                 assert list_statuses(report) == {"delivered"}
-                assert stand_in.paths <= {"/v1/roster", GET_VOTES.path}
+                assert stand_in.paths <= {"/v1/roster"}
                 serials_file.unlink()  # The releaser stored it.
 
             async with serve_stand_in(directory, plan) as stand_in:
                 query = report["releases"][0]
                 totals = {query["query"]: encode_grid_values([0] * len(query["values"]))}
                 assert (await client.submit_totals(plan, totals, TODAY)).exit_code == 0
-            assert stand_in.paths <= {"/v1/roster", GET_VOTES.path}
+            assert stand_in.paths <= {"/v1/roster"}
 
             await asyncio.to_thread(cluster.run_as, "auditor", "audit")
             async with serve_stand_in(directory, plan) as stand_in:
@@ -160,18 +137,19 @@ def test_two_replaced_replicas_do_not_form_a_majority(cluster: RunningCluster) -
     asyncio.run(run_release())
 
 
-def test_keys_of_two_replaced_replicas_do_not_pass_as_relayed_votes(cluster: RunningCluster) -> None:
-    second_directory = replace_member(cluster, GATE, 1, is_file_copied=False)
-    cluster.start_nodes([f"{GATE}-1"])
-    wait_until(lambda: cluster.read_metrics(f"{GATE}-1")["ready"])
-    first_directory = replace_member(cluster, GATE, 0, is_file_copied=False)
+def test_one_address_gets_no_totals_after_every_replica_was_replaced(cluster: RunningCluster) -> None:
+    """The old directories hold every key of the first roster, so no single server's reply can be trusted."""
+    for member_id in (2, 1):
+        replace_member(cluster, GATE, member_id, is_file_copied=False)
+        cluster.start_nodes([name := f"{GATE}-{member_id}"])
+        wait_until(lambda: cluster.read_metrics(name)["ready"])
+    directory = replace_member(cluster, GATE, 0, is_file_copied=False)
 
     async def run_release() -> None:
-        async with serve_stand_in(first_directory) as stand_in:
-            stand_in.signing_keys += load_replica_keys([second_directory])
+        async with serve_stand_in(directory) as stand_in:
             report = await asyncio.to_thread(cluster.run_release)
         assert list_statuses(report) == {"delivered"}
-        assert stand_in.paths <= {"/v1/roster", GET_VOTES.path}
+        assert stand_in.paths <= {"/v1/roster"}
 
     asyncio.run(run_release())
 

@@ -64,10 +64,6 @@ class ReplicaSerials:
         if has_revocation and self._path is not None:
             self._write_serials(self._path)
 
-    def is_superseded(self, roster: Roster) -> bool:
-        pairs = zip(roster.replicas, self._minimum_serials, strict=False)
-        return any(replica.serial < minimum_serial for replica, minimum_serial in pairs)
-
     def is_current(self, identity: PeerIdentity) -> bool:
         member_id = parse_member_id(identity)
         if member_id is None:

@@ -3,20 +3,16 @@
 It asks every member for its committed roster chain, in parallel, and keeps the highest serials of all
 answers. An answer is a vote if its connection's certificate meets those serials. A majority of the old roster
 signs each replacement, so a majority of votes includes a member that knows of it. The same answers name the
-leader. A new client may first try `api/relayed_votes.py`, which needs one connection.
-journal/replica-vouching.md has the argument and the alternatives.
+leader. journal/replica-vouching.md has the argument and the alternatives.
 """
 
 import asyncio
-import contextlib
 import math
-import random
 from collections import Counter
-from collections.abc import Awaitable, Callable, Coroutine, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
 
 from egressgate.api.log import RosterView
-from egressgate.api.relayed_votes import GET_VOTES, VotesRequest, verify_votes
 from egressgate.api.replica_serials import ReplicaSerials, ServerCheckingClient, parse_member_id
 from egressgate.errors import EgressGateError, UnavailableError
 from egressgate.ledger.chain import TrustAnchor, verify_chain
@@ -25,24 +21,16 @@ from egressgate.transport.retry_schedule import (
     BACKOFF_GROWTH_FACTOR,
     FAST_RETRY_COUNT,
     FIRST_ATTEMPT_TIMEOUT_SECONDS,
-    HEDGE_DELAY_SECONDS,
     MAX_BACKOFF_SECONDS,
     MIN_BACKOFF_SECONDS,
 )
-from egressgate.transport.rpc import Endpoint, GroupClient, Message, Reply, call_endpoint
-from egressgate.transport.signed import NONCE_SIZE_BYTES
+from egressgate.transport.rpc import Endpoint, GroupClient, Message, Reply
 
 # A vote covers the requests that start within this time after it was asked for. `roster replace-replica`
 # waits as long before it returns.
 VOTE_LIFETIME_SECONDS = 2.0
 # A request waits at most this long for the connection that carries a vote, to save a second handshake.
 _CONNECTION_REUSE_TIMEOUT_SECONDS = 0.25
-# Relayed votes get this many waits. One timer of their total length would also expire while the client itself
-# waits for a core, and so add handshakes just when its machine is overloaded.
-_RELAY_WAIT_COUNT = 4
-_RELAY_WAIT_SECONDS = 0.01
-# A healthy release takes about this many times as long as the relayed votes, under any load.
-_RELEASE_LATENCY_FACTOR = 12
 
 # Asks the member at a base URL for its view, once, within a timeout in seconds.
 FetchView = Callable[[HttpClient, str, float], Awaitable[RosterView]]
@@ -82,9 +70,7 @@ class VouchedGroupClient:
         fetch_view: FetchView,
         *,
         use_long_polls: bool = False,
-        nonce_source: random.Random | None = None,
     ) -> None:
-        """With `nonce_source`, the first call tries relayed votes, which only a gate offers."""
         self._http = http
         self._checked_http = ServerCheckingClient(http, serials.check_server)
         self._anchor = anchor
@@ -94,8 +80,6 @@ class VouchedGroupClient:
         self._members = [_Member(url) for url in urls]
         self._majority_count = len(urls) // 2 + 1  # The first roster replaces it, in case `urls` omits some.
         self._polls: set[asyncio.Task[None]] = set()
-        self._nonce_source = nonce_source
-        self._relayed_votes_time = -math.inf  # When the nonce of verified votes was drawn.
 
     async def call(
         self, endpoint: Endpoint[Message, Reply], message: Message, timeout_seconds: float
@@ -103,9 +87,6 @@ class VouchedGroupClient:
         """Return the leader's reply, or raise the first error that a retry cannot resolve."""
         loop = asyncio.get_running_loop()
         start_time = loop.time()
-        if timeout_seconds > 0 and self._nonce_source is not None:
-            nonce, self._nonce_source = self._nonce_source.randbytes(NONCE_SIZE_BYTES), None
-            await self._try_relayed_votes(nonce, start_time)
         if timeout_seconds > 0 and not self._has_majority(start_time):
             await self._wait_for_majority(start_time, timeout_seconds)
             self._group.leader_id = self._select_leader(start_time)
@@ -127,35 +108,6 @@ class VouchedGroupClient:
         for poll in self._polls:
             poll.cancel()
         await asyncio.gather(*self._polls, return_exceptions=True)
-
-    async def _try_relayed_votes(self, nonce: bytes, request_time: float) -> None:
-        poll = self._start_poll(self._fetch_relayed_votes(nonce, request_time))
-        for _ in range(_RELAY_WAIT_COUNT):
-            if not poll.done():
-                await asyncio.wait((poll,), timeout=_RELAY_WAIT_SECONDS)
-        poll.cancel()
-
-    async def _fetch_relayed_votes(self, nonce: bytes, request_time: float) -> None:
-        """After any failure the members are asked directly, and their answers give the cause."""
-        group, request = self._group, VotesRequest(nonce=nonce)
-        with contextlib.suppress(EgressGateError):
-            url = group.urls[group.leader_id]
-            votes = await call_endpoint(self._checked_http, url, GET_VOTES, request, HEDGE_DELAY_SECONDS)
-            verify_votes(votes, nonce, self._anchor, self._serials)
-            self._relayed_votes_time = request_time
-            if votes.view.leader_id is not None and votes.view.leader_id < len(group.urls):
-                group.leader_id = votes.view.leader_id
-            # A hedged request would open the connections that the relay saved.
-            release_seconds = _RELEASE_LATENCY_FACTOR * (asyncio.get_running_loop().time() - request_time)
-            group.hedge_delay_seconds = max(
-                group.hedge_delay_seconds, min(release_seconds, HEDGE_DELAY_SECONDS)
-            )
-
-    def _start_poll(self, coroutine: Coroutine[None, None, None]) -> asyncio.Task[None]:
-        poll = asyncio.create_task(coroutine)
-        self._polls.add(poll)
-        poll.add_done_callback(self._polls.discard)
-        return poll
 
     def _get_valid_vote(self, member: _Member, start_time: float) -> _Vote | None:
         vote = member.vote
@@ -179,8 +131,7 @@ class VouchedGroupClient:
         return [member for member, voter_id in pairs if voter_id is None or voter_ids.count(voter_id) > 1]
 
     def _has_majority(self, start_time: float) -> bool:
-        has_relayed_votes = self._relayed_votes_time >= start_time - VOTE_LIFETIME_SECONDS
-        return has_relayed_votes or self._count_voters(start_time) >= self._majority_count
+        return self._count_voters(start_time) >= self._majority_count
 
     def _select_leader(self, start_time: float) -> int:
         """Return the leader that most votes name, or else a member that voted."""
@@ -227,7 +178,9 @@ class VouchedGroupClient:
         if poll is None or member.poll_time < start_time - VOTE_LIFETIME_SECONDS:
             retry_time = max(member.poll_time, member.error_time) + member.backoff_seconds
             member.poll_time = max(asyncio.get_running_loop().time(), retry_time)
-            poll = member.poll = self._start_poll(self._poll_member(member, member.poll_time))
+            poll = member.poll = asyncio.create_task(self._poll_member(member, member.poll_time))
+            self._polls.add(poll)
+            poll.add_done_callback(self._polls.discard)
         return poll
 
     async def _poll_member(self, member: _Member, request_time: float) -> None:

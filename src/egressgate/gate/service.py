@@ -8,7 +8,6 @@ import msgspec
 from egressgate.api import gate
 from egressgate.api.announcement import ANNOUNCE
 from egressgate.api.log import CHANGE_ROSTER, Empty
-from egressgate.api.relayed_votes import GET_VOTES
 from egressgate.api.shard import Proposal
 from egressgate.api.stop import GET_STOP, STOP, StopReply
 from egressgate.api.withdrawals import GET_WITHDRAWN
@@ -57,7 +56,6 @@ class GateService:
         site_roles, owner = ("releaser", "auditor", "owner"), ("owner",)
         router.add_endpoint(gate.GET_ROSTER, lambda *_: get_roster_view(log), (*site_roles, "gate"))
         router.add_endpoint(gate.GET_DELIVERY, self._get_delivery_state, (*site_roles, "gate"))
-        router.add_endpoint(GET_VOTES, lambda message, _: log.collect_votes(message.nonce), ("releaser",))
         router.add_endpoint(gate.GET_PLAN, self._get_plan, site_roles)
         router.add_endpoint(gate.GET_POLICY, self._get_policy, site_roles)
         router.add_endpoint(

@@ -69,7 +69,7 @@ class ReleaseClient:
         trust: Trust | None = None,
         random_source: random.Random | None = None,
     ) -> None:
-        """The keyword arguments replace the TLS client, the trust file and the source of nonces."""
+        """The keyword arguments replace the TLS client, the trust file and the source of attempt IDs."""
         self.config = config
         self._read_options = config.get_read_options()
         self._anchor = (trust or load_config(config.trust_file, Trust)).site
@@ -97,13 +97,7 @@ class ReleaseClient:
     def _create_gate(self, http: HttpClient) -> VouchedGroupClient:
         serials = ReplicaSerials(get_serials_file(self.config.tls))
         return VouchedGroupClient(
-            http,
-            self.config.gate_urls,
-            self._anchor,
-            serials,
-            _fetch_roster_view,
-            use_long_polls=True,
-            nonce_source=self._random,
+            http, self.config.gate_urls, self._anchor, serials, _fetch_roster_view, use_long_polls=True
         )
 
     def _get_gate(self) -> VouchedGroupClient:

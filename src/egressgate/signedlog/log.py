@@ -7,7 +7,6 @@ from typing import Any, Generic
 
 from egressgate.api.gate import JournalReply
 from egressgate.api.log import Acknowledgement
-from egressgate.api.relayed_votes import Votes
 from egressgate.errors import (
     AuthorizationError,
     ConflictError,
@@ -160,9 +159,6 @@ class SignedLog(Generic[State]):
         """Raise unless this replica may serve its witnessed state."""
         if not self._node.is_loaded or not self._node.is_verified or self.store.state.size == 0:
             raise UnavailableError("this replica is catching up and serves nothing yet")
-
-    async def collect_votes(self, nonce: bytes) -> Votes:
-        return await self._replica.vote_relay.collect_votes(nonce)
 
     async def confirm_leadership(self) -> None:
         """Return once `store` reflects everything that was committed before the call."""

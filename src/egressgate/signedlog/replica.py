@@ -21,7 +21,6 @@ from egressgate.signedlog.outbound import Outbound
 from egressgate.signedlog.records import AppendLeaves, Record
 from egressgate.signedlog.replica_signing import ReplicaSigner
 from egressgate.signedlog.store import LogStore
-from egressgate.signedlog.vote_relay import VOTE_CALL_PREFIX, VoteRelay
 from egressgate.storage.files import MAX_SETTINGS_FILE_SIZE_BYTES, read_bounded_file
 from egressgate.tlog.keys import SigningKey
 from egressgate.transport.config import load_signing_keys
@@ -74,9 +73,8 @@ class LogReplica(Generic[State]):
             environment, member_id, keyring, lambda: self.store.state.chain, self.schedule_rebuild
         )
         self.signer = ReplicaSigner(member_id, self.node, self.store, keyring, environment)
-        self.vote_relay = VoteRelay(self.node, self.store, keyring)
         self.isolation = IsolationMonitor(self.node, self.changes, self.store, self.outbound)
-        # By the whole request. Any other call asks for a vote or a cosignature.
+        # By the whole request. Any other call asks for a cosignature.
         self.call_handlers: dict[bytes, Callable[[int], Awaitable[bytes]]] = {
             request: functools.partial(self.isolation.handle_probe, target)
             for target, request in PROBE_REQUESTS.items()
@@ -130,8 +128,6 @@ class LogReplica(Generic[State]):
     async def _handle_call(self, sender_id: int, request: bytes) -> bytes:
         if (handler := self.call_handlers.get(request)) is not None:
             return await handler(sender_id)
-        if request.startswith(VOTE_CALL_PREFIX):
-            return self.vote_relay.sign_vote(request.removeprefix(VOTE_CALL_PREFIX))
         return await self.signer.handle_cosign_request(sender_id, request)
 
     def _handle_change(self) -> None:

@@ -341,7 +341,7 @@ class GroupClient:
         self.urls = tuple(urls)
         self._credentials = credentials
         self._use_long_polls = use_long_polls
-        self.hedge_delay_seconds = hedge_delay_seconds or (
+        self._hedge_delay_seconds = hedge_delay_seconds or (
             LONG_POLL_DELAY_SECONDS if use_long_polls else HEDGE_DELAY_SECONDS
         )
         self.leader_id = 0
@@ -361,7 +361,7 @@ class GroupClient:
         try:
             # Most calls end with their first attempt, and so need no schedule.
             attempts.start_attempt(first_id, FIRST_ATTEMPT_TIMEOUT_SECONDS, None)
-            due_time = start_time + self.hedge_delay_seconds
+            due_time = start_time + self._hedge_delay_seconds
             while True:
                 failures = []
                 for member_id, outcome in await attempts.collect_outcomes(min(due_time, deadline)):
@@ -381,7 +381,7 @@ class GroupClient:
                     len(call.request.body),
                     start_time,
                     use_long_polls=self._use_long_polls,
-                    hedge_delay_seconds=self.hedge_delay_seconds,
+                    hedge_delay_seconds=self._hedge_delay_seconds,
                 )
                 for member_id, failure in failures:
                     schedule.record_failure(member_id, failure, now)
