@@ -9,7 +9,13 @@ from typing import Any
 import msgspec
 
 from egressgate.api.shard import MirrorHead
-from egressgate.errors import ConflictError, UnavailableError, VerificationError
+from egressgate.errors import (
+    ConflictError,
+    CorruptStateError,
+    NotLeaderError,
+    UnavailableError,
+    VerificationError,
+)
 from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
 from egressgate.ledger.log_state import GenesisEntry, Leaf, LogState, RosterEntry
 from egressgate.signedlog.publisher import Publisher
@@ -22,6 +28,7 @@ from egressgate.tlog.merkle import compute_root
 from egressgate.tlog.note import parse_note
 
 _MAX_SEARCHED_PAGE_COUNT = 4096
+_MAX_EMPTY_GENERATION_COUNT = 16
 # The last proven head with its roster notes. It halts later leaders, which may be unable to reach the mirror.
 _PROOF_SETTING = "mirror-proof/1"
 _PROOF_DECODER = msgspec.msgpack.Decoder(tuple[RosterNotes, bytes])
@@ -38,7 +45,11 @@ class MirrorCheck:
         if self._proof is not None:
             roster_notes, note_bytes = _PROOF_DECODER.decode(self._proof)
             checkpoint = parse_checkpoint(parse_note(note_bytes).text)
-            publisher.keep_report(Report(MIRROR_SOURCE, verify_chain(roster_notes), checkpoint))
+            try:
+                publisher.keep_report(Report(MIRROR_SOURCE, verify_chain(roster_notes), checkpoint))
+            except CorruptStateError as error:
+                # The store has scheduled a rebuild, which ends this leadership.
+                raise NotLeaderError(None) from error
 
     async def read_head(self, generation: int) -> MirrorHead:
         """Return the mirror's current head, which has passed `verify_head`."""
@@ -74,13 +85,23 @@ class MirrorCheck:
         return is_prefix
 
     async def _fetch_head(self, generation: int, chain: RosterChain) -> tuple[int, MirrorHead]:
-        """Return `generation` and its head, or the successor's if the shard holds one that `chain` lacks."""
+        """Return `generation` and its head, or a successor's if the shard holds one that `chain` lacks."""
         outbound = self._replica.outbound
         try:
             return generation, await outbound.fetch_mirror_head(generation, chain)
         except ConflictError:
             successor = chain.roster.generation + 1
-            return successor, await outbound.fetch_mirror_head(successor, chain)
+            head = await outbound.fetch_mirror_head(successor, chain)
+        # A successor can end before its first delivery. Audits accept no request for a later head.
+        for later_generation in range(successor + 1, successor + 1 + _MAX_EMPTY_GENERATION_COUNT):
+            if head.size:
+                break
+            page = await outbound.fetch_mirror_page(chain, later_generation, 0)
+            if page.leaves:
+                return later_generation, MirrorHead(
+                    size=len(page.leaves), checkpoint=page.checkpoint, receipt=None
+                )
+        return successor, head
 
     async def _accept_prefix(self, generation: int, head: MirrorHead, chain: RosterChain) -> bool:
         replica = self._replica
