@@ -77,7 +77,7 @@ when they were written; `docs/` describes it as it is.
 
 - [cold-operations](cold-operations.md): The cost of a commit, a barrier and an RPC with cold caches
 - [command-times](command-times.md): Command times, and what `--timeout` bounds
-- [comparisons](comparisons.md): Comparisons with Tessera and etcd, and interoperability
+- [comparisons](comparisons.md): Comparisons with Tessera, etcd and Flower, and interoperability
 - [fleet-night](fleet-night.md): Making the fleet night faster
 - [memory-limit](memory-limit.md): The releaser's memory limit
 - [releaser-kernel](releaser-kernel.md): A native kernel for the releaser

@@ -1,4 +1,4 @@
-# Comparisons with Tessera and etcd, and interoperability
+# Comparisons with Tessera, etcd and Flower, and interoperability
 
 All runs below were on a 32-core AMD EPYC that other work was loading, so the systems alternate within a run and
 only ratios from one run count. Syncs, TLS and signature checks were on.
@@ -78,3 +78,45 @@ benchmarks ran beside each other, and nothing else did.
 | Paused | 12 to 21 | 1,046 (1,043 to 1,048) | 1,236 (1,025 to 1,310) | 0.85 (0.80 to 1.02) |
 
 A quiet machine did not reproduce the earlier 14.6 ms for consecutive releases. Whether the code or the disk changed was not examined.
+
+## Flower's round
+
+Flower is what a vendor would otherwise pick. `benchmarks.flower_round` gives Flower 1.42.0 the files that `benchmarks.fleet_night`
+generates from the same seed: 24 sites, 10,000 rows and a 7,680-value update. The night's default of 2,000,000 rows would be 61 GB at that width.
+
+**Isolation.** Importing `benchmarks.flower_peer` sets `FLWR_TELEMETRY_ENABLED=0`, `FLWR_DISABLE_UPDATE_CHECK=1` and
+`FLWR_DISABLE_RUNTIME_DEPENDENCY_INSTALLATION=1`, names taken from the installed source. Flower is installed in an environment of its own, and binds
+to loopback in a new network namespace. A PID namespace ends its child processes.
+
+**Configuration,** from its `--help` and source. Each choice favours Flower or is neutral:
+
+- Start-up, node registration and `flwr run` are not timed. No model goes to the sites, and there is no evaluation round.
+- The ServerApp pulls replies every 0.2 s through the public `push_messages` and `pull_messages`. Its strategies' `send_and_receive` sleeps 3 s between pulls.
+- State is in memory, SuperNodes are not authenticated, and each SuperNode's local Runtime API has no TLS. All three are defaults.
+- A site sums in float32 with NumPy, validates nothing, and skips the plan's filter, which matches every row. Flower's own clipping bounds a
+  client's whole update, so the clipping by contract is the app's code.
+- Each process that the benchmark starts has its own session, as our nodes do, because Linux divides CPU time among sessions first.
+- `--task-poll-seconds 0.2` shortens SuperExec's polling interval from 1 s. It was expected to help and did not: one run took 14.8 and 12.7 s at a load
+  average of 33 to 41, against 12.5 and 11.6 s at 33 to 39. The default stayed.
+
+An idle SuperNode sleeps a fixed 3 s between polls, and each message starts a new ClientApp process; the warm executor pool does not take ClientApps.
+With only 2 sites and 500 rows, a second round still took 5.2 s. The 24 process starts share 8 cores here, so **sites on their own machines would
+see a shorter round** than the one below. Our gates and releasers share those cores too. Separate machines were not measured.
+
+**The check.** Each site adds noise with a sigma of 0.001. The sum must be within 7 standard deviations of the reference in every value, and its RMS error must
+match the noise of 24 sites. The RMS was 0.98 to 1.01 of that. The check rejected a sum without one contract (3.6) and a sum without noise (0).
+Our nights check each site's release, and passed the history checker.
+
+**Runs,** at commit `39ebda0`, on cores 24 to 31 of the shared machine, which other work could also use. Each pass ran OpenDP, the SuperLink, the native
+sampler and the deprecated server, in that order. Cells list consecutive nights or rounds, in seconds. In one cluster, API and `serve` nights alternate.
+
+| Pass | Load average | OpenDP | Native | `serve`, OpenDP | `serve`, native | SuperLink | Deprecated server |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 25 to 41 | 1.15, 0.90 | 0.42, 0.49 | 0.14, 0.12 | 0.18, 0.12 | 12.5, 11.6 | 1.08, 0.31, 0.28, 0.24 |
+| 2 | 17 to 25 | 0.81, 0.94 | 0.41, 0.38 | 0.13, 0.12 | 0.14, 0.14 | 10.6, 10.2 | 1.02, 0.29, 0.20, 0.20 |
+| 3 | 18 to 28 | 0.76, 0.81 | 0.41, 0.45 | 0.15, 0.11 | 0.13, 0.13 | 8.8, 8.3 | 1.05, 0.25, 0.26, 0.22 |
+
+Within a pass, the SuperLink's second round took 10 to 13 times our second OpenDP night, and 18 to 27 times the native one. The gate leaders used 3.8 to 4.8 s
+of CPU in a night with OpenDP, and 0.4 to 0.7 s with the native sampler. The first-night figures favour us: our releaser processes have already
+generated their files, while Flower's clients read Parquet for the first time. In later ones, our releasers open new TLS connections, while the
+deprecated server's clients stay connected.
