@@ -31,20 +31,44 @@ These ran on a shared machine.
 | Chunks of 512 KiB, not 2 MiB | 3.8 and 4.2 s to 3.6 and 2.7 s at 60 wide sites, where half of the time was the kernel's |
 | Four reader processes at 1,700 sites | 15.9 s of CPU in 4.5 s |
 | Usage records outside the cycle collector | Decoding a version of 34,000 sites: 0.96 s to 0.33 s |
+| Returning no result from the event loop's task | Three readers at 340 sites: 2.5-2.9 s to 1.2-1.5 s, four runs each |
+| Then six readers at 340 sites, not one process | A dry run: 1.22-1.62 s to 1.09-1.20 s, four alternating runs. Two readers gain nothing |
+| `OPENBLAS_NUM_THREADS=1` in a reader | Its imports: 2.6 s of CPU to 0.34 s, on 32 cores |
+| The registry's signatures in four threads | 34,000 sites: 9.0 and 5.4 s to 4.5 and 3.5 s. Eight threads are slower. The 57 s merge below preceded this |
 
 A witness now says which of 32 logs it holds beyond the mirror, and proves only those. That trusts it no more than before, because it could
 always answer with an old checkpoint. A witness of 0.1.0 answers 404, and is asked about each site.
 
 ## Wrong guesses
 
-- Processes were expected to help at 340 sites. Four took 2.7 and 3.0 s against 2.2 and 2.3 s in one, so they start at 800 sites.
+- Processes seemed not to help at 340 sites: four took 2.7 and 3.0 s against 2.2 and 2.3 s in one. The cause was elsewhere. When
+  `asyncio.run` of Python 3.11 restores the SIGINT handler, it formats its task's result, here NumPy tables of just under the 1,000 rows from
+  which NumPy abbreviates. The clue was that two and eight processes were faster than three.
 - The 60 MiB record looked like the first bound, but 34,000 sites fill 19 MiB. The model log's leader was: it decoded a version three times on
   its event loop, which adds up to about 4 s against an election timeout of 1 s. It now decodes once, in a thread. Synthetic versions of 34,000
   sites with a 31 MiB model, and of 65,536 sites, were then committed and witnessed in 8 and 7 s.
-- Delivering 9.5 million releases to eight local shards was expected to take a minute. It had not ended after 190 s, so that merge was never timed.
+- Delivering 9.5 million releases to eight local shards was expected to take a minute. It took 423 s on 12 cores.
+
+## 34,000 sites with default settings
+
+The merge took 57 s against a default timeout of 60 s. A timeout that scales with the sites would still fail for wide updates, so by default
+only each request has one, as in an audit. The model log kept its leader throughout.
+
+An exclusion takes 23 to 38 bytes, so a week of stale updates overflows the record. Ranges of exclusions would need a new format, which a
+replica of 0.1.0 rejects. Instead the merge defers the sites with the most exclusions and computes again. A dry run that excluded 7,000 of the
+34,000 sites kept 1,610,560 exclusions and deferred 312 sites, in 63 s and 2.2 GiB; the second pass took 7 s. A synthetic version of 46 MiB
+with 1.7 million exclusions was witnessed in 9 s.
+
+## A withdrawal that two replies missed
+
+The merge took the second-longest log among the witnesses that replied, so that one witness alone defers nothing. With two of four down, a
+withdrawal's quorum can be those two and one that replies, and the merge then used withdrawn releases from a mirror that was behind. Of exactly
+two replies it now takes the longer. A witness cannot forge that, because a replica majority signs the checkpoint.
 
 ## What remains
 
-At 340 sites the merge is slower than in 0.1.0, and misses 3 times the floor. Under a profiler, 2.6 s divided into 0.8 s to hash and decode
-entries, 0.4 s for roster chains and checkpoints, 0.35 s for the tables and 0.1 s for the arithmetic; the rest is transfer and start-up.
-A model log replica builds a version's usage tree on its event loop when a site first reads it: nearly 1 s for each version at 34,000 sites.
+At 340 sites the merge is at about 3 times the floor. In one process under a profiler, 2.7 s divided into 0.9 s to hash and decode entries,
+0.5 s for roster chains and checkpoints, 0.3 s for the tables, 0.2 s for the arithmetic and 0.1 s for the registry; the rest is transfer and
+start-up. With readers, 0.3 to 0.5 s is their imports, and 0.3 s the main process's serial work.
+
+A model log follower still validates a version on its event loop, which includes building the usage tree: nearly 1 s at 34,000 sites.
