@@ -19,6 +19,15 @@ def build_hash_set(hashes: bytes, /) -> bytes:
 def mark_absent_rows(hash_set: bytes, hashes: bytes, statuses: bytes, absent_status: int, /) -> bytes:
     """Return `statuses`, with `absent_status` for each used row whose hash is not in `hash_set`."""
 
+def pack_floats(values: list[object], /) -> bytes | None:
+    """Return `values` as little-endian float64, or None unless each is a finite `float`."""
+
+def read_files(paths: bytes, sizes: bytes, output: memoryview, /) -> bool:
+    """Fill `output` with the files at the NUL-separated `paths`, without the GIL.
+
+    Return False unless each was read and has its size in `sizes`, which are int64.
+    """
+
 def count_byte(text: bytes | memoryview, byte: bytes, /) -> int:
     """Like `bytes.count`, which is about ten times slower."""
 

@@ -3,7 +3,7 @@
 import hashlib
 import posixpath
 import re
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping, Sequence
 
 from egressgate.errors import InputError
@@ -13,7 +13,7 @@ from egressgate.releaser.outcome_file import OutcomeFile
 
 _SAMPLE_SIZE_BYTES = 4096
 # Separate calls of OutcomeWriter can write the same few rows. It gives each such part a random name.
-_GENERATED_NAME_PATTERN = re.compile(r"[0-9a-f]{32}\.(jsonl|parquet)")
+_GENERATED_NAME_PATTERN = re.compile(r"[0-9a-f]{32}\.(egrows|egtable|jsonl|parquet)")
 _MAX_COINCIDENT_ROW_COUNT = 9
 
 
@@ -24,7 +24,7 @@ def check_copy_names(files: Sequence[OutcomeFile]) -> None:
 
 
 def find_equal_files(
-    row_counts: Mapping[OutcomeFile, int], first_unit_hashes: Mapping[OutcomeFile, bytes]
+    row_counts: Mapping[OutcomeFile, int], boundary_unit_hashes: Mapping[OutcomeFile, Hashable]
 ) -> Iterator[Anomaly]:
     """Yield an Anomaly for each group of files that have rows and the same bytes.
 
@@ -43,7 +43,9 @@ def find_equal_files(
         )
 
     groups = _group_files(
-        _group_files([list(first_unit_hashes)], lambda file: (file.size_bytes, first_unit_hashes[file])),
+        _group_files(
+            [list(boundary_unit_hashes)], lambda file: (file.size_bytes, boundary_unit_hashes[file])
+        ),
         get_key,
     )
     for group in _group_files(_group_files(groups, _hash_sample), _hash_content):
@@ -66,16 +68,20 @@ def _group_files(
     groups: Iterable[Sequence[OutcomeFile]], get_key: Callable[[OutcomeFile], Hashable]
 ) -> list[list[OutcomeFile]]:
     """Split each group by `get_key`, and return the parts that have more than one file."""
-    parts = defaultdict(list)
-    for index, group in enumerate(groups):
-        for file in group:
-            parts[index, get_key(file)].append(file)
-    return [part for part in parts.values() if len(part) > 1]
+    parts: list[list[OutcomeFile]] = []
+    for group in groups:
+        keys = list(map(get_key, group))
+        key_counts, files_by_key = Counter(keys), defaultdict(list)
+        for key, file in zip(keys, group, strict=True):
+            if key_counts[key] > 1:
+                files_by_key[key].append(file)
+        parts += files_by_key.values()
+    return parts
 
 
 def _get_original_stem(file: OutcomeFile) -> str:
-    directory, stem = posixpath.split(split_file_name(file.path)[0])
-    return posixpath.join(directory, remove_copy_affix(stem))
+    directory, _, stem = split_file_name(file.path)[0].rpartition("/")
+    return f"{directory}/{remove_copy_affix(stem)}"
 
 
 def _hash_sample(file: OutcomeFile) -> bytes:

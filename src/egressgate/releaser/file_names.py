@@ -10,14 +10,17 @@ import pyarrow as pa
 
 from egressgate.errors import InputError
 from egressgate.releaser.marker import MARKER_FILE_NAME
+from egressgate.releaser.part_format import ROW_PART_SUFFIX, TABLE_PART_SUFFIX
 
-FileFormat = Literal["parquet", "arrow", "jsonl", "csv"]
+FileFormat = Literal["parquet", "arrow", "jsonl", "csv", "egrows", "egtable"]
 
 _FORMATS_BY_SUFFIX: dict[str, FileFormat] = {
     **dict.fromkeys((".parquet", ".parq", ".pq"), "parquet"),
     **dict.fromkeys((".arrow", ".arrows", ".feather", ".ipc"), "arrow"),
     **dict.fromkeys((".jsonl", ".ndjson", ".json"), "jsonl"),
     **dict.fromkeys((".csv", ".tsv", ".txt"), "csv"),
+    ROW_PART_SUFFIX: "egrows",
+    TABLE_PART_SUFFIX: "egtable",
 }
 _CODECS_BY_SUFFIX = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd"}
 _TEMPORARY_SUFFIXES = (".tmp", ".temp", ".part", ".partial", ".inprogress", ".crdownload", "._copying_", "~")
@@ -43,18 +46,32 @@ def is_ignored_name(name: str) -> bool:
 
 def check_published_path(relative_path: str) -> None:
     """Refuse a path that marks its file as hidden or unfinished: its rows may or may not be outcomes."""
-    *directory_names, file_name = relative_path.split("/")
-    # The name of a Hive partition ends in a cell, and no cell may hold a day back.
-    for name in (*(name for name in directory_names if "=" not in name or name[0] == "."), file_name):
-        if name.startswith((".", "_")) or name.lower().endswith(_TEMPORARY_SUFFIXES):
-            raise InputError(
-                f"{name!r} is a hidden or temporary name, but the file may hold rows; "
-                "rename it to include it, or move it out of the directory"
-            )
+    directory, _, file_name = relative_path.rpartition("/")
+    _check_published_directory(directory)
+    _check_published_name(file_name)
+
+
+@lru_cache(maxsize=1024)
+def _check_published_directory(relative_path: str) -> None:
+    for name in relative_path.split("/"):
+        # The name of a Hive partition ends in a cell, and no cell may hold a day back.
+        if "=" not in name or name[0] == ".":
+            _check_published_name(name)
+
+
+def _check_published_name(name: str) -> None:
+    if name.startswith((".", "_")) or name.lower().endswith(_TEMPORARY_SUFFIXES):
+        raise InputError(
+            f"{name!r} is a hidden or temporary name, but the file may hold rows; "
+            "rename it to include it, or move it out of the directory"
+        )
 
 
 def split_file_name(name: str) -> tuple[str, str, str | None]:
     """Return the stem, the lower-case format suffix and the compression codec."""
+    stem, _, suffix = name.rpartition(".")
+    if f".{suffix}" in _FORMATS_BY_SUFFIX and stem[-1:] not in "./":  # `splitext` is five times slower.
+        return stem, f".{suffix}", None
     stem, suffix = posixpath.splitext(name)
     if (codec := _CODECS_BY_SUFFIX.get(suffix.lower())) is not None:
         stem, suffix = posixpath.splitext(stem)
@@ -70,7 +87,7 @@ def get_suffix_format(suffix: str) -> FileFormat:
 
 
 def remove_copy_affix(stem: str) -> str:
-    return _COPY_AFFIX.sub("", stem)
+    return _COPY_AFFIX.sub("", stem) if "(" in stem or "copy" in stem.lower() else stem
 
 
 @lru_cache(maxsize=1024)

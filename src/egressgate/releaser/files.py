@@ -80,23 +80,27 @@ class _ListingBuilder:
     def add_file(self, filesystem: FileSystem, entry: DirectoryEntry, named_path: str) -> None:
         directory = posixpath.dirname(entry.path)
         table_formats.check_enclosing_directories(filesystem, directory, self._checked_directories)
-        with _name_file(entry):
+        try:
             self._add_entry(filesystem, entry, named_path)
+        except InputError as error:
+            raise InputError(f"{entry.path}: {error}") from None
 
     def add_directory(self, filesystem: FileSystem, directory: str) -> int:
         """Return the number of outcome files under `directory`, including those that were added before."""
         table_formats.check_enclosing_directories(filesystem, directory, self._checked_directories)
         entries = {entry.path: entry for entry in list_entries(filesystem, directory)}
         table_formats.check_table_paths(entries)
-        ignored_paths = [path for path in entries if file_names.is_ignored_name(posixpath.basename(path))]
+        ignored_paths = [path for path in entries if file_names.is_ignored_name(path.rpartition("/")[2])]
         for path in ignored_paths:
             del entries[path]
         table_formats.check_commit_markers(filesystem, entries, ignored_paths)
         self.listing.ignored_paths += ignored_paths
         for path, entry in entries.items():
-            with _name_file(entry):
+            try:
                 file_names.check_published_path(path.removeprefix(directory).strip("/"))
                 self._add_entry(filesystem, entry, path)
+            except InputError as error:
+                raise InputError(f"{path}: {error}") from None
         return len(entries)
 
     def finish_listing(self) -> FileListing:
@@ -106,7 +110,7 @@ class _ListingBuilder:
         return self.listing
 
     def _add_entry(self, filesystem: FileSystem, entry: DirectoryEntry, named_path: str) -> None:
-        directory, name = posixpath.split(named_path)
+        directory, _, name = named_path.rpartition("/")
         _, suffix, codec = file_names.split_file_name(name)
         file_format = None if suffix or codec else _read_magic_format(filesystem, entry)
         file = OutcomeFile(
@@ -126,14 +130,6 @@ class _ListingBuilder:
             self.listing.ignored_paths.append(file.path)
         else:
             raise InputError(f"it is the same file as {original.path}, but in another Hive partition")
-
-
-@contextmanager
-def _name_file(entry: DirectoryEntry) -> Iterator[None]:
-    try:
-        yield
-    except InputError as error:
-        raise InputError(f"{entry.path}: {error}") from None
 
 
 def _read_magic_format(filesystem: FileSystem, entry: DirectoryEntry) -> FileFormat | None:

@@ -12,15 +12,18 @@ from egressgate.errors import InputError
 from egressgate.releaser.file_names import FileFormat
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, slots=True)
 class OutcomeFile:
-    filesystem: FileSystem = field(hash=False)  # pyarrow's file systems are not hashable.
+    filesystem: FileSystem
     path: str
     size_bytes: int
     format: FileFormat
     codec: str | None
     # The Hive partition columns in `path`. They supply the columns that the file lacks.
     partition_values: Mapping[str, str | None] = field(default_factory=dict, compare=False)
+
+    def __hash__(self) -> int:
+        return hash(self.path)
 
     @property
     def is_local(self) -> bool:

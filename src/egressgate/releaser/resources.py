@@ -25,7 +25,7 @@ class MemoryBudget(NamedTuple):
 def choose_thread_count(files: Sequence[OutcomeFile], segment_count: int, memory_limit_mib: int) -> int:
     # Small files and segments are mostly decoded under the GIL, so threads only add contention.
     size_bytes = sum(file.size_bytes for file in files)
-    file_cost_bytes = sum(_MIN_THREADED_FILE_SIZE_BYTES[file.format] for file in files)
+    file_cost_bytes = sum(_MIN_THREADED_FILE_SIZE_BYTES.get(file.format, 0) for file in files)
     if size_bytes < max(_MIN_THREADED_SIZE_BYTES, segment_count * _MIB, file_cost_bytes):
         return 1
     core_count = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1

@@ -9,19 +9,24 @@ from itertools import groupby
 import pyarrow as pa
 
 from egressgate.errors import InputError
-from egressgate.releaser.batches import EncodedBatch, encode_anomalies
+from egressgate.releaser.batches import encode_anomalies
 from egressgate.releaser.causes import Anomaly
 from egressgate.releaser.file_names import FileFormat
 from egressgate.releaser.layout import Layout
 from egressgate.releaser.outcome_file import OutcomeFile
 from egressgate.releaser.read_ahead import read_ahead
-from egressgate.releaser.readers import arrow, delimited, json_lines, parquet
-from egressgate.releaser.readers.base import DamagedFileError, NotSmallError, Reader, Segment
+from egressgate.releaser.readers import arrow, delimited, json_lines, parquet, row_parts, table_parts
+from egressgate.releaser.readers.base import (
+    DamagedFileError,
+    FileBatch,
+    NotSmallError,
+    PartReader,
+    Reader,
+    Segment,
+)
 from egressgate.releaser.resources import MemoryBudget
 from egressgate.releaser.workers import Workers
 
-# A batch, with the number of its rows that came from each file.
-FileBatch = tuple[EncodedBatch, list[tuple[OutcomeFile, int]]]
 FileSegment = Callable[[Workers], Iterator[FileBatch]]
 
 _READERS: dict[FileFormat, Reader] = {
@@ -30,6 +35,8 @@ _READERS: dict[FileFormat, Reader] = {
     "jsonl": json_lines,
     "csv": delimited,
 }
+_PART_READERS: dict[FileFormat, PartReader] = {"egrows": row_parts, "egtable": table_parts}
+_MAX_PART_RUN_SIZE_BYTES = 16 * 2**20  # Parts are not compressed, and their numbers are not text.
 _MAX_SMALL_FILE_SIZE_BYTES, _MAX_RUN_SIZE_BYTES, _MAX_RUN_FILE_COUNT = 2**20, 4 * 2**20, 256
 _MAX_RUN_DECODED_SIZE_BYTES = 32 * 2**20
 _READ_ERRORS = (InputError, OSError, ValueError, ArithmeticError, pa.ArrowException)
@@ -65,17 +72,16 @@ def read_segments(
 
 def _list_runs(files: Iterable[OutcomeFile]) -> Iterator[list[OutcomeFile]]:
     """Yield the files in order. Small ones of one format and partition come together, and others alone."""
-    for _, similar_files in groupby(files, lambda file: (file.format, file.partition_values)):
+    for (file_format, _), similar_files in groupby(files, lambda file: (file.format, file.partition_values)):
+        limit_bytes = _MAX_PART_RUN_SIZE_BYTES if file_format in _PART_READERS else _MAX_RUN_SIZE_BYTES
         run: list[OutcomeFile] = []
         size_bytes = 0
         for file in similar_files:
             is_small = file.size_bytes <= _MAX_SMALL_FILE_SIZE_BYTES
             cost_bytes = (
-                max(file.size_bytes, _MAX_RUN_SIZE_BYTES // _MAX_RUN_FILE_COUNT)
-                if is_small
-                else _MAX_RUN_SIZE_BYTES
+                max(file.size_bytes, _MAX_RUN_SIZE_BYTES // _MAX_RUN_FILE_COUNT) if is_small else limit_bytes
             )
-            if run and size_bytes + cost_bytes > _MAX_RUN_SIZE_BYTES:
+            if run and size_bytes + cost_bytes > limit_bytes:
                 yield run
                 run, size_bytes = [], 0
             run.append(file)
@@ -103,6 +109,8 @@ def _read_run(files: list[OutcomeFile], layout: Layout, workers: Workers) -> Ite
 
 
 def _encode_run(files: list[OutcomeFile], layout: Layout) -> list[FileBatch]:
+    if part_reader := _PART_READERS.get(files[0].format):
+        return part_reader.encode_run(files, layout)
     reader, anomalies, parts, size_bytes = _READERS[files[0].format], list[Anomaly](), [], 0
     for file in files:
         for table in reader.read_small_file(file, layout, anomalies):
@@ -122,10 +130,9 @@ def _list_file_segments(file: OutcomeFile, layout: Layout) -> list[FileSegment]:
         with _attribute_errors(file):
             yield from ((batch, [(file, batch.units.keys.row_count)]) for batch in segment(workers))
 
+    reader = _PART_READERS.get(file.format) or _READERS[file.format]
     with _attribute_errors(file):
-        return [
-            partial(read_segment, segment) for segment in _READERS[file.format].list_segments(file, layout)
-        ]
+        return [partial(read_segment, segment) for segment in reader.list_segments(file, layout)]
 
 
 @contextmanager

@@ -117,7 +117,7 @@ def compute_file_totals(
             pa.default_memory_pool().release_unused()  # The next pass has new threads, with new buffers.
     results = accumulator.get_results()
     with convert_file_errors("cannot compare the outcome files"):
-        causes.add_anomalies(find_equal_files(counts.by_file, counts.first_unit_hashes))
+        causes.add_anomalies(find_equal_files(counts.by_file, counts.boundary_unit_hashes))
     query_diagnostics = {query.name: results[query.name][1] for query in layout.queries}
     causes.add_anomalies(_list_table_anomalies(layout, accumulator.ambiguous_unit_count, query_diagnostics))
     return Totals(
@@ -137,17 +137,19 @@ def compute_file_totals(
 class _RowCounts:
     def __init__(self) -> None:
         self.by_file = Counter[OutcomeFile]()
-        self.first_unit_hashes: dict[OutcomeFile, bytes] = {}
+        self.boundary_unit_hashes: dict[OutcomeFile, tuple[bytes, bytes]] = {}  # Of the first and last rows.
         self.null_unit_count = self.unregistered_unit_count = 0
 
     def add_batch(self, batch: EncodedBatch, sources: list[tuple[OutcomeFile, int]]) -> None:
+        def get_unit_hash(index: int) -> bytes:
+            is_skipped = statuses and statuses[index] != RowStatus.USED
+            return b"" if is_skipped else batch.units.key_hashes[8 * index : 8 * index + 8]
+
         row, statuses = 0, batch.units.keys.statuses or b""
         for file, row_count in sources:
-            if row_count and file not in self.first_unit_hashes:
-                is_skipped = statuses and statuses[row] != RowStatus.USED
-                self.first_unit_hashes[file] = (
-                    b"" if is_skipped else batch.units.key_hashes[8 * row : 8 * row + 8]
-                )
+            if row_count:
+                first_hash, _ = self.boundary_unit_hashes.get(file) or (get_unit_hash(row), b"")
+                self.boundary_unit_hashes[file] = first_hash, get_unit_hash(row + row_count - 1)
             self.by_file[file] += row_count
             row += row_count
         self.null_unit_count += statuses.count(RowStatus.NULL_VALUE)

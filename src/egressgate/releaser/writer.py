@@ -14,13 +14,20 @@ import msgspec
 
 from egressgate.errors import ConflictError, InputError
 from egressgate.releaser.marker import MARKER_FILE_NAME, Marker
-from egressgate.releaser.row_encoding import encode_row
+from egressgate.releaser.part_format import (
+    ROW_PART_MAGIC,
+    ROW_PART_SUFFIX,
+    TABLE_PART_MAGIC,
+    TABLE_PART_SUFFIX,
+    write_frames,
+)
+from egressgate.releaser.row_encoding import encode_row, encode_row_frames
 
 if TYPE_CHECKING:
     import pyarrow as pa
 
 _PART_NAME_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9_-]{0,127}")
-_PART_SUFFIXES = frozenset((".jsonl", ".parquet"))
+_PART_SUFFIXES = frozenset((ROW_PART_SUFFIX, TABLE_PART_SUFFIX, ".jsonl", ".parquet"))
 
 
 class OutcomeWriter:
@@ -37,19 +44,28 @@ class OutcomeWriter:
             os.fsync(descriptor)
 
     def write_rows(self, rows: Iterable[Mapping[str, Any]], name: str | None = None) -> Path:
-        """Publish `rows` as one JSON Lines file. Values may be numpy arrays and scalars."""
-        path = self._get_part_path(name, ".jsonl")
-        with self._publish_file(path) as file:
-            file.writelines(encode_row(row) + b"\n" for row in rows)
+        """Publish `rows` as one part, which is read like JSON Lines. Values may be numpy arrays and scalars."""
+        path = self._get_part_path(name, ROW_PART_SUFFIX, ".jsonl")
+        with self._publish_file(path, name is not None) as file:
+            if path.suffix == ROW_PART_SUFFIX:
+                write_frames(file, ROW_PART_MAGIC, encode_row_frames(rows))
+            else:
+                file.writelines(encode_row(row) + b"\n" for row in rows)
         return path
 
     def write_table(self, table: "pa.Table", name: str | None = None) -> Path:
-        """Publish `table` as one Parquet file, which is far faster to read than JSON Lines."""
-        import pyarrow.parquet as pq  # An agent that writes only rows need not load pyarrow.
+        """Publish `table` as one part, which keeps its column types."""
+        # An agent that writes only rows need not load pyarrow.
+        from egressgate.releaser.table_encoding import encode_table_frames
 
-        path = self._get_part_path(name, ".parquet")
-        with self._publish_file(path) as file:
-            pq.write_table(table, file, write_page_checksum=True)
+        path = self._get_part_path(name, TABLE_PART_SUFFIX, ".parquet")
+        with self._publish_file(path, name is not None) as file:
+            if path.suffix == TABLE_PART_SUFFIX:
+                write_frames(file, TABLE_PART_MAGIC, encode_table_frames(table))
+            else:
+                import pyarrow.parquet as pq
+
+                pq.write_table(table, file, write_page_checksum=True)
         return path
 
     def mark_complete(self, base_version: int | None = None) -> None:
@@ -65,13 +81,17 @@ class OutcomeWriter:
             if path.read_bytes() != marker:
                 raise
 
-    def _get_part_path(self, name: str | None, suffix: str) -> Path:
-        if name is not None and not _PART_NAME_PATTERN.fullmatch(name):
+    def _get_part_path(self, name: str | None, suffix: str, other_suffix: str) -> Path:
+        """A part that exists with `other_suffix` keeps that format, so that one rename replaces it."""
+        if name is None:
+            return self.directory / f"{uuid.uuid4().hex}{suffix}"
+        if not _PART_NAME_PATTERN.fullmatch(name):
             raise InputError(f"name {name!r} must be a letter or digit, then up to 127 of those, _ and -")
-        return self.directory / f"{name or uuid.uuid4().hex}{suffix}"
+        other_path = self.directory / f"{name}{other_suffix}"
+        return other_path if other_path.exists() else other_path.with_suffix(suffix)
 
     @contextmanager
-    def _publish_file(self, path: Path) -> Iterator[BinaryIO]:
+    def _publish_file(self, path: Path, is_named_part: bool = False) -> Iterator[BinaryIO]:
         temporary_path = self.directory / f".{uuid.uuid4().hex}.tmp"
         try:
             with temporary_path.open("xb") as file:
@@ -82,7 +102,9 @@ class OutcomeWriter:
             with _lock_directory(self.directory) as descriptor:
                 if (self.directory / MARKER_FILE_NAME).exists():
                     raise ConflictError(f"{self.directory} is already complete; write to a later window")
-                for other_path in map(path.with_suffix, _PART_SUFFIXES - {path.suffix}):
+                for other_path in map(
+                    path.with_suffix, _PART_SUFFIXES - {path.suffix} if is_named_part else ()
+                ):
                     if other_path.exists():
                         raise ConflictError(f"{other_path} has the same name in another format")
                 temporary_path.replace(path)

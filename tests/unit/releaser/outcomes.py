@@ -10,9 +10,12 @@ import pyarrow.parquet as pq
 
 from egressgate.privacy.payload import decode_grid_values, decode_values
 from egressgate.privacy.plan import Plan, Query
+from egressgate.releaser.part_format import ROW_PART_MAGIC, TABLE_PART_MAGIC, write_frames
+from egressgate.releaser.row_encoding import encode_row_frames
+from egressgate.releaser.table_encoding import encode_table_frames
 from egressgate.releaser.totals import compute_totals
 
-FORMATS = ("parquet", "arrow", "jsonl", "csv")
+FORMATS = ("parquet", "arrow", "jsonl", "csv", "egrows", "egtable")
 
 
 def build_plan(*queries: Query) -> Plan:
@@ -33,6 +36,11 @@ def write_table(path: Path, columns: dict[str, Any] | pa.Table) -> Path:
     elif path.suffix == ".arrow":
         with pa.ipc.new_file(path, table.schema) as writer:
             writer.write_table(table)
+    elif path.suffix == ".egtable":
+        with path.open("wb") as file:
+            write_frames(file, TABLE_PART_MAGIC, encode_table_frames(table))
+    elif path.suffix == ".egrows":
+        write_row_part(path, table.to_pylist())
     elif path.suffix == ".jsonl":
         path.write_text("".join(json.dumps(row) + "\n" for row in table.to_pylist()))
     else:
@@ -42,6 +50,11 @@ def write_table(path: Path, columns: dict[str, Any] | pa.Table) -> Path:
                 table = table.set_column(index, field.name, pa.array(texts, pa.string()))
         pyarrow.csv.write_csv(table, path)
     return path
+
+
+def write_row_part(path: Path, rows: list[dict[str, Any]]) -> None:
+    with path.open("wb") as file:
+        write_frames(file, ROW_PART_MAGIC, encode_row_frames(rows))
 
 
 def compute_values(plan: Plan, *paths: Path) -> dict[str, list[float]]:

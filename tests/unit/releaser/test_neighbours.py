@@ -8,6 +8,7 @@ from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
 import pyarrow as pa
 import pytest
@@ -17,7 +18,7 @@ from egressgate.privacy.payload import decode_grid_values
 from egressgate.privacy.plan import Query
 from egressgate.releaser.options import UnitMatching
 from egressgate.releaser.totals import compute_totals
-from tests.unit.releaser.outcomes import build_plan, write_table
+from tests.unit.releaser.outcomes import build_plan, write_row_part, write_table
 
 Row = dict[str, Any]
 
@@ -36,6 +37,7 @@ FRAGMENTS = [
     *("\t\t\t\t\nu0\tu0\ta\t1\t1 2\n", "\nu0\tu0\tu0\tu0\tu0\n"),
 ]
 JSON_CELLS = [None, True, 1, 0.5, 10**400, float("nan"), -float("inf"), [], [1, 2], [None, "1"], {"a": [1]}]
+FLOAT_CELLS = [[0.5], [0.1, -0.7], [0.5, 1.5, 2.5], [0.5, float("nan")], [1e308, 5e-324], [0.5, 1], "[\t2]"]
 UNIT_SPELLINGS = [
     ["c-17", "C-17", " c-17"],
     ["7", "7.0", "7.00"],
@@ -58,6 +60,10 @@ def generate_rows(generator: random.Random, units: list[str], file_format: str) 
             row[name] = generator.choice([generate_text(generator)] * 4 + [None])
             if file_format == "jsonl" and generator.random() < 0.5:
                 row[generator.choice((name, name.upper()))] = generator.choice(JSON_CELLS)
+            elif file_format == "egrows" and generator.random() < 0.7:
+                row[generator.choice((name, name, name.upper()))] = generator.choice(JSON_CELLS + FLOAT_CELLS)
+        if file_format == "egrows" and row["vector"] == "[1, 2]":
+            row["vector"] = [generator.random(), -2.5]
         rows.append(row | {"unit": generator.choice(units)})
     return rows
 
@@ -74,6 +80,11 @@ def write_typed_rows(path: Path, rows: list[Row], columns: list[str]) -> None:
 def write_json_rows(path: Path, rows: list[Row], columns: list[str]) -> None:
     present_cells = ({key: cell for key, cell in row.items() if cell is not None} for row in rows)
     path.write_text("\n".join(map(json.dumps, present_cells)))
+
+
+def write_agent_rows(path: Path, rows: list[Row], columns: list[str]) -> None:
+    with mock.patch("egressgate.releaser.row_encoding._MIN_PACKED_LENGTH", 1):
+        write_row_part(path, [{key: cell for key, cell in row.items() if cell is not None} for row in rows])
 
 
 def write_quoted_rows(path: Path, rows: list[Row], columns: list[str], delimiter: str) -> None:
@@ -95,6 +106,8 @@ WRITERS: dict[str, Callable[[Path, list[Row], list[str]], None]] = {
     "parquet": write_typed_rows,
     "arrow": write_typed_rows,
     "jsonl": write_json_rows,
+    "egrows": write_agent_rows,
+    "egtable": write_typed_rows,
     "csv": partial(write_quoted_rows, delimiter=","),
     "semicolon.csv": partial(write_quoted_rows, delimiter=";"),
     "quoted.tsv": partial(write_quoted_rows, delimiter="\t"),
@@ -147,5 +160,6 @@ def test_neighbouring_tables_differ_by_exactly_the_units_own_contribution(
     contribution_count = 0
     for seed in range(100):
         monkeypatch.setattr("egressgate.releaser.readers.text.BLOCK_SIZE_BYTES", (7, 97, 2**20)[seed % 3])
+        monkeypatch.setattr("egressgate.releaser.part_format.FRAME_SIZE_BYTES", (7, 97, 2**20)[seed % 3])
         contribution_count += check_neighbours(tmp_path, file_format, seed)
     assert contribution_count > 20

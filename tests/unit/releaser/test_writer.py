@@ -88,7 +88,7 @@ def test_every_concurrent_part_is_either_before_the_marker_or_refused(tmp_path: 
         futures = [executor.submit(writer.write_rows, [{"unit": index}]) for index in range(100)]
         futures[5].result()
         writer.mark_complete()
-        parts_at_completion = set(writer.directory.glob("*.jsonl"))
+        parts_at_completion = set(writer.directory.glob("*.egrows"))
     assert {future.result() for future in futures if not future.exception()} == parts_at_completion
     with pytest.raises(ConflictError, match="already complete"):
         writer.write_rows([])

@@ -65,17 +65,27 @@ static const char *skip_string(const char *text) {
     return *text == '"' ? text + 1 : NULL;
 }
 
-static void record_member(JsonScanner *scanner, Span key, Span cell) {
-    if (scanner->has_failed) return;
+/* Rows usually have the same keys in the same order, so compare with the previous row's before hashing. */
+static long find_key_column(JsonScanner *scanner, Span key) {
+    RecentKey *recent = &scanner->recent_keys[scanner->member_index++ % RECENT_KEY_COUNT];
+    if (recent->key.size_bytes == key.size_bytes && memcmp(recent->key.start, key.start, key.size_bytes) == 0)
+        return recent->column_index;
     uint64_t hash = scanner->hash_key(key.start, key.size_bytes);
     KnownKey *known = key_table_find_or_insert(&scanner->known_keys, hash, key.start, key.size_bytes);
     if (known != NULL && !known->is_known)
         *known = (KnownKey){true, scanner->find_column(scanner->context, key)};
-    if (known == NULL || known->column_index == KEY_ERROR) {
+    *recent = (RecentKey){key, known == NULL ? KEY_ERROR : known->column_index};
+    return recent->column_index;
+}
+
+static void record_member(JsonScanner *scanner, Span key, Span cell) {
+    if (scanner->has_failed) return;
+    long column_index = find_key_column(scanner, key);
+    if (column_index == KEY_ERROR) {
         scanner->has_failed = true;
-    } else if (known->column_index != UNUSED_KEY) {
-        scanner->columns[known->column_index].cell = cell;
-        scanner->columns[known->column_index].key_count++;
+    } else if (column_index != UNUSED_KEY) {
+        scanner->columns[column_index].cell = cell;
+        scanner->columns[column_index].key_count++;
     }
 }
 
@@ -139,6 +149,7 @@ static void append_row(JsonScanner *scanner) {
 static LineStatus scan_line(JsonScanner *scanner, const char *text) {
     if (is_line_end(*(text = skip_spaces(text)))) return LINE_BLANK;
     if (*text != '{') return LINE_MALFORMED;
+    scanner->member_index = 0;
     for (size_t index = 0; index < scanner->column_count; index++) scanner->columns[index].key_count = 0;
     if ((text = skip_container(scanner, text, 1)) == NULL || !is_line_end(*skip_spaces(text)))
         return scanner->is_too_deep ? LINE_TOO_DEEP : LINE_MALFORMED;

@@ -34,6 +34,13 @@ typedef struct {
     size_t key_count;
 } JsonColumn;
 
+enum { RECENT_KEY_COUNT = 32 };
+
+typedef struct {
+    Span key;
+    long column_index;
+} RecentKey;
+
 typedef struct {
     JsonColumn *columns;
     size_t column_count;
@@ -45,6 +52,8 @@ typedef struct {
     KeyTable known_keys; /* Caches `find_column`. */
     bool is_too_deep;
     bool has_failed; /* There was no memory, or `find_column` failed. */
+    RecentKey recent_keys[RECENT_KEY_COUNT]; /* By the index of the member in its row. */
+    size_t member_index;
 } JsonScanner;
 
 /* Scan `text`, which has its only NUL at `end`. Return false if `has_failed`. */

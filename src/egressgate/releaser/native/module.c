@@ -1,5 +1,6 @@
 /* The Python module (see _kernel.pyi). It checks every argument, then runs the kernel without the GIL. */
 #include "hash_set.h"
+#include "part_io.h"
 #include "text_functions.h"
 #include "vector_text.h"
 
@@ -265,6 +266,8 @@ static PyMethodDef module_functions[] = {
     {"build_hash_set", build_hash_set, METH_VARARGS, NULL},
     {"mark_absent_rows", mark_absent_rows, METH_VARARGS, NULL},
     {"parse_plain_vectors", parse_plain_vectors, METH_O, NULL},
+    {"pack_floats", pack_floats, METH_O, NULL},
+    {"read_files", read_files, METH_VARARGS, NULL},
     {"count_byte", count_byte, METH_VARARGS, NULL},
     {"fold_labels", fold_labels, METH_VARARGS, NULL},
     {"find_irregular_row", scan_rows, METH_VARARGS, NULL},

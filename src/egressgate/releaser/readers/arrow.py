@@ -45,16 +45,16 @@ def encode_table(
 
 def _encode_batches(file: OutcomeFile, layout: Layout, workers: Workers) -> Batches:
     read_file = _read_mapped_file if file.is_local and not file.codec else _read_file
+    return workers.map_items(partial(encode_record_batch, layout), read_file(file, layout))
 
-    def encode_columns(batch: pa.RecordBatch) -> EncodedBatch:
-        return encode_batch(dict(zip(batch.schema.names, batch.columns, strict=True)), layout)
 
-    return workers.map_items(encode_columns, read_file(file, layout))
+def encode_record_batch(layout: Layout, batch: pa.RecordBatch) -> EncodedBatch:
+    return encode_batch(dict(zip(batch.schema.names, batch.columns, strict=True)), layout)
 
 
 def _read_file(file: OutcomeFile, layout: Layout) -> Iterator[pa.RecordBatch]:
     with file.open_random_access() as source:
-        yield from _read_batches(source, file, layout)
+        yield from read_batches(source, file, layout)
 
 
 def _read_mapped_file(file: OutcomeFile, layout: Layout) -> Iterator[pa.RecordBatch]:
@@ -62,7 +62,7 @@ def _read_mapped_file(file: OutcomeFile, layout: Layout) -> Iterator[pa.RecordBa
     with Path(file.path).open("rb") as source:
         mapping = mmap.mmap(source.fileno(), 0, access=mmap.ACCESS_READ)  # It lives as long as any batch.
     resident_size_bytes = 0
-    for batch in _read_batches(pa.BufferReader(mapping), file, layout):
+    for batch in read_batches(pa.BufferReader(mapping), file, layout):
         yield batch
         resident_size_bytes += sum(_get_row_data(column).nbytes for column in batch.columns)
         if resident_size_bytes > _MAX_RESIDENT_SIZE_BYTES:
@@ -70,7 +70,7 @@ def _read_mapped_file(file: OutcomeFile, layout: Layout) -> Iterator[pa.RecordBa
             resident_size_bytes = 0
 
 
-def _read_batches(source: pa.NativeFile, file: OutcomeFile, layout: Layout) -> Iterator[pa.RecordBatch]:
+def read_batches(source: pa.NativeFile, file: OutcomeFile, layout: Layout) -> Iterator[pa.RecordBatch]:
     """Yield batches whose column names are normalized."""
     is_file_format = source.read(len(_FILE_FORMAT_MAGIC)) == _FILE_FORMAT_MAGIC
     source.seek(0)

@@ -16,6 +16,9 @@ from egressgate.releaser.workers import Workers
 
 Batches = Iterator[EncodedBatch]
 
+# A batch, with the number of its rows that came from each file.
+FileBatch = tuple[EncodedBatch, list[tuple[OutcomeFile, int]]]
+
 # A range of a file that can be decoded independently of the other ranges. Each call reads it again.
 Segment = Callable[[Workers], Batches]
 
@@ -36,6 +39,14 @@ class Reader(Protocol):
         self, table: pa.Table, file: OutcomeFile, layout: Layout, anomalies: list[Anomaly]
     ) -> EncodedBatch:
         """`file` supplies the partition columns."""
+
+
+class PartReader(Protocol):
+    """The module of one of OutcomeWriter's formats, whose small files are read and decoded together."""
+
+    def list_segments(self, file: OutcomeFile, layout: Layout) -> list[Segment]: ...
+
+    def encode_run(self, files: list[OutcomeFile], layout: Layout) -> list[FileBatch]: ...
 
 
 class NotSmallError(ValueError):

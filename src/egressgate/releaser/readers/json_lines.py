@@ -40,7 +40,7 @@ def list_segments(file: OutcomeFile, layout: Layout) -> list[Segment]:
 
 
 def read_small_file(file: OutcomeFile, layout: Layout, anomalies: list[Anomaly]) -> Iterator[pa.Table]:
-    scanner = _FileScanner(file, layout)
+    scanner = FileScanner(file, layout)
     with file.open_small_stream() as stream:
         yield from (scanner.scan_block(block, anomalies) for block in _number_blocks(read_chunks(stream)))
     anomalies += scanner.list_missing_keys()
@@ -50,7 +50,7 @@ def encode_table(
     table: pa.Table, file: OutcomeFile, layout: Layout, anomalies: list[Anomaly]
 ) -> EncodedBatch:
     columns = {
-        name: _convert_column(cells, name, layout, anomalies) for name, cells in get_columns(table).items()
+        name: convert_column(cells, name, layout, anomalies) for name, cells in get_columns(table).items()
     }
     return encode_batch(columns, layout, anomalies)
 
@@ -60,7 +60,7 @@ def _read_batches(file: OutcomeFile, layout: Layout, workers: Workers) -> Batche
         anomalies: list[Anomaly] = []
         return encode_table(scanner.scan_block(block, anomalies), file, layout, anomalies)
 
-    scanner = _FileScanner(file, layout)
+    scanner = FileScanner(file, layout)
     with file.open_stream() as stream:
         yield from workers.map_items(encode_block, _number_blocks(read_chunks(stream)))
     if anomalies := scanner.list_missing_keys():
@@ -90,7 +90,7 @@ def _join_lines(chunks: Iterator[bytes]) -> Iterator[bytes]:
         yield rest
 
 
-class _FileScanner:
+class FileScanner:
     """Divides the blocks of one file into cells of JSON text, on any threads, and notes which keys occur."""
 
     def __init__(self, file: OutcomeFile, layout: Layout) -> None:
@@ -99,6 +99,7 @@ class _FileScanner:
             json.dumps(values[name]).encode() if name in values else b"null" for name in self._names
         )
         self._missing_names, self._has_rows = set(self._names) - set(values), False
+        self._required_names, self.has_absent_keys = frozenset(self._missing_names), False
 
     def list_missing_keys(self) -> list[Anomaly]:
         names = sorted(self._missing_names) if self._has_rows else []
@@ -128,6 +129,8 @@ class _FileScanner:
         ):
             if present_count:
                 self._missing_names.discard(name)
+            if present_count < row_count and name in self._required_names:
+                self.has_absent_keys = True
             if duplicate_count:
                 anomalies.append(Anomaly(Cause.DUPLICATE_KEY, f"column {name!r}", duplicate_count))
             buffers = [None, pa.py_buffer(offsets), pa.py_buffer(data)]
@@ -156,7 +159,7 @@ def _find_column(column_names: tuple[str, ...], quoted_key: bytes) -> int:
     return column_names.index(name) if name in column_names else -1
 
 
-def _convert_column(cells: pa.Array, name: str, layout: Layout, anomalies: list[Anomaly]) -> pa.Array:
+def convert_column(cells: pa.Array, name: str, layout: Layout, anomalies: list[Anomaly]) -> pa.Array:
     """Convert `cells`, which are JSON text."""
     import pyarrow.compute as pc  # It takes 30 ms to import, and typed files do not need it.
 

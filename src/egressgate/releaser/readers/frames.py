@@ -1,0 +1,108 @@
+"""Reads and verifies the frames of OutcomeWriter's parts (see part_format.py)."""
+
+import os
+import zlib
+from array import array
+from collections.abc import Iterable, Iterator
+from itertools import chain, count
+from typing import NamedTuple
+
+import pyarrow as pa
+
+from egressgate.releaser._kernel import read_files
+from egressgate.releaser.outcome_file import OutcomeFile
+from egressgate.releaser.part_format import CRC_RESIDUE, HEADER, PART_FORMAT, TRAILER_SIZE_BYTES
+from egressgate.releaser.readers.base import DamagedFileError, NotSmallError
+
+
+class Frame(NamedTuple):
+    """The offsets are in the buffer that holds the frame."""
+
+    row_count: int
+    metadata_start: int
+    metadata_end: int
+    body_start: int
+    body_end: int
+    is_last: bool
+
+
+def read_frames(file: OutcomeFile, magic: bytes) -> Iterator[tuple[pa.Buffer, Frame]]:
+    """Yield each frame of `file` in its own buffer."""
+    with file.open_random_access() as source:
+        offset = 0
+        for index in count():
+            frame = _parse_header(source.read(HEADER.size), 0, magic, index)
+            size_bytes = frame.body_end + TRAILER_SIZE_BYTES
+            if offset + size_bytes > source.size():
+                raise DamagedFileError(f"it ends inside frame {index}, so it is truncated or damaged")
+            source.seek(offset)
+            yield _verify_checksums(source.read_buffer(size_bytes)), frame
+            offset += size_bytes
+            if frame.is_last:
+                break
+        if offset != source.size():
+            raise DamagedFileError("there is more data after its last frame")
+
+
+def read_run(files: list[OutcomeFile], magic: bytes) -> tuple[pa.Buffer, list[Frame]]:
+    """Read files of one frame each into one buffer. Raises ValueError or OSError if one must be read alone."""
+    buffer = _concatenate_files(files)
+    data, frames, offset = memoryview(_verify_checksums(buffer)), [], 0
+    for file in files:
+        frame = _parse_header(data, offset, magic, 0)
+        offset += file.size_bytes
+        if not frame.is_last or frame.body_end + TRAILER_SIZE_BYTES != offset:
+            raise NotSmallError
+        frames.append(frame)
+    return buffer, frames
+
+
+def join_ranges(buffer: pa.Buffer, ranges: Iterable[tuple[int, int]]) -> pa.Buffer:
+    """Concatenate ascending, disjoint ranges of `buffer`, without the GIL."""
+    offsets = array("q", chain.from_iterable(ranges))
+    buffers = [None, pa.py_buffer(offsets), buffer]
+    pieces = pa.Array.from_buffers(pa.large_binary(), len(offsets) - 1, buffers)
+    pieces.validate(full=True)
+    indexes = array("q", range(0, len(pieces), 2))
+    return pieces.take(
+        pa.Array.from_buffers(pa.int64(), len(indexes), [None, pa.py_buffer(indexes)])
+    ).buffers()[2]
+
+
+def _concatenate_files(files: list[OutcomeFile]) -> pa.Buffer:
+    sizes = array("q", [file.size_bytes for file in files])
+    buffer = pa.allocate_buffer(sum(sizes))
+    if all(file.is_local and file.codec is None for file in files):
+        paths = os.fsencode("\0".join([file.path for file in files]))
+        if read_files(paths, sizes.tobytes(), memoryview(buffer)):
+            return buffer
+    output = pa.FixedSizeBufferWriter(buffer)
+    for file in files:
+        with file.open_random_access() as source:
+            if output.write(source.read_buffer()) != file.size_bytes:
+                raise NotSmallError
+    return buffer
+
+
+def _parse_header(data: bytes | memoryview, offset: int, expected_magic: bytes, expected_index: int) -> Frame:
+    if len(data) < offset + HEADER.size:
+        raise DamagedFileError(f"it ends before frame {expected_index}, so it is truncated")
+    magic, version, is_last, index, row_count, metadata_size_bytes, body_size_bytes = HEADER.unpack_from(
+        data, offset
+    )
+    if magic == expected_magic and version > PART_FORMAT:
+        raise DamagedFileError(f"it has format {version}; upgrade the releaser")
+    if (magic, version, index, body_size_bytes % 8) != (expected_magic, PART_FORMAT, expected_index, 0):
+        raise DamagedFileError(f"frame {expected_index} has an invalid header")
+    metadata_start = offset + HEADER.size
+    metadata_end = metadata_start + metadata_size_bytes
+    body_start = metadata_end + -metadata_size_bytes % 8
+    return Frame(
+        row_count, metadata_start, metadata_end, body_start, body_start + body_size_bytes, bool(is_last)
+    )
+
+
+def _verify_checksums(buffer: pa.Buffer) -> pa.Buffer:
+    if zlib.crc32(buffer, CRC_RESIDUE) != CRC_RESIDUE:
+        raise DamagedFileError("a frame does not match its checksum")
+    return buffer

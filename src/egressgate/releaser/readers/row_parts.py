@@ -1,0 +1,121 @@
+"""The parts of `OutcomeWriter.write_rows`: JSON Lines whose vectors of finite floats are stored as float64.
+
+Every cell is read as in JSON Lines. The shortest text of a float64 parses to the same value, so a vector
+contributes the same whether it is read from the body or as text.
+"""
+
+from collections.abc import Iterator
+from functools import partial
+
+import msgspec
+import pyarrow as pa
+
+from egressgate.releaser.batches import EncodedBatch, encode_anomalies, encode_batch
+from egressgate.releaser.causes import Anomaly
+from egressgate.releaser.layout import Layout
+from egressgate.releaser.outcome_file import OutcomeFile
+from egressgate.releaser.part_format import MAX_VECTOR_LENGTH, ROW_PART_MAGIC, VECTOR_REFERENCE_PREFIX
+from egressgate.releaser.readers.base import Batches, DamagedFileError, FileBatch, Segment, get_columns
+from egressgate.releaser.readers.frames import Frame, join_ranges, read_frames, read_run
+from egressgate.releaser.readers.json_lines import FileScanner, convert_column
+from egressgate.releaser.workers import Workers
+
+
+def list_segments(file: OutcomeFile, layout: Layout) -> list[Segment]:
+    return [partial(_read_batches, file, layout)]
+
+
+def encode_run(files: list[OutcomeFile], layout: Layout) -> list[FileBatch]:
+    """Scan the parts as one text. If a row is unusable or lacks a key, scan each, to count causes by part."""
+    buffer, frames = read_run(files, ROW_PART_MAGIC)
+    scanner, anomalies = FileScanner(files[0], layout), list[Anomaly]()
+    text = join_ranges(buffer, ((frame.metadata_start, frame.metadata_end) for frame in frames))
+    table, row_counts = _scan_text(scanner, text, 1, anomalies), [frame.row_count for frame in frames]
+    if anomalies or scanner.has_absent_keys or len(table) != sum(row_counts):
+        anomalies, tables = [], []
+        for file, frame in zip(files, frames, strict=True):
+            scanner = FileScanner(file, layout)
+            tables.append(
+                _scan_text(scanner, buffer[frame.metadata_start : frame.metadata_end], 1, anomalies)
+            )
+            anomalies += scanner.list_missing_keys()
+        table, row_counts = pa.concat_tables(tables), list(map(len, tables))
+    batch = _encode_cells(table, buffer, frames, row_counts, layout, anomalies)
+    return [(batch, list(zip(files, row_counts, strict=True)))]
+
+
+def _read_batches(file: OutcomeFile, layout: Layout, workers: Workers) -> Batches:
+    def number_frames() -> Iterator[tuple[int, pa.Buffer, Frame]]:
+        line_number = 1
+        for buffer, frame in read_frames(file, ROW_PART_MAGIC):
+            yield line_number, buffer, frame
+            line_number += frame.row_count
+
+    def encode_frame(item: tuple[int, pa.Buffer, Frame]) -> EncodedBatch:
+        (line_number, buffer, frame), anomalies = item, list[Anomaly]()
+        table = _scan_text(scanner, buffer[frame.metadata_start : frame.metadata_end], line_number, anomalies)
+        return _encode_cells(table, buffer, [frame], [len(table)], layout, anomalies)
+
+    scanner = FileScanner(file, layout)
+    yield from workers.map_items(encode_frame, number_frames())
+    if anomalies := scanner.list_missing_keys():
+        yield encode_anomalies(anomalies, layout)
+
+
+def _scan_text(scanner: FileScanner, text: pa.Buffer, line_number: int, anomalies: list[Anomaly]) -> pa.Table:
+    return scanner.scan_block((line_number, text.to_pybytes() or b"\n"), anomalies)
+
+
+def _encode_cells(
+    table: pa.Table,
+    buffer: pa.Buffer,
+    frames: list[Frame],
+    row_counts: list[int],
+    layout: Layout,
+    anomalies: list[Anomaly],
+) -> EncodedBatch:
+    """`table` has cells of JSON text: `row_counts[i]` rows from `frames[i]`."""
+    import pyarrow.compute as pc  # It takes 30 ms to import, and typed files do not need it.
+
+    columns = {}
+    for name, scanned_cells in get_columns(table).items():
+        cells, is_reference = scanned_cells, pc.starts_with(scanned_cells, VECTOR_REFERENCE_PREFIX)
+        if is_reference.true_count:
+            vectors = _resolve_references(cells, is_reference, buffer, frames, row_counts)
+            is_typed = (
+                not is_reference.false_count or pc.equal(cells, "null").true_count == vectors.null_count
+            )
+            if is_typed and name in layout.vector_only_names:
+                columns[name] = vectors
+                continue
+            cells = pc.replace_with_mask(cells, is_reference, _format_vectors(vectors.filter(is_reference)))
+        columns[name] = convert_column(cells, name, layout, anomalies)
+    return encode_batch(columns, layout, anomalies)
+
+
+def _resolve_references(
+    cells: pa.Array, is_reference: pa.Array, buffer: pa.Buffer, frames: list[Frame], row_counts: list[int]
+) -> pa.Array:
+    """Return a view of the vector of each reference, and null for each other cell."""
+    import numpy as np
+    import pyarrow.compute as pc
+
+    references = pc.if_else(is_reference, cells, "0") if is_reference.false_count else cells
+    numbers = pc.ascii_trim(references, VECTOR_REFERENCE_PREFIX + "]").cast(pa.int64()).to_numpy()
+    starts, lengths = np.divmod(numbers, MAX_VECTOR_LENGTH)
+    starts += np.repeat([frame.body_start // 8 for frame in frames], row_counts)
+    body_ends = np.repeat([frame.body_end // 8 for frame in frames], row_counts)
+    if numbers.min() < 0 or (starts + lengths > body_ends).any():
+        raise DamagedFileError("a vector reference is outside the body of its frame")
+    values = pa.Array.from_buffers(pa.float64(), buffer.size // 8, [None, buffer])
+    buffers = [is_reference.buffers()[1], pa.py_buffer(starts), pa.py_buffer(lengths)]
+    return pa.Array.from_buffers(pa.large_list_view(pa.float64()), len(cells), buffers, children=[values])
+
+
+def _format_vectors(vectors: pa.Array) -> pa.Array:
+    """Return the text that each vector has in JSON Lines."""
+    elements, texts, start = vectors.flatten().to_numpy(), [], 0
+    for length in vectors.value_lengths().to_pylist():
+        texts.append(msgspec.json.encode(elements[start : start + length].tolist()))
+        start += length
+    return pa.array(texts, pa.large_string())

@@ -1,0 +1,40 @@
+"""Encodes an agent's table as the frames of a table part. No cell changes a column's type."""
+
+from collections.abc import Iterator
+
+import pyarrow as pa
+
+from egressgate.releaser import part_format
+from egressgate.releaser.part_format import FrameContent
+
+_LARGE_TYPES = {
+    **dict.fromkeys((pa.string().id, pa.string_view().id), pa.large_string()),
+    **dict.fromkeys((pa.binary().id, pa.binary_view().id), pa.large_binary()),
+}
+
+
+def encode_table_frames(table: pa.Table) -> Iterator[tuple[FrameContent, bool]]:
+    """Yield at least one frame, each with whether it is the last."""
+    table = table.replace_schema_metadata()  # That of pandas differs from part to part.
+    frame_row_count = max(1, len(table) * part_format.FRAME_SIZE_BYTES // max(1, table.nbytes))
+    for offset in range(0, max(1, len(table)), frame_row_count):
+        rows = _copy_shared_values(table.slice(offset, min(frame_row_count, len(table))))
+        sink = pa.BufferOutputStream()
+        with pa.ipc.new_stream(sink, rows.schema, options=pa.ipc.IpcWriteOptions()) as writer:
+            writer.write_table(rows)
+        stream = memoryview(sink.getvalue())
+        schema_size_bytes = 8 + int.from_bytes(stream[4:8], "little")
+        frame = FrameContent(len(rows), stream[:schema_size_bytes], stream[schema_size_bytes:])
+        yield frame, offset + frame_row_count >= len(table)
+
+
+def _copy_shared_values(table: pa.Table) -> pa.Table:
+    """Decode dictionaries and views, because every frame would repeat all their values."""
+    for index, field in enumerate(table.schema):
+        if pa.types.is_dictionary(field.type):
+            value_type = _LARGE_TYPES.get(field.type.value_type.id, field.type.value_type)
+            chunks = [chunk.dictionary.cast(value_type).take(chunk.indices) for chunk in table[index].chunks]
+            table = table.set_column(index, field.name, pa.chunked_array(chunks, value_type))
+        elif pa.types.is_string_view(field.type) or pa.types.is_binary_view(field.type):
+            table = table.set_column(index, field.name, table[index].cast(_LARGE_TYPES[field.type.id]))
+    return table
