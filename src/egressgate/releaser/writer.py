@@ -44,7 +44,7 @@ class OutcomeWriter:
             os.fsync(descriptor)
 
     def write_rows(self, rows: Iterable[Mapping[str, Any]], name: str | None = None) -> Path:
-        """Publish `rows` as one part, which is read like JSON Lines. Values may be numpy arrays and scalars."""
+        """Publish `rows` as one part, read like JSON Lines. Values may be numpy arrays and scalars."""
         path = self._get_part_path(name, ROW_PART_SUFFIX, ".jsonl")
         with self._publish_file(path, name is not None) as file:
             if path.suffix == ROW_PART_SUFFIX:

@@ -45,7 +45,7 @@ def read_frames(file: OutcomeFile, magic: bytes) -> Iterator[tuple[pa.Buffer, Fr
 
 
 def read_run(files: list[OutcomeFile], magic: bytes) -> tuple[pa.Buffer, list[Frame]]:
-    """Read files of one frame each into one buffer. Raises ValueError or OSError if one must be read alone."""
+    """Read files of one frame each into one buffer. If this raises, each must be read alone."""
     buffer = _concatenate_files(files)
     data, frames, offset = memoryview(_verify_checksums(buffer)), [], 0
     for file in files:

@@ -21,6 +21,7 @@ from egressgate.releaser.readers.base import (
     get_columns,
 )
 from egressgate.releaser.readers.frames import Frame, join_ranges, read_frames, read_run
+from egressgate.releaser.readers.validation import validate_structure
 from egressgate.releaser.workers import Workers
 
 _END_MARKER_SIZE_BYTES = 8
@@ -57,8 +58,18 @@ def _encode_frames(
         raise DamagedFileError("the frames do not have the number of rows that their headers state")
     indexes = find_column_indexes(table.column_names, file, layout)
     table = table.select(list(indexes.values())).rename_columns(list(indexes))
-    table.validate(full=True)  # It also judges cells. If it fails, each part is read alone, which does not.
+    for column in table.columns:
+        _validate_column(column)
     return encode_batch(build_partition_columns(file, layout, len(table)) | get_columns(table), layout)
+
+
+def _validate_column(column: pa.ChunkedArray) -> None:
+    try:
+        column.validate(full=True)  # It is one call, but it also rejects cells, such as invalid UTF-8.
+    except pa.ArrowInvalid:
+        for chunk in column.chunks:
+            chunk.validate()
+            validate_structure(chunk)
 
 
 def _read_batches(file: OutcomeFile, layout: Layout, workers: Workers) -> Batches:
