@@ -19,8 +19,16 @@ def build_hash_set(hashes: bytes, /) -> bytes:
 def mark_absent_rows(hash_set: bytes, hashes: bytes, statuses: bytes, absent_status: int, /) -> bytes:
     """Return `statuses`, with `absent_status` for each used row whose hash is not in `hash_set`."""
 
-def pack_floats(values: list[object], /) -> bytes | None:
-    """Return `values` as little-endian float64, or None unless each is a finite `float`."""
+def has_json_types(row: object, /) -> bool:
+    """Return whether `row` is a dict whose values are exactly str, int, float, bool, list or None."""
+
+def pack_vectors(
+    row: dict[str, object], body: bytearray, min_length: int, wrap_text: Callable[[bytes], object], /
+) -> dict[str, object]:
+    """Append each list of at least `min_length` finite floats to `body`, as little-endian float64.
+
+    Return a copy of `row` with `wrap_text(reference)` for each such list, or `row` itself if there is none.
+    """
 
 def read_files(paths: bytes, sizes: bytes, output: memoryview, /) -> bool:
     """Fill `output` with the files at the NUL-separated `paths`, without the GIL.

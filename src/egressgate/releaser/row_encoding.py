@@ -10,14 +10,12 @@ import msgspec
 
 from egressgate.errors import InputError
 from egressgate.releaser import part_format
-from egressgate.releaser._kernel import pack_floats
+from egressgate.releaser._kernel import has_json_types, pack_vectors
 from egressgate.releaser.causes import MAX_ROW_SIZE_BYTES
-from egressgate.releaser.part_format import MAX_VECTOR_LENGTH, VECTOR_REFERENCE_PREFIX, FrameContent
+from egressgate.releaser.part_format import FrameContent
 from egressgate.releaser.unit_text import format_cell, format_timestamp_count, spell_bytes
 
-_SCALAR_TYPES = frozenset((str, int, float, bool, type(None)))
-_JSON_TYPES = _SCALAR_TYPES | {list}
-_VECTOR_REFERENCE = VECTOR_REFERENCE_PREFIX.encode() + b"%d]"
+_JSON_TYPES = frozenset((str, int, float, bool, list, type(None)))
 _MIN_PACKED_LENGTH = 8  # The text of a shorter vector costs the agent no more than a reference.
 _MAX_TEXT_EXPANSION = 4  # The text of a float64 has fewer than 4 times its 8 bytes.
 _MAX_REPAIR_DEPTH = 64
@@ -33,17 +31,18 @@ _NANOSECONDS_BY_NUMPY_TYPE = {
 def encode_row_frames(rows: Iterable[Mapping[str, Any]]) -> Iterator[tuple[FrameContent, bool]]:
     """Yield the frames of a row part, each with whether it is the last. Raises like `encode_row`."""
     lines: list[bytes] = []
-    body, text_size_bytes = bytearray(), 0
+    body, text_size_bytes, frame_size_bytes = bytearray(), 0, part_format.FRAME_SIZE_BYTES
     for row in rows:
-        if type(row) is dict and _SCALAR_TYPES.issuperset(map(type, row.values())):
-            line = _encode_cells(row)
-        else:
-            line = _encode_packed_row(row, body)
-        if len(line) > MAX_ROW_SIZE_BYTES:
-            line = line[: MAX_ROW_SIZE_BYTES + 1]  # It remains oversized, but the frame is bounded.
+        cells: Any = row if has_json_types(row) else _convert_cells(row)
+        start = len(body)
+        line = _encode_cells(pack_vectors(cells, body, _MIN_PACKED_LENGTH, msgspec.Raw))
+        if len(line) + _MAX_TEXT_EXPANSION * (len(body) - start) > MAX_ROW_SIZE_BYTES:
+            # The limit applies to a row's full text. An oversized one remains so, but its frame is bounded.
+            del body[start:]
+            line = _encode_cells(cells)[: MAX_ROW_SIZE_BYTES + 1]
         lines.append(line)
         text_size_bytes += len(line)
-        if text_size_bytes + len(body) >= part_format.FRAME_SIZE_BYTES:
+        if text_size_bytes + len(body) >= frame_size_bytes:
             yield FrameContent(len(lines), b"\n".join([*lines, b""]), memoryview(body)), False
             lines, body, text_size_bytes = [], bytearray(), 0
     yield FrameContent(len(lines), b"\n".join([*lines, b""]), memoryview(body)), True
@@ -52,21 +51,6 @@ def encode_row_frames(rows: Iterable[Mapping[str, Any]]) -> Iterator[tuple[Frame
 def encode_row(row: Mapping[str, Any]) -> bytes:
     """Raise InputError for a value whose type JSON cannot represent."""
     return _encode_cells(_convert_cells(row))
-
-
-def _encode_packed_row(row: Mapping[str, Any], body: bytearray) -> bytes:
-    """Like `encode_row`, but append each vector of finite floats to `body`, and refer to it."""
-    cells, start = _convert_cells(row), len(body)
-    for key, cell in cells.items():
-        is_vector = type(cell) is list and _MIN_PACKED_LENGTH <= len(cell) < MAX_VECTOR_LENGTH
-        if is_vector and (data := pack_floats(cell)):
-            cells[key] = msgspec.Raw(_VECTOR_REFERENCE % (len(body) // 8 * MAX_VECTOR_LENGTH + len(cell)))
-            body += data
-    line = _encode_cells(cells)
-    if len(line) + _MAX_TEXT_EXPANSION * (len(body) - start) <= MAX_ROW_SIZE_BYTES:
-        return line
-    del body[start:]
-    return encode_row(row)  # The limit applies to the row's text.
 
 
 def _convert_cells(row: Mapping[str, Any]) -> dict[str, Any]:

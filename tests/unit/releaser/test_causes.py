@@ -117,7 +117,7 @@ def test_row_of_five_megabytes_is_read(tmp_path: Path) -> None:
         write_table(
             tmp_path / f"{file_format}.{file_format}", {"unit": ["a"], "x": [1], "note": ["y\n" * 2_500_000]}
         )
-    assert compute_values(PLAN, tmp_path) == {"q": [4]}
+    assert compute_values(PLAN, tmp_path) == {"q": [len(FORMATS)]}
 
 
 @pytest.mark.parametrize(

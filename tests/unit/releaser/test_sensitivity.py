@@ -144,7 +144,7 @@ def test_one_contract_in_every_file_format_and_filter_is_clipped_once(tmp_path: 
     plan = build_plan(
         *(Query(name=f"q{kind}", kind="count", clip_norm=3, where={"kind": (kind,)}) for kind in range(4))
     )
-    unit_types = (pa.int64(), pa.float64(), pa.uint8(), pa.string())
+    unit_types = (pa.int64(), pa.float64(), pa.uint8(), pa.string(), pa.float32(), pa.int16())
     for file_format, unit_type in zip(FORMATS, unit_types, strict=True):
         row_count = 1_000_000 if file_format == "parquet" else 100
         units = pa.array(np.full(row_count, 7)).cast(unit_type)
@@ -173,7 +173,11 @@ def test_forty_queries_match_the_plain_reference(
 ) -> None:
     plan = workload.build_plan(dimension=9)
     table = workload.generate_outcomes(20_000, seed=3, unit_count=3000, dimension=9, key_kind=key_kind)
-    workload.write_outcomes(table, tmp_path / f"a.{file_format}")
+    if file_format in workload.FILE_FORMATS:
+        workload.write_outcomes(table, tmp_path / f"a.{file_format}")
+    else:
+        for offset in range(0, len(table), 500):
+            write_table(tmp_path / f"{offset}.{file_format}", table.slice(offset, 500))
     reference = workload.compute_reference(plan, table)
     payloads = compute_totals(plan, tmp_path, thread_count=4).payloads
     for query in plan.queries:

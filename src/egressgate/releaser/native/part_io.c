@@ -5,22 +5,75 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
-PyObject *pack_floats(PyObject *Py_UNUSED(module), PyObject *list) {
-    if (!require(PyList_CheckExact(list), "the argument is not a list")) return NULL;
-    if (!PY_LITTLE_ENDIAN) Py_RETURN_NONE;
-    Py_ssize_t count = PyList_GET_SIZE(list);
-    PyObject *result = PyBytes_FromStringAndSize(NULL, count * (Py_ssize_t)sizeof(double));
-    if (result == NULL) return NULL;
-    UnalignedFloat64 *values = (UnalignedFloat64 *)PyBytes_AS_STRING(result);
-    for (Py_ssize_t index = 0; index < count; index++) {
-        PyObject *item = PyList_GET_ITEM(list, index);
-        if (!PyFloat_CheckExact(item) || !isfinite(PyFloat_AS_DOUBLE(item))) {
-            Py_DECREF(result);
-            Py_RETURN_NONE;
+enum { MAX_VECTOR_LENGTH = 1 << 20 }; /* As in part_format.py. */
+
+PyObject *has_json_types(PyObject *Py_UNUSED(module), PyObject *row) {
+    if (!PyDict_CheckExact(row)) Py_RETURN_FALSE;
+    PyObject *cell;
+    for (Py_ssize_t position = 0; PyDict_Next(row, &position, NULL, &cell);) {
+        if (!PyUnicode_CheckExact(cell) && !PyFloat_CheckExact(cell) && !PyLong_CheckExact(cell) &&
+            !PyList_CheckExact(cell) && !PyBool_Check(cell) && cell != Py_None) {
+            Py_RETURN_FALSE;
         }
-        values[index] = PyFloat_AS_DOUBLE(item);
     }
-    return result;
+    Py_RETURN_TRUE;
+}
+
+static bool is_packable_vector(PyObject *cell, Py_ssize_t min_length) {
+    if (!PY_LITTLE_ENDIAN || !PyList_CheckExact(cell)) return false;
+    Py_ssize_t length = PyList_GET_SIZE(cell);
+    if (length < min_length || length >= MAX_VECTOR_LENGTH) return false;
+    for (Py_ssize_t index = 0; index < length; index++) {
+        PyObject *item = PyList_GET_ITEM(cell, index);
+        if (!PyFloat_CheckExact(item) || !isfinite(PyFloat_AS_DOUBLE(item))) return false;
+    }
+    return true;
+}
+
+/* Append `vector` to `body`, and return the text of its reference. No Python code runs. */
+static PyObject *append_vector(PyObject *vector, PyObject *body) {
+    Py_ssize_t start = PyByteArray_GET_SIZE(body) / 8, length = PyList_GET_SIZE(vector);
+    if (PyByteArray_Resize(body, 8 * (start + length)) < 0) return NULL;
+    UnalignedFloat64 *values = (UnalignedFloat64 *)PyByteArray_AS_STRING(body) + start;
+    for (Py_ssize_t index = 0; index < length; index++)
+        values[index] = PyFloat_AS_DOUBLE(PyList_GET_ITEM(vector, index));
+    char text[32], *end = text + sizeof text, *next = end;
+    *--next = ']';
+    for (uint64_t number = (uint64_t)start * MAX_VECTOR_LENGTH + (uint64_t)length; number > 0; number /= 10)
+        *--next = (char)('0' + number % 10);
+    *--next = '\t';
+    *--next = '[';
+    return PyBytes_FromStringAndSize(next, end - next);
+}
+
+static bool replace_vector(PyObject *row, PyObject *key, PyObject *vector, PyObject *body, PyObject *wrapper) {
+    Py_INCREF(key);
+    PyObject *text = append_vector(vector, body);
+    PyObject *cell = text == NULL ? NULL : PyObject_CallOneArg(wrapper, text);
+    bool is_replaced = cell != NULL && PyDict_SetItem(row, key, cell) == 0;
+    Py_DECREF(key);
+    Py_XDECREF(text);
+    Py_XDECREF(cell);
+    return is_replaced;
+}
+
+PyObject *pack_vectors(PyObject *Py_UNUSED(module), PyObject *const *arguments, Py_ssize_t argument_count) {
+    bool is_valid = argument_count == 4 && PyDict_CheckExact(arguments[0]) && PyByteArray_Check(arguments[1]);
+    if (!require(is_valid, "the row or the body has the wrong type")) return NULL;
+    Py_ssize_t min_length = PyLong_AsSsize_t(arguments[2]);
+    if (min_length == -1 && PyErr_Occurred()) return NULL;
+    PyObject *row = arguments[0], *copy = NULL, *key, *cell;
+    for (Py_ssize_t position = 0; copy == NULL && PyDict_Next(row, &position, NULL, &cell);) {
+        if (is_packable_vector(cell, min_length) && (copy = PyDict_Copy(row)) == NULL) return NULL;
+    }
+    if (copy == NULL) return Py_NewRef(row);
+    for (Py_ssize_t position = 0; PyDict_Next(copy, &position, &key, &cell);) {
+        if (is_packable_vector(cell, min_length) && !replace_vector(copy, key, cell, arguments[1], arguments[3])) {
+            Py_DECREF(copy);
+            return NULL;
+        }
+    }
+    return copy;
 }
 
 /* Return whether one read gave exactly `size_bytes`. It asks for one more, to detect a file that has grown. */

@@ -3,5 +3,6 @@
 
 #include "batch.h"
 
-PyObject *pack_floats(PyObject *module, PyObject *argument);
+PyObject *has_json_types(PyObject *module, PyObject *row);
+PyObject *pack_vectors(PyObject *module, PyObject *const *arguments, Py_ssize_t argument_count);
 PyObject *read_files(PyObject *module, PyObject *arguments);
