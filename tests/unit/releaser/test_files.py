@@ -15,12 +15,12 @@ from unittest import mock
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from hypothesis import given, settings
+from hypothesis import example, given, settings
 from hypothesis import strategies as st
 
 from egressgate.errors import InputError, UnavailableError
 from egressgate.privacy.plan import Query, encode_plan
-from egressgate.releaser.causes import MAX_ROW_SIZE_BYTES
+from egressgate.releaser.causes import MAX_ROW_SIZE_BYTES, Anomaly
 from egressgate.releaser.files import find_outcome_files
 from egressgate.releaser.layout import ValueColumn
 from egressgate.releaser.numbers import encode_numbers
@@ -350,11 +350,17 @@ def test_text_that_is_not_a_number_skips_only_its_row(tmp_path: Path) -> None:
 
 @settings(derandomize=True, max_examples=500, deadline=None)
 @given(st.text('0123456789.eE+-_xinfaINF() \t\v"', max_size=6) | st.floats().map(repr))
+@example("(5)")
+@example("1.2.3")
 def test_how_a_number_is_parsed_does_not_depend_on_other_rows(text: str) -> None:
-    def parse_first_cell(cells: list[str]) -> float | None:
-        rows = encode_numbers(pa.array(cells), ValueColumn("x", is_vector=False), [])
+    def parse_first_cell(cells: list[str]) -> tuple[float | None, list[Anomaly]]:
+        """Return the value, and the anomalies for which an attended pass refuses the file."""
+        anomalies: list[Anomaly] = []
+        rows = encode_numbers(pa.array(cells), ValueColumn("x", is_vector=False), anomalies)
         is_skipped = rows.statuses is not None and rows.statuses[0] != RowStatus.USED
-        return None if is_skipped or not math.isfinite(rows.elements[0]) else float(rows.elements[0])
+        return None if is_skipped or not math.isfinite(rows.elements[0]) else float(
+            rows.elements[0]
+        ), anomalies
 
     assert parse_first_cell([text]) == parse_first_cell([text, "not a number"])
 

@@ -91,7 +91,7 @@ def _parse_header(data: bytes | memoryview, offset: int, expected_magic: bytes, 
         data, offset
     )
     if magic == expected_magic and version > PART_FORMAT:
-        raise DamagedFileError(f"it has format {version}; upgrade the releaser")
+        raise DamagedFileError(f"upgrade needed: the part has format {version}")
     if (magic, version, index, body_size_bytes % 8) != (expected_magic, PART_FORMAT, expected_index, 0):
         raise DamagedFileError(f"frame {expected_index} has an invalid header")
     metadata_start = offset + HEADER.size
