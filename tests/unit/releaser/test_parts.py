@@ -2,6 +2,8 @@
 
 import datetime
 import random
+import subprocess
+import sys
 from decimal import Decimal
 from pathlib import Path
 from typing import Any
@@ -13,7 +15,7 @@ import pyarrow as pa
 import pytest
 
 from egressgate.errors import InputError
-from egressgate.privacy.plan import Query
+from egressgate.privacy.plan import Query, encode_plan
 from egressgate.releaser import part_format, row_encoding, segments
 from egressgate.releaser.part_format import FrameContent
 from egressgate.releaser.readers import json_lines
@@ -174,6 +176,23 @@ def test_regular_parts_are_read_together(tmp_path: Path, file_format: str, is_lo
         mock.patch("egressgate.releaser.outcome_file.OutcomeFile.is_local", is_local),
     ):
         assert compute_values(VECTOR_PLAN, tmp_path) == {"q": [1] * 8}
+
+
+def test_parts_are_read_without_numpy_as_in_the_command(tmp_path: Path) -> None:
+    for file_format in PART_FORMATS:
+        for name in ("a", "b", "c/d"):
+            path = tmp_path / file_format / f"{name}.{file_format}"
+            path.parent.mkdir(parents=True, exist_ok=True)
+            write_table(path, {"unit": [name], "x": [VECTOR], "y": [VECTOR], "label": ["a"]})
+    script = (
+        "import sys; sys.modules['numpy'] = None; from egressgate.releaser import totals; "
+        "files = totals.find_outcome_files(sys.argv[1]); "
+        "print(totals.compute_file_totals(sys.stdin.buffer.read(), files, options=totals.ReadOptions("
+        "is_unattended=True)).diagnostics.row_count)"
+    )
+    assert (
+        subprocess.check_output([sys.executable, "-c", script, tmp_path], input=encode_plan(PLAN)) == b"6\n"
+    )
 
 
 @pytest.mark.parametrize("file_format", ["jsonl", "parquet", *PART_FORMATS])

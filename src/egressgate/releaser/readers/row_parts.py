@@ -4,8 +4,10 @@ Every cell is read as in JSON Lines. The shortest text of a float64 parses to th
 contributes the same whether it is read from the body or as text.
 """
 
+import struct
 from collections.abc import Iterator
 from functools import partial
+from itertools import accumulate, pairwise
 
 import msgspec
 import pyarrow as pa
@@ -18,6 +20,7 @@ from egressgate.releaser.part_format import MAX_VECTOR_LENGTH, ROW_PART_MAGIC, V
 from egressgate.releaser.readers.base import Batches, DamagedFileError, FileBatch, Segment, get_columns
 from egressgate.releaser.readers.frames import Frame, join_ranges, read_frames, read_run
 from egressgate.releaser.readers.json_lines import FileScanner, convert_column
+from egressgate.releaser.rows import view_values
 from egressgate.releaser.workers import Workers
 
 
@@ -97,25 +100,31 @@ def _resolve_references(
     cells: pa.Array, is_reference: pa.Array, buffer: pa.Buffer, frames: list[Frame], row_counts: list[int]
 ) -> pa.Array:
     """Return a view of the vector of each reference, and null for each other cell."""
-    import numpy as np
     import pyarrow.compute as pc
 
     references = pc.if_else(is_reference, cells, "0") if is_reference.false_count else cells
-    numbers = pc.ascii_trim(references, VECTOR_REFERENCE_PREFIX + "]").cast(pa.int64()).to_numpy()
-    starts, lengths = np.divmod(numbers, MAX_VECTOR_LENGTH)
-    starts += np.repeat([frame.body_start // 8 for frame in frames], row_counts)
-    body_ends = np.repeat([frame.body_end // 8 for frame in frames], row_counts)
-    if numbers.min() < 0 or (starts + lengths > body_ends).any():
+    numbers = pc.ascii_trim(references, VECTOR_REFERENCE_PREFIX + "]").cast(pa.uint64()).cast(pa.int64())
+    lengths = pc.bit_wise_and(numbers, MAX_VECTOR_LENGTH - 1)
+    body_starts = _repeat_values([frame.body_start // 8 for frame in frames], row_counts)
+    body_ends = _repeat_values([frame.body_end // 8 for frame in frames], row_counts)
+    starts = pc.add(pc.divide(numbers, MAX_VECTOR_LENGTH), body_starts)
+    if pc.greater(pc.add(starts, lengths), body_ends).true_count:
         raise DamagedFileError("a vector reference is outside the body of its frame")
     values = pa.Array.from_buffers(pa.float64(), buffer.size // 8, [None, buffer])
-    buffers = [is_reference.buffers()[1], pa.py_buffer(starts), pa.py_buffer(lengths)]
+    buffers = [array.buffers()[1] for array in (is_reference, starts, lengths)]
     return pa.Array.from_buffers(pa.large_list_view(pa.float64()), len(cells), buffers, children=[values])
+
+
+def _repeat_values(values: list[int], counts: list[int]) -> pa.Array:
+    data = b"".join(struct.pack("q", value) * count for value, count in zip(values, counts, strict=True))
+    return pa.Array.from_buffers(pa.int64(), sum(counts), [None, pa.py_buffer(data)])
 
 
 def _format_vectors(vectors: pa.Array) -> pa.Array:
     """Return the text that each vector has in JSON Lines."""
-    elements, texts, start = vectors.flatten().to_numpy(), [], 0
-    for length in vectors.value_lengths().to_pylist():
-        texts.append(msgspec.json.encode(elements[start : start + length].tolist()))
-        start += length
+    elements, ends = (
+        view_values(vectors.flatten()),
+        accumulate(vectors.value_lengths().to_pylist(), initial=0),
+    )
+    texts = [msgspec.json.encode(elements[start:end].tolist()) for start, end in pairwise(ends)]
     return pa.array(texts, pa.large_string())
