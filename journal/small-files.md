@@ -27,12 +27,35 @@ Seconds on 1 / 4 threads, by file size, which set the thresholds for threads:
 | JSON Lines | 31 KiB: 0.75 / 1.36 | 77 KiB: 0.51 / 0.53 | 310 KiB: 0.33 / 0.29 |
 | CSV | 27 KiB: 1.53 / 1.71 | 68 KiB: 0.88 / 0.86 | 274 KiB: 0.46 / 0.24 |
 
-**The target is missed.** pyarrow needs about 0.3 ms to open and decode a Parquet part of 100 rows. For 20,000 parts that is 1.5 s on four
+**These formats miss the target,** at 10.1 s and 19.9 s against 1.5 s. pyarrow needs about 0.3 ms to open and decode a Parquet part of 100 rows. For 20,000 parts that is 1.5 s on four
 perfectly used cores, before listing and summing, which is the whole allowance. JSON parts are 3 GB of text, five times the Parquet file.
 
-Two ways remain, and neither was built. A binary format for `write_rows` would need pyarrow in the agent, or a format that 0.1.0 cannot read.
-Its column types would also be inferred from a part's rows, so one unit could change how the others are read. Worker processes would avoid the
-GIL, for at most about 2.5 times on four cores.
+## Formats of the writer's own
+
+The writer may choose its format, so it now writes [frames](../docs/releasing.md#parts) that the reader takes 16 MiB at a time: one native call
+reads the files, one `zlib.crc32` verifies them all, and one `take` joins their pieces. The CRC starts from its own residue, so a valid frame
+returns it to that state. Without that, each file would release and wait for the GIL.
+
+| Option | Result |
+| --- | --- |
+| Tables as Arrow streams, joined where their schema messages have equal bytes | Kept. 6.5 µs to decode a part, against 300 for Parquet; 19 µs to encode, against 585 |
+| Plain `.arrows` files, which 0.1.0 reads | No checksum, which the Parquet parts had |
+| Parquet for large tables only | One unit's rows would choose the format, and so the type conversions, of the others |
+| Rows as typed columns | Types would be inferred from rows, and the agent would need pyarrow |
+| Rows as JSON Lines with the vectors moved out as float64 | Kept. The same scanner reads every cell. A column that is also a label or a scalar gets its text back |
+| Moving vectors out in Python | The agent's CPU rose by up to half for short vectors. Natively, 100 rows take 58, 96 and 120 µs with 0, 8 and 64 values, against 73, 103 and 339 for JSON Lines |
+| Runs of 4, 8 and 16 MiB | Row parts: 3.5, 3.1 and 2.5 s |
+| Compare a JSON key with the previous row's before hashing it | Kept. The scan of a row takes 450-700 ns, against 800-830 |
+| Listing: check each directory name once, and avoid `posixpath` and a context manager for each file | Kept. 0.5-0.8 s to 0.3-0.5 s. One `stat` for each file remains, because links and pipes must be found |
+| Compare files for equality only if their last units are equal too | Kept. Table parts often have equal sizes, and 3,906 of 20,000 were opened again |
+| Replace an old part by publishing the new one and unlinking the old | Not atomic. A name keeps its format instead |
+
+One wrong guess: the first reader resolved references with NumPy, which the command blocks to start faster. Every unit test passed, and the
+benchmark failed.
+
+Rooflines, from a profile on one thread: `stat` 0.1 s, reading 0.27 s (rows: 0.37), CRC 0.22 s (0.48), summing 0.65 s, and 0.9 s to scan rows.
+On four cores, after 0.25 s of start-up and gate, that is 0.6 s and 0.9 s. Beyond it, tables spend 0.4 s each on decoding with validation, on
+joining the streams and on concatenating columns. Rows spend about 1 s converting text cells. The listing is serial.
 
 ## Against 0.1.0
 
