@@ -29,9 +29,8 @@ def main() -> None:
             for _ in range(CALL_COUNT):
                 call()
             cpu_ms = (time.process_time() - start_cpu_seconds) / CALL_COUNT * 1000
-            print(
-                f"{name}: {(time.perf_counter() - start_seconds) / CALL_COUNT * 1000:.2f} ms, CPU {cpu_ms:.2f} ms"
-            )
+            wall_ms = (time.perf_counter() - start_seconds) / CALL_COUNT * 1000
+            print(f"{name}: {wall_ms:.2f} ms, CPU {cpu_ms:.2f} ms")
 
 
 if __name__ == "__main__":
