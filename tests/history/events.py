@@ -158,6 +158,7 @@ class AuditCall(Call):
     release_count: int
     changed_releases: list[AuditRow]
     exit_code: int = 0
+    warnings: list[Any] = []
     version_count: int | None = None  # None in a history that did not record it.
 
 

@@ -14,6 +14,7 @@ from egressgate.api.withdrawals import GET_WITHDRAWN
 from egressgate.errors import InputError
 from egressgate.gate import recovery
 from egressgate.gate.access import check_client_certificate, get_roster_view
+from egressgate.gate.client_reach import ClientReachMonitor
 from egressgate.gate.commands import (
     FORMAT_2_FEATURE,
     check_bootstrap,
@@ -51,6 +52,7 @@ class GateService:
         self._noise_supply = noise_supply = NoiseSupply(log, draw_noise)
         self._sequencer = Sequencer(log, noise_supply)
         self._deliverer = Deliverer(log)
+        self._client_reach = ClientReachMonitor(log)
         self._router = router = Router()
 
         site_roles, owner = ("releaser", "auditor", "owner"), ("owner",)
@@ -98,10 +100,12 @@ class GateService:
         return self._router.get_max_request_bytes(request)
 
     async def handle_request(self, request: Request) -> Response:
-        if (overdue_id := parse_overdue_member(request)) is not None:
-            await self.log.wait_for_successor(overdue_id)
-        check_client_certificate(self.log, request)  # Again, because the body may have arrived slowly.
-        return await self._router.handle_request(request)
+        with self._client_reach.track_request(request):
+            if (overdue_id := parse_overdue_member(request)) is not None:
+                await self.log.wait_for_successor(overdue_id)
+                await self._client_reach.report_waiting_client(request, overdue_id)
+            check_client_certificate(self.log, request)  # Again, because the body may have arrived slowly.
+            return await self._router.handle_request(request)
 
     async def prepare_shutdown(self) -> None:
         await self.log.transfer_leadership()

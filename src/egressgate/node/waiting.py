@@ -16,6 +16,9 @@ MAX_TIMER_LATENESS_SECONDS = 0.003
 MAX_CONFIRMATION_SECONDS = 2.0
 # After a quorum has replied, the others get its time again, plus this. One may hold the only proof of a fork.
 STRAGGLER_TIMEOUT_SECONDS = 0.5
+# While one request hangs, those that failed are sent again: an idle connection may have been dead.
+RETRY_DELAY_SECONDS = 0.25
+MAX_RETRY_COUNT = 3
 
 Peer = TypeVar("Peer")
 Reply = TypeVar("Reply")
@@ -89,6 +92,7 @@ class RequestSet:
 
     def __init__(self, spawn: Spawn, requests: Iterable[Callable[[], Awaitable[object]]]) -> None:
         self._errors: list[EgressGateError] = []
+        self._failed_requests: list[Callable[[], Awaitable[object]]] = []
         self._signal = ChangeSignal()
         self._spawn = spawn
         self._running_count = 0
@@ -107,14 +111,25 @@ class RequestSet:
         """Wait until `is_enough()` holds, every request has ended, or the timeout expires."""
         await self._signal.wait_until(lambda: self._running_count == 0 or is_enough(), timeout_seconds)
 
+    async def wait_with_retries(self, is_enough: Callable[[], bool]) -> None:
+        """Like `wait_until`, but repeat the failed requests instead of waiting only for the slow ones."""
+        for _ in range(MAX_RETRY_COUNT):
+            await self.wait_until(is_enough, RETRY_DELAY_SECONDS)
+            if self._running_count == 0 or is_enough():
+                return
+            failed_requests, self._failed_requests = self._failed_requests, []
+            self.add_requests(failed_requests)
+        await self.wait_until(is_enough)
+
     def describe_errors(self) -> str:
-        return "; ".join(map(str, self._errors)) or "no reply"
+        return "; ".join(dict.fromkeys(map(str, self._errors))) or "no reply"
 
     async def _run_request(self, request: Callable[[], Awaitable[object]]) -> None:
         try:
             await request()
         except EgressGateError as error:
             self._errors.append(error)
+            self._failed_requests.append(request)
         finally:
             self._running_count -= 1
             self._signal.notify_waiters()

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Callable, Collection, Coroutine, Iterator, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Coroutine, Iterator, Sequence
 from typing import Any, Generic
 
 from egressgate.api.gate import JournalReply
@@ -165,8 +165,15 @@ class SignedLog(Generic[State]):
         self.require_leadership()
         await self._node.confirm_leadership()
 
-    async def transfer_leadership(self) -> None:
-        await self._node.transfer_leadership()
+    async def transfer_leadership(self, successor_ids: Sequence[int] | None = None) -> None:
+        await self._node.transfer_leadership(successor_ids)
+
+    def add_call_handler(self, request: bytes, handler: Callable[[int], Awaitable[bytes]]) -> None:
+        """Answer the members that send exactly `request`. `handler` gets the sender's member ID."""
+        self._replica.call_handlers[request] = handler
+
+    async def call_member(self, member_id: int, request: bytes, timeout_seconds: float) -> bytes:
+        return await self._node.call_member(member_id, request, timeout_seconds)
 
     async def wait_for_successor(self, member_id: int) -> None:
         await self._node.wait_for_successor(member_id)

@@ -86,7 +86,7 @@ async def collect_reports(
     requests = RequestSet(
         spawn, [functools.partial(request_report, each) for each in list_active_witnesses(state)]
     )
-    await requests.wait_until(has_quorum)
+    await requests.wait_with_retries(has_quorum)
     if waits_for_stragglers:
         await requests.wait_until(lambda: False, STRAGGLER_TIMEOUT_SECONDS)
     failure = f"no witness quorum reported its checkpoint: {requests.describe_errors()}"

@@ -84,7 +84,7 @@ class WitnessClient:
         requests = RequestSet(
             self._spawn, [functools.partial(request_cosignature, each) for each in witnesses]
         )
-        await requests.wait_until(is_complete)
+        await requests.wait_with_retries(is_complete)
         if not has_quorum():
             raise UnavailableError(f"no witness quorum cosigned: {requests.describe_errors()}")
         return note
