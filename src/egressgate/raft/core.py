@@ -270,6 +270,10 @@ class RaftCore:
             return
         if has_priority and isinstance(role, Candidacy) and role.is_pre_vote:
             self.role = None
+        if has_priority:
+            # Otherwise a third member's request would make this one a rival, and split a unanimous vote.
+            end_seconds = now_seconds + self._timing.stagger_seconds
+            self._deferral_end_seconds = max(self._deferral_end_seconds, end_seconds)
         self.deadline_seconds = max(self.deadline_seconds, now_seconds + self._timing.stagger_seconds)
 
     def _handle_vote_request(self, sender_id: int, request: VoteRequest, now_seconds: float) -> None:
