@@ -1,7 +1,12 @@
 """Bounds, in virtual time, on what a hung witness and a hung gate replica add to an auditor's calls."""
 
 import asyncio
+from typing import Any
+from unittest import mock
 
+from egressgate.audit.sources import witness_reader
+from egressgate.errors import UnavailableError
+from egressgate.transport.interfaces import HttpClient
 from tests.simulation.runtime.loop import get_loop_seconds
 from tests.simulation.system.clients import SiteClients
 from tests.simulation.system.deployment import Deployment
@@ -25,3 +30,24 @@ async def test_polls_and_audits_wait_out_no_hung_peer(deployment: Deployment, cl
     start_seconds = get_loop_seconds()
     assert (await auditor.run_audit()).ok
     assert get_loop_seconds() - start_seconds < 2
+
+
+@simulate_deployment
+async def test_audit_is_proven_after_its_idle_connections_to_the_witnesses_died(
+    deployment: Deployment, clients: SiteClients
+) -> None:
+    auditor = clients._auditor
+    await clients.release_window(clients.get_today(), ["tasks"], 30)
+    assert (await auditor.run_audit()).ok
+    dead_urls = {host.url for host in deployment.witness_hosts}
+    call_endpoint = witness_reader.call_endpoint
+
+    async def call_on_dead_connection(http: HttpClient, url: str, *arguments: Any) -> Any:
+        if url in dead_urls:
+            dead_urls.remove(url)
+            raise UnavailableError("the server closed the connection")
+        return await call_endpoint(http, url, *arguments)
+
+    with mock.patch.object(witness_reader, "call_endpoint", call_on_dead_connection):
+        assert (await auditor.run_audit()).ok
+    assert not dead_urls

@@ -13,7 +13,7 @@ from egressgate.audit.store import AuditStore
 from egressgate.errors import UnavailableError, UpgradeNeededError, VerificationError
 from egressgate.ledger.chain import verify_chain
 from egressgate.ledger.roster import Roster, Witness
-from egressgate.node.waiting import StragglerTimeout
+from egressgate.node.waiting import RETRY_DELAY_SECONDS, StragglerTimeout
 from egressgate.tlog.keys import VerifierKey, parse_verifier_key
 from egressgate.transport.rpc import call_endpoint
 
@@ -64,15 +64,21 @@ async def _read_witness(
     key = parse_verifier_key(witness.key)
     credentials = peers.create_credentials(key.name, witness.key)
     query = LogQuery(origin=roster.origin)
+
+    async def fetch_report() -> LogReport:
+        """Repeat a request that fails at once: the witness may have rebooted under an idle connection."""
+        loop = asyncio.get_running_loop()
+        start_time = loop.time()
+        arguments = peers.outbound_http, witness.url, REPORT_LOG, query, timeout_seconds, credentials
+        try:
+            return await call_endpoint(*arguments)
+        except UnavailableError:
+            if loop.time() - start_time > RETRY_DELAY_SECONDS:
+                raise
+        return await call_endpoint(*arguments)
+
     try:
-        return await stragglers.await_reply(
-            key,
-            await_reply(
-                call_endpoint(
-                    peers.outbound_http, witness.url, REPORT_LOG, query, timeout_seconds, credentials
-                )
-            ),
-        )
+        return await stragglers.await_reply(key, await_reply(fetch_report()))
     except UnavailableError as error:
         return str(error)
 
