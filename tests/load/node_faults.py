@@ -15,7 +15,8 @@ import tempfile
 import threading
 import time
 import traceback
-from collections.abc import Iterator, Sequence
+from collections import Counter
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -24,8 +25,8 @@ import msgspec
 from egressgate.cluster.control import Cluster
 from egressgate.cluster.topology import Node
 from egressgate.errors import InputError
-from tests.history.events import VENDOR, ClientFailure, NodeFault
-from tests.history.recorder import Recorder
+from tests.history.events import VENDOR, AnyEvent, ClientFailure, NodeFault
+from tests.history.recorder import Recorder, read_lines_by_site
 
 SIGNALS = {"kill": signal.SIGKILL, "terminate": signal.SIGTERM, "pause": signal.SIGSTOP}
 DISK_KINDS = ("old-disk", "empty-disk", "foreign-disk")
@@ -80,12 +81,23 @@ def _may_lose_disk(node: Node) -> bool:
     return index % 4 == 0 if node.group is None else index == random.Random(node.group).randrange(3)
 
 
+def list_interrupted_faults(paths: Iterable[Path]) -> list[NodeFault]:
+    """Return the faults whose actual end is not recorded, because a power loss ended their injector."""
+    events = [msgspec.json.decode(line, type=AnyEvent) for line in read_lines_by_site(paths).get(VENDOR, [])]
+    faults = [event for event in events if isinstance(event, NodeFault)]
+    record_counts = Counter(fault.started_at for fault in faults)
+    return [fault for fault in faults if record_counts[fault.started_at] == 1]
+
+
 def inject_faults(
     directory: Path, host: str, recorder: Recorder, start_time: float, duration_seconds: float, count: int
 ) -> None:
     """Start the nodes of `host`, and inject those of its faults that are still ahead."""
     injector = _Injector(Cluster(directory, host), recorder)
     injector.start_machine()
+    for fault_event in list_interrupted_faults(recorder.path.parent.glob("faults-*.jsonl")):
+        ended_at = max(fault_event.ended_at, injector.get_time())
+        recorder.write_event(msgspec.structs.replace(fault_event, ended_at=ended_at))
     faults = draw_faults(injector.cluster.topology.nodes, start_time, duration_seconds, count)
     threads = [
         threading.Timer(fault.time - injector.get_time(), injector.inject_fault, [fault])
