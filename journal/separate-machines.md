@@ -160,3 +160,82 @@ bound, dishonest parties and the noise distribution. Gates reach the outside thr
 a partition among the six machines does not cut that path; those that isolate one machine from all others do. No metric
 shows the election backoff, so the record does not prove that it ran. No client got `logged` after `delivered` for one
 release, so that documented case did not occur. The inputs were JSON Lines, so the other readers did not run.
+
+## The check with disks, clocks, owners and stalls
+
+**What the checker lacked.** The promises were listed again from the design and the documents, and compared with `tests.history`. P1 to
+P6 had checks. These had none: that no step waits out a timeout while a healthy alternative exists, that nothing is admitted during a
+stop, and that `releaser serve` releases every complete day. The load also lacked most of what "Not covered" lists above.
+
+**Method.** 144 sites on six machines, and 17 parts of `tests.load` on six more, for 415 s. `tests.load faults` ran on each of the six,
+and drew 260 faults, each on an eighth of one machine's nodes for 1 to 9 s. Only one fixed member of each group got old, empty or foreign
+disks, and the model log lost all three twice. A foreign disk had to be refused. Every 11 s a fault hit a whole machine: 7 s of a
+partition, a pause, 50 disk operations a second, 15% loss with 200 ms of delay or a clock a day ahead, or 3 s without power. Those were
+added to the history as `NodeFault` events, with 3 s for the restart. The limit for a stall, 5 s, was fixed before the first run: it is the
+shortest request timeout.
+
+| | `8ef6eb0` | After the fixes, `9ac5fdf` |
+| --- | --- | --- |
+| Faults of machines, and of nodes | 34 and 237 | 34 and 231 |
+| Losses of the model log | 2 | 2 |
+| Releases, all delivered | 166,136 | 165,930 |
+| Release calls; boundary requests; audits; merge calls | 22,251; 118,877; 3,531; 25 | 21,563; 131,590; 3,451; 25 |
+| Release calls with healthy quorums throughout, of which with a faulty member | 15,182 and 9,236 | 13,677 and 8,606 |
+| Violations other than stalls | 0 | 0 |
+| Stalls of releases, and of audits | 45 and 4 | 2 and 0 |
+| Wait with healthy quorums: p99 and maximum | 2.10 s and 12.1 s | 1.85 s and 6.3 s |
+| Audits that were incomplete with healthy quorums | 87 | 114 |
+
+In both, `model verify` recomputed every version, no node logged an error other than its refusal of a foreign disk, and no canary is on a
+node's disk or in its log. Every refusal named a spent budget, a stop or a pause.
+
+### Findings on real processes
+
+1. **A backup from before the loss of all disks stopped the healthy replicas.** A rehearsal on one machine gave one replica of the model
+   log such a backup. Its term was higher, so it won the election, and the others exited with `log-matching`. An unverified replica now
+   leaves the election to a verified majority. The injector discards those backups, as the runbook now says. A wrong guess: that reused
+   terms could hide the difference. Entries are chained by digest, so they cannot.
+2. **A leader that only its client could not reach stayed the leader** (28 releases, for the whole fault). It answered its followers, and
+   with no work it never tried the outside. A follower whose long poll expires now tells the leader, which hands over if it has seen no
+   request from that role. Forwarding the request was rejected, because totals would then pass between replicas.
+3. **One dead connection and one hung witness cost a 5 s timeout** (17 releases). A new leader's idle connection had died with an earlier
+   restart of a witness, and the failed request was repeated only after the hung one had ended. `RequestSet` now repeats it meanwhile.
+4. **A resident auditor's audit was incomplete after witnesses lost power.** Its idle connections were dead, and it asked only once. It
+   now repeats a request that fails at once. This fix came after the second run, and only the simulator tests it.
+
+**An error of the record.** The checker first reported 51 and 12 stalls. Ten of the twelve were at five sites whose second replica was also
+down, as its log shows: a power loss had ended the injector during a long fault, so only the planned end was recorded. The injector now
+records that end when it restarts. Both histories were completed in the same way, up to the injector's restart, and checked again.
+
+**Open.** In the two remaining stalls, a delivery waited 5 s for a cut-off shard replica while the others answered probes. In the one that was
+traced, the shard had lost its majority until 4 s earlier. A failed call empties the hedge budget, and an unbudgeted hedge waits ten times
+as long ([hedged-requests](hedged-requests.md)). Also, an auditor sends no long polls, so one that cannot reach the leader still waits.
+
+### Seeds
+
+Each round ran 100,000 new seeds of each of the five simulators, on eighty 8-core machines, in about 7 minutes.
+
+| Commit | First seed | Failed |
+| --- | --- | --- |
+| `8ef6eb0` | 1,000,000 | 50 `restore`, 5 `system`, 1 `shard` |
+| `372d5d4` | 2,000,000 | 1 `system`, 1 `node` |
+| `65c3a05` | 3,000,000 | 2 `restore` |
+
+- **37 `restore` seeds: `gate recover` never finished.** A gate was restored to before two successors, and its witnesses were emptied. It
+  asked the mirror only for the next generation, which had delivered nothing, so it never halted. It now reads the first page of later ones.
+- **13 `restore` seeds: a new leader exited** when it met a damaged table while loading the stored proof of a halt. It now rebuilds.
+- **`system` 2015701 and `node` 2092743: no leader after healing.** With five replicas and no verified majority, a vote must be unanimous. A
+  member that had granted the best candidate's pre-vote stood again when a third member asked, and split the vote for up to seven terms,
+  while the timeout doubled. It now waits for one stagger. A wrong guess: the deferral of finding 1, whose count was 0.
+- **5 `system` seeds, a wrong check.** A withdrawal that repeats the previous entry's time, and whose first checkpoint has disagreeing replica
+  clocks, ends at the next agreed time ([stop](stop.md)). After the test's jump of a week, that covered the final window. The check now
+  verifies both conditions in the log, and only then requires the release one period later. The protocol states the rule.
+- **`shard` 1047134, a wrong check.** The scrubber found a flipped bit 0.2 ms before the replicas were compared, and the repair took 2 ms.
+  The replicas must now agree at the same deadline or one second before it. A wrong guess: that the test's own read had found the damage.
+- **`restore` 3031248, open.** After a restore of the whole site, the only copy of a Raft entry is damaged, and no leader is elected.
+- **`restore` 3095167, open.** One request is still being handled 120 s after the healing. The cause is not known.
+
+### Still not covered on separate machines
+
+Five replicas, period changes, the rotation of an auditor's key or of witnesses, a gate's recovery beyond the bound, dishonest parties and
+the noise distribution. No machine was destroyed in these two runs. Merges are not checked for stalls.
