@@ -42,3 +42,6 @@ Missing TCP acknowledgements show a cut-off machine but not a hung process. The 
   now asks followers that have acknowledged the entry.
 - The transfer rotated an already rotated list of followers, so members 0 and 1 could hand leadership back and forth.
 - Only the auditor was expected to wait for a hung witness. The new fault test showed that a merge spent its whole timeout on one.
+- A follower first reported a waiting client whenever a long poll expired. But a client abandons its poll when the leader replies, and
+  the follower does not notice. Releases of 0.25 to 0.75 s so moved an idle leader 2 s later: up to 296 elections in a fault-free night
+  of 340 sites. Only a repeated poll is reported now.

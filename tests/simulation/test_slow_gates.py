@@ -12,6 +12,7 @@ from egressgate.api import gate
 from egressgate.errors import UnavailableError
 from egressgate.signedlog.isolation import IsolationMonitor
 from egressgate.transport.interfaces import PeerIdentity
+from egressgate.transport.retry_schedule import LONG_POLL_DELAY_SECONDS
 from egressgate.transport.rpc import GroupClient
 from tests.simulation.runtime.host import Host
 from tests.simulation.runtime.loop import get_loop_seconds, run_simulation, wait_until
@@ -223,5 +224,19 @@ def test_failed_request_to_a_witness_is_repeated_while_another_hangs(has_new_lea
         if has_new_leader:
             await night.get_leader().program.log.transfer_leadership()
         assert await night.measure_added_seconds() <= 0.6
+
+    simulate_night(run_scenario)
+
+
+@pytest.mark.parametrize("latency_seconds", [0.3, 0.5, 1.0])
+def test_long_poll_that_the_releaser_abandoned_causes_no_election(latency_seconds: float) -> None:
+    async def run_scenario(night: Night) -> None:
+        site, election_count = night.site, night.count_elections()
+        for host in site.shards:
+            delay_syncs(host, latency_seconds)
+        for pause_seconds in (5, 1.7, 2, 5):
+            assert await night.measure_added_seconds() > LONG_POLL_DELAY_SECONDS
+            await asyncio.sleep(pause_seconds)
+        assert night.count_elections() == election_count
 
     simulate_night(run_scenario)

@@ -102,8 +102,7 @@ class GateService:
     async def handle_request(self, request: Request) -> Response:
         with self._client_reach.track_request(request):
             if (overdue_id := parse_overdue_member(request)) is not None:
-                await self.log.wait_for_successor(overdue_id)
-                await self._client_reach.report_waiting_client(request, overdue_id)
+                await self._client_reach.serve_long_poll(request, overdue_id)
             check_client_certificate(self.log, request)  # Again, because the body may have arrived slowly.
             return await self._router.handle_request(request)
 
