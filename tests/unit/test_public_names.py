@@ -6,21 +6,9 @@ from pathlib import Path
 
 import pytest
 
-RELEASED_NAMES = {
-    "releaser.client": "release_outcomes ReleaseClient",
-    "releaser.writer": "OutcomeWriter",
-    "releaser.totals": "compute_totals",
-    "audit.auditor": "open_auditor Auditor",
-    "audit.config": "AuditorConfig",
-    "audit.bundle_verifier": "verify_file",
-    "aggregator.session": "run_operation open_session",
-    "aggregator.versions": "merge_releases initialize_model revert_model",
-    "aggregator.inspection": "list_versions describe_version recompute_version fetch_model",
-    "aggregator.fleet": "fetch_fleet_status propose_plan",
-    "privacy.plan": "decode_plan",
-    "lineage.recipe": "Recipe",
-    "transport.config": "load_config",
-    "cluster.provisioning": "provision_cluster",
+from tests.upgrade.describe_interface import PYTHON_NAMES
+
+RELEASED_NAMES = PYTHON_NAMES | {
     "errors": (
         "EgressGateError VerificationError FormatError UpgradeNeededError InputError AuthorizationError "
         "NotFoundError ConflictError RefusedError UnavailableError NotLeaderError CorruptStateError"

@@ -1,7 +1,8 @@
 """Reads the releases of one operation into temporary files. Several processes share a large fleet.
 
 Such a process runs `serve_job`. It reads one `_Job` from its standard input, does what `read_mirrors` would
-do in its parent, and writes one `_Result`. See journal/merge-streaming.md.
+do in its parent, and writes one `_Result`. See journal/merge-streaming.md. Pickle crosses only those two
+private pipes: it is never stored, and bytes from the network are only ever values inside it.
 """
 
 import asyncio

@@ -5,26 +5,16 @@ from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 from typing import Annotated
 
-import typer
-
 from egressgate.audit.auditor import QUORUM_TIMEOUT_SECONDS, Auditor
 from egressgate.audit.reports.report import AuditReport
-from egressgate.cli.common import check_timeout
+from egressgate.cli.common import create_optional_timeout_option
 from egressgate.errors import UnavailableError
 
 # With every outside service unresponsive, four requests time out in sequence. A fifth share does the work.
 _REQUEST_SHARE_COUNT = 5
 
 # The default has no overall limit, because the time of a first audit grows with the site's history.
-AuditTimeoutOption = Annotated[
-    float | None,
-    typer.Option(
-        "--timeout",
-        metavar="S",
-        callback=lambda value: value if value is None else check_timeout(value),
-        help=f"Exit with 75 after S seconds. By default each request gets {QUORUM_TIMEOUT_SECONDS:g} s.",
-    ),
-]
+AuditTimeoutOption = Annotated[float | None, create_optional_timeout_option(QUORUM_TIMEOUT_SECONDS)]
 
 
 class _AuditTimeoutError(UnavailableError):

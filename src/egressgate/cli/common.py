@@ -10,7 +10,7 @@ import sys
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Any
 
 import msgspec
 import typer
@@ -34,16 +34,20 @@ TimeoutOption = Annotated[
     float,
     typer.Option("--timeout", metavar="S", callback=check_timeout, help="Exit with 75 after S seconds."),
 ]
-# For commands that read a version's releases, whose duration grows with the fleet.
-OptionalTimeoutOption = Annotated[
-    float | None,
-    typer.Option(
+
+
+def create_optional_timeout_option(request_timeout_seconds: float) -> Any:
+    """Return a `--timeout` option that by default limits each request, and not the whole command."""
+    return typer.Option(
         "--timeout",
         metavar="S",
         callback=lambda value: value if value is None else check_timeout(value),
-        help=f"Exit with 75 after S seconds. By default each request gets {DEFAULT_TIMEOUT_SECONDS:g} s.",
-    ),
-]
+        help=f"Exit with 75 after S seconds. By default each request gets {request_timeout_seconds:g} s.",
+    )
+
+
+# For commands that read a version's releases, whose duration grows with the fleet.
+OptionalTimeoutOption = Annotated[float | None, create_optional_timeout_option(DEFAULT_TIMEOUT_SECONDS)]
 
 
 @dataclass(slots=True)
