@@ -5,11 +5,12 @@ import functools
 import random
 from collections.abc import Awaitable, Callable
 from typing import Any
+from unittest import mock
 
 import pytest
 
 from egressgate.api import gate
-from egressgate.errors import UnavailableError
+from egressgate.errors import NotLeaderError, UnavailableError
 from egressgate.signedlog.isolation import IsolationMonitor
 from egressgate.transport.interfaces import PeerIdentity
 from egressgate.transport.retry_schedule import LONG_POLL_DELAY_SECONDS
@@ -238,5 +239,29 @@ def test_long_poll_that_the_releaser_abandoned_causes_no_election(latency_second
             assert await night.measure_added_seconds() > LONG_POLL_DELAY_SECONDS
             await asyncio.sleep(pause_seconds)
         assert night.count_elections() == election_count
+
+    simulate_night(run_scenario)
+
+
+def test_wait_ends_when_the_leader_tasks_restart_in_the_same_term() -> None:
+    async def run_scenario(night: Night) -> None:
+        log = night.get_leader().program.log
+        term, old_publisher = log._replica.leader_term, log._publisher
+        waiter = asyncio.create_task(log.wait_as_leader(lambda: False))
+        await asyncio.sleep(0.01)
+
+        async def end_leader_tasks() -> None:
+            raise NotLeaderError(None)
+
+        # Without notifications, the waiter first runs after the tasks have restarted.
+        with mock.patch.object(log._replica.changes, "notify_waiters"):
+            old_publisher.spawn(end_leader_tasks())
+            await asyncio.sleep(0.5)
+        assert log._replica.leader_term == term
+        log.notify_waiters()
+        with pytest.raises(NotLeaderError):
+            await asyncio.wait_for(waiter, 1)
+        with pytest.raises(NotLeaderError):
+            await asyncio.wait_for(old_publisher.request_round(), 1)
 
     simulate_night(run_scenario)

@@ -110,6 +110,7 @@ class SignedLog(Generic[State]):
             raise NotLeaderError(self.leader_id) from None
         finally:
             self._publisher = replica.leader_term = None
+            replica.ended_run_count += 1
             self.notify_waiters()
 
     def _get_publisher(self) -> Publisher[State]:

@@ -43,6 +43,7 @@ class Publisher(Generic[State]):
         self.rollback: Rollback | None = None
         self.delay_reason: str | None = None  # Why the last round failed or gave no time.
         self._replica = replica
+        self._run_index = replica.ended_run_count
         self.spawn = spawn
         self._witnesses = WitnessClient(replica.store, replica.outbound, spawn, replica.environment.random)
         self._checked_weak_quorum_count: int | None = None
@@ -80,6 +81,8 @@ class Publisher(Generic[State]):
 
     async def request_round(self) -> Round | None:
         """Return the outcome of a round that starts after this call; None if it failed."""
+        if self._run_index != self._replica.ended_run_count:  # The caller held it while its task ended.
+            raise NotLeaderError(self._replica.node.leader_id)
         number = self.start_round()
         await self._replica.wait_as_leader(lambda: self._finished_count >= number)
         return self._last_round

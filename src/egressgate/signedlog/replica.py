@@ -83,6 +83,8 @@ class LogReplica(Generic[State]):
         self._was_verified, self._witnessed_size = False, 0  # At the previous change.
         self._weak_quorum_count: int | None = None  # When this process last saw a new checkpoint commit.
         self.leader_term: int | None = None  # The term whose leader tasks are running.
+        # Ended runs of the leader tasks. A term has several if a transfer of leadership fails.
+        self.ended_run_count = 0
         self._peers = peers
         self._enforced_epoch_count = 1
 
@@ -109,10 +111,10 @@ class LogReplica(Generic[State]):
         self, is_satisfied: Callable[[], bool], timeout_seconds: float | None = None
     ) -> bool:
         """Like `ChangeSignal.wait_until`, but raise `NotLeaderError` if the current leadership ends first."""
-        term = self.leader_term
+        is_leading, run_count = self.leader_term is not None, self.ended_run_count
 
         def is_deposed() -> bool:
-            return term is None or self.leader_term != term or not self.node.is_leader
+            return not is_leading or self.ended_run_count != run_count or not self.node.is_leader
 
         await self.changes.wait_until(lambda: is_deposed() or is_satisfied(), timeout_seconds)
         if is_deposed():
