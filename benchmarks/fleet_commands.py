@@ -14,7 +14,7 @@ import msgspec
 from egressgate.releaser.client import ReleaseClient
 from egressgate.releaser.config import ScheduleConfig
 from egressgate.releaser.reports import ReleaseReport
-from egressgate.releaser.scheduler import Scheduler
+from egressgate.releaser.sending.scheduler import Scheduler
 from egressgate.releaser.writer import OutcomeWriter
 
 RELEASE_TIMEOUT_SECONDS = 600.0

@@ -17,6 +17,6 @@ def run_server(config: ConfigOption) -> None:
     """
     signal.signal(signal.SIGHUP, signal.SIG_IGN)  # Until the server has its own handler.
     prepare_process()
-    from egressgate.releaser.server import serve_releaser
+    from egressgate.releaser.sending.server import serve_releaser
 
     serve_releaser(config)

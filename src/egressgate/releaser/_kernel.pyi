@@ -4,8 +4,8 @@ from collections.abc import Callable
 
 import pyarrow as pa
 
-from egressgate.releaser.layout import Condition
-from egressgate.releaser.rows import Labels, Rows
+from egressgate.releaser.sums.layout import Condition
+from egressgate.releaser.sums.rows import Labels, Rows
 
 # Kind, column index, size, clip norm, category codes.
 _Query = tuple[str, int, int, float, tuple[int, ...]]

@@ -32,11 +32,11 @@ from egressgate.ledger.entries import ModelVersion
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.privacy.plan import decode_plan
 from egressgate.releaser.config import ReleaserConfig
-from egressgate.releaser.estimates import advance_ledger, estimate_charges
-from egressgate.releaser.files import Location, find_outcome_files
 from egressgate.releaser.reports import DryRunReport, Release, ReleaseReport
+from egressgate.releaser.sending.estimates import advance_ledger, estimate_charges
+from egressgate.releaser.sending.verification import verify_reply
+from egressgate.releaser.sources.files import Location, find_outcome_files
 from egressgate.releaser.totals import compute_totals_in_thread
-from egressgate.releaser.verification import verify_reply
 from egressgate.transport.config import load_config
 from egressgate.transport.http_client import create_internal_client
 from egressgate.transport.interfaces import HttpClient

@@ -11,18 +11,7 @@ import pyarrow as pa
 
 from egressgate.errors import UnavailableError
 from egressgate.privacy.plan import Plan, encode_plan
-from egressgate.releaser.accumulator import Accumulator
-from egressgate.releaser.batches import EncodedBatch
 from egressgate.releaser.causes import Anomaly, Cause, CauseCounter
-from egressgate.releaser.copies import find_equal_files
-from egressgate.releaser.files import (
-    FileListing,
-    Location,
-    OutcomeFile,
-    convert_file_errors,
-    find_outcome_files,
-)
-from egressgate.releaser.layout import Layout, compile_layout
 from egressgate.releaser.options import (
     DEFAULT_MEMORY_LIMIT_MIB,
     DEFAULT_READ_OPTIONS,
@@ -30,10 +19,21 @@ from egressgate.releaser.options import (
     ReadOptions,
     UnitMatching,
 )
-from egressgate.releaser.register import UNREGISTERED_STATUS, load_register
-from egressgate.releaser.resources import choose_thread_count, divide_memory
+from egressgate.releaser.readers.segments import list_segments, read_segments
 from egressgate.releaser.results import Diagnostics, QueryDiagnostics, RowStatus, Totals
-from egressgate.releaser.segments import list_segments, read_segments
+from egressgate.releaser.sources.copies import find_equal_files
+from egressgate.releaser.sources.files import (
+    FileListing,
+    Location,
+    OutcomeFile,
+    convert_file_errors,
+    find_outcome_files,
+)
+from egressgate.releaser.sums.accumulator import Accumulator
+from egressgate.releaser.sums.batches import EncodedBatch
+from egressgate.releaser.sums.layout import Layout, compile_layout
+from egressgate.releaser.sums.register import UNREGISTERED_STATUS, load_register
+from egressgate.releaser.sums.resources import choose_thread_count, divide_memory
 
 
 def compute_totals(

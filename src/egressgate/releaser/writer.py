@@ -13,15 +13,15 @@ from typing import TYPE_CHECKING, Any, BinaryIO
 import msgspec
 
 from egressgate.errors import ConflictError, InputError
-from egressgate.releaser.marker import MARKER_FILE_NAME, Marker
-from egressgate.releaser.part_format import (
+from egressgate.releaser.parts.part_format import (
     ROW_PART_MAGIC,
     ROW_PART_SUFFIX,
     TABLE_PART_MAGIC,
     TABLE_PART_SUFFIX,
     write_frames,
 )
-from egressgate.releaser.row_encoding import encode_row, encode_row_frames
+from egressgate.releaser.parts.row_encoding import encode_row, encode_row_frames
+from egressgate.releaser.sources.marker import MARKER_FILE_NAME, Marker
 
 if TYPE_CHECKING:
     import pyarrow as pa
@@ -56,7 +56,7 @@ class OutcomeWriter:
     def write_table(self, table: "pa.Table", name: str | None = None) -> Path:
         """Publish `table` as one part, which keeps its column types."""
         # An agent that writes only rows need not load pyarrow.
-        from egressgate.releaser.table_encoding import encode_table_frames
+        from egressgate.releaser.parts.table_encoding import encode_table_frames
 
         path = self._get_part_path(name, TABLE_PART_SUFFIX, ".parquet")
         with self._publish_file(path, name is not None) as file:

@@ -15,7 +15,7 @@ from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.owner.lifetime import list_successor_actions
 from egressgate.privacy.accounting import compute_rho_cap
-from egressgate.releaser.estimates import estimate_charges
+from egressgate.releaser.sending.estimates import estimate_charges
 from tests.support.site_log import START_DATE, SiteLogBuilder, assert_rejected
 
 PERIOD_RHO = compute_rho_cap("8", "1e-6")

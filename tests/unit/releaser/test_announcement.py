@@ -13,7 +13,7 @@ from egressgate.api.announcement import ANNOUNCE
 from egressgate.api.gate import GET_ROSTER, RELEASE
 from egressgate.releaser.config import ScheduleConfig
 from egressgate.releaser.results import Totals
-from egressgate.releaser.scheduler import Scheduler
+from egressgate.releaser.sending.scheduler import Scheduler
 from egressgate.releaser.writer import OutcomeWriter
 from egressgate.transport.interfaces import Request
 from tests.support.site_log import PLAN_TOML, START_DATE, START_TIME_SECONDS

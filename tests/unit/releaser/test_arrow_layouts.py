@@ -8,9 +8,9 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from egressgate.privacy.plan import Query, encode_plan
-from egressgate.releaser.accumulator import Accumulator
-from egressgate.releaser.batches import encode_batch
-from egressgate.releaser.layout import compile_layout
+from egressgate.releaser.sums.accumulator import Accumulator
+from egressgate.releaser.sums.batches import encode_batch
+from egressgate.releaser.sums.layout import compile_layout
 from tests.unit.releaser.outcomes import build_plan
 
 PLAN = build_plan(

@@ -10,9 +10,9 @@ import pytest
 
 from egressgate.errors import InputError
 from egressgate.privacy.plan import Query, encode_plan
-from egressgate.releaser.files import find_outcome_files
-from egressgate.releaser.layout import compile_layout
 from egressgate.releaser.readers import arrow
+from egressgate.releaser.sources.files import find_outcome_files
+from egressgate.releaser.sums.layout import compile_layout
 from egressgate.releaser.totals import compute_totals
 from tests.unit.releaser.outcomes import build_plan
 

@@ -12,7 +12,7 @@ import pytest
 
 from egressgate.errors import InputError
 from egressgate.privacy.plan import Query
-from egressgate.releaser.files import find_outcome_files
+from egressgate.releaser.sources.files import find_outcome_files
 from egressgate.releaser.totals import compute_totals
 from tests.unit.releaser.outcomes import build_plan, compute_values, write_table
 

@@ -21,11 +21,11 @@ from hypothesis import strategies as st
 from egressgate.errors import InputError, UnavailableError
 from egressgate.privacy.plan import Query, encode_plan
 from egressgate.releaser.causes import MAX_ROW_SIZE_BYTES, Anomaly
-from egressgate.releaser.files import find_outcome_files
-from egressgate.releaser.layout import ValueColumn
-from egressgate.releaser.numbers import encode_numbers
-from egressgate.releaser.resources import choose_thread_count
 from egressgate.releaser.results import RowStatus
+from egressgate.releaser.sources.files import find_outcome_files
+from egressgate.releaser.sums.layout import ValueColumn
+from egressgate.releaser.sums.numbers import encode_numbers
+from egressgate.releaser.sums.resources import choose_thread_count
 from egressgate.releaser.totals import compute_file_totals, compute_totals
 from tests.unit.releaser.outcomes import FORMATS, build_plan, compute_values, write_table
 

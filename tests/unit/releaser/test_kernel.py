@@ -6,7 +6,7 @@ import pytest
 from egressgate.privacy.accounting import GRID_BOUND
 from egressgate.releaser._kernel import Kernel, hash_keys
 from egressgate.releaser.results import RowStatus
-from egressgate.releaser.rows import Labels, Rows
+from egressgate.releaser.sums.rows import Labels, Rows
 
 UNITS = Rows(2, b"ab", np.array([0, 1, 2]), None)
 NUMBERS = Rows(2, np.array([5.0, np.nan]), np.array([0, 1, 2]), bytes(2))

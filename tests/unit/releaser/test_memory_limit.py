@@ -11,9 +11,9 @@ import pytest
 
 from egressgate.errors import InputError
 from egressgate.privacy.plan import Plan, Query
-from egressgate.releaser.resources import MemoryBudget
+from egressgate.releaser.readers.segments import read_segments
 from egressgate.releaser.results import Totals
-from egressgate.releaser.segments import read_segments
+from egressgate.releaser.sums.resources import MemoryBudget
 from egressgate.releaser.totals import compute_totals
 from tests.unit.releaser.outcomes import build_plan, write_table
 

@@ -83,7 +83,7 @@ def write_json_rows(path: Path, rows: list[Row], columns: list[str]) -> None:
 
 
 def write_agent_rows(path: Path, rows: list[Row], columns: list[str]) -> None:
-    with mock.patch("egressgate.releaser.row_encoding._MIN_PACKED_LENGTH", 1):
+    with mock.patch("egressgate.releaser.parts.row_encoding._MIN_PACKED_LENGTH", 1):
         write_row_part(path, [{key: cell for key, cell in row.items() if cell is not None} for row in rows])
 
 
@@ -160,6 +160,8 @@ def test_neighbouring_tables_differ_by_exactly_the_units_own_contribution(
     contribution_count = 0
     for seed in range(100):
         monkeypatch.setattr("egressgate.releaser.readers.text.BLOCK_SIZE_BYTES", (7, 97, 2**20)[seed % 3])
-        monkeypatch.setattr("egressgate.releaser.part_format.FRAME_SIZE_BYTES", (7, 97, 2**20)[seed % 3])
+        monkeypatch.setattr(
+            "egressgate.releaser.parts.part_format.FRAME_SIZE_BYTES", (7, 97, 2**20)[seed % 3]
+        )
         contribution_count += check_neighbours(tmp_path, file_format, seed)
     assert contribution_count > 20

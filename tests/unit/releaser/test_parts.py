@@ -16,10 +16,10 @@ import pytest
 
 from egressgate.errors import InputError
 from egressgate.privacy.plan import Query, encode_plan
-from egressgate.releaser import part_format, row_encoding, segments
-from egressgate.releaser.part_format import FrameContent
-from egressgate.releaser.readers import json_lines
-from egressgate.releaser.row_encoding import encode_row
+from egressgate.releaser.parts import part_format, row_encoding
+from egressgate.releaser.parts.part_format import FrameContent
+from egressgate.releaser.parts.row_encoding import encode_row
+from egressgate.releaser.readers import json_lines, segments
 from egressgate.releaser.totals import compute_totals
 from egressgate.releaser.writer import OutcomeWriter
 from tests.unit.releaser.outcomes import (
@@ -173,7 +173,7 @@ def test_regular_parts_are_read_together(tmp_path: Path, file_format: str, is_lo
         write_table(tmp_path / f"{index}.{file_format}", {"unit": [index, 9], "x": [VECTOR, None]})
     with (
         mock.patch.object(segments, "_list_file_segments", side_effect=AssertionError("read alone")),
-        mock.patch("egressgate.releaser.outcome_file.OutcomeFile.is_local", is_local),
+        mock.patch("egressgate.releaser.sources.outcome_file.OutcomeFile.is_local", is_local),
     ):
         assert compute_values(VECTOR_PLAN, tmp_path) == {"q": [1] * 8}
 

@@ -7,7 +7,7 @@ from contextlib import closing
 from functools import partial
 from itertools import count
 
-from egressgate.releaser.read_ahead import read_ahead
+from egressgate.releaser.readers.read_ahead import read_ahead
 
 
 def test_items_keep_their_order_when_a_later_producer_finishes_first() -> None:

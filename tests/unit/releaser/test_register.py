@@ -8,7 +8,7 @@ import pytest
 from egressgate.errors import InputError
 from egressgate.privacy.plan import Query
 from egressgate.releaser.options import UnitMatching
-from egressgate.releaser.schedule_metrics import count_skips
+from egressgate.releaser.sending.schedule_metrics import count_skips
 from egressgate.releaser.totals import compute_totals
 from tests.unit.releaser.outcomes import FORMATS, build_plan, write_table
 

@@ -13,9 +13,9 @@ from egressgate.errors import UnavailableError
 from egressgate.ledger.commands import Pause, Resume, Withdraw
 from egressgate.releaser.client import ReleaseClient
 from egressgate.releaser.config import ScheduleConfig
-from egressgate.releaser.files import FileListing
 from egressgate.releaser.results import Totals
-from egressgate.releaser.scheduler import Scheduler
+from egressgate.releaser.sending.scheduler import Scheduler
+from egressgate.releaser.sources.files import FileListing
 from egressgate.releaser.totals import compute_file_totals
 from egressgate.releaser.writer import OutcomeWriter
 from tests.support.site_log import START_DATE, START_TIME_SECONDS

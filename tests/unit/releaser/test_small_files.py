@@ -8,7 +8,7 @@ import pyarrow as pa
 import pytest
 
 from egressgate.errors import InputError
-from egressgate.releaser import segments
+from egressgate.releaser.readers import segments
 from egressgate.releaser.results import Totals
 from egressgate.releaser.totals import compute_totals
 from tests.unit.releaser.outcomes import FORMATS, build_vector_plan, write_table

@@ -18,12 +18,12 @@ from hypothesis import strategies as st
 from egressgate.errors import InputError
 from egressgate.privacy.payload import decode_values
 from egressgate.privacy.plan import Query, encode_plan
-from egressgate.releaser.keys import convert_to_text
-from egressgate.releaser.layout import compile_layout
 from egressgate.releaser.options import ReadOptions, UnitMatching
+from egressgate.releaser.sums.keys import convert_to_text
+from egressgate.releaser.sums.layout import compile_layout
+from egressgate.releaser.sums.unit_text import _NULL_MARKERS, _SUMMARY_LABELS, read_unit
+from egressgate.releaser.sums.units import _build_fold_table, encode_units
 from egressgate.releaser.totals import compute_totals
-from egressgate.releaser.unit_text import _NULL_MARKERS, _SUMMARY_LABELS, read_unit
-from egressgate.releaser.units import _build_fold_table, encode_units
 from egressgate.releaser.writer import OutcomeWriter
 from tests.unit.releaser.outcomes import FORMATS, build_plan, write_table
 

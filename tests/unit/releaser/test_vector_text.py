@@ -9,9 +9,9 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from egressgate.releaser._kernel import parse_plain_vectors
-from egressgate.releaser.layout import ValueColumn
-from egressgate.releaser.numbers import encode_numbers
-from egressgate.releaser.rows import view_texts
+from egressgate.releaser.sums.layout import ValueColumn
+from egressgate.releaser.sums.numbers import encode_numbers
+from egressgate.releaser.sums.rows import view_texts
 
 
 def generate_number(generator: random.Random) -> str:

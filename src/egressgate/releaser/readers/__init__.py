@@ -1,1 +1,1 @@
-"""One streaming reader per outcome format."""
+"""Decodes outcome files, with one streaming reader for each format."""

@@ -8,10 +8,7 @@ from pathlib import Path
 import pyarrow as pa
 
 from egressgate.errors import InputError
-from egressgate.releaser.batches import EncodedBatch, encode_batch
 from egressgate.releaser.causes import Anomaly
-from egressgate.releaser.layout import Layout
-from egressgate.releaser.outcome_file import OutcomeFile
 from egressgate.releaser.readers.base import (
     Batches,
     Segment,
@@ -22,7 +19,10 @@ from egressgate.releaser.readers.base import (
 )
 from egressgate.releaser.readers.dictionary_deltas import hoist_dictionary_deltas
 from egressgate.releaser.readers.validation import validate_structure
-from egressgate.releaser.workers import Workers
+from egressgate.releaser.readers.workers import Workers
+from egressgate.releaser.sources.outcome_file import OutcomeFile
+from egressgate.releaser.sums.batches import EncodedBatch, encode_batch
+from egressgate.releaser.sums.layout import Layout
 
 _FILE_FORMAT_MAGIC = b"ARROW1"
 _END_OF_STREAM_MARKER = b"\xff\xff\xff\xff\x00\x00\x00\x00"

@@ -8,11 +8,11 @@ import pyarrow as pa
 
 from egressgate.errors import InputError
 from egressgate.privacy.plan import normalize_label
-from egressgate.releaser.batches import EncodedBatch
 from egressgate.releaser.causes import Anomaly
-from egressgate.releaser.layout import Layout
-from egressgate.releaser.outcome_file import OutcomeFile
-from egressgate.releaser.workers import Workers
+from egressgate.releaser.readers.workers import Workers
+from egressgate.releaser.sources.outcome_file import OutcomeFile
+from egressgate.releaser.sums.batches import EncodedBatch
+from egressgate.releaser.sums.layout import Layout
 
 Batches = Iterator[EncodedBatch]
 

@@ -16,11 +16,8 @@ from pyarrow import csv as arrow_csv
 
 from egressgate.errors import InputError
 from egressgate.privacy.plan import normalize_label
-from egressgate.releaser.batches import EncodedBatch, encode_batch
 from egressgate.releaser.causes import MAX_ROW_SIZE_BYTES, Anomaly, Cause
-from egressgate.releaser.layout import Layout
 from egressgate.releaser.options import ReadOptions
-from egressgate.releaser.outcome_file import OutcomeFile
 from egressgate.releaser.readers.base import (
     Batches,
     Segment,
@@ -37,7 +34,10 @@ from egressgate.releaser.readers.row_splitter import (
     is_blank,
 )
 from egressgate.releaser.readers.text import read_chunks, repair_encoding
-from egressgate.releaser.workers import Workers
+from egressgate.releaser.readers.workers import Workers
+from egressgate.releaser.sources.outcome_file import OutcomeFile
+from egressgate.releaser.sums.batches import EncodedBatch, encode_batch
+from egressgate.releaser.sums.layout import Layout
 
 _MAX_HEADER_LINE_COUNT = 1000
 _ROW_CHARACTER_PATTERN = re.compile(rb"[^\r\n]")

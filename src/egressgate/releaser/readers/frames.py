@@ -10,9 +10,9 @@ from typing import NamedTuple
 import pyarrow as pa
 
 from egressgate.releaser._kernel import read_files
-from egressgate.releaser.outcome_file import OutcomeFile
-from egressgate.releaser.part_format import CRC_RESIDUE, HEADER, PART_FORMAT, TRAILER_SIZE_BYTES
+from egressgate.releaser.parts.part_format import CRC_RESIDUE, HEADER, PART_FORMAT, TRAILER_SIZE_BYTES
 from egressgate.releaser.readers.base import DamagedFileError, NotSmallError
+from egressgate.releaser.sources.outcome_file import OutcomeFile
 
 
 class Frame(NamedTuple):

@@ -14,15 +14,15 @@ import pyarrow as pa
 from egressgate.errors import InputError
 from egressgate.privacy.plan import normalize_label
 from egressgate.releaser._kernel import count_byte, split_json_lines
-from egressgate.releaser.batches import EncodedBatch, encode_anomalies, encode_batch
 from egressgate.releaser.causes import MAX_ROW_SIZE_BYTES, Anomaly, Cause
-from egressgate.releaser.layout import Layout
-from egressgate.releaser.outcome_file import OutcomeFile
 from egressgate.releaser.readers.base import Batches, Segment, get_columns, get_partition_values
 from egressgate.releaser.readers.text import TRUNCATED_MESSAGE, count_lines, read_chunks, repair_encoding
-from egressgate.releaser.rows import view_texts
-from egressgate.releaser.unit_text import format_cell, format_unit
-from egressgate.releaser.workers import Workers
+from egressgate.releaser.readers.workers import Workers
+from egressgate.releaser.sources.outcome_file import OutcomeFile
+from egressgate.releaser.sums.batches import EncodedBatch, encode_anomalies, encode_batch
+from egressgate.releaser.sums.layout import Layout
+from egressgate.releaser.sums.rows import view_texts
+from egressgate.releaser.sums.unit_text import format_cell, format_unit
 
 _LINE_ROW, _LINE_BLANK, _LINE_MALFORMED, _LINE_TOO_DEEP = range(4)  # As in native/json_scan.h.
 _UNUSABLE_STATUS_PATTERN = re.compile(b"[%c%c]" % (_LINE_MALFORMED, _LINE_TOO_DEEP))

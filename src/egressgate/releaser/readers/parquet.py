@@ -12,10 +12,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from egressgate.privacy.plan import normalize_label
-from egressgate.releaser.batches import EncodedBatch, encode_batch
 from egressgate.releaser.causes import Anomaly
-from egressgate.releaser.layout import Layout
-from egressgate.releaser.outcome_file import OutcomeFile
 from egressgate.releaser.readers.base import (
     Batches,
     DamagedFileError,
@@ -27,7 +24,10 @@ from egressgate.releaser.readers.base import (
     get_columns,
 )
 from egressgate.releaser.readers.validation import validate_structure
-from egressgate.releaser.workers import Workers
+from egressgate.releaser.readers.workers import Workers
+from egressgate.releaser.sources.outcome_file import OutcomeFile
+from egressgate.releaser.sums.batches import EncodedBatch, encode_batch
+from egressgate.releaser.sums.layout import Layout
 
 # Without a stream buffer, pyarrow loads a whole column chunk, and memory would grow with the row group.
 _STREAM_BUFFER_SIZE_BYTES = 64 * 1024

@@ -12,16 +12,16 @@ from itertools import accumulate, pairwise
 import msgspec
 import pyarrow as pa
 
-from egressgate.releaser.batches import EncodedBatch, encode_anomalies, encode_batch
 from egressgate.releaser.causes import Anomaly
-from egressgate.releaser.layout import Layout
-from egressgate.releaser.outcome_file import OutcomeFile
-from egressgate.releaser.part_format import MAX_VECTOR_LENGTH, ROW_PART_MAGIC, VECTOR_REFERENCE_PREFIX
+from egressgate.releaser.parts.part_format import MAX_VECTOR_LENGTH, ROW_PART_MAGIC, VECTOR_REFERENCE_PREFIX
 from egressgate.releaser.readers.base import Batches, DamagedFileError, FileBatch, Segment, get_columns
 from egressgate.releaser.readers.frames import Frame, join_ranges, read_frames, read_run
 from egressgate.releaser.readers.json_lines import FileScanner, convert_column
-from egressgate.releaser.rows import view_values
-from egressgate.releaser.workers import Workers
+from egressgate.releaser.readers.workers import Workers
+from egressgate.releaser.sources.outcome_file import OutcomeFile
+from egressgate.releaser.sums.batches import EncodedBatch, encode_anomalies, encode_batch
+from egressgate.releaser.sums.layout import Layout
+from egressgate.releaser.sums.rows import view_values
 
 
 def list_segments(file: OutcomeFile, layout: Layout) -> list[Segment]:

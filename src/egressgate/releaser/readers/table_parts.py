@@ -5,10 +5,7 @@ from itertools import groupby
 
 import pyarrow as pa
 
-from egressgate.releaser.batches import EncodedBatch, encode_batch
-from egressgate.releaser.layout import Layout
-from egressgate.releaser.outcome_file import OutcomeFile
-from egressgate.releaser.part_format import TABLE_PART_MAGIC
+from egressgate.releaser.parts.part_format import TABLE_PART_MAGIC
 from egressgate.releaser.readers import arrow
 from egressgate.releaser.readers.base import (
     Batches,
@@ -22,7 +19,10 @@ from egressgate.releaser.readers.base import (
 )
 from egressgate.releaser.readers.frames import Frame, join_ranges, read_frames, read_run
 from egressgate.releaser.readers.validation import validate_structure
-from egressgate.releaser.workers import Workers
+from egressgate.releaser.readers.workers import Workers
+from egressgate.releaser.sources.outcome_file import OutcomeFile
+from egressgate.releaser.sums.batches import EncodedBatch, encode_batch
+from egressgate.releaser.sums.layout import Layout
 
 _END_MARKER_SIZE_BYTES = 8
 _MAX_RUN_VALUE_COUNT = 2**23  # Null and Boolean columns have many rows in few bytes.

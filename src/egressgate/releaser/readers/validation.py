@@ -2,7 +2,7 @@
 
 import pyarrow as pa
 
-from egressgate.releaser.keys import is_counted_time
+from egressgate.releaser.sums.keys import is_counted_time
 
 _BINARY_TYPES = {
     pa.string(): pa.binary(),

@@ -9,11 +9,11 @@ from typing import Any
 import msgspec
 
 from egressgate.errors import InputError
-from egressgate.releaser import part_format
 from egressgate.releaser._kernel import has_json_types, pack_vectors
 from egressgate.releaser.causes import MAX_ROW_SIZE_BYTES
-from egressgate.releaser.part_format import FrameContent
-from egressgate.releaser.unit_text import format_cell, format_timestamp_count, spell_bytes
+from egressgate.releaser.parts import part_format
+from egressgate.releaser.parts.part_format import FrameContent
+from egressgate.releaser.sums.unit_text import format_cell, format_timestamp_count, spell_bytes
 
 _JSON_TYPES = frozenset((str, int, float, bool, list, type(None)))
 _MIN_PACKED_LENGTH = 8  # The text of a shorter vector costs the agent no more than a reference.

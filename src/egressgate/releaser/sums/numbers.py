@@ -8,9 +8,9 @@ import pyarrow as pa
 from egressgate.errors import InputError
 from egressgate.releaser._kernel import parse_plain_vectors
 from egressgate.releaser.causes import Anomaly
-from egressgate.releaser.layout import ValueColumn
 from egressgate.releaser.results import RowStatus
-from egressgate.releaser.rows import FORMAT_CODES, Rows, build_statuses, view_texts, view_values
+from egressgate.releaser.sums.layout import ValueColumn
+from egressgate.releaser.sums.rows import FORMAT_CODES, Rows, build_statuses, view_texts, view_values
 
 _PLAIN_TEXT_TYPES = frozenset((pa.string(), pa.large_string()))
 _TEXT_TYPES = _PLAIN_TEXT_TYPES | {pa.string_view()}
@@ -30,7 +30,7 @@ def encode_numbers(array: pa.Array, column: ValueColumn, anomalies: list[Anomaly
     elements = _unwrap_array(elements)
     if elements.type in _TEXT_TYPES:
         # Imported here because pyarrow.compute, which typed files do not need, takes 30 ms to import.
-        from egressgate.releaser.number_text import parse_numbers, split_vectors
+        from egressgate.releaser.sums.number_text import parse_numbers, split_vectors
 
         elements = elements.cast(pa.large_string())
         if column.is_vector and array.type in _TEXT_TYPES:

@@ -4,7 +4,7 @@ import os
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from egressgate.releaser.outcome_file import OutcomeFile
+from egressgate.releaser.sources.outcome_file import OutcomeFile
 
 _MIB = 2**20
 _MAX_THREAD_COUNT = 8

@@ -9,12 +9,7 @@ from itertools import groupby
 import pyarrow as pa
 
 from egressgate.errors import InputError
-from egressgate.releaser.batches import encode_anomalies
 from egressgate.releaser.causes import Anomaly
-from egressgate.releaser.file_names import FileFormat
-from egressgate.releaser.layout import Layout
-from egressgate.releaser.outcome_file import OutcomeFile
-from egressgate.releaser.read_ahead import read_ahead
 from egressgate.releaser.readers import arrow, delimited, json_lines, parquet, row_parts, table_parts
 from egressgate.releaser.readers.base import (
     DamagedFileError,
@@ -24,8 +19,13 @@ from egressgate.releaser.readers.base import (
     Reader,
     Segment,
 )
-from egressgate.releaser.resources import MemoryBudget
-from egressgate.releaser.workers import Workers
+from egressgate.releaser.readers.read_ahead import read_ahead
+from egressgate.releaser.readers.workers import Workers
+from egressgate.releaser.sources.file_names import FileFormat
+from egressgate.releaser.sources.outcome_file import OutcomeFile
+from egressgate.releaser.sums.batches import encode_anomalies
+from egressgate.releaser.sums.layout import Layout
+from egressgate.releaser.sums.resources import MemoryBudget
 
 FileSegment = Callable[[Workers], Iterator[FileBatch]]
 

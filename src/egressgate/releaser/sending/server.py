@@ -14,7 +14,7 @@ from egressgate.node.logs import configure_logging
 from egressgate.node.monitoring import create_monitoring_router
 from egressgate.releaser.client import ReleaseClient
 from egressgate.releaser.config import ReleaserConfig, ScheduleConfig
-from egressgate.releaser.scheduler import Scheduler
+from egressgate.releaser.sending.scheduler import Scheduler
 from egressgate.transport.certificates import load_certificates
 from egressgate.transport.config import load_config
 from egressgate.transport.http_server import serve_http

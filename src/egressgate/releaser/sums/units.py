@@ -15,10 +15,10 @@ import pyarrow as pa
 from egressgate.privacy.plan import normalize_label
 from egressgate.releaser._kernel import fold_labels, hash_keys
 from egressgate.releaser.causes import Anomaly, Cause
-from egressgate.releaser.keys import convert_to_text
-from egressgate.releaser.layout import Layout
-from egressgate.releaser.rows import Rows, view_texts
-from egressgate.releaser.unit_text import FLOAT64_INTEGER_LIMIT, format_unit, read_unit
+from egressgate.releaser.sums.keys import convert_to_text
+from egressgate.releaser.sums.layout import Layout
+from egressgate.releaser.sums.rows import Rows, view_texts
+from egressgate.releaser.sums.unit_text import FLOAT64_INTEGER_LIMIT, format_unit, read_unit
 
 _KEYS_UNCHANGED, _KEYS_FOLDED, _KEYS_NEED_FOLD_TABLE = range(3)  # As in native/unit_keys.h.
 _INTEGER_LIMITS = {pa.float16(): 2**11, pa.float32(): 2**24, pa.float64(): FLOAT64_INTEGER_LIMIT}

@@ -9,8 +9,8 @@ from urllib.parse import unquote
 import pyarrow as pa
 
 from egressgate.errors import InputError
-from egressgate.releaser.marker import MARKER_FILE_NAME
-from egressgate.releaser.part_format import ROW_PART_SUFFIX, TABLE_PART_SUFFIX
+from egressgate.releaser.parts.part_format import ROW_PART_SUFFIX, TABLE_PART_SUFFIX
+from egressgate.releaser.sources.marker import MARKER_FILE_NAME
 
 FileFormat = Literal["parquet", "arrow", "jsonl", "csv", "egrows", "egtable"]
 

@@ -8,14 +8,14 @@ from typing import NamedTuple
 from egressgate.errors import InputError, NotFoundError
 from egressgate.privacy.plan import Plan, Query, encode_plan
 from egressgate.releaser._kernel import build_hash_set, mark_absent_rows
-from egressgate.releaser.batches import EncodedBatch
 from egressgate.releaser.causes import CauseCounter
-from egressgate.releaser.files import Location, find_outcome_files
-from egressgate.releaser.layout import Layout, compile_layout
-from egressgate.releaser.resources import choose_thread_count, divide_memory
+from egressgate.releaser.readers.segments import list_segments, read_segments
 from egressgate.releaser.results import RowStatus
-from egressgate.releaser.segments import list_segments, read_segments
-from egressgate.releaser.units import Units
+from egressgate.releaser.sources.files import Location, find_outcome_files
+from egressgate.releaser.sums.batches import EncodedBatch
+from egressgate.releaser.sums.layout import Layout, compile_layout
+from egressgate.releaser.sums.resources import choose_thread_count, divide_memory
+from egressgate.releaser.sums.units import Units
 
 UNREGISTERED_STATUS = RowStatus.UNLISTED_CATEGORY  # Of a row's unit.
 

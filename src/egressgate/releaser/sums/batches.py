@@ -6,11 +6,11 @@ from typing import NamedTuple
 import pyarrow as pa
 
 from egressgate.releaser.causes import Anomaly
-from egressgate.releaser.keys import encode_labels
-from egressgate.releaser.layout import Layout, ValueColumn
-from egressgate.releaser.numbers import encode_numbers
-from egressgate.releaser.rows import Labels, Rows
-from egressgate.releaser.units import Units, encode_units
+from egressgate.releaser.sums.keys import encode_labels
+from egressgate.releaser.sums.layout import Layout, ValueColumn
+from egressgate.releaser.sums.numbers import encode_numbers
+from egressgate.releaser.sums.rows import Labels, Rows
+from egressgate.releaser.sums.units import Units, encode_units
 
 
 class EncodedBatch(NamedTuple):

@@ -5,9 +5,9 @@ import datetime
 from pyarrow.fs import FileType
 
 from egressgate.errors import InputError
-from egressgate.releaser.files import FileListing, convert_file_errors, list_outcome_files
-from egressgate.releaser.locations import Location, resolve_location
-from egressgate.releaser.marker import MARKER_FILE_NAME, MAX_MARKER_SIZE_BYTES, Marker, parse_marker
+from egressgate.releaser.sources.files import FileListing, convert_file_errors, list_outcome_files
+from egressgate.releaser.sources.locations import Location, resolve_location
+from egressgate.releaser.sources.marker import MARKER_FILE_NAME, MAX_MARKER_SIZE_BYTES, Marker, parse_marker
 
 
 class DayDirectories:

@@ -13,12 +13,12 @@ import pyarrow as pa
 from pyarrow.fs import FileSystem, FileType
 
 from egressgate.errors import InputError, NotFoundError
-from egressgate.releaser import file_names, table_formats
-from egressgate.releaser.copies import check_copy_names
-from egressgate.releaser.directories import DirectoryEntry, describe_entry, list_entries
-from egressgate.releaser.file_names import FileFormat
-from egressgate.releaser.locations import Location, is_url, resolve_location
-from egressgate.releaser.outcome_file import OutcomeFile
+from egressgate.releaser.sources import file_names, table_formats
+from egressgate.releaser.sources.copies import check_copy_names
+from egressgate.releaser.sources.directories import DirectoryEntry, describe_entry, list_entries
+from egressgate.releaser.sources.file_names import FileFormat
+from egressgate.releaser.sources.locations import Location, is_url, resolve_location
+from egressgate.releaser.sources.outcome_file import OutcomeFile
 from egressgate.transport.redaction import redact_url
 
 __all__ = ["FileFormat", "FileListing", "Location", "OutcomeFile", "find_outcome_files", "list_outcome_files"]

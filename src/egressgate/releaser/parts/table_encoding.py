@@ -4,8 +4,8 @@ from collections.abc import Iterator
 
 import pyarrow as pa
 
-from egressgate.releaser import part_format
-from egressgate.releaser.part_format import FrameContent
+from egressgate.releaser.parts import part_format
+from egressgate.releaser.parts.part_format import FrameContent
 
 _LARGE_TYPES = {
     **dict.fromkeys((pa.string().id, pa.string_view().id), pa.large_string()),

@@ -9,7 +9,7 @@ import pyarrow as pa
 from pyarrow.fs import FileSystem, LocalFileSystem
 
 from egressgate.errors import InputError
-from egressgate.releaser.file_names import FileFormat
+from egressgate.releaser.sources.file_names import FileFormat
 
 
 @dataclass(frozen=True, slots=True)

@@ -20,11 +20,11 @@ from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.releaser.client import ReleaseClient
 from egressgate.releaser.config import ScheduleConfig
-from egressgate.releaser.day_directories import DayDirectories
-from egressgate.releaser.estimates import advance_ledger, estimate_charges
 from egressgate.releaser.options import DEFAULT_READ_OPTIONS, ReadOptions
 from egressgate.releaser.results import Diagnostics, Totals
-from egressgate.releaser.schedule_metrics import DayState, ScheduleMetrics, count_skips
+from egressgate.releaser.sending.estimates import advance_ledger, estimate_charges
+from egressgate.releaser.sending.schedule_metrics import DayState, ScheduleMetrics, count_skips
+from egressgate.releaser.sources.day_directories import DayDirectories
 from egressgate.releaser.totals import compute_totals_in_thread
 
 _ANNOUNCEMENT_LEAD_SECONDS = ANNOUNCEMENT_LIFETIME_SECONDS / 2

@@ -7,9 +7,9 @@ import pyarrow as pa
 
 from egressgate.errors import InputError
 from egressgate.releaser.causes import Anomaly, Cause
-from egressgate.releaser.layout import NULL_CODE, UNLISTED_CODE, LabelColumn
-from egressgate.releaser.rows import TEXT_OFFSET_TYPES, Labels, view_values
-from egressgate.releaser.unit_text import EPOCH, format_cell, format_timestamp_count
+from egressgate.releaser.sums.layout import NULL_CODE, UNLISTED_CODE, LabelColumn
+from egressgate.releaser.sums.rows import TEXT_OFFSET_TYPES, Labels, view_values
+from egressgate.releaser.sums.unit_text import EPOCH, format_cell, format_timestamp_count
 
 _NANOSECONDS_BY_UNIT = {"s": 10**9, "ms": 10**6, "us": 10**3, "ns": 1}
 _NANOSECONDS_BY_DATE_TYPE = {pa.date32(): 86_400 * 10**9, pa.date64(): 10**6}

@@ -13,9 +13,9 @@ from egressgate.errors import InputError
 from egressgate.privacy._payload import add_payloads
 from egressgate.privacy.accounting import MAX_UNIT_COUNT
 from egressgate.releaser._kernel import Kernel
-from egressgate.releaser.batches import EncodedBatch
-from egressgate.releaser.layout import Layout
 from egressgate.releaser.results import QueryDiagnostics, RowStatus
+from egressgate.releaser.sums.batches import EncodedBatch
+from egressgate.releaser.sums.layout import Layout
 
 _CAUSE_NAMES = [status.name.lower() for status in RowStatus if status != RowStatus.USED]
 _COUNTER_COUNT = len(RowStatus) + 2

@@ -8,8 +8,8 @@ from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping, Seq
 
 from egressgate.errors import InputError
 from egressgate.releaser.causes import Anomaly, Cause
-from egressgate.releaser.file_names import remove_copy_affix, split_file_name
-from egressgate.releaser.outcome_file import OutcomeFile
+from egressgate.releaser.sources.file_names import remove_copy_affix, split_file_name
+from egressgate.releaser.sources.outcome_file import OutcomeFile
 
 _SAMPLE_SIZE_BYTES = 4096
 # Separate calls of OutcomeWriter can write the same few rows. It gives each such part a random name.

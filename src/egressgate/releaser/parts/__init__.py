@@ -1,0 +1,1 @@
+"""Encodes the parts that an agent's OutcomeWriter publishes."""

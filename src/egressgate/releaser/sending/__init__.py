@@ -1,0 +1,1 @@
+"""Supports the gate's client: estimates, verification of replies, and the scheduler of `releaser serve`."""
