@@ -27,7 +27,8 @@ from benchmarks.raft_group import (
 )
 from egressgate.raft.node import RaftTiming
 from egressgate.transport.http_client import create_internal_client
-from egressgate.transport.rpc import GroupClient, Router
+from egressgate.transport.router import Router
+from egressgate.transport.rpc import GroupClient
 
 OPERATIONS = ("idle", "commit", "barrier", "call", "rpc", "connection")
 VARIANTS = {"product": None, "inline-sync": sync_on_event_loop, "quorum-first": replicate_to_quorum_first}

@@ -22,7 +22,8 @@ from egressgate.transport.http_client import create_internal_client, create_outb
 from egressgate.transport.http_server import serve_http
 from egressgate.transport.interfaces import PeerIdentity
 from egressgate.transport.peer_network import TlsPeerNetwork
-from egressgate.transport.rpc import Endpoint, GroupClient, Router, call_endpoint
+from egressgate.transport.router import Router
+from egressgate.transport.rpc import Endpoint, GroupClient, call_endpoint
 from egressgate.transport.signed import Credentials
 from egressgate.transport.tls import create_client_context, create_outbound_context, create_server_context
 

@@ -19,7 +19,8 @@ from egressgate.transport import http_server
 from egressgate.transport.config import TlsConfig, parse_address
 from egressgate.transport.http_client import create_internal_client
 from egressgate.transport.interfaces import Request
-from egressgate.transport.rpc import Router, call_endpoint
+from egressgate.transport.router import Router
+from egressgate.transport.rpc import call_endpoint
 from egressgate.transport.tls import create_server_context, get_peer_identity
 from tests.unit.transport.support import ECHO, Organisation, Text, allocate_addresses, echo_text
 

@@ -32,7 +32,7 @@ from egressgate.lineage.usage import Exclusion, UsageRange, UsageRecord
 from egressgate.tlog.merkle import MemoryTree, build_inclusion_proof, hash_leaf
 from egressgate.transport.config import TlsConfig, write_config
 from egressgate.transport.interfaces import Request, Response
-from egressgate.transport.rpc import Router
+from egressgate.transport.router import Router
 from tests.support.site_log import SHARD_KEY, WITNESS_KEYS, SiteLogBuilder
 
 GATE_URLS = tuple(f"https://gate-{index}.example" for index in range(3))

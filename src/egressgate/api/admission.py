@@ -14,7 +14,8 @@ from egressgate.ledger.unverified import parse_unverified_enrolment
 from egressgate.tlog.keys import VerifierKey
 from egressgate.transport.fair_share import SMALL_BODY_BYTES, FairShare
 from egressgate.transport.interfaces import Request, Response, Worker
-from egressgate.transport.rpc import Endpoint, Handler, check_request_size, decode_body, has_json_body
+from egressgate.transport.router import Handler, has_json_body
+from egressgate.transport.rpc import Endpoint, check_request_size, decode_body
 from egressgate.transport.signed import LARGE_BODY_BYTES
 
 MAX_KNOWN_SIGNER_COUNT = 2**17

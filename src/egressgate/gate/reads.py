@@ -14,7 +14,7 @@ from egressgate.tlog.tiles import (
     parse_tile_path,
 )
 from egressgate.transport.interfaces import Request, Response
-from egressgate.transport.rpc import Router
+from egressgate.transport.router import Router
 
 READER_ROLES = ("auditor", "owner")
 

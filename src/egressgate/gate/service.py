@@ -36,7 +36,7 @@ from egressgate.node.environment import Environment
 from egressgate.privacy.noise import SAMPLERS, DrawNoise
 from egressgate.signedlog.replica import ReplicaSettings, load_settings
 from egressgate.transport.interfaces import PeerNetwork, Request, Response
-from egressgate.transport.rpc import Router, parse_overdue_member
+from egressgate.transport.router import Router, parse_overdue_member
 
 
 class GateService:

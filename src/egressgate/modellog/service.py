@@ -29,7 +29,7 @@ from egressgate.signedlog.records import StoreCheckpoint
 from egressgate.signedlog.replica import ReplicaSettings
 from egressgate.tlog.keys import VerifierKey
 from egressgate.transport.interfaces import PeerNetwork, Request, Response
-from egressgate.transport.rpc import Router
+from egressgate.transport.router import Router
 
 _LINEAGE_PAGE_COUNT = 16
 _CACHED_TREE_COUNT = 32

@@ -7,7 +7,7 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 from prometheus_client.registry import Collector
 
 from egressgate.transport.interfaces import Request, Response
-from egressgate.transport.rpc import Router
+from egressgate.transport.router import Router
 
 METRIC_PREFIX = "egressgate_"
 

@@ -17,7 +17,7 @@ from egressgate.shard.records import StoreProposal
 from egressgate.shard.replica import ShardReplica
 from egressgate.shard.snapshot import MAX_PROPOSAL_SEQUENCE, PROPOSAL_KEY, Snapshot
 from egressgate.transport.interfaces import Request
-from egressgate.transport.rpc import Router
+from egressgate.transport.router import Router
 
 _STATES_BY_REFUSAL: dict[str, vendor.SiteState] = {
     "closed": "closed",

@@ -7,7 +7,7 @@ from egressgate.shard.operator_endpoints import OperatorEndpoints
 from egressgate.shard.replica import ShardReplica, ShardSettings
 from egressgate.shard.site_endpoints import SiteEndpoints
 from egressgate.transport.interfaces import PeerNetwork, Request, Response
-from egressgate.transport.rpc import Router
+from egressgate.transport.router import Router
 
 
 class ShardService:

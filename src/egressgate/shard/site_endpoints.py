@@ -28,7 +28,7 @@ from egressgate.tlog.keys import VerifierKey
 from egressgate.tlog.merkle import hash_leaf
 from egressgate.tlog.note import parse_note
 from egressgate.transport.interfaces import Request
-from egressgate.transport.rpc import Router
+from egressgate.transport.router import Router
 
 logger = logging.getLogger(__name__)
 

@@ -1,15 +1,14 @@
-"""Typed endpoints over HTTP: the server's router, and the clients of one node and of a replica group.
+"""Typed endpoints over HTTP, and their clients. `router` is the server's side.
 
 Bodies can hold un-noised totals, so nothing here copies a body, or the text of an unexpected exception, into
 an error or a log line.
 """
 
 import asyncio
-import contextlib
 import re
-from collections.abc import Awaitable, Callable, Collection, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
-from typing import Any, Generic, Protocol, TypeVar
+from typing import Generic, TypeVar
 
 import msgspec
 
@@ -18,31 +17,26 @@ from egressgate.errors import (
     EgressGateError,
     FormatError,
     InputError,
-    NotFoundError,
     UnavailableError,
 )
-from egressgate.tlog.keys import SigningKey, VerifierKey
-from egressgate.transport.error_body import JSON_CONTENT_TYPE, decode_error, encode_exception
-from egressgate.transport.fair_share import SMALL_BODY_BYTES, FairShare
-from egressgate.transport.interfaces import HttpClient, Request, Response, Worker
+from egressgate.transport.error_body import decode_error
+from egressgate.transport.interfaces import HttpClient, Request, Response
 from egressgate.transport.retry_schedule import (
     FIRST_ATTEMPT_TIMEOUT_SECONDS,
     HEDGE_DELAY_SECONDS,
     LONG_POLL_DELAY_SECONDS,
     RetrySchedule,
 )
-from egressgate.transport.signed import Credentials, sign_reply, sign_request, verify_reply, verify_request
+from egressgate.transport.signed import Credentials, sign_request, verify_reply
 
 Message = TypeVar("Message", bound=msgspec.Struct)
 Reply = TypeVar("Reply", bound=msgspec.Struct)
-Handler = Callable[[Request], Awaitable[Response]]
 
 MSGPACK_CONTENT_TYPE = "application/msgpack"
 DEFAULT_MAX_REQUEST_BYTES = 65536
 # Marks a long poll. Its value is the ID of the presumed leader, whose reply to the same request is overdue.
 OVERDUE_MEMBER_HEADER = "egressgate-overdue-member"
 
-_REJECTION_STATUSES = frozenset((400, 403, 404, 422))
 _FIELD_LOCATION = re.compile(r" - at `\$[\w.\[\]]*`$")
 
 
@@ -56,151 +50,9 @@ class Endpoint(Generic[Message, Reply]):
     max_request_bytes: int = DEFAULT_MAX_REQUEST_BYTES
 
 
-class Admission(Protocol):
-    """Decides whether, and when, the handler of a signed request decodes its body."""
-
-    run_in_worker: Worker
-
-    async def serve_request(
-        self, endpoint: Endpoint[Any, Any], request: Request, signer: VerifierKey, handler: Handler
-    ) -> Response: ...
-
-
-@dataclass(frozen=True, slots=True)
-class _Route:
-    handler: Handler
-    roles: frozenset[str] | None
-    max_request_bytes: int
-
-
-class Router:
-    """Authorises requests and dispatches them. `roles` are certificate roles; None needs no certificate."""
-
-    def __init__(self) -> None:
-        self._endpoint_routes: dict[str, _Route] = {}
-        self._raw_routes: list[tuple[str, str, _Route]] = []  # Longest path prefix first.
-        self._rejection_share = FairShare()
-
-    def add_endpoint(
-        self,
-        endpoint: Endpoint[Message, Reply],
-        handler: Callable[[Message, Request], Awaitable[Reply]],
-        roles: Collection[str] | None,
-    ) -> None:
-        async def handle(request: Request) -> Response:
-            return await _invoke_endpoint(endpoint, request, lambda message: handler(message, request))
-
-        self._add_endpoint_route(endpoint, handle, roles)
-
-    def add_signed(
-        self,
-        endpoint: Endpoint[Message, Reply],
-        handler: Callable[[Message, VerifierKey], Awaitable[Reply]],
-        audience: str,
-        reply_key: SigningKey,
-        admission: Admission | None = None,
-    ) -> None:
-        """Add an endpoint for signed requests. `handler` decides whether the signer is authorised."""
-        run_in_worker = admission.run_in_worker if admission else None
-
-        async def handle(request: Request) -> Response:
-            # A request that fails verification may have been altered in transit, so its refusal is unsigned.
-            signer, digest = await verify_request(request, audience, run_in_worker)
-
-            def invoke_handler(admitted: Request) -> Awaitable[Response]:
-                return _invoke_endpoint(endpoint, admitted, lambda message: handler(message, signer))
-
-            try:
-                if admission is None:
-                    response = await invoke_handler(request)
-                else:
-                    response = await admission.serve_request(endpoint, request, signer, invoke_handler)
-            except Exception as error:
-                response = encode_exception(error)
-            return sign_reply(response, digest, reply_key)
-
-        self._add_endpoint_route(endpoint, handle, None)
-
-    def add_raw(
-        self,
-        method: str,
-        path_prefix: str,
-        handler: Handler,
-        roles: Collection[str] | None,
-        max_request_bytes: int = DEFAULT_MAX_REQUEST_BYTES,
-    ) -> None:
-        """Add a handler for the paths that start with `path_prefix`. The longest matching prefix wins."""
-        route = _Route(handler, None if roles is None else frozenset(roles), max_request_bytes)
-        self._raw_routes.append((method, path_prefix, route))
-        self._raw_routes.sort(key=lambda entry: -len(entry[1]))
-
-    def get_max_request_bytes(self, request: Request) -> int:
-        """Return the body limit for `request`, whose body is unread, or raise the error that refuses it."""
-        return self._find_authorized_route(request).max_request_bytes
-
-    async def handle_request(self, request: Request) -> Response:
-        try:
-            route = self._find_authorized_route(request)
-            check_request_size(len(request.body), route.max_request_bytes)
-            response = await route.handler(request)
-        except Exception as error:
-            response = encode_exception(error)
-        # All rejected clients have one share. It delays the reply, and so the connection's next request.
-        if response.status in _REJECTION_STATUSES and len(request.body) <= SMALL_BODY_BYTES:
-            with contextlib.suppress(UnavailableError):
-                await self._rejection_share.wait_for_turn(None)
-        return response
-
-    def _add_endpoint_route(
-        self, endpoint: Endpoint[Any, Any], handler: Handler, roles: Collection[str] | None
-    ) -> None:
-        if endpoint.path in self._endpoint_routes:
-            raise ValueError(f"endpoint {endpoint.path} already has a handler")
-        allowed_roles = None if roles is None else frozenset(roles)
-        self._endpoint_routes[endpoint.path] = _Route(handler, allowed_roles, endpoint.max_request_bytes)
-
-    def _find_authorized_route(self, request: Request) -> _Route:
-        route = self._find_route(request)
-        if route.roles is not None and (request.peer is None or request.peer.role not in route.roles):
-            raise AuthorizationError(f"the request needs a certificate with role {_join_roles(route.roles)}")
-        return route
-
-    def _find_route(self, request: Request) -> _Route:
-        if request.method == "POST" and request.path in self._endpoint_routes:
-            return self._endpoint_routes[request.path]
-        for method, path_prefix, route in self._raw_routes:
-            if request.method == method and request.path.startswith(path_prefix):
-                return route
-        raise NotFoundError("no endpoint has this method and path")
-
-
-def _join_roles(roles: frozenset[str]) -> str:
-    return " or ".join(sorted(roles))
-
-
-def parse_overdue_member(request: Request) -> int | None:
-    """Return the member ID that a long poll names. The header is a hint, so an invalid one is ignored."""
-    value = request.headers.get(OVERDUE_MEMBER_HEADER, "")
-    return int(value) if len(value) == 1 and value.isdecimal() else None
-
-
-def has_json_body(request: Request) -> bool:
-    return request.headers.get("content-type", "").lower().startswith(JSON_CONTENT_TYPE)
-
-
 def check_request_size(size_bytes: int, max_request_bytes: int) -> None:
     if size_bytes > max_request_bytes:
         raise InputError(f"the request body exceeds the endpoint's limit of {max_request_bytes} bytes")
-
-
-async def _invoke_endpoint(
-    endpoint: Endpoint[Message, Reply], request: Request, handler: Callable[[Message], Awaitable[Reply]]
-) -> Response:
-    is_json = has_json_body(request)
-    reply = await handler(decode_body(request.body, endpoint.request_type, is_json=is_json))
-    if is_json:
-        return Response(200, msgspec.json.encode(reply), {"content-type": JSON_CONTENT_TYPE})
-    return Response(200, msgspec.msgpack.encode(reply), {"content-type": MSGPACK_CONTENT_TYPE})
 
 
 def decode_body(body: bytes, struct_type: type[Message], *, is_json: bool) -> Message:

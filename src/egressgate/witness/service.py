@@ -27,7 +27,7 @@ from egressgate.tlog.witness_protocol import (
 from egressgate.transport.error_body import JSON_CONTENT_TYPE, encode_error
 from egressgate.transport.fair_share import FairShare
 from egressgate.transport.interfaces import Request, Response
-from egressgate.transport.rpc import Router
+from egressgate.transport.router import Router
 from egressgate.witness import rules
 from egressgate.witness.config import WitnessConfig
 from egressgate.witness.registry import LogRegistry

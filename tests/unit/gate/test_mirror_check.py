@@ -16,7 +16,8 @@ from egressgate.tlog.checkpoint import Checkpoint
 from egressgate.tlog.keys import KeyType
 from egressgate.tlog.note import Note, cosign_text, sign_text
 from egressgate.transport.interfaces import Request
-from egressgate.transport.rpc import Router, call_endpoint
+from egressgate.transport.router import Router
+from egressgate.transport.rpc import call_endpoint
 from tests.simulation.runtime.disk import EMPTY_BACKUP
 from tests.simulation.runtime.host import Host
 from tests.simulation.runtime.loop import run_simulation, wait_until

@@ -14,7 +14,8 @@ from egressgate.ledger.roster import Replica, Witness
 from egressgate.tlog.checkpoint import Checkpoint
 from egressgate.tlog.keys import KeyType
 from egressgate.tlog.note import Note, cosign_text, sign_text
-from egressgate.transport.rpc import Router, call_endpoint
+from egressgate.transport.router import Router
+from egressgate.transport.rpc import call_endpoint
 from tests.simulation.runtime.loop import wait_until
 from tests.support.site_log import derive_key
 from tests.unit.gate.site import list_statuses, simulate_site

@@ -7,7 +7,8 @@ import weakref
 from egressgate.transport.config import OutboundConfig
 from egressgate.transport.http_client import create_outbound_client
 from egressgate.transport.http_server import serve_http
-from egressgate.transport.rpc import Router, call_endpoint
+from egressgate.transport.router import Router
+from egressgate.transport.rpc import call_endpoint
 from tests.unit.transport.support import ECHO, WAIT_TIMEOUT_SECONDS, Text, echo_text
 
 

@@ -3,7 +3,7 @@
 import asyncio
 
 from egressgate.transport.http_server import DEFAULT_LIMITS, MAX_ACCEPTS_PER_LARGE_BODY, HttpServer
-from egressgate.transport.rpc import Router
+from egressgate.transport.router import Router
 
 BACKLOG_BYTES, NIGHT_BYTES = 125_000, 20_000
 

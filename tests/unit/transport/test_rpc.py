@@ -13,7 +13,8 @@ from egressgate import errors
 from egressgate.tlog.keys import KeyType, generate_signing_key
 from egressgate.transport.error_body import encode_error
 from egressgate.transport.interfaces import PeerIdentity, Request, Response
-from egressgate.transport.rpc import Endpoint, Router, call_endpoint
+from egressgate.transport.router import Router
+from egressgate.transport.rpc import Endpoint, call_endpoint
 from egressgate.transport.signed import NONCE_HEADER, SIGNATURE_HEADER, Credentials, sign_request
 from tests.unit.transport.support import ECHO, Text, echo_text
 

@@ -15,7 +15,7 @@ from egressgate.transport.config import OutboundConfig
 from egressgate.transport.http_client import create_outbound_client
 from egressgate.transport.http_server import serve_http
 from egressgate.transport.interfaces import Request
-from egressgate.transport.rpc import Router
+from egressgate.transport.router import Router
 from egressgate.transport.tls import create_server_context
 from tests.unit.transport.support import WAIT_TIMEOUT_SECONDS, Organisation
 
