@@ -28,7 +28,7 @@ import msgspec
 import uvloop
 
 from benchmarks.fleet_measurements import compute_percentile
-from benchmarks.vendor_load import Vendor
+from benchmarks.scripted_site import Vendor
 from benchmarks.workload import build_plan_toml
 from egressgate.api import shard
 from egressgate.cluster.control import Cluster

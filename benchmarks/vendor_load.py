@@ -3,16 +3,21 @@
 provision   once; copy --dir to every machine, and there run `egressgate cluster up --dir DIR --host HOST`
 night       every site has 40 releases cosigned by its witnesses, and then delivers them
 deliveries  every site delivers one release at a time, with checkpoints that were signed in advance
+idle        no site releases, for --gap-seconds
+observe     on a vendor machine, with --host and the clients' --start-time: its nodes' costs in each round
 
-Each site has its own connections, which an untimed round opens. Every receipt is verified. With several
-client machines, give each its own --first-slot and the same --start-time. Without --dir, the vendor is local.
+Each site has its own budget, plan and connections, which an untimed round opens. It uses the product's
+clients and timers, and its gate and auditor recheck the vendor throughout. Every receipt is verified. With
+several client machines, give each its own --first-slot and the same --start-time. Without --dir, the vendor
+is local, and each round also reports the vendor's costs for one site.
 """
 
 import argparse
 import asyncio
+import collections
 import contextlib
-import datetime
 import functools
+import gc
 import json
 import multiprocessing
 import os
@@ -20,253 +25,159 @@ import random
 import resource
 import tempfile
 import time
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Sequence
 from pathlib import Path
 
-import msgspec
 import uvloop
 
-from benchmarks.fleet_measurements import compute_percentile
-from benchmarks.workload import build_plan_toml
-from egressgate.aggregator.config import OperatorConfig
-from egressgate.api import shard, witness
+from benchmarks.fleet_measurements import compute_percentile, read_cpu_seconds, read_memory_bytes, sum_metric
+from benchmarks.scripted_site import BaselineSite, Round, ScriptedSite, Vendor
+from egressgate.cluster.control import Cluster, NodeStatus
 from egressgate.cluster.local import ClusterOptions, start_cluster
 from egressgate.cluster.provisioning import provision_cluster
-from egressgate.ledger.commands import Receipt
-from egressgate.ledger.statement import parse_statement
 from egressgate.provision.layout import Address, NodeSettings, VendorLayout, repeat_groups
-from egressgate.provision.vendor import load_vendor_record
-from egressgate.tlog.keys import parse_verifier_key
-from egressgate.tlog.merkle import build_consistency_proof
-from egressgate.tlog.note import parse_note, parse_signature_lines
-from egressgate.tlog.witness_protocol import AddCheckpoint
-from egressgate.transport.config import load_config, load_signing_key
-from egressgate.transport.http_client import PooledHttpClient
-from egressgate.transport.interfaces import Request, Response
-from egressgate.transport.rpc import MSGPACK_CONTENT_TYPE, call_endpoint
-from egressgate.transport.signed import Credentials, sign_request, verify_reply
-from egressgate.transport.tls import ReloadableContext, create_outbound_context
-from egressgate.witness.config import WitnessConfig
-from tests.support.site_log import START_DATE, SiteLogBuilder
-from tests.unit.aggregator.vendor import change_enrolment
+from egressgate.tlog import ed25519
 
-TIMEOUT_SECONDS = 120
-MAX_CONCURRENT_SETUP_COUNT = 8
-
-Verify = Callable[[], None]
-Round = Callable[[], Awaitable[list[Verify]]]  # The timed part. Its checks run after all sites have finished.
+MAX_CONCURRENT_SETUP_COUNT = 4
+SETTLING_SECONDS = 2.0  # After a round, for the last witness of each site, and for the servers' saves.
+# By role: its name in the output, and the counter of its main operation.
+_ROLES = {"aggregator": ("shard", "deliveries"), "witness": ("witness", "cosignatures")}
+_HTTP_COUNTERS = ("requests", "overload_rejections", "connections")
 
 
-class Vendor:
-    """The vendor's keys and addresses. A scripted site enrols itself, and cosigns its own first period."""
-
-    def __init__(self, directory: Path) -> None:
-        self.config = load_config(directory / "operator.toml", OperatorConfig)
-        self.key = load_signing_key(self.config.vendor_key_file)
-        record = load_vendor_record(directory)
-        self.witness_groups = record.witness_groups
-        configs = [
-            [load_config(directory / node.directory_name / "node.toml", WitnessConfig) for node in nodes]
-            for nodes in map(record.layout.list_witnesses, range(len(record.witness_groups)))
-        ]
-        self.witness_keys = [[load_signing_key(config.key_file) for config in group] for group in configs]
-        self.outbound = configs[0][0].outbound
-        self.context = ReloadableContext(functools.partial(create_outbound_context, self.outbound))
-
-
-class ScriptedSite:
-    def __init__(self, vendor: Vendor, slot: int, run_id: str) -> None:
-        shards, group_index = vendor.config.shards, slot % len(vendor.witness_groups)
-        self._mirror, self._witnesses = shards[slot % len(shards)], vendor.witness_groups[group_index]
-        self._member_id = slot // len(shards) % len(self._mirror.urls)
-        self._log = log = change_enrolment(
-            SiteLogBuilder(f"{run_id}-{slot}", slot), vendor.key, mirror=self._mirror
-        )
-        roster = msgspec.structs.replace(log.ledger.chain.roster, witnesses=self._witnesses)
-        log.witness_keys = vendor.witness_keys[group_index]
-        log.start_log((roster.sign_note(log.owner_key),))
-        log.enable_releases(epsilon="1e6", plan_toml=build_plan_toml())
-        reply_key = parse_verifier_key(self._mirror.key)
-        self._credentials = Credentials(log.replica_keys[0], self._mirror.shard, reply_key, random.Random())
-        self._http = PooledHttpClient(vendor.context, vendor.outbound)
-        self._queries = list(log.ledger.get_schedule().charges)
-        self._release_count = self._prepared_size = 0
-
-    async def register_roster(self) -> None:
-        message = witness.AddRoster(roster_notes=self._log.ledger.roster_notes)
-        for target in self._witnesses:
-            await call_endpoint(self._http, target.url, witness.ADD_ROSTER, message, TIMEOUT_SECONDS)
-
-    def prepare_night(self) -> Round:
-        log, start = self._log, self._append_releases(len(self._queries))
-        note = parse_note(log.sign_checkpoint([log.time_seconds] * 2, []))
-        proof = build_consistency_proof(start, log.ledger.size, log.tree.read_subtree)
-        request = Request(
-            "POST", witness.ADD_CHECKPOINT_PATH, AddCheckpoint(start, proof, note.encode()).encode()
-        )
-
-        async def request_cosignature(url: str) -> Response:
-            # A witness refuses requests beyond its limit of active ones, and a gate then retries.
-            response = await self._http.send_request(url, request, TIMEOUT_SECONDS)
-            while response.status == 503:
-                await asyncio.sleep(random.uniform(0.05, 0.1))
-                response = await self._http.send_request(url, request, TIMEOUT_SECONDS)
-            if response.status != 200:
-                raise RuntimeError(f"the witness refused a checkpoint: {response}")
-            return response
-
-        async def run_night() -> list[Verify]:
-            replies = [asyncio.create_task(request_cosignature(target.url)) for target in self._witnesses]
-            cosigned = note
-            for _, reply in zip(
-                range(log.ledger.chain.roster.witness_threshold), asyncio.as_completed(replies), strict=False
-            ):
-                cosigned = cosigned.add_signatures(parse_signature_lines((await reply).body))
-            # The shard verifies the cosignatures, so its receipt covers them.
-            return [
-                await self._prepare_delivery(start, cosigned.encode())(),
-                *(each.result for each in replies),
-            ]
-
-        return run_night
-
-    def prepare_deliveries(self, delivery_count: int) -> Round:
-        log, deliveries = self._log, []
-        for _ in range(delivery_count):
-            start = self._append_releases(1)
-            checkpoint = log.sign_checkpoint([log.time_seconds] * 2, [log.time_seconds] * 3)
-            deliveries.append(self._prepare_delivery(start, checkpoint))
-
-        async def run_deliveries() -> list[Verify]:
-            return [await send_delivery() for send_delivery in deliveries]
-
-        return run_deliveries
-
-    def _append_releases(self, release_count: int) -> int:
-        """Return the size of the log at the previous call."""
-        for _ in range(release_count):
-            age_days, index = divmod(self._release_count, len(self._queries))
-            window = START_DATE - datetime.timedelta(days=age_days)
-            self._log.append_leaf(self._log.build_release(self._queries[index], window))
-            self._release_count += 1
-        start, self._prepared_size = self._prepared_size, self._log.ledger.size
-        return start
-
-    def _prepare_delivery(self, start: int, checkpoint: bytes) -> Callable[[], Awaitable[Verify]]:
-        log, expected = self._log, self._log.ledger.build_checkpoint()
-        delivery = shard.Delivery(
-            roster_notes=log.ledger.roster_notes,
-            generation=0,
-            start=start,
-            leaves=log.leaves[start:],
-            checkpoint=checkpoint,
-        )
-        body, headers = msgspec.msgpack.encode(delivery), {"content-type": MSGPACK_CONTENT_TYPE}
-        request, digest = sign_request(Request("POST", shard.DELIVER.path, body, headers), self._credentials)
-
-        def verify_receipt(response: Response) -> None:
-            verify_reply(response, digest, self._credentials)
-            if response.status != 200:
-                raise RuntimeError(f"the shard refused a delivery: {response}")
-            head = msgspec.msgpack.decode(response.body, type=shard.MirrorHead)
-            receipt = parse_statement(head.receipt, Receipt).verify_signer(self._mirror.key)
-            if (receipt.origin, receipt.size, receipt.root) != (
-                expected.origin,
-                expected.size,
-                expected.root.hex(),
-            ):
-                raise RuntimeError(f"the receipt is of another tree: {receipt}")
-
-        async def send_delivery() -> Verify:
-            # A shard of release 0.1.0 answers only at its leader.
-            while (
-                response := await self._http.send_request(
-                    self._mirror.urls[self._member_id], request, TIMEOUT_SECONDS
-                )
-            ).status in (421, 503):
-                self._member_id = (self._member_id + 1) % len(self._mirror.urls)
-            return functools.partial(verify_receipt, response)
-
-        return send_delivery
-
-
-async def _run_sites(arguments: argparse.Namespace, slots: Sequence[int], barrier, results) -> None:
+async def _run_sites(arguments: argparse.Namespace, slots: Sequence[int], pipe) -> None:
     vendor, semaphore = Vendor(arguments.dir / "vendor"), asyncio.Semaphore(MAX_CONCURRENT_SETUP_COUNT)
-    sites = [ScriptedSite(vendor, slot, arguments.run_id) for slot in slots]
-    is_night = arguments.step == "night"
+    site_type = BaselineSite if arguments.baseline else ScriptedSite
+    enrol_site = functools.partial(vendor.enrol_site, has_own_plan=not arguments.one_plan)
+    sites = [site_type(vendor, enrol_site(f"{arguments.run_id}-{slot}", slot)) for slot in slots]
 
     async def open_connections(site: ScriptedSite) -> None:
         async with semaphore:
-            if is_night:
-                await site.register_roster()
-            await (site.prepare_night() if is_night else site.prepare_deliveries(1))()
+            await site.open_connections(is_witnessed=arguments.step != "deliveries")
 
-    async def time_round(run_round: Round) -> tuple[float, list[Verify]]:
-        checks = await run_round()
-        return time.time(), checks
+    async def prepare_round(site: ScriptedSite) -> Round:
+        await asyncio.sleep(0)  # A blocked event loop would make the other sites' rechecks overdue.
+        if arguments.step == "idle":
+            return functools.partial(asyncio.sleep, arguments.gap_seconds - SETTLING_SECONDS)
+        is_night = arguments.step == "night"
+        return site.prepare_night() if is_night else site.prepare_deliveries(arguments.deliveries)
+
+    async def time_round(run_round: Round) -> float:
+        await run_round()
+        return time.time()
 
     await asyncio.gather(*map(open_connections, sites))
-    for index in range(arguments.rounds):
-        await asyncio.sleep(1)
-        rounds = [
-            site.prepare_night() if is_night else site.prepare_deliveries(arguments.deliveries)
-            for site in sites
-        ]
-        await asyncio.to_thread(barrier.wait)
-        start_time = time.time()
-        if arguments.start_time:
-            start_time = arguments.start_time + index * arguments.gap_seconds
-            if time.time() > start_time:
-                raise RuntimeError(
-                    f"round {index} was ready {time.time() - start_time:.0f} s after its start time"
-                )
-            await asyncio.sleep(start_time - time.time())
-        outcomes = await asyncio.gather(*map(time_round, rounds))
-        await asyncio.to_thread(barrier.wait)
-        await asyncio.sleep(3)  # The last witness of each site, and the servers' saves, finish meanwhile.
-        for _, checks in outcomes:
-            for verify in checks:
-                verify()
-        results.put([end_time - start_time for end_time, _ in outcomes])
-
-
-def _run_client(arguments: argparse.Namespace, slots: Sequence[int], barrier, results) -> None:
-    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
-    try:
-        uvloop.run(_run_sites(arguments, slots, barrier, results))
-    except BaseException as error:
-        results.put(RuntimeError(repr(error)))
-        raise
-
-
-def run_clients(arguments: argparse.Namespace) -> None:
-    arguments.run_id = f"s{random.getrandbits(24):06x}"
-    slots, count = range(arguments.first_slot, arguments.first_slot + arguments.sites), arguments.clients
-    barrier, results = multiprocessing.Barrier(count), multiprocessing.Queue()
-    for index in range(count):
-        client_arguments = (arguments, slots[index::count], barrier, results)
-        multiprocessing.Process(target=_run_client, args=client_arguments, daemon=True).start()
     for _ in range(arguments.rounds):
-        seconds: list[float] = []
-        for _ in range(count):
-            if isinstance(result := results.get(), Exception):
-                raise result
-            seconds += result
-        summary = {
-            name: round(compute_percentile(seconds, fraction), 3)
-            for name, fraction in (("p50", 0.5), ("p99", 0.99), ("max", 1))
-        }
-        delivery_count = len(seconds) * (1 if arguments.step == "night" else arguments.deliveries)
-        print(
-            json.dumps(
-                {
-                    "sites": len(seconds),
-                    **summary,
-                    "deliveries_per_second": round(delivery_count / max(seconds)),
-                }
-            ),
-            flush=True,
-        )
+        rounds = [await prepare_round(site) for site in sites]
+        gc.freeze()  # A full collection would stop all of this process's sites at once.
+        pipe.send(None)
+        start_time = await asyncio.to_thread(pipe.recv)
+        tasks = []
+        for run_round in rounds:
+            tasks.append(asyncio.create_task(time_round(run_round)))
+            await asyncio.sleep(0)  # A site's timers must not count its wait for the other sites' CPU time.
+        finished, _ = await asyncio.wait(tasks, timeout=start_time + arguments.timeout_seconds - time.time())
+        pipe.send([task.result() - start_time for task in finished])
+        await asyncio.to_thread(pipe.recv)
+        for site in sites:
+            site.verify_receipts()
+        pipe.send(None)
+    await asyncio.Event().wait()  # Closing the connections would add to the vendor's costs.
+
+
+def _run_client(arguments: argparse.Namespace, slots: Sequence[int], pipe) -> None:
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    # Each real gate has a cache of verified signatures to itself.
+    cache_results = functools.lru_cache(ed25519.CACHED_RESULT_COUNT * len(slots))
+    ed25519._verify_short_signature = cache_results(ed25519._verify_short_signature.__wrapped__)
+    uvloop.run(_run_sites(arguments, slots, pipe))
+
+
+def read_counters(nodes: Sequence[NodeStatus]) -> dict[tuple[str, str], float]:
+    counters = {}
+    for role, (label, operation) in _ROLES.items():
+        if members := [node for node in nodes if node.role == role]:
+            cpu_seconds = sum(read_cpu_seconds(node.pid for node in members).values())
+            counters[label, "cpu_microseconds"] = 1e6 * cpu_seconds
+            counters[label, operation] = sum_metric(members, f"{label}_{operation}_total")
+            counters |= {(label, name): sum_metric(members, f"http_{name}_total") for name in _HTTP_COUNTERS}
+    return counters
+
+
+def summarize_costs(
+    nodes: Sequence[NodeStatus], before: dict[tuple[str, str], float], site_count: int
+) -> dict[str, dict[str, float]]:
+    """Return each counter's growth for one site, summed over a role's nodes, and their largest memory."""
+    costs: dict[str, dict[str, float]] = collections.defaultdict(dict)
+    for (label, name), value in read_counters(nodes).items():
+        costs[label][name] = round((value - before[label, name]) / site_count, 2)
+    for role, (label, _) in _ROLES.items():
+        if sizes_bytes := [read_memory_bytes([node.pid]) for node in nodes if node.role == role]:
+            costs[label]["max_memory_mib"] = max(sizes_bytes) >> 20
+    return costs
+
+
+def wait_for_round(arguments: argparse.Namespace, index: int) -> None:
+    if arguments.start_time:
+        delay_seconds = arguments.start_time + index * arguments.gap_seconds - time.time()
+        if delay_seconds < 0:
+            raise RuntimeError(f"round {index} was ready {-delay_seconds:.0f} s after its start time")
+        time.sleep(delay_seconds)
+
+
+def run_clients(arguments: argparse.Namespace, nodes: Sequence[NodeStatus]) -> None:
+    arguments.run_id = f"s{random.getrandbits(24):06x}"
+    slots, pipes = range(arguments.first_slot, arguments.first_slot + arguments.sites), []
+    for index in range(arguments.clients):
+        pipe, client_pipe = multiprocessing.Pipe()
+        client_arguments = (arguments, slots[index :: arguments.clients], client_pipe)
+        multiprocessing.Process(target=_run_client, args=client_arguments, daemon=True).start()
+        client_pipe.close()  # If the client fails, `recv` then raises EOFError.
+        pipes.append(pipe)
+
+    def call_clients(message: float | None) -> list:
+        for pipe in pipes:
+            pipe.send(message)
+        return [pipe.recv() for pipe in pipes]
+
+    for index in range(arguments.rounds):
+        for pipe in pipes:
+            pipe.recv()
+        limit_cores(nodes, {"aggregator": arguments.shard_cores, "witness": arguments.witness_cores})
+        wait_for_round(arguments, index)
+        counters = read_counters(nodes)
+        seconds = [each for reply in call_clients(time.time()) for each in reply]
+        summary = {"sites": arguments.sites, "finished": len(seconds)}
+        if seconds and arguments.step != "idle":
+            for name, fraction in (("p50", 0.5), ("p99", 0.99), ("max", 1)):
+                summary[name] = round(compute_percentile(seconds, fraction), 3)
+            delivery_count = len(seconds) * (1 if arguments.step == "night" else arguments.deliveries)
+            summary["deliveries_per_second"] = round(delivery_count / max(seconds))
+        time.sleep(SETTLING_SECONDS)
+        summary |= summarize_costs(nodes, counters, arguments.sites)
+        call_clients(None)
+        print(json.dumps(summary), flush=True)
+        if len(seconds) < arguments.sites:
+            raise SystemExit(f"{arguments.sites - len(seconds)} sites exceeded --timeout-seconds")
+
+
+def observe_nodes(arguments: argparse.Namespace, nodes: Sequence[NodeStatus]) -> None:
+    """Each line covers a round and the idle traffic after it. --sites is the size of the whole fleet."""
+    for index in range(arguments.rounds):
+        wait_for_round(arguments, index)
+        counters = read_counters(nodes)
+        time.sleep(arguments.gap_seconds / 2)
+        print(json.dumps(summarize_costs(nodes, counters, arguments.sites)), flush=True)
+
+
+def limit_cores(nodes: Sequence[NodeStatus], core_counts: dict[str, int]) -> None:
+    """Make all nodes of a role share that many cores. 0 is no limit."""
+    free_cores = sorted(os.sched_getaffinity(0))
+    for role, core_count in core_counts.items():
+        cores = [free_cores.pop() for _ in range(core_count)]
+        for pid in (node.pid for node in nodes if cores and node.role == role):
+            for thread in Path(f"/proc/{pid}/task").iterdir():
+                os.sched_setaffinity(int(thread.name), cores)
 
 
 def provision_vendor(arguments: argparse.Namespace) -> None:
@@ -283,10 +194,11 @@ def provision_vendor(arguments: argparse.Namespace) -> None:
     provision_cluster(arguments.dir, layout, [])
 
 
-def main() -> None:
+def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("step", choices=("provision", "night", "deliveries"))
+    parser.add_argument("step", choices=("provision", "night", "deliveries", "idle", "observe"))
     parser.add_argument("--dir", type=Path, help="a cluster directory whose vendor is running")
+    parser.add_argument("--host", help="with --dir: this machine, whose vendor nodes are then measured")
     parser.add_argument("--shard-hosts", nargs=3)
     parser.add_argument("--witness-hosts", nargs=4)
     parser.add_argument(
@@ -294,20 +206,32 @@ def main() -> None:
     )
     parser.add_argument("--sites", type=int, default=340)
     parser.add_argument("--first-slot", type=int, default=0)
+    parser.add_argument("--one-plan", action="store_true", help="all sites have the same budget and plan")
+    parser.add_argument("--baseline", action="store_true", help="a round has no timeouts or hedges")
+    parser.add_argument("--shard-cores", type=int, default=0, help="shared by all measured shard replicas")
+    parser.add_argument("--witness-cores", type=int, default=0, help="shared by all measured witnesses")
     parser.add_argument("--clients", type=int, default=min(8, len(os.sched_getaffinity(0))), help="processes")
     parser.add_argument("--deliveries", type=int, default=20, help="of each site in one round")
     parser.add_argument("--rounds", type=int, default=3, choices=range(1, 7))
+    parser.add_argument("--timeout-seconds", type=float, default=60, help="of one round")
     parser.add_argument("--start-time", type=float, help="POSIX time of the first round")
     parser.add_argument("--gap-seconds", type=float, default=30, help="between rounds, with --start-time")
-    arguments = parser.parse_args()
+    return parser.parse_args()
+
+
+def main() -> None:
+    arguments = parse_arguments()
     if arguments.step == "provision":
         return provision_vendor(arguments)
     with contextlib.ExitStack() as stack:
         if arguments.dir is None:
             arguments.dir = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="vendor-load-")))
             options = ClusterOptions(site_count=1, shard_count=arguments.processes)
-            stack.callback(start_cluster(arguments.dir, options).stop_nodes)
-        return run_clients(arguments)
+            stack.callback((cluster := start_cluster(arguments.dir, options)).stop_nodes)
+            nodes = cluster.get_status()
+        else:
+            nodes = Cluster(arguments.dir, arguments.host).get_status() if arguments.host else []
+        return (observe_nodes if arguments.step == "observe" else run_clients)(arguments, nodes)
 
 
 if __name__ == "__main__":

@@ -32,7 +32,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from benchmarks import workload
-from benchmarks.vendor_load import Vendor
+from benchmarks.scripted_site import Vendor
 from egressgate.aggregator import Session, describe_version, fetch_model, recompute_version, run_operation
 from egressgate.aggregator.mirror_heads import batch_by_shard
 from egressgate.aggregator.registry import get_enrolment_path

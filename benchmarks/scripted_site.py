@@ -1,0 +1,265 @@
+"""A site without processes: a log in memory, and the gate's and the auditor's own clients and timers."""
+
+import asyncio
+import contextlib
+import datetime
+import functools
+import random
+import time
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+from types import SimpleNamespace
+
+import msgspec
+
+from benchmarks.workload import build_plan_toml
+from egressgate.aggregator.config import OperatorConfig
+from egressgate.api import shard, witness
+from egressgate.audit.auditor import QUORUM_TIMEOUT_SECONDS
+from egressgate.audit.sources.peers import Peers
+from egressgate.audit.sources.witness_reader import read_witnesses
+from egressgate.errors import UnavailableError
+from egressgate.ledger.commands import Receipt
+from egressgate.ledger.statement import parse_statement
+from egressgate.node.backoff import Backoff
+from egressgate.node.environment import Environment
+from egressgate.provision.vendor import load_vendor_record
+from egressgate.signedlog.config import DEFAULT_RECHECK_INTERVAL_SECONDS
+from egressgate.signedlog.keyring import Keyring
+from egressgate.signedlog.outbound import Outbound
+from egressgate.signedlog.records import StoreCheckpoint
+from egressgate.signedlog.witness_signing import WitnessClient
+from egressgate.tlog.keys import parse_verifier_key
+from egressgate.tlog.merkle import build_consistency_proof, read_frontier
+from egressgate.tlog.note import Note, parse_note, parse_signature_lines, verify_signatures
+from egressgate.tlog.witness_protocol import AddCheckpoint
+from egressgate.transport.config import load_config, load_signing_key
+from egressgate.transport.http_client import PooledHttpClient
+from egressgate.transport.interfaces import Request, Response
+from egressgate.transport.rpc import Call
+from egressgate.transport.signed import Credentials
+from egressgate.transport.throttling import Throttle, ThrottledClient, parse_retry_after
+from egressgate.transport.tls import ReloadableContext, create_outbound_context
+from egressgate.witness.config import WitnessConfig
+from tests.support.site_log import START_DATE, SiteLogBuilder
+from tests.unit.aggregator.vendor import change_enrolment
+from tests.unit.witness.fleet import MemoryDisk
+
+CROSS_CHECK_INTERVAL_SECONDS = 60.0  # The auditor's default.
+BASELINE_TIMEOUT_SECONDS = 3600.0
+
+Round = Callable[[], Awaitable[None]]  # The timed part, after the site's own work.
+
+
+class Vendor:
+    """The vendor's keys and addresses. A scripted site enrols itself, and cosigns its own first period."""
+
+    def __init__(self, directory: Path) -> None:
+        self.config = load_config(directory / "operator.toml", OperatorConfig)
+        self.key = load_signing_key(self.config.vendor_key_file)
+        record = load_vendor_record(directory)
+        self.witness_groups = record.witness_groups
+        configs = [
+            [load_config(directory / node.directory_name / "node.toml", WitnessConfig) for node in nodes]
+            for nodes in map(record.layout.list_witnesses, range(len(record.witness_groups)))
+        ]
+        self.witness_keys = [[load_signing_key(config.key_file) for config in group] for group in configs]
+        self.outbound = configs[0][0].outbound
+        self.context = ReloadableContext(functools.partial(create_outbound_context, self.outbound))
+
+    def enrol_site(self, name: str, slot: int, *, has_own_plan: bool) -> SiteLogBuilder:
+        shards, group_index = self.config.shards, slot % len(self.witness_groups)
+        log = change_enrolment(SiteLogBuilder(name, slot), self.key, mirror=shards[slot % len(shards)])
+        roster = msgspec.structs.replace(log.ledger.chain.roster, witnesses=self.witness_groups[group_index])
+        log.witness_keys = self.witness_keys[group_index]
+        log.start_log((roster.sign_note(log.owner_key),))
+        variant = slot if has_own_plan else 0
+        plan_toml = _build_reference_plan().replace(b"100.0", b"%d.0" % (100 + variant))  # A clip norm.
+        return log.enable_releases(epsilon=f"{8 + variant / 1000:g}", plan_toml=plan_toml)
+
+
+_build_reference_plan = functools.cache(build_plan_toml)
+
+
+class ScriptedSite:
+    def __init__(self, vendor: Vendor, log: SiteLogBuilder) -> None:
+        self._log, self._chain = log, log.ledger.chain
+        self._random = random.Random()
+        self._queries = list(log.ledger.get_schedule().charges)
+        self._release_count = self._prepared_size = 0
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._receipts: list[tuple[int, str]] = []  # With the size that each must cover.
+        self._gate_lock = asyncio.Lock()  # A leader has one round in flight.
+        self._recheck: Round | None = None
+        self._http = PooledHttpClient(vendor.context, vendor.outbound)
+        environment = Environment(time.time, self._random, MemoryDisk(), self._http, asyncio.to_thread)
+        keyring = Keyring(lambda: log.replica_keys[:1])
+        self._outbound = Outbound(environment, 0, keyring, lambda: self._chain, RuntimeError)
+        self._head = SimpleNamespace(checkpoint=None, witnessed_size=0)
+        store = SimpleNamespace(
+            generation=0, head=self._head, get_subtree_reader=lambda _: log.tree.read_subtree
+        )
+        self._witnesses = WitnessClient(store, self._outbound, self._spawn_task, self._random)
+        auditor_http = ThrottledClient(
+            PooledHttpClient(vendor.context, vendor.outbound), Throttle(self._random)
+        )
+        self._auditor = Peers(auditor_http, auditor_http, log.auditor_key, self._random)
+
+    async def open_connections(self, *, is_witnessed: bool) -> None:
+        """Deliver the log's first entries. With `is_witnessed`, also start the traffic of an idle site."""
+        await self._outbound.fetch_mirror_head(0, self._chain)
+        if not is_witnessed:
+            return await self.prepare_deliveries(1)()
+        for target in self._chain.roster.witnesses:
+            await self._outbound.send_roster(target)
+        await self.prepare_night()()
+        await self._cross_check()
+        self._spawn_task(self._recheck_forever())
+        return self._spawn_task(self._cross_check_forever())
+
+    def prepare_night(self) -> Round:
+        start, note = self._append_releases(len(self._queries), witness_count=0)
+        state = self._log.ledger.copy_state()
+
+        async def recheck_vendor() -> None:
+            await self._witnesses.collect_cosignatures(state, note)
+
+        async def run_night() -> None:
+            async with self._gate_lock:
+                cosigned = await self._collect_cosignatures(start, state, note)
+                checkpoint = StoreCheckpoint(0, state.size, 0, cosigned.encode())
+                self._head.checkpoint, self._head.witnessed_size = checkpoint, state.size
+                self._recheck = recheck_vendor
+            self._receipts.append((state.size, (await self._deliver_leaves(start, checkpoint)).receipt))
+
+        return run_night
+
+    def prepare_deliveries(self, delivery_count: int) -> Round:
+        deliveries = []
+        for _ in range(delivery_count):
+            start, note = self._append_releases(1, witness_count=3)
+            deliveries.append((start, StoreCheckpoint(0, self._prepared_size, 0, note.encode())))
+
+        async def run_deliveries() -> None:
+            for start, checkpoint in deliveries:
+                head = await self._deliver_leaves(start, checkpoint)
+                self._receipts.append((checkpoint.size, head.receipt))
+
+        return run_deliveries
+
+    def verify_receipts(self) -> None:
+        while self._receipts:
+            size, note = self._receipts.pop()
+            receipt = parse_statement(note, Receipt).verify_signer(self._chain.enrolment.mirror.key)
+            expected = (self._chain.roster.origin, size, self._log.tree.compute_root(size).hex())
+            if (receipt.origin, receipt.size, receipt.root) != expected:
+                raise RuntimeError(f"the receipt is of another tree: {receipt}")
+
+    def _append_releases(self, release_count: int, witness_count: int) -> tuple[int, Note]:
+        """Return the size of the log at the previous call, and its new checkpoint."""
+        log, now = self._log, int(time.time())
+        for _ in range(release_count):
+            age_days, index = divmod(self._release_count, len(self._queries))
+            window = START_DATE - datetime.timedelta(days=age_days)
+            log.append_leaf(log.build_release(self._queries[index], window))
+            self._release_count += 1
+        note = parse_note(log.sign_checkpoint([now] * 2, [now] * witness_count))
+        verify_signatures(note, self._chain.roster.signer_keys)  # As a leader does when it collects them.
+        start, self._prepared_size = self._prepared_size, log.ledger.size
+        return start, note
+
+    async def _collect_cosignatures(self, start: int, state, note: Note) -> Note:
+        """Retry like `Publisher`."""
+        backoff = Backoff(self._random)
+        while True:
+            with contextlib.suppress(UnavailableError):
+                return await self._witnesses.collect_cosignatures(state, note)
+            await backoff.wait_after_failure()
+
+    async def _deliver_leaves(self, start: int, checkpoint: StoreCheckpoint) -> shard.MirrorHead:
+        """Retry like `Deliverer`, which reads the mirror's head after a failure."""
+        backoff, needs_head = Backoff(self._random), False
+        frontier = read_frontier(start, self._log.tree.read_subtree)
+        leaves = self._log.leaves[start : checkpoint.size]
+        while True:
+            with contextlib.suppress(UnavailableError):
+                if needs_head:
+                    head = await self._outbound.fetch_mirror_head(0, self._chain)
+                    if head.size == checkpoint.size:
+                        return head
+                return await self._outbound.send_leaves(frontier, leaves, checkpoint)
+            needs_head = True
+            await backoff.wait_after_failure()
+
+    async def _recheck_forever(self) -> None:
+        fraction = self._random.random()  # The fleet's first rechecks are spread over one interval.
+        while True:
+            await asyncio.sleep(DEFAULT_RECHECK_INTERVAL_SECONDS * fraction)
+            fraction = self._random.uniform(0.5, 1)
+            with contextlib.suppress(UnavailableError):
+                async with self._gate_lock:
+                    await self._recheck()
+                await self._outbound.fetch_mirror_head(0, self._chain)
+
+    async def _cross_check_forever(self) -> None:
+        fraction = self._random.random()
+        while True:
+            await asyncio.sleep(CROSS_CHECK_INTERVAL_SECONDS * fraction)
+            fraction = self._random.uniform(0.5, 1.5)
+            await self._cross_check()
+
+    async def _cross_check(self) -> None:
+        """Send an auditor's requests about its site's log. Those about the model log are left out."""
+        history = SimpleNamespace(chain=self._chain, add_chain=lambda _: None)
+        await read_witnesses(self._auditor, SimpleNamespace(history=history), QUORUM_TIMEOUT_SECONDS)
+        client = self._auditor.get_shard_client(self._chain.enrolment.mirror)
+        request = shard.MirrorRequest(roster_notes=self._chain.notes, generation=0)
+        with contextlib.suppress(UnavailableError):
+            await client.call(shard.READ_MIRROR_HEAD, request, QUORUM_TIMEOUT_SECONDS, is_probe=True)
+
+    def _spawn_task(self, coroutine) -> None:
+        self._tasks.add(task := asyncio.create_task(coroutine))
+        task.add_done_callback(self._tasks.discard)
+
+
+class BaselineSite(ScriptedSite):
+    """Sends each request of a night once, with no timeout or hedge. That is the least work for the vendor."""
+
+    async def _collect_cosignatures(self, start: int, state, note: Note) -> Note:
+        roster = self._chain.roster
+        proof = build_consistency_proof(start, state.size, self._log.tree.read_subtree)
+        body = AddCheckpoint(start, proof, note.encode()).encode()
+        replies: asyncio.Queue[Response] = asyncio.Queue()
+
+        async def request_cosignature(url: str) -> None:
+            request = Request("POST", witness.ADD_CHECKPOINT_PATH, body)
+            replies.put_nowait(await self._send_request(url, request))
+
+        for target in roster.witnesses:
+            self._spawn_task(request_cosignature(target.url))
+        for _ in range(roster.witness_threshold):
+            note = note.add_signatures(parse_signature_lines((await replies.get()).body))
+        roster.verify_checkpoint(note)
+        return note
+
+    async def _deliver_leaves(self, start: int, checkpoint: StoreCheckpoint) -> shard.MirrorHead:
+        enrolment, mirror = self._chain.enrolment, self._chain.enrolment.mirror
+        delivery = shard.Delivery(
+            roster_notes=self._chain.notes,
+            generation=0,
+            start=start,
+            leaves=self._log.leaves[start : checkpoint.size],
+            checkpoint=checkpoint.note,
+        )
+        key = self._log.replica_keys[0]
+        credentials = Credentials(key, mirror.shard, parse_verifier_key(mirror.key), self._random)
+        call = Call(shard.DELIVER, delivery, credentials)
+        url = random.Random(enrolment.slot).choice(mirror.urls)
+        return call.decode_reply(await self._send_request(url, call.request))
+
+    async def _send_request(self, url: str, request: Request) -> Response:
+        while True:
+            response = await self._http.send_request(url, request, BASELINE_TIMEOUT_SECONDS)
+            if response.status != 503:
+                return response
+            await asyncio.sleep(parse_retry_after(response.headers) or 0.1)
