@@ -169,15 +169,29 @@ groups:
         for: 1d
         labels: {severity: warning}
         annotations:
-          summary: "The budget or the owner's policy refuses a completed day. It is dropped after catch_up_days."
+          summary: "The budget or the owner's policy refuses a completed day. It expires after catch_up_days."
+      - alert: EgressgateDayExpired
+        expr: egressgate_releaser_days_expired > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "A day passed catch_up_days without a release. Run egressgate release for it, or remove its directory."
       - alert: EgressgateRowsSkipped
         # Clean data has null values and unlisted categories too. A query with nothing else gives a warning.
-        expr: increase(egressgate_releaser_skipped_total{cause!~"null_value|unlisted_category"}[1d]) > 0
+        # increase() misses what was counted before the first scrape of a new series or of a restarted process.
+        expr: >
+          egressgate_releaser_skipped_total{cause!~"null_value|unlisted_category"} > 0 unless (
+            count_over_time(egressgate_releaser_skipped_total[7d] offset 1d)
+            unless ignoring (cause) changes(process_start_time_seconds[1d]) > 0
+          ) or increase(egressgate_releaser_skipped_total{cause!~"null_value|unlisted_category"}[1d]) > 0
         labels: {severity: warning}
         annotations:
           summary: "The releaser skipped rows or cells ({{ $labels.cause }}), and releases the day without them."
       - alert: EgressgateOutcomeWarning
-        expr: increase(egressgate_releaser_warnings_total[1d]) > 0
+        expr: >
+          egressgate_releaser_warnings_total > 0 unless (
+            count_over_time(egressgate_releaser_warnings_total[7d] offset 1d)
+            unless changes(process_start_time_seconds[1d]) > 0
+          ) or increase(egressgate_releaser_warnings_total[1d]) > 0
         labels: {severity: warning}
         annotations:
           summary: "A day's outcomes look wrong, such as a query without rows. The releaser's log says why."

@@ -134,6 +134,36 @@ tests:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 25h
         exp_samples: []
+  - name: counts from before the first scrape of a new or restarted releaser alert for a day
+    interval: 1m
+    input_series:
+      - {series: 'egressgate_releaser_skipped_total{instance="new",cause="non_finite"}', values: "_x1500 9x1600"}
+      - {series: 'egressgate_releaser_warnings_total{instance="new"}', values: "_x1500 1x1600"}
+      - {series: 'egressgate_releaser_skipped_total{instance="restarted",cause="non_finite"}', values: "9x3100"}
+      - {series: 'egressgate_releaser_warnings_total{instance="restarted"}', values: "1x3100"}
+      - {series: 'process_start_time_seconds{instance="restarted"}', values: "0x1500 90000x1600"}
+      - {series: 'egressgate_releaser_skipped_total{instance="old",cause="non_finite"}', values: "9x30 _x200 9x2900"}
+      - {series: 'egressgate_releaser_warnings_total{instance="old"}', values: "1x30 _x200 1x2900"}
+      - {series: 'process_start_time_seconds{instance="old"}', values: "0x30 _x200 0x2900"}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 26h
+        exp_samples:
+          - {labels: '{alertname="EgressgateRowsSkipped",instance="new"}', value: 1}
+          - {labels: '{alertname="EgressgateOutcomeWarning",instance="new"}', value: 1}
+          - {labels: '{alertname="EgressgateRowsSkipped",instance="restarted"}', value: 1}
+          - {labels: '{alertname="EgressgateOutcomeWarning",instance="restarted"}', value: 1}
+      - {expr: ALERTS, eval_time: 50h, exp_samples: []}
+  - name: an expired day alerts at once, until it is released or removed
+    interval: 1m
+    input_series:
+      - {series: 'egressgate_releaser_days_expired{instance="a"}', values: "1x5 0x5"}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples:
+          - {labels: '{alertname="EgressgateDayExpired",instance="a"}', value: 1}
+      - {expr: ALERTS, eval_time: 10m, exp_samples: []}
   - name: reading alerts above half of the lead time
     interval: 1m
     input_series:

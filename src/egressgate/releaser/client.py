@@ -113,6 +113,16 @@ class ReleaseClient:
         """Return the gate's committed state. Unlike a release, it comes without a proof."""
         return (await self._get_gate().call(GET_POLICY, Empty(), timeout_seconds)).ledger
 
+    async def fetch_withdrawn_queries(
+        self,
+        window: datetime.date,
+        query_names: Iterable[str],
+        timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
+    ) -> dict[str, str]:
+        """Return the reason for each of `query_names` that a withdrawal refuses in `window`."""
+        request = WithdrawnRequest(window=window, queries=list(query_names))
+        return (await self._get_gate().call(GET_WITHDRAWN, request, timeout_seconds)).refusals
+
     async def announce_release(
         self,
         encoded_plan: bytes,
@@ -219,9 +229,8 @@ class ReleaseClient:
         encoded_plan = _require_plan(ledger.plan)
         totals = await compute_totals_in_thread(encoded_plan, files, query_names, options=self._read_options)
         queries = map(decode_plan(encoded_plan).get_query, totals.payloads)
-        request = WithdrawnRequest(window=window, queries=list(totals.payloads))
-        withdrawn = await self._get_gate().call(GET_WITHDRAWN, request, timeout_seconds)
-        estimates = estimate_charges(ledger, queries, window, time_seconds, withdrawn.refusals)
+        refusals = await self.fetch_withdrawn_queries(window, totals.payloads, timeout_seconds)
+        estimates = estimate_charges(ledger, queries, window, time_seconds, refusals)
         return DryRunReport(
             site=self.config.site,
             window=window,

@@ -46,7 +46,7 @@ def test_register_follows_unit_matching(
     assert diagnostics.unregistered_unit_row_count == 4 - expected_count
 
 
-@pytest.mark.parametrize(("text", "expected_count"), [("unit\n", 0), ("unit\na\nNA\nb,c\n", 1)])
+@pytest.mark.parametrize(("text", "expected_count"), [("unit\nc\n", 0), ("unit\na\nNA\nb,c\n", 1)])
 def test_no_row_of_the_register_holds_a_day_back(tmp_path: Path, text: str, expected_count: int) -> None:
     (register := tmp_path / "register.csv").write_text(text)
     path = write_table(tmp_path / "a.parquet", {"unit": ["a", "b"], "x": [1, 1]})
@@ -66,3 +66,16 @@ def test_missing_or_unreadable_register_is_an_error_even_if_unattended(
     path = write_table(tmp_path / "a.parquet", {"unit": ["a"], "x": [1]})
     with pytest.raises(InputError, match=f"cannot read unit_register: .*{message}"):
         compute_totals(PLAN, path, unit_register=tmp_path / name, is_unattended=True)
+
+
+@pytest.mark.parametrize("is_unattended", [False, True])
+@pytest.mark.parametrize(
+    ("name", "text"), [("a.csv", "unit\n"), ("a.jsonl", ""), ("a.jsonl", '{"unit":null}\n')]
+)
+def test_register_without_a_unit_is_an_error(
+    tmp_path: Path, name: str, text: str, is_unattended: bool
+) -> None:
+    (register := tmp_path / name).write_text(text)
+    path = write_table(tmp_path / "b.parquet", {"unit": ["a"], "x": [1]})
+    with pytest.raises(InputError, match="unit_register lists no unit"):
+        compute_totals(PLAN, path, unit_register=register, is_unattended=is_unattended)

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import datetime
+import shutil
 from collections.abc import AsyncIterator, Callable
 from pathlib import Path
 from typing import Any
@@ -233,3 +234,27 @@ def test_ambiguous_row_is_counted_and_does_not_move_the_send_time(tmp_path: Path
 
     publish_day(tmp_path, 1, text=f"{CSV}{row}\n")
     run_scenario(scenario)
+
+
+def test_unreleased_days_beyond_catch_up_days_are_reported_until_released_or_removed(
+    tmp_path: Path, caplog: pytest.LogCaptureFixture
+) -> None:
+    async def scenario(site: ClientSite) -> None:
+        await site.submit_action(Withdraw(first_window=windows[8], last_window=windows[8]))
+        await asyncio.sleep(SEND_TIME_SECONDS - INTERVAL_SECONDS - site.get_time_seconds())
+        async with run_scheduler(site, tmp_path) as scheduler:
+            assert await list_released_ages(site, 1) == [4]
+            assert scheduler.metrics.expired_windows == {windows[age] for age in (5, 6, 7, 35)}
+            await site.create_client().release(writers[5].directory, windows[5])
+            shutil.rmtree(writers[35].directory)
+            assert await list_released_ages(site, 3) == [4, 5]
+        assert scheduler.metrics.collect_metrics()["releaser_days_expired"] == 2
+        assert scheduler.metrics.is_ready()
+
+    windows = [START_DATE - datetime.timedelta(days=age) for age in range(36)]
+    writers = {age: publish_day(tmp_path, age) for age in (4, 5, 8, 35, 36)}
+    publish_day(tmp_path, 6, text="unreadable\n")
+    publish_day(tmp_path, 7, is_complete=False)
+    run_scenario(scenario)
+    assert caplog.text.count("has expired") == 4
+    assert f"window {windows[5]} has expired" in caplog.text

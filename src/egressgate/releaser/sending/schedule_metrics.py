@@ -1,6 +1,7 @@
 """The readiness and the metrics of `releaser serve`. Counts of rows are exact, and must stay in the site."""
 
 import asyncio
+import datetime
 from collections import Counter
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -50,6 +51,7 @@ class ScheduleMetrics(Collector):
         self.error_count = 0
         self.warning_count = 0
         self.day_counts: Counter[DayState] = Counter()
+        self.expired_windows: set[datetime.date] = set()  # Unreleased, and older than `catch_up_days`.
         self.skip_counts: Counter[str] = Counter()
 
     def is_ready(self) -> bool:
@@ -88,6 +90,7 @@ class ScheduleMetrics(Collector):
             "releaser_read_seconds": max(self.read_seconds, self._get_current_read_seconds()),
             "releaser_lead_seconds": self._lead_seconds,
             **{f"releaser_days_{state}": self.day_counts[state] for state in get_args(DayState)},
+            "releaser_days_expired": len(self.expired_windows),
         }
 
     def collect(self) -> Iterator[Metric]:

@@ -31,6 +31,7 @@ _ANNOUNCEMENT_LEAD_SECONDS = ANNOUNCEMENT_LIFETIME_SECONDS / 2
 _FINAL_ANNOUNCEMENT_LEAD_SECONDS = VOTE_LIFETIME_SECONDS / 2
 _CLOCK_POLL_INTERVAL_SECONDS = 1.0
 _CHECK_INTERVAL_SECONDS = 10.0
+_MIN_EXPIRY_ALERT_DAYS = 7
 _WITHDRAWN_REASON_PREFIX = "withdrawn: "
 
 _StartedDays = asyncio.Queue[tuple[bytes, datetime.date]]  # Each day's plan and window, as its read starts.
@@ -106,13 +107,17 @@ class Scheduler:
             with self.metrics.record_attempt(), self._report_errors("the attempt failed"):
                 await asyncio.to_thread(self._directories.check_root)
                 async with self._create_client() as client:
-                    await self._release_due_days(client, send_time_seconds)
+                    ledger = await client.fetch_ledger()
+                    await self._release_due_days(client, ledger, send_time_seconds)
+                    await self._report_expired_days(client, ledger, send_time_seconds)
 
-    async def _release_due_days(self, client: ReleaseClient, send_time_seconds: int) -> None:
+    async def _release_due_days(
+        self, client: ReleaseClient, ledger: SiteLedger, send_time_seconds: int
+    ) -> None:
         started_days = _StartedDays()
         announcer = asyncio.create_task(self._announce_first_day(client, started_days, send_time_seconds))
         try:
-            days = await self._read_until_send_time(client, started_days, send_time_seconds)
+            days = await self._read_until_send_time(client, ledger, started_days, send_time_seconds)
         finally:
             announcer.cancel()
         for day in days:
@@ -131,9 +136,8 @@ class Scheduler:
         await client.announce_release(encoded_plan, window, min_value_count=0)
 
     async def _read_until_send_time(
-        self, client: ReleaseClient, started_days: _StartedDays, send_time_seconds: int
+        self, client: ReleaseClient, ledger: SiteLedger, started_days: _StartedDays, send_time_seconds: int
     ) -> list[_PreparedDay]:
-        ledger = await client.fetch_ledger()
         self.metrics.start_reading()
         try:
             days = await self._prepare_days(ledger, send_time_seconds, started_days)
@@ -159,21 +163,19 @@ class Scheduler:
         """Read the due days, oldest first, and count those that cannot be sent."""
         time_seconds = max(ledger.time, send_time_seconds)
         ledger = advance_ledger(ledger, time_seconds)
-        newest_window = convert_to_date(send_time_seconds - self._send_offset_seconds - SECONDS_PER_DAY)
-        windows = [newest_window - datetime.timedelta(days=age) for age in range(self._config.catch_up_days)]
+        windows = self._list_windows(send_time_seconds, self._config.catch_up_days)
         self._withdrawn_windows.intersection_update(windows)
         for window in self._reported_diagnostics.keys() - windows:
             del self._reported_diagnostics[window]
         days = []
         day_counts: Counter[DayState] = Counter()
         for window in sorted(set(windows) - self._withdrawn_windows):
-            # One release settles a day. Otherwise a new plan would spend its new queries on earlier days.
-            if any(ledger.is_released(window, query) for query in ledger.query_bits):
+            if _is_settled(ledger, window):
                 continue
             result: _PreparedDay | DayState | None = "held_back"
             with self._report_errors(f"window {window} is held back"):
                 result = await self._prepare_day(
-                    ledger, window, time_seconds, window == newest_window, started_days
+                    ledger, window, time_seconds, window == windows[0], started_days
                 )
             if isinstance(result, _PreparedDay):
                 days.append(result)
@@ -239,6 +241,38 @@ class Scheduler:
             self.metrics.logged_day_count += 1
             logger.info("window %s is logged", day.window, extra={"withdrawn_queries": list(unlogged)})
 
+    async def _report_expired_days(
+        self, client: ReleaseClient, ledger: SiteLedger, send_time_seconds: int
+    ) -> None:
+        """Report each unreleased day beyond `catch_up_days`, at least while `release` would accept it."""
+        catch_up_days = self._config.catch_up_days
+        lookback_days = ledger.budget.lookback_days if ledger.budget else 0
+        day_count = max(lookback_days, catch_up_days + _MIN_EXPIRY_ALERT_DAYS)
+        schedule = ledger.get_schedule()
+        query_names = set(schedule.charges if schedule else ())
+        expired_windows = set()
+        for window in self._list_windows(send_time_seconds, day_count)[catch_up_days:]:
+            if _is_settled(ledger, window) or not ledger.remembers_window(window):
+                continue
+            if not await asyncio.to_thread(self._directories.has_day, window):
+                continue
+            refusals = await client.fetch_withdrawn_queries(window, query_names)
+            if not refusals or refusals.keys() != query_names:
+                expired_windows.add(window)
+        for window in sorted(expired_windows - self.metrics.expired_windows):
+            logger.warning(
+                "window %s has expired: it has no release, and is older than catch_up_days = %d; "
+                "run `egressgate release` for it, or remove its directory",
+                window,
+                catch_up_days,
+            )
+        self.metrics.expired_windows = expired_windows
+
+    def _list_windows(self, send_time_seconds: int, day_count: int) -> list[datetime.date]:
+        """Return the last `day_count` windows that are due at `send_time_seconds`, newest first."""
+        newest_window = convert_to_date(send_time_seconds - self._send_offset_seconds - SECONDS_PER_DAY)
+        return [newest_window - datetime.timedelta(days=age) for age in range(day_count)]
+
     def _find_send_time(self, earliest_seconds: float) -> int:
         """Return the first send time after `earliest_seconds`."""
         interval_seconds = self._config.retry_interval_seconds
@@ -263,3 +297,8 @@ class Scheduler:
         except Exception:
             self.metrics.error_count += 1
             logger.exception("%s: internal error", context)  # The formatter omits text that can quote a row.
+
+
+def _is_settled(ledger: SiteLedger, window: datetime.date) -> bool:
+    """One release settles a day. Otherwise a new plan would spend its new queries on earlier days."""
+    return any(ledger.is_released(window, query) for query in ledger.query_bits)

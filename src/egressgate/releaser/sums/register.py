@@ -54,6 +54,8 @@ def load_register(location: Location, outcome_layout: Layout, causes: CauseCount
                 hashes.append(_get_usable_hashes(batch.units))
     except (InputError, NotFoundError) as error:
         raise InputError(f"cannot read unit_register: {error}") from None
+    if not any(hashes):
+        raise InputError("unit_register lists no unit, so every query would hold only noise; export it again")
     return UnitRegister(build_hash_set(b"".join(hashes)))
 
 
