@@ -17,11 +17,8 @@ from egressgate.errors import InputError
 from egressgate.storage.files import open_output_file
 
 
-def _create_date_option(name: str, help_text: str) -> typer.models.OptionInfo:
-    option: typer.models.OptionInfo = typer.Option(
-        name, metavar="YYYY-MM-DD", parser=datetime.date.fromisoformat, help=help_text
-    )
-    return option
+def _create_date_option(name: str, help_text: str) -> object:
+    return typer.Option(name, metavar="YYYY-MM-DD", parser=datetime.date.fromisoformat, help=help_text)
 
 
 AllOption = Annotated[bool, typer.Option("--all", help="Print everything, not one screen.")]

@@ -4,13 +4,14 @@ import gc
 import sys
 import traceback
 from collections.abc import Sequence
+from typing import Annotated
 
 import typer
-from typer.core import TyperCommand, TyperGroup, TyperOption
 
 from egressgate import __version__
 from egressgate.cli.common import (
     SIGNAL_EXIT_CODE_BASE,
+    create_app,
     escape_text,
     format_example,
     output_state,
@@ -78,38 +79,34 @@ def run_command(arguments: Sequence[str]) -> int:
 
 def _dispatch_command(arguments: Sequence[str]) -> int:
     if arguments and (name := arguments[0]) in COMMAND_SUMMARIES:
-        command = typer.main.get_command(import_frozen_module(f"egressgate.cli.{name}").app)
-        exit_code = command.main(arguments[1:], f"egressgate {name}", standalone_mode=False)
+        app = import_frozen_module(f"egressgate.cli.{name}").app
+        exit_code = app(arguments[1:], f"egressgate {name}", standalone_mode=False)
     else:
-        exit_code = _build_root_command().main(arguments or ["--help"], "egressgate", standalone_mode=False)
+        exit_code = _build_root_app()(arguments or ["--help"], "egressgate", standalone_mode=False)
     return exit_code or 0
 
 
-def _build_root_command() -> TyperGroup:
+def _build_root_app() -> typer.Typer:
     """Return a group that can print the help and reject unknown names, without importing any command."""
-    return TyperGroup(
-        help="A replicated egress gate that budgets, noises, logs and proves every release of private data.",
-        epilog=format_example("egressgate demo"),
-        commands=[
-            TyperCommand(name, short_help=summary, callback=_reject_separator)
-            for name, summary in COMMAND_SUMMARIES.items()
-        ],
-        params=[
-            TyperOption(
-                param_decls=["--version"],
-                is_flag=True,
-                is_eager=True,
-                expose_value=False,
-                callback=_print_version,
-                help="Print the version and exit.",
-            )
-        ],
-        context_settings={"help_option_names": ["-h", "--help"]},
-        rich_markup_mode=None,
-    )
+    app = create_app()
+
+    @app.callback(epilog=format_example("egressgate demo"))
+    def parse_root_options(
+        _is_version: Annotated[
+            bool,
+            typer.Option(
+                "--version", is_eager=True, callback=_print_version, help="Print the version and exit."
+            ),
+        ] = False,
+    ) -> None:
+        """A replicated egress gate that budgets, noises, logs and proves every release of private data."""
+
+    for name, summary in COMMAND_SUMMARIES.items():
+        app.command(name, short_help=summary)(_reject_separator)
+    return app
 
 
-def _print_version(_context: object, _option: object, is_requested: bool) -> None:
+def _print_version(is_requested: bool) -> None:
     if is_requested:
         print_text(f"egressgate {__version__}")
         raise typer.Exit
