@@ -199,6 +199,9 @@ def test_every_file_with_the_proxys_password_is_private(tmp_path: Path) -> None:
     ]
     assert {"site.json", "vendor.json", "node.toml", "auditor.toml"} <= {path.name for path in paths}
     assert {path.stat().st_mode & 0o777 for path in paths} == {0o600}
+    # The releaser's and the auditor's accounts share this file, so it has the mode of the other public one.
+    (trust_file,) = tmp_path.rglob("trust.toml")
+    assert trust_file.stat().st_mode == trust_file.with_name("tlog-policy.txt").stat().st_mode
 
 
 def test_errors_and_log_lines_omit_credentials() -> None:

@@ -111,7 +111,8 @@ def join_site(
     if (witness_node := record.layout.get_witness()) is not None:
         peer_urls = tuple(witness.url for witness in response.witnesses)
         site.write_witness_config(witness_node, owner_keys=(record.owner_key,), peer_urls=peer_urls)
-    write_config(directory / TRUST_FILE_NAME, Trust(site=chain.anchor, model_log=response.model_log))
+    trust = Trust(site=chain.anchor, model_log=response.model_log)
+    write_config(directory / TRUST_FILE_NAME, trust, is_secret=False)  # Every client's account reads it.
     _write_client_configs(site, response, clock_file)
     return chain
 

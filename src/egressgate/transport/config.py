@@ -129,8 +129,11 @@ def load_config(path: Path, struct_type: type[ConfigType]) -> ConfigType:
         raise InputError(f"invalid configuration file {path} (expected {kind} settings): {error}") from error
 
 
-def write_config(path: Path, config: msgspec.Struct) -> None:
-    """Write `config` as TOML. Paths in the same top-level directory as `path` are written relative to it."""
+def write_config(path: Path, config: msgspec.Struct, *, is_secret: bool = True) -> None:
+    """Write `config` as TOML. Paths in the same top-level directory as `path` are written relative to it.
+
+    `is_secret` is the default because a proxy URL can hold a password.
+    """
     directory = path.parent.resolve()
 
     def encode_path(value: Path) -> str:
@@ -138,7 +141,7 @@ def write_config(path: Path, config: msgspec.Struct) -> None:
         return os.path.relpath(target, directory) if target.parts[:2] == directory.parts[:2] else str(target)
 
     table = _remove_null_values(msgspec.to_builtins(config, enc_hook=encode_path, str_keys=True))
-    write_file(path, tomli_w.dumps(table).encode(), is_secret=True)  # A proxy URL can hold a password.
+    write_file(path, tomli_w.dumps(table).encode(), is_secret=is_secret)
 
 
 def _remove_null_values(value: Any) -> Any:
