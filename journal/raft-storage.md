@@ -26,6 +26,13 @@ its database would serve the empty state, which is a rollback, and could not reb
 The check of a repaired entry's neighbours then missed them, and a test with 18 damaged entries timed out.
 A batch now raises for any of its entries.
 
-**Limits.** An entry that is damaged on every member stops the group, and nothing is removed. If an entry and its slot
+**An entry with no intact copy.** The first rule never gave up an entry that was known to be committed. With two replicas emptied and one
+flipped bit in the third, the group then elected no leader, so it could neither halt nor run `gate recover`, although the mirror was complete.
+The same happened when every replica was restored from one damaged backup. Now one rule covers committed and uncommitted entries: discard
+once every other member has answered that it has no intact copy. A member that is down still blocks that. The entries after the damage
+may be the last copy of a release that the mirror lacks, so the two log files are copied first. The group is then in the state of a restore beyond
+the fault bound, which the rollback check already handles. Repairing the entry from the mirror was rejected: the mirror has leaves, not Raft records.
+
+**Limits.** If an entry and its slot
 are both damaged, or the last entry is damaged at a start, the replica discards its log from there, which counts as an
 old disk. The scrub verifies 1 MiB every 10 s, so a pass over 1 GiB takes about three hours.

@@ -232,7 +232,8 @@ Each round ran 100,000 new seeds of each of the five simulators, on eighty 8-cor
   verifies both conditions in the log, and only then requires the release one period later. The protocol states the rule.
 - **`shard` 1047134, a wrong check.** The scrubber found a flipped bit 0.2 ms before the replicas were compared, and the repair took 2 ms.
   The replicas must now agree at the same deadline or one second before it. A wrong guess: that the test's own read had found the damage.
-- **`restore` 3031248, open.** After a restore of the whole site, the only copy of a Raft entry is damaged, and no leader is elected.
+- **`restore` 3031248.** After a restore of the whole site, the only copy of a Raft entry is damaged, and no leader is elected.
+  [raft-storage.md](raft-storage.md) has the fix.
 - **`restore` 3095167.** The leader tasks restarted within one term, and a recovery then asked the ended run's publisher for a round, for ever.
   Waits and publishers are now bound to a run of those tasks, not to the term. Binding only the waits did not fix the seed.
 

@@ -195,3 +195,25 @@ def test_halted_model_log_continues_from_one_replicas_backup(cluster, tmp_path):
     assert cluster.run_as("operator", "model", "verify")["model_sha256"] == version["model_sha256"]
     cluster.run_release()
     assert cluster.run_as("operator", "model", "merge", "--label", "second")["release_count"] == 2
+
+
+def test_gate_whose_last_copy_is_damaged_halts_and_is_refilled(cluster):
+    original = cluster.run_release()["releases"]
+    cluster.run_release(1)
+    members = cluster.list_members(GATE)
+    last_replica = cluster.wait_for_leader(GATE)
+    cluster.kill_nodes(*members)
+    cluster.erase_disks(*(name for name in members if name != last_replica.name))
+    log_file = last_replica.data_dir / "raft.log"
+    content = bytearray(log_file.read_bytes())
+    content[content.index(b'"window"')] ^= 4  # In the first release.
+    log_file.write_bytes(content)
+    cluster.start_nodes(members)
+    wait_until(lambda: any(cluster.read_metrics(name)["is_halted"] for name in members))
+
+    assert cluster.run_as("owner", "gate", "recover")["successor"] is None
+    repeated = cluster.run_release()["releases"]
+    assert [each["values"] for each in repeated] == [each["values"] for each in original]
+    assert all(each["duplicate"] for each in repeated)
+    (copy_file,) = last_replica.data_dir.glob("raft.log.damaged-*")
+    assert copy_file.read_bytes() == content

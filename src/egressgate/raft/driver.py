@@ -307,7 +307,10 @@ class RaftDriver:
             index = self._damaged_indexes[0]
             try:
                 if not await self.repairer.repair_entry(index):
-                    self._discard_entries(index)
+                    await self.storage.copy_log_files(f".damaged-{index}")
+                    # A leader may have replaced the entry during the copy.
+                    if not await self.repairer.repair_entry(index):
+                        self._discard_entries(index)
             except UnavailableError as error:
                 logger.warning("cannot repair log entry %d yet: %s", index, error)
                 self._damaged_indexes.append(self._damaged_indexes.pop(0))

@@ -1,10 +1,11 @@
 """Finding damaged entries, and replacing them in place with a peer's copy.
 
-Repair never removes an intact entry that may be the last copy, so the group survives damage on every
-member at once, provided that each entry is intact on one of them.
+An entry is given up only when every other member has answered that it has no intact copy. So the group
+survives damage on every member at once, provided that each entry is intact on one of them.
 """
 
 import asyncio
+import contextlib
 import functools
 import struct
 
@@ -64,11 +65,13 @@ class LogRepairer:
             await self._log_file.repair_entry(entry)
             self.repaired_count += 1
             return True
-        if failures or index <= self._replica.commit_index:
+        if failures:
             self._timeout_seconds = min(2 * self._timeout_seconds, MAX_REPAIR_TIMEOUT_SECONDS)
             await asyncio.sleep(retry_time - asyncio.get_running_loop().time())
             raise UnavailableError(f"no member supplied an intact copy of entry {index}: {failures}")
-        return False  # No other member holds it, so it never committed.
+        # It never committed, or most members have lost it. In that case no verified majority remains, and
+        # the next leader's rollback check halts the log.
+        return False
 
     def _get_last_stored_index(self) -> int:
         return min(self._replica.log.durable_index, self._log_file.last.log_index)
@@ -94,11 +97,12 @@ class LogRepairer:
         return next(iter(copies), None), requests.describe_errors() if requests.has_error else None
 
     async def _serve_entry(self, _sender_id: int, request: bytes) -> bytes:
-        """Return the requested entry, or nothing if this log does not contain it."""
+        """Return the requested entry, or nothing if this log has no intact copy."""
         if len(request) != _REQUEST.size:
             raise FormatError(f"a repair request has {len(request)} bytes, expected {_REQUEST.size}")
         index, digest = _REQUEST.unpack(request)
         log = self._replica.log
-        return (
-            log.get_entries(index, index)[0].encoded if index and log.contains_prefix(index, digest) else b""
-        )
+        with contextlib.suppress(DamagedEntryError):
+            if index and log.contains_prefix(index, digest):
+                return log.get_entries(index, index)[0].encoded
+        return b""

@@ -4,6 +4,7 @@ The marker lives outside the data directory, on a file system that a reboot eras
 both hash chains. Only a verified replica has one, and rewrites it after each sync, before any message.
 """
 
+import contextlib
 import struct
 
 import msgspec
@@ -12,7 +13,7 @@ from msgspec.structs import astuple
 from egressgate.errors import CorruptStateError, UpgradeNeededError
 from egressgate.raft.replica import Vote, Write
 from egressgate.raft.vote_file import STORAGE_VERSION, VoteFile
-from egressgate.storage.entries import DamagedEntryError
+from egressgate.storage.entries import MAX_BATCH_SIZE_BYTES, DamagedEntryError
 from egressgate.storage.interfaces import Disk
 from egressgate.storage.log_file import LogFile
 from egressgate.storage.sealed import seal, unseal
@@ -69,6 +70,15 @@ class RaftStorage:
         if write.entries:
             await self.log.append_entries(write.entries)
             self._write_marker()
+
+    async def copy_log_files(self, suffix: str) -> None:
+        """Keep a damaged log before it is truncated: the entries after the damage may be the last copy."""
+        for name, source in zip((ENTRY_FILE_NAME, INDEX_FILE_NAME), self._files[1:], strict=True):
+            with contextlib.closing(self._disk.open_file(name + suffix)) as target:
+                target.truncate(0)
+                for offset in range(0, source.get_size_bytes(), MAX_BATCH_SIZE_BYTES):
+                    target.append(source.read(offset, MAX_BATCH_SIZE_BYTES))
+                    await target.sync()
 
     def mark_verified(self) -> None:
         self.is_verified = True

@@ -136,13 +136,33 @@ async def test_different_damaged_records_on_every_member_lose_nothing(is_restart
     assert [group.nodes[0].read_record(index) for index in group.history] == RECORDS
 
 
-async def test_record_damaged_on_every_member_stops_the_group_and_keeps_the_rest():
+async def test_damaged_record_is_kept_while_a_member_that_may_hold_it_is_down() -> None:
     group = await create_filled_group()
-    for member_id in range(3):
+    group.hosts[2].kill_process()
+    for member_id in range(2):
         damage_record(group, member_id, RECORDS[5])
     await asyncio.sleep(60)
-    assert not any(node.is_verified or node.is_leader for node in group.nodes)
-    assert all(RECORDS[-1] in host.drive.files[ENTRY_FILE_NAME].content for host in group.hosts)
+    assert not any(host.program.is_verified or host.program.is_leader for host in group.hosts[:2])
+    group.hosts[2].start_process()
+    await wait_until(lambda: have_identical_logs(group), timeout_seconds=60)
+    await group.wait_for_convergence()
+    assert [group.nodes[0].read_record(index) for index in group.history] == RECORDS
+
+
+async def test_record_damaged_on_every_member_ends_the_log_with_a_weak_quorum_and_keeps_the_rest() -> None:
+    group = await create_filled_group()
+    weak_quorum_counts = {node: node.weak_quorum_count for node in group.nodes}
+    kept_indexes = list(group.history)[:5]
+    for member_id in range(3):
+        damage_record(group, member_id, RECORDS[5])
+    group.history.clear()
+    await asyncio.sleep(60)
+    leader = await group.wait_for_leader()
+    assert leader.weak_quorum_count > weak_quorum_counts[leader]  # So a signed log checks for a rollback.
+    assert list(map(leader.read_record, kept_indexes)) == RECORDS[:5]
+    for host in group.hosts:
+        copy = host.drive.files[f"{ENTRY_FILE_NAME}.damaged-{kept_indexes[-1] + 1}"]
+        assert all(record in copy.content for record in RECORDS[6:])
 
 
 async def test_damaged_record_that_no_other_member_holds_is_discarded():
