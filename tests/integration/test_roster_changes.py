@@ -7,10 +7,12 @@ import tomllib
 import pytest
 import tomli_w
 
+from egressgate.gate.config import GateConfig
 from egressgate.tlog.note import parse_note
 from egressgate.tlog.policy import parse_policy
 from egressgate.tlog.proof import parse_tlog_proof
 from egressgate.transport.certificates import load_certificates
+from egressgate.transport.config import load_config
 from tests.support.cluster import run_cli, wait_until
 from tests.support.release_load import LOAD_PLAN, run_release_load
 
@@ -107,6 +109,30 @@ def test_replacement_restores_a_quorum_and_the_command_resumes(cluster):
     assert cluster.run_as("owner", "roster", "replace-replica", 2)["is_resumed"]
     assert cluster.run_release()["releases"][0]["duplicate"]
     assert cluster.run_release(1)["releases"][0]["status"] == "delivered"
+
+
+def test_replacement_keeps_edited_settings_and_uses_the_new_keys(cluster, tmp_path):
+    config_file = cluster.get_node(name := f"{GATE}-1").config_file
+    cluster.kill_nodes(name)
+    edited_texts = {
+        path: f"{line}\n{path.read_text()}"
+        for path, line in (
+            (config_file, 'noise_sampler = "native"  # Approved.'),
+            (config_file.with_name("outbound-ca.pem"), "# The proxy's authority"),
+        )
+    }
+    for path, text in edited_texts.items():
+        path.write_text(text)
+    cluster.run_as("owner", "roster", "replace-replica", 1)
+    assert {path: path.read_text() for path in edited_texts} == edited_texts
+
+    config_file.write_text(edited_texts[config_file].replace('"keys"', f'"{tmp_path}"'))
+    assert load_config(config_file, GateConfig).key_directory == tmp_path
+    cluster.run_as("owner", "roster", "replace-replica", 1)
+    config = load_config(config_file, GateConfig)
+    assert (config.noise_sampler, config.key_directory) == ("native", config_file.parent / "keys")
+    cluster.start_nodes([name])
+    wait_until_ready(cluster, name)
 
 
 def test_running_replica_is_not_replaced(cluster):

@@ -196,3 +196,25 @@ def test_missing_extra_is_named(tmp_path: Path) -> None:
         "policy", "link-key", tmp_path / "owner.pkcs11", *arguments, env=environment, expected_exit_code=2
     )
     assert "egressgate[pkcs11]" in result.stderr
+
+
+@pytest.mark.parametrize("limit_bytes", [2019, 2300])
+def test_token_that_cannot_sign_later_rosters_does_not_become_the_owners_key(
+    cluster: RunningCluster, token: SoftToken, limit_bytes: int
+) -> None:
+    program = f"""
+import pkcs11
+from egressgate.cli.main import run_cli
+sign = pkcs11.SignMixin.sign
+def sign_within_limit(key, message, **options):
+    if len(message) > {limit_bytes}:
+        raise pkcs11.DataLenRange
+    return sign(key, message, **options)
+pkcs11.SignMixin.sign = sign_within_limit
+run_cli()
+"""
+    arguments = ["roster", "rotate-key", "owner", "--new-key", token.create_linked_key("limited")]
+    command = [sys.executable, "-c", program, *arguments, "--config", cluster.get_config("owner")]
+    result = subprocess.run(command, capture_output=True, text=True)
+    assert result.returncode == 2 and "must sign statements of 4096 bytes" in result.stderr
+    assert cluster.run_as("owner", "roster", "rotate-key", "log")["roster"]["epoch"] == 1

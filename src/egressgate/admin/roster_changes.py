@@ -15,6 +15,7 @@ from typing import Literal
 import msgspec
 from msgspec.structs import replace
 
+from egressgate.admin.replacement import write_replacement
 from egressgate.aggregator.config import OperatorConfig
 from egressgate.api.gate import GET_ROSTER
 from egressgate.api.log import Empty
@@ -38,7 +39,6 @@ from egressgate.ledger.revocation import (
     list_auditor_keys,
 )
 from egressgate.ledger.roster import Roster, TreeHead, Witness
-from egressgate.node.disk import lock_directory
 from egressgate.owner.archive import Archive
 from egressgate.owner.client import DEFAULT_TIMEOUT_SECONDS, LogClient, Owner
 from egressgate.owner.files import read_json_file, write_json_file
@@ -47,7 +47,7 @@ from egressgate.owner.session import LogSession, fetch_policy
 from egressgate.owner.signer import list_key_files
 from egressgate.owner.token_key import TokenKey, load_message_signer
 from egressgate.provision.enrolment import check_owner_key
-from egressgate.provision.layout import DATA_DIRECTORY_NAME, NodeLayout
+from egressgate.provision.layout import NodeLayout
 from egressgate.provision.organisation import Organisation, compute_witness_threshold, ensure_key_file
 from egressgate.provision.site import AUDITOR_KEY_PATH, load_site_record
 from egressgate.provision.vendor import VENDOR_FILE_NAME, load_vendor_record
@@ -61,6 +61,7 @@ from egressgate.transport.rpc import call_endpoint
 # A group that lacks a quorum may need its replacement replica to regain one, so a change does not wait longer
 # than this for the log's chain before it falls back on the owner's copy.
 CHAIN_TIMEOUT_SECONDS = 5.0
+_ROSTER_GROWTH_BYTES = 512  # A successor's roster adds a checkpoint, and a later key may have a longer name.
 
 KeyKind = Literal["replica", "log", "auditor", "owner"]
 # Writes the new keys and returns the next roster, given the chain and the last witnessed checkpoint if known.
@@ -111,11 +112,9 @@ class RosterEditor:
         node = self.get_member(member_id)
 
         def prepare_replacement(chain: RosterChain, _: TreeHead | None) -> Roster:
-            self._retire_directory(node)
             replicas = list(chain.roster.replicas)
             serial = replicas[member_id].serial + 1
-            replicas[member_id] = self.organisation.create_replica(node, len(chain.notes), serial)
-            self.organisation.write_replica_config(node)
+            replicas[member_id] = write_replacement(self.organisation, node, len(chain.notes), serial)
             return build_next_roster(chain, replicas=tuple(replicas))
 
         result = self._change_roster(f"replace-replica {member_id}", prepare_replacement, is_prepare_only)
@@ -278,9 +277,11 @@ class RosterEditor:
                 current_key = organisation.signer.find_key(chain.roster.owner_key)
                 if new_owner_key is None and isinstance(current_key, TokenKey):
                     raise InputError("the owner's key is in a token, so name its successor with --new-key")
-                return build_next_roster(
-                    chain, owner_key=new_owner_key or organisation.ensure_owner_key(epoch)
-                )
+                owner_key = new_owner_key or organisation.ensure_owner_key(epoch)
+                roster = build_next_roster(chain, owner_key=owner_key)
+                if isinstance(new_key := organisation.signer.find_key(owner_key), TokenKey):
+                    new_key.check_signing(len(roster.encode_text()) + _ROSTER_GROWTH_BYTES)
+                return roster
 
     def _install_keys(self, chain: RosterChain) -> None:
         """Put the auditor's new key in use, and delete each key file that the chain has retired."""
@@ -297,14 +298,6 @@ class RosterEditor:
                     key_file.unlink()
         organisation.write_policy_file(chain)
         organisation.write_replica_serials(chain)
-
-    def _retire_directory(self, node: NodeLayout) -> None:
-        """Rename the old replica's directory, if it is here: its send journal is evidence for audits."""
-        directory = self.organisation.directory / node.directory_name
-        if directory.exists():
-            retired_count = len(list(directory.parent.glob(f"{directory.name}.replaced-*")))
-            with lock_directory(directory / DATA_DIRECTORY_NAME):  # Fails if the replica is still running.
-                directory.rename(directory.with_name(f"{directory.name}.replaced-{retired_count + 1}"))
 
     def _read_pending_change(self) -> _PendingChange | None:
         return read_json_file(self._pending_file, _PendingChange) if self._pending_file.exists() else None

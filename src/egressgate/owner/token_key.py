@@ -25,6 +25,8 @@ TOKEN_KEY_SUFFIX = ".pkcs11"
 
 _OCTET_STRING_HEADER = bytes([0x04, KEY_SIZE_BYTES])
 _TEST_MESSAGE = b"egressgate key test"  # Signed notes end with a newline, so this is no statement.
+# Ed25519 signs a whole statement, not its hash, and some tokens limit the size. A usual roster has 2 to 3 kB.
+MIN_SIGNED_SIZE_BYTES = 4096
 
 
 class TokenConfig(Config, frozen=True, kw_only=True, omit_defaults=True):
@@ -83,9 +85,16 @@ class TokenKey:
         table = msgspec.to_builtins(self.config, enc_hook=lambda file: str(file.absolute()))
         write_file(path, tomli_w.dumps(table).encode(), is_secret=True)
 
-    def check_signing(self) -> None:
-        """Call before a log depends on this key: an owner's key that cannot sign cannot be rotated."""
-        self.sign_message(_TEST_MESSAGE)
+    def check_signing(self, statement_size_bytes: int = 0) -> None:
+        """Call before a log depends on this key: a key that cannot sign a roster cannot be rotated."""
+        self.sign_message(_TEST_MESSAGE)  # Any other failure is reported with its own cause.
+        size_bytes = max(statement_size_bytes, MIN_SIGNED_SIZE_BYTES)
+        try:
+            self.sign_message(_TEST_MESSAGE.ljust(size_bytes))
+        except InputError as error:
+            raise InputError(
+                f"the token must sign statements of {size_bytes} bytes, and signs only shorter ones: {error}"
+            ) from None
 
 
 def link_token_key(path: Path, name: str, token: TokenConfig) -> str:

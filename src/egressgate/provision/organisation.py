@@ -26,6 +26,7 @@ from egressgate.provision.layout import (
     SiteLayout,
     VendorLayout,
 )
+from egressgate.signedlog.config import SignedLogConfig
 from egressgate.storage.files import create_directory, read_bounded_file, write_file
 from egressgate.tlog.keys import KeyType
 from egressgate.transport import certificates
@@ -182,8 +183,7 @@ class Organisation:
     def write_replica_config(self, node: NodeLayout) -> None:
         """Complete the directory of a replica of the organisation's log."""
         self.copy_log_keys(node)
-        config_type = GateConfig if node.role == "gate" else ModelLogConfig
-        config = config_type(
+        config = get_replica_config_type(node)(
             key_directory=self.get_key_directory(node),
             bootstrap_file=self._copy_log_file(BOOTSTRAP_FILE_NAME, self.directory / node.directory_name),
             recheck_interval_seconds=self.layout.settings.recheck_interval_seconds,
@@ -203,6 +203,10 @@ class Organisation:
         data = read_bounded_file(self.log_directory / name, "file", MAX_INPUT_FILE_BYTES)
         write_file(target_directory / name, data, is_secret=name.endswith(".key"))
         return target_directory / name
+
+
+def get_replica_config_type(node: NodeLayout) -> type[SignedLogConfig]:
+    return GateConfig if node.role == "gate" else ModelLogConfig
 
 
 def ensure_key_file(path: Path, name: str, key_type: KeyType = KeyType.ED25519) -> str:
