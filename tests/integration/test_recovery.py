@@ -6,7 +6,7 @@ import pytest
 
 from egressgate.admin.roster_changes import RosterEditor
 from egressgate.errors import RefusedError
-from tests.support.cluster import run_cli, wait_until
+from tests.support.cluster import TODAY, run_cli, wait_until
 
 GATE = "site-0000-gate"
 
@@ -18,14 +18,14 @@ def erase_gate(cluster):
     wait_until(lambda: any(cluster.read_metrics(name)["is_halted"] for name in members))
 
 
-def back_up_gate(cluster, backup_directory):
-    """Copy the data directory of every replica, and return their names."""
+def back_up_gate(cluster, backup_directory, stopped_names=()):
+    """Copy the data directory of every replica, and return their names. Also start `stopped_names`."""
     members = [node for node in cluster.get_status() if node.group == GATE]
     names = [node.name for node in members]
     cluster.kill_nodes(*names)
     for node in members:
         shutil.copytree(node.data_dir, backup_directory / node.name)
-    cluster.start_nodes(names)
+    cluster.start_nodes([*names, *stopped_names])
     return names
 
 
@@ -139,6 +139,34 @@ def test_successor_forfeits_the_period_and_keeps_the_lost_policy(cluster_without
         (1, "tasks", None),
         (1, "accepted-by-clause", None),
     ]
+
+
+@pytest.mark.parametrize("has_archived_copy", [True, False])
+def test_successor_repeats_a_withdrawal_that_the_backup_holds_unwitnessed(
+    cluster, tmp_path, has_archived_copy
+):
+    # The successor repeats this withdrawal too, and must not extend it to the next day's window.
+    cluster.run_as("owner", "policy", "withdraw", "--from", TODAY)
+    run_cli("cluster", "clock", "2030-02-16T12:00:00Z", "--dir", cluster.directory)
+    cluster.run_release(-1)
+    witnesses = [node.name for node in cluster.get_status() if node.role == "witness"]
+    cluster.kill_nodes(*witnesses, *cluster.list_members("shard-0"))
+    cluster.run_as("owner", "policy", "withdraw", "--query", "tasks", "--timeout", 3, expected_exit_code=75)
+    names = back_up_gate(cluster, tmp_path, witnesses)
+    cluster.run_as("owner", "policy", "set-budget", "--epsilon", "5e5")
+    restore_gate(cluster, tmp_path)
+    cluster.start_nodes([*names, *cluster.list_members("shard-0")])
+    if not has_archived_copy:
+        (cluster.get_config("owner").parent / "owner/archive/commands/0/00000003.json").unlink()
+
+    assert cluster.run_as("owner", "gate", "recover")["successor"] is not None
+    merge = cluster.run_as("operator", "model", "merge", "--label", "after-recovery")
+    assert (merge["release_count"], merge["exclusion_counts"]) == (1, {"withdrawn": 1})
+    releases = cluster.run_as("auditor", "audit")["releases"]
+    assert {row["query"]: row["model_version"] for row in releases} == {
+        "tasks": None,
+        "accepted-by-clause": 1,
+    }
 
 
 def test_shorter_period_that_was_pending_does_not_shorten_the_forfeit(cluster_without_shard):

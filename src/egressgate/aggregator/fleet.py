@@ -34,7 +34,7 @@ class FleetSite(msgspec.Struct, frozen=True, kw_only=True):
     rho_remaining: int | None = None
     last_delivery_time: int | None = None
     conflicts: list[vendor.MirrorConflict] = msgspec.field(default_factory=list)
-    is_checked: bool = False  # False unless the model log and two of the site's witnesses replied.
+    is_checked: bool = False  # False unless the model log and a member of each witness quorum replied.
     # The base versions in the site's newest run that the model log lacks. A merge excludes such updates.
     unknown_base_versions: list[int] = msgspec.field(default_factory=list)
 
@@ -63,7 +63,9 @@ async def fetch_fleet_status(session: Session, window: datetime.date) -> list[Fl
                 if history is not None:
                     versions = await _fetch_base_versions(group, read, status.query_count, timeout_seconds)
                     unknown = sorted(version for version in versions if version > len(history.versions))
-                    site = replace(site, is_checked=read.witnessed is not None, unknown_base_versions=unknown)
+                    site = replace(
+                        site, is_checked=read.witnessed.is_conclusive, unknown_base_versions=unknown
+                    )
                 sites.append(site)
         except UnavailableError:
             return [

@@ -28,7 +28,7 @@ async def read_new_releases(
     for cursor in attempt.cursors:
         if (read := reads.get(cursor.slot)) is None or read.releases is None:
             attempt.deferred_sites[cursor.site] = str(read.error) if read else "the registry has no enrolment"
-        elif read.witnessed is None:
+        elif not read.witnessed.is_conclusive:
             attempt.unchecked_sites.append(cursor.site)
     return _build_input(attempt, reads, reads, store, plans)
 
@@ -60,7 +60,7 @@ async def read_pinned_releases(
         later_reads, _ = await read_releases(session, later, later_store, attempt.history)
     _raise_first_error(later_reads.values())
     attempt.unchecked_sites.extend(
-        read.enrolment.site for read in later_reads.values() if read.witnessed is None
+        read.enrolment.site for read in later_reads.values() if not read.witnessed.is_conclusive
     )
     return _build_input(attempt, reads, later_reads, store, plans), later_reads
 

@@ -5,11 +5,11 @@ from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 
-from egressgate.aggregator.witness_reader import LogPosition, MirroredSite, WitnessReader
+from egressgate.aggregator.witness_reader import LogPosition, MirroredSite, WitnessReader, WitnessVerdict
 from egressgate.api import vendor
 from egressgate.errors import EgressGateError, UnavailableError, VerificationError
 from egressgate.ledger.chain import TrustAnchor, verify_chain
-from egressgate.ledger.roster import Enrolment, Mirror
+from egressgate.ledger.roster import Enrolment, Mirror, Roster
 from egressgate.lineage.model_ledger import RosterHead
 from egressgate.lineage.releases import SiteReleases
 from egressgate.tlog.merkle import EMPTY_ROOT, Frontier
@@ -35,8 +35,8 @@ class SiteRead:
     releases: SiteReleases | None = None
     error: EgressGateError | None = None  # Set exactly when `releases` is not.
     mirrored: LogPosition = field(default_factory=LogPosition)
-    witness_urls: list[str] | None = None  # Of the mirror's newest roster.
-    witnessed: LogPosition | None = None  # None unless two witnesses replied.
+    roster: Roster | None = None  # The mirror's newest.
+    witnessed: WitnessVerdict = field(default_factory=WitnessVerdict)
 
     @property
     def is_behind(self) -> bool:
@@ -46,7 +46,7 @@ class SiteRead:
     def proven_position(self) -> LogPosition:
         """The greatest position that the witnesses or an earlier version show the log to have reached."""
         merged = LogPosition(len(self.cursors) - 1, self.cursors[-1].size) if self.cursors else LogPosition()
-        return max(merged, self.witnessed or merged)
+        return max(merged, self.witnessed.position)
 
 
 def batch_by_shard(enrolments: Mapping[int, Enrolment]) -> dict[Mirror, list[list[int]]]:
@@ -75,11 +75,11 @@ class HeadReader:
         await self._fetch_mirrored(reads)
         if self._witnesses is not None:
             valid_reads = [read for read in reads if read.error is None]
-            positions = await self._witnesses.fetch_positions(
-                [MirroredSite(read.enrolment, read.mirrored, read.witness_urls) for read in valid_reads]
+            verdicts = await self._witnesses.fetch_verdicts(
+                [MirroredSite(read.enrolment, read.mirrored, read.roster) for read in valid_reads]
             )
-            for read, position in zip(valid_reads, positions, strict=True):
-                read.witnessed = position
+            for read, verdict in zip(valid_reads, verdicts, strict=True):
+                read.witnessed = verdict
         await self._fetch_mirrored(_select_behind(reads))
         while (behind := _select_behind(reads)) and self._remaining_wait_seconds > 0:
             self._remaining_wait_seconds -= _POLL_INTERVAL_SECONDS
@@ -91,10 +91,10 @@ class HeadReader:
     def fail_unconfirmed_reads(self, reads: Sequence[SiteRead]) -> None:
         """After `fetch_heads`, fail each read whose witnesses did not reply: its mirror may be behind."""
         for read in reads:
-            is_checkable = self._witnesses is not None and self._witnesses.can_check_site(read.witness_urls)
-            if is_checkable and read.error is None and read.witnessed is None:
+            is_checkable = self._witnesses is not None and self._witnesses.can_check_site(read.roster)
+            if is_checkable and read.error is None and not read.witnessed.is_conclusive:
                 read.error = UnavailableError(
-                    f"the mirror of {read.enrolment.site} may be behind: fewer than two of its witnesses "
+                    f"the mirror of {read.enrolment.site} may be behind: a quorum of its witnesses has not "
                     "replied; check them, the operator's firewall and [outbound] in operator.toml"
                 )
 
@@ -117,7 +117,9 @@ def _select_behind(reads: Sequence[SiteRead]) -> list[SiteRead]:
 def _describe_lag(read: SiteRead) -> str:
     generation, size = read.proven_position
     mirrored_size = read.mirrored.size if read.mirrored.generation == generation else 0
-    source = "the witnesses show" if read.witnessed == read.proven_position else "an earlier version read"
+    source = (
+        "the witnesses show" if read.witnessed.position == read.proven_position else "an earlier version read"
+    )
     return (
         f"the mirror of {read.enrolment.site} is behind: it has {mirrored_size} entries of generation "
         f"{generation}, and {source} {size}; the site's gate must deliver or refill the rest"
@@ -135,7 +137,7 @@ def _select_heads(read: SiteRead, logs: Sequence[vendor.MirroredLog]) -> None:
         mirrored[roster.generation] = (checkpoint.size, checkpoint.root)
         if roster.generation == max(mirrored):
             read.mirrored = LogPosition(roster.generation, checkpoint.size)
-            read.witness_urls = [witness.url for witness in roster.witnesses]
+            read.roster = roster
         if read.roster_head is None or read.roster_head.epoch < roster.epoch:
             read.roster_head = RosterHead(roster.epoch, chain.head_sha256)
     generation_count = max(len(read.cursors), max(mirrored, default=-1) + 1)

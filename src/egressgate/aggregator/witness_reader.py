@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 from collections import defaultdict
-from collections.abc import AsyncIterator, Iterable, Sequence
+from collections.abc import AsyncIterator, Collection, Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 from egressgate.api.witness import (
@@ -16,15 +16,13 @@ from egressgate.api.witness import (
 )
 from egressgate.errors import EgressGateError, NotFoundError, UnavailableError, VerificationError
 from egressgate.ledger.chain import TrustAnchor, verify_chain
-from egressgate.ledger.roster import Enrolment
+from egressgate.ledger.roster import Enrolment, Roster
 from egressgate.node.waiting import StragglerTimeout
 from egressgate.tlog.checkpoint import parse_checkpoint
 from egressgate.tlog.note import parse_note
 from egressgate.transport.interfaces import HttpClient
 from egressgate.transport.rpc import call_endpoint
 
-# One witness may be faulty, or hold a checkpoint that never reached a quorum.
-_REQUIRED_WITNESS_COUNT = 2
 _MAX_REQUESTS_PER_WITNESS = 8
 
 
@@ -36,7 +34,14 @@ class LogPosition(NamedTuple):
 class MirroredSite(NamedTuple):
     enrolment: Enrolment
     position: LogPosition  # Of its mirror.
-    witness_urls: Sequence[str] | None  # Of its roster, if the mirror has one. Only the vendor's are called.
+    roster: (
+        Roster | None
+    )  # The mirror's newest. Only those of its witnesses that are the vendor's are called.
+
+
+class WitnessVerdict(NamedTuple):
+    position: LogPosition = LogPosition()  # The greatest proven one that a quorum may hold.
+    is_conclusive: bool = False  # Whether a member of every quorum replied.
 
 
 class WitnessReader:
@@ -49,36 +54,35 @@ class WitnessReader:
         self._failed_urls: set[str] = set()
         self._unbatched_urls: set[str] = set()  # The witnesses of 0.1.0.
 
-    async def fetch_positions(self, sites: Sequence[MirroredSite]) -> list[LogPosition | None]:
-        """Return each position that a quorum may hold, at least the mirror's. None without two replies."""
+    async def fetch_verdicts(self, sites: Sequence[MirroredSite]) -> list[WitnessVerdict]:
+        """Return what the witnesses show of each site's log, under the quorum rule of its own roster."""
         groups: defaultdict[tuple[str, ...], list[int]] = defaultdict(list)
         for index, site in enumerate(sites):
-            groups[self._select_urls(site.witness_urls)].append(index)
+            groups[self._select_urls(site.roster)].append(index)
         replies = await asyncio.gather(
             *(self._ask_group(urls, [sites[index] for index in indexes]) for urls, indexes in groups.items())
         )
-        positions: dict[int, LogPosition | None] = {}
+        verdicts: dict[int, WitnessVerdict] = {}
         for indexes, reply in zip(groups.values(), replies, strict=True):
-            positions.update(zip(indexes, reply, strict=True))
-        return [positions[index] for index in range(len(sites))]
+            verdicts.update(zip(indexes, reply, strict=True))
+        return [verdicts[index] for index in range(len(sites))]
 
-    def can_check_site(self, witness_urls: Sequence[str] | None) -> bool:
-        """Return whether enough of a site's `witness_urls` are the vendor's to prove a position."""
-        return len(self._select_urls(witness_urls)) >= _REQUIRED_WITNESS_COUNT
+    def can_check_site(self, roster: Roster | None) -> bool:
+        """Return whether every quorum of `roster` has one of the vendor's witnesses."""
+        return _meets_every_quorum(roster, self._semaphores)
 
-    def _select_urls(self, witness_urls: Sequence[str] | None) -> tuple[str, ...]:
-        urls = self._semaphores if witness_urls is None else witness_urls
+    def _select_urls(self, roster: Roster | None) -> tuple[str, ...]:
+        urls = self._semaphores if roster is None else [witness.url for witness in roster.witnesses]
         return tuple(url for url in urls if url in self._semaphores)
 
-    async def _ask_group(
-        self, urls: Sequence[str], sites: Sequence[MirroredSite]
-    ) -> list[LogPosition | None]:
-        # All but one of them include `_REQUIRED_WITNESS_COUNT` members of any quorum of three.
+    async def _ask_group(self, urls: Sequence[str], sites: Sequence[MirroredSite]) -> list[WitnessVerdict]:
         stragglers = StragglerTimeout[str](
-            lambda replied: len(replied) >= max(len(urls) - 1, _REQUIRED_WITNESS_COUNT)
+            lambda replied: (
+                len(replied) >= len(urls) - 1
+                and all(_meets_every_quorum(site.roster, replied) for site in sites)
+            )
         )
-
-        proven: list[list[LogPosition]] = [[] for _ in sites]
+        proven: list[dict[str, LogPosition]] = [{} for _ in sites]
 
         async def ask_witness(url: str) -> None:
             try:
@@ -87,20 +91,20 @@ class WitnessReader:
                 self._failed_urls.add(url)
 
         await asyncio.gather(*map(ask_witness, urls))
-        return [_select_position(positions) for positions in proven]
+        return [judge_replies(site, positions) for site, positions in zip(sites, proven, strict=True)]
 
     async def _collect_positions(
-        self, url: str, sites: Sequence[MirroredSite], proven: Sequence[list[LogPosition]]
+        self, url: str, sites: Sequence[MirroredSite], proven: Sequence[dict[str, LogPosition]]
     ) -> None:
-        """Append to each list of `proven` the position that this witness proves for that site."""
+        """Store under `url`, in each item of `proven`, the position that this witness proves."""
         longer_indexes = await self._find_longer_logs(url, sites)
         for index in set(range(len(sites))) - longer_indexes:
-            proven[index].append(sites[index].position)
+            proven[index][url] = sites[index].position
 
         async def fetch_proof(index: int) -> None:
             with contextlib.suppress(VerificationError):
-                proven[index].append(
-                    await self._ask_witness(url, sites[index].enrolment, sites[index].position)
+                proven[index][url] = await self._ask_witness(
+                    url, sites[index].enrolment, sites[index].position
                 )
 
         for result in await asyncio.gather(*map(fetch_proof, sorted(longer_indexes)), return_exceptions=True):
@@ -153,16 +157,29 @@ class WitnessReader:
         return await call_endpoint(self._http, url, READ_KNOWN_CHECKPOINTS, query, self._timeout_seconds)
 
 
-def _select_position(positions: Sequence[LogPosition]) -> LogPosition | None:
-    """Return the greatest of the replies' `positions` that a quorum of three in four witnesses may hold."""
-    if len(positions) < _REQUIRED_WITNESS_COUNT:
-        return None
-    # Of only two replies, one suffices: the other two members of its quorum may be the silent witnesses.
-    return (
-        max(positions)
-        if len(positions) == _REQUIRED_WITNESS_COUNT
-        else sorted(positions)[-_REQUIRED_WITNESS_COUNT]
+def judge_replies(site: MirroredSite, positions: Mapping[str, LogPosition]) -> WitnessVerdict:
+    """Judge the `positions` that witnesses proved, by URL. A witness without an item may hold anything."""
+
+    def may_have_quorum(position: LogPosition) -> bool:
+        lacking_urls = {url for url, proven in positions.items() if proven < position}
+        # Any one of them may have cosigned all the same, and be faulty or have lost its disk.
+        return site.roster is None or any(
+            not _meets_every_quorum(site.roster, lacking_urls - {faulty_url}) for faulty_url in positions
+        )
+
+    longer_positions = {position for position in positions.values() if position > site.position}
+    return WitnessVerdict(
+        max(filter(may_have_quorum, longer_positions), default=site.position),
+        _meets_every_quorum(site.roster, positions),
     )
+
+
+def _meets_every_quorum(roster: Roster | None, urls: Collection[str]) -> bool:
+    """Return whether the witnesses outside `urls` are no quorum. An empty mirror has nothing to withdraw."""
+    if roster is None:
+        return bool(urls)
+    witnesses = zip(roster.witnesses, roster.list_witness_keys(), strict=True)
+    return not roster.has_witness_quorum([key for witness, key in witnesses if witness.url not in urls])
 
 
 def _select_proven(reply: KnownCheckpoints, position: LogPosition, anchor: TrustAnchor) -> LogPosition:

@@ -83,8 +83,8 @@ def show_status(
 def warn_unchecked_sites(sites: list[str]) -> None:
     if sites:
         print_progress(
-            f"warning: {len(sites)} mirrors, such as that of {sites[0]}, may be behind: fewer than two of "
-            "their witnesses could be asked; check the model log, the witnesses and other_witness_urls"
+            f"warning: {len(sites)} mirrors, such as that of {sites[0]}, may be behind: a quorum of "
+            "their witnesses could not be asked; check the model log, the witnesses and other_witness_urls"
         )
 
 

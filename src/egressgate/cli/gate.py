@@ -47,7 +47,7 @@ def _describe_recovery(recovery: Recovery) -> str:
     lines = [
         f"{refill_text} Even so, {successor.cause or 'the log is incomplete'}.",
         *([f"At least {count} witnessed entries are lost."] if (count := successor.lost_entry_count) else []),
-        f"The successor log {successor.origin} has started with the newest budget, plan and pause state.",
+        f"The successor log {successor.origin} has the newest budget, plan, withdrawals and pause state.",
         f"{successor.restored_command_count} lost policy changes were restored from the owner's own copies.",
     ]
     if successor.forfeited_until is not None:

@@ -4,11 +4,14 @@ from egressgate.api.gate import RecoveryReply
 from egressgate.api.log import Acknowledgement, Bootstrap
 from egressgate.errors import ConflictError, RefusedError, UnavailableError
 from egressgate.gate.periods import GateLog
+from egressgate.gate.withdrawals import read_withdrawals
 from egressgate.ledger.chain import verify_chain
+from egressgate.ledger.commands import Command
 from egressgate.ledger.entries import CommandEntry
 from egressgate.ledger.log_state import build_genesis_leaf
 from egressgate.ledger.roster import TreeHead
 from egressgate.ledger.site_ledger import SiteLedger
+from egressgate.ledger.statement import parse_statement
 from egressgate.signedlog.draft import Draft
 from egressgate.signedlog.log import WAIT_TIMEOUT_SECONDS, refuse_invalid_entry
 from egressgate.signedlog.rollback_check import MIRROR_SOURCE, Rollback, describe_difference
@@ -49,11 +52,23 @@ async def start_successor(log: GateLog, bootstrap: Bootstrap) -> Acknowledgement
             )
         if not rollback.blocks_delivery:
             await _wait_for_delivery(log)
+        _require_undelivered_withdrawals(log, bootstrap)
         await log.start_generation(draft)
     # The forfeited period is the first to open, so the recovery is not finished until it has.
     if not await log.wait_as_leader(lambda: not log.store.state.needs_period(0), WAIT_TIMEOUT_SECONDS):
         raise UnavailableError(log.delay_reason or "the successor log has not opened its period yet")
     return await log.acknowledge_leaf(0)
+
+
+def _require_undelivered_withdrawals(log: GateLog, bootstrap: Bootstrap) -> None:
+    """Raise unless `bootstrap` repeats each withdrawal without a receipt, which no merge would ever see."""
+    actions = {parse_statement(note, Command).body.action for note, _ in bootstrap.commands}
+    for index, withdrawal in read_withdrawals(log).items():
+        if index >= log.store.head.delivered_size and withdrawal not in actions:
+            raise RefusedError(
+                f"the successor omits the undelivered withdrawal in entry {index}; "
+                "run `egressgate gate recover` of version 0.3.0 or later"
+            )
 
 
 async def _wait_for_delivery(log: GateLog) -> None:

@@ -10,7 +10,7 @@ from egressgate.api.announcement import ANNOUNCE
 from egressgate.api.log import CHANGE_ROSTER, Empty
 from egressgate.api.shard import Proposal
 from egressgate.api.stop import GET_STOP, STOP, StopReply
-from egressgate.api.withdrawals import GET_WITHDRAWN
+from egressgate.api.withdrawals import GET_WITHDRAWN, LIST_WITHDRAWALS
 from egressgate.errors import InputError
 from egressgate.gate import recovery
 from egressgate.gate.access import check_client_certificate, get_roster_view
@@ -30,7 +30,7 @@ from egressgate.gate.reads import ReadEndpoints
 from egressgate.gate.release import run_release
 from egressgate.gate.sequencer import Sequencer
 from egressgate.gate.stop import STOP_FEATURE, get_stop, read_stop_state, stop_releases
-from egressgate.gate.withdrawals import predict_refusals
+from egressgate.gate.withdrawals import list_withdrawals, predict_refusals
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.node.environment import Environment
 from egressgate.privacy.noise import SAMPLERS, DrawNoise
@@ -75,6 +75,7 @@ class GateService:
         )
         router.add_endpoint(STOP, self._stop_releases, owner)
         router.add_endpoint(GET_WITHDRAWN, lambda message, _: predict_refusals(log, message), ("releaser",))
+        router.add_endpoint(LIST_WITHDRAWALS, lambda *_: list_withdrawals(log), owner)
         router.add_endpoint(GET_STOP, lambda *_: read_stop_state(log), ("auditor", "owner"))
         router.add_endpoint(CHANGE_ROSTER, lambda message, _: log.change_roster(message.roster), owner)
         router.add_endpoint(gate.GET_PROPOSAL, self._get_proposal, owner)

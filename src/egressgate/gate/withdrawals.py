@@ -4,10 +4,11 @@ Replay does not apply this rule, so a stored log that has such a release stays v
 """
 
 import datetime
+from collections.abc import Mapping
 
 from msgspec.structs import replace
 
-from egressgate.api.withdrawals import WithdrawnReply, WithdrawnRequest
+from egressgate.api.withdrawals import Withdrawals, WithdrawnReply, WithdrawnRequest
 from egressgate.gate.periods import GateLog
 from egressgate.ledger.commands import Withdraw
 from egressgate.ledger.entries import CommandEntry, format_command_key
@@ -28,15 +29,15 @@ class WithdrawalIndex:
 
     def find_refusals(self, window: datetime.date, queries: list[str], now_seconds: int) -> dict[str, str]:
         """Return the reason for each of `queries` that is withdrawn. `now_seconds` is the agreed time."""
-        self._read_new_commands(now_seconds)
         return {
             query: f"withdrawn: the owner withdrew window {window} in entry {index}"
-            for index, withdrawal in self._withdrawals.items()
+            for index, withdrawal in self.read_withdrawals(now_seconds).items()
             for query in queries
             if withdrawal.matches_release(window, query)
         }
 
-    def _read_new_commands(self, now_seconds: int) -> None:
+    def read_withdrawals(self, now_seconds: int) -> Mapping[int, Withdraw]:
+        """Return every committed withdrawal by its entry's index."""
         store = self._log.store
         if self._generation != store.generation:
             self._generation, self._next_sequence, self._withdrawals = store.generation, 0, {}
@@ -49,6 +50,7 @@ class WithdrawalIndex:
                 date = convert_to_date(self._find_command_time(index, entry.time, now_seconds))
                 self._withdrawals[index] = replace(action, last_window=min(action.last_window or date, date))
             self._next_sequence += 1
+        return self._withdrawals
 
     def _find_command_time(self, index: int, entry_time_seconds: int, now_seconds: int) -> int:
         """Return when entry `index` was logged, or the closest known upper bound.
@@ -75,9 +77,21 @@ class WithdrawalIndex:
 async def predict_refusals(log: GateLog, request: WithdrawnRequest) -> WithdrawnReply:
     """Use a new index: without an agreed time, the leader's clock must not reach the one that admits."""
     await log.confirm_leadership()
-    now_seconds = log.estimate_time() or int(log.environment.get_time_seconds())
-    refusals = WithdrawalIndex(log).find_refusals(request.window, request.queries, now_seconds)
+    refusals = WithdrawalIndex(log).find_refusals(request.window, request.queries, _estimate_time(log))
     return WithdrawnReply(refusals=refusals)
+
+
+async def list_withdrawals(log: GateLog) -> Withdrawals:
+    await log.confirm_leadership()
+    return Withdrawals(withdrawals=list(read_withdrawals(log).values()))
+
+
+def read_withdrawals(log: GateLog) -> Mapping[int, Withdraw]:
+    return WithdrawalIndex(log).read_withdrawals(_estimate_time(log))
+
+
+def _estimate_time(log: GateLog) -> int:
+    return log.estimate_time() or int(log.environment.get_time_seconds())
 
 
 def find_command_index(log: GateLog, sequence: int) -> int:

@@ -49,7 +49,7 @@ async def fetch_successor_actions(
     if ledger.period is None or not any(isinstance(action, SetLifetimeCap) for action in actions):
         return actions
     generation = ledger.chain.roster.generation
-    delivered = await _fetch_delivered_ledger(session, generation)
+    delivered = await fetch_delivered_ledger(session, generation)
     undelivered = [
         copy.command for copy in session.archive.list_commands(generation, delivered.next_sequence)
     ]
@@ -57,7 +57,7 @@ async def fetch_successor_actions(
     return list_successor_actions(ledger, [*budget_commands, *lost_commands], time_seconds, delivered)
 
 
-async def _fetch_delivered_ledger(session: LogSession, generation: int) -> SiteLedger:
+async def fetch_delivered_ledger(session: LogSession, generation: int) -> SiteLedger:
     heads = (await session.call_endpoint(gate.READ_HEAD, gate.HeadRequest(is_linearizable=True))).heads
     size = next((head.delivered_size for head in heads if head.generation == generation), 0)
     ledger = SiteLedger()

@@ -8,6 +8,8 @@ import msgspec
 
 from egressgate.api import gate
 from egressgate.api.log import Empty
+from egressgate.api.withdrawals import LIST_WITHDRAWALS
+from egressgate.errors import NotFoundError
 from egressgate.ledger import commands
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.commands import Action, SetBudget
@@ -17,7 +19,7 @@ from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.owner.acknowledgement import verify_acknowledgement
 from egressgate.owner.archive import CommandCopy
 from egressgate.owner.bootstrap import sign_bootstrap
-from egressgate.owner.lifetime import fetch_successor_actions
+from egressgate.owner.lifetime import fetch_delivered_ledger, fetch_successor_actions
 from egressgate.owner.policy import build_approval, summarize_policy
 from egressgate.owner.session import LogSession, fetch_policy, submit_action
 from egressgate.privacy.plan import decode_plan
@@ -57,7 +59,8 @@ async def recover_log(session: LogSession, time_seconds: int) -> Recovery:
     lost_copies = session.archive.list_commands(ledger.chain.roster.generation, ledger.next_sequence)
     for generation in range(ledger.chain.roster.generation + 1, chain.roster.generation + 1):
         lost_copies += session.archive.list_commands(generation)
-    actions, next_budget = select_restored_actions(ledger, lost_copies, time_seconds)
+    withdrawals = await _fetch_withdrawals(session, ledger)
+    actions, next_budget = select_restored_actions(ledger, withdrawals, lost_copies, time_seconds)
     lost_commands = [copy.command for copy in lost_copies]
     cap_actions = await fetch_successor_actions(session, ledger, lost_commands, time_seconds)
     actions = [(action, b"") for action in cap_actions] + actions
@@ -78,13 +81,27 @@ async def recover_log(session: LogSession, time_seconds: int) -> Recovery:
     return Recovery(refilled_count=reply.refilled_count, successor=successor)
 
 
+async def _fetch_withdrawals(session: LogSession, ledger: SiteLedger) -> list[commands.Withdraw]:
+    """Return the withdrawals of `ledger`. A merge reads only the mirror, which may lack any of them."""
+    try:
+        return (await session.call_endpoint(LIST_WITHDRAWALS, Empty())).withdrawals
+    except NotFoundError:  # A gate of 0.2.0 does not show its unwitnessed entries.
+        generation = ledger.chain.roster.generation
+        delivered = await fetch_delivered_ledger(session, generation)
+        copies = session.archive.list_commands(generation, delivered.next_sequence)
+        return [action for copy in copies if isinstance(action := copy.command.action, commands.Withdraw)]
+
+
 def select_restored_actions(
-    ledger: SiteLedger, lost_copies: Sequence[CommandCopy], time_seconds: int
+    ledger: SiteLedger,
+    logged_withdrawals: Sequence[commands.Withdraw],
+    lost_copies: Sequence[CommandCopy],
+    time_seconds: int,
 ) -> tuple[list[tuple[Action, bytes]], SetBudget | None]:
     """Return the successor's first actions, and the budget to set once its first period is open, if any."""
     budgets = [budget for budget in (ledger.budget, ledger.next_budget) if budget is not None]
     plan = ledger.next_plan or ledger.plan
-    withdrawals: list[tuple[Action, bytes]] = []
+    withdrawals = list(logged_withdrawals)
     is_paused, is_closed = ledger.is_paused, ledger.is_closed
     for copy in lost_copies:
         match action := copy.command.action:
@@ -93,7 +110,7 @@ def select_restored_actions(
             case commands.ApprovePlan():
                 plan = copy.payload
             case commands.Withdraw():
-                withdrawals.append((action, b""))
+                withdrawals.append(action)
             case commands.Pause() | commands.Resume():
                 is_paused = isinstance(action, commands.Pause)
             case commands.Close():
@@ -108,7 +125,7 @@ def select_restored_actions(
     )
     actions: list[tuple[Action, bytes]] = [(first_budget, b"")] if first_budget else []
     actions += [build_approval(decode_plan(plan))] if plan else []
-    actions += withdrawals
+    actions += [(withdrawal, b"") for withdrawal in dict.fromkeys(withdrawals)]
     actions += [(commands.Pause(), b"")] if is_paused else []
     actions += [(commands.Close(), b"")] if is_closed else []
     return actions, None if is_closed or not budgets or budgets[-1] == first_budget else budgets[-1]

@@ -2,19 +2,23 @@
 
 import asyncio
 import dataclasses
+import random
 
 import pytest
+from msgspec.structs import replace
 
 from egressgate.aggregator.fleet import fetch_fleet_status
 from egressgate.aggregator.inspection import list_versions
 from egressgate.aggregator.model_log_client import History
 from egressgate.aggregator.session import Session
 from egressgate.aggregator.versions import merge_releases, preview_merge
-from egressgate.aggregator.witness_reader import WitnessReader
+from egressgate.aggregator.witness_reader import LogPosition, MirroredSite, WitnessReader, judge_replies
 from egressgate.api import witness
 from egressgate.errors import UnavailableError
 from egressgate.ledger.commands import Withdraw
-from tests.support.site_log import START_DATE
+from egressgate.ledger.roster import Witness
+from egressgate.tlog.keys import KeyType
+from tests.support.site_log import START_DATE, SiteLogBuilder, derive_key
 from tests.unit.aggregator.vendor import SimulatedVendor, append_update, simulate_vendor, start_successor
 
 
@@ -94,7 +98,7 @@ async def test_merge_waits_while_no_witness_can_show_a_lost_withdrawal(vendor: S
     vendor.sites[0].append_command(Withdraw())
     await vendor.witness_log(vendor.sites[0])
     session = dataclasses.replace(vendor.session, outbound_http=BlockedClient())
-    with pytest.raises(UnavailableError, match="fewer than two of its witnesses replied"):
+    with pytest.raises(UnavailableError, match="a quorum of its witnesses has not replied"):
         await merge_releases(session, "week")
     assert [item.is_checked for item in await fetch_fleet_status(session, START_DATE)] == [False]
     await vendor.deliver_log(vendor.sites[0])
@@ -129,3 +133,63 @@ async def test_fleet_status_shows_a_base_version_that_does_not_exist(vendor: Sim
         host.kill_process()
     sites = await fetch_fleet_status(vendor.session, START_DATE)
     assert [(item.state, item.is_checked) for item in sites] == [("delivered", False)] * 2
+
+
+def add_own_witnesses(site: SiteLogBuilder, witness_count: int, threshold: int) -> None:
+    """Restart the log of `site` with `witness_count` more witnesses, which the operator cannot ask."""
+    keys = [derive_key(f"own-{index}", KeyType.COSIGNATURE) for index in range(witness_count)]
+    site.witness_keys += keys
+    roster = site.ledger.chain.roster
+    own = tuple(
+        Witness(key.verifier.encode(), f"https://{key.verifier.name}.example", "site") for key in keys
+    )
+    roster = replace(roster, witnesses=roster.witnesses + own, witness_threshold=threshold)
+    site.start_log((roster.sign_note(site.owner_key),))
+    site.enable_releases(epsilon="1e6")
+
+
+@simulate_vendor(site_count=1)
+async def test_withdrawal_binds_under_a_roster_of_four_in_six(vendor: SimulatedVendor) -> None:
+    (site,) = vendor.sites
+    add_own_witnesses(site, 2, threshold=4)
+    await merge_releases(vendor.session, "first")
+    await vendor.deliver_updates()
+    site.append_command(Withdraw())
+    await vendor.witness_log(site, witness_count=2)  # The site's own two complete the quorum.
+    for host, cause in zip(vendor.witnesses, ("is behind", "may be behind"), strict=False):
+        host.kill_process()
+        with pytest.raises(UnavailableError, match=cause):
+            await preview_merge(vendor.session, "second")
+    await vendor.start_hosts(vendor.witnesses[:1])
+    await vendor.deliver_log(site)
+    assert (await merge_releases(vendor.session, "second")).exclusion_counts == {"withdrawn": 2}
+
+
+def test_conclusive_verdict_never_misses_what_a_quorum_cosigned() -> None:
+    generator, log = random.Random(1), SiteLogBuilder()
+    add_own_witnesses(log, 4, threshold=5)
+    chain, mirrored, witnessed = log.ledger.chain, LogPosition(0, 5), LogPosition(0, 6)
+    conclusive_count = 0
+    for _ in range(2000):
+        witnesses = tuple(
+            replace(each, is_mandatory=generator.random() < 0.15)
+            for each in chain.roster.witnesses[: generator.randint(2, 8)]
+        )
+        optional_urls = [each.url for each in witnesses if not each.is_mandatory]
+        threshold = generator.randint((len(optional_urls) + 1) // 2, len(optional_urls))
+        quorum_urls = [each.url for each in witnesses if each.is_mandatory]
+        quorum_urls += generator.sample(optional_urls, threshold)
+        positions = {
+            each.url: witnessed if each.url in quorum_urls else mirrored
+            for each in witnesses
+            if generator.random() < 0.5
+        }
+        holder_urls = [url for url in positions if url in quorum_urls]
+        if len(holder_urls) > 1:
+            positions[generator.choice(holder_urls)] = mirrored  # It has lost its disk.
+        roster = replace(chain.roster, witnesses=witnesses, witness_threshold=threshold)
+        verdict = judge_replies(MirroredSite(chain.enrolment, mirrored, roster), positions)
+        assert verdict.position == (witnessed if holder_urls else mirrored)
+        assert holder_urls or not verdict.is_conclusive
+        conclusive_count += verdict.is_conclusive
+    assert conclusive_count > 1000

@@ -7,9 +7,10 @@ from msgspec.structs import replace
 
 from egressgate.api import gate
 from egressgate.api.log import CHANGE_ROSTER, Bootstrap, Empty, RosterChange
+from egressgate.api.withdrawals import LIST_WITHDRAWALS
 from egressgate.api.witness import ADD_ROSTER, REPORT_LOG, AddRoster, LogReport
 from egressgate.errors import RefusedError, UnavailableError
-from egressgate.ledger.commands import Command, SetBudget
+from egressgate.ledger.commands import Command, SetBudget, Withdraw
 from egressgate.ledger.roster import Replica, Witness
 from egressgate.tlog.checkpoint import Checkpoint
 from egressgate.tlog.keys import KeyType
@@ -17,15 +18,16 @@ from egressgate.tlog.note import Note, cosign_text, sign_text
 from egressgate.transport.router import Router
 from egressgate.transport.rpc import call_endpoint
 from tests.simulation.runtime.loop import wait_until
-from tests.support.site_log import derive_key
+from tests.support.site_log import START_DATE, derive_key
 from tests.unit.gate.site import list_statuses, simulate_site
 
 
-def sign_successor(site, last_witnessed) -> Bootstrap:
+def sign_successor(site, last_witnessed, withdrawals=()) -> Bootstrap:
     log_key = site.keys.log_key.rename_key(site.keys.ledger.chain.enrolment.format_origin(1)).verifier
     roster = site.keys.sign_roster(generation=1, log_key=log_key.encode(), last_witnessed=last_witnessed)
     plan_action = site.keys.ledger.decode_entry(site.keys.leaves[2].entry).parse_command().action
     actions = [(SetBudget(epsilon="8", delta="1e-6"), b""), (plan_action, site.keys.ledger.plan)]
+    actions += [(withdrawal, b"") for withdrawal in withdrawals]
     commands = tuple(
         (
             Command(origin=log_key.name, sequence=sequence, action=action).sign_note(site.keys.owner_key),
@@ -84,6 +86,31 @@ async def test_entries_that_the_mirror_lacks_force_a_successor_with_a_spent_peri
     assert [each.payload for each in await site.release_window(1)] == [each.payload for each in mirrored]
     site.world.time_offset_seconds += 60 * 86_400
     assert list_statuses(await site.release_window(-60)) == ["delivered"] * 2
+
+
+@simulate_site()
+async def test_successor_must_repeat_an_undelivered_withdrawal(site):
+    await asyncio.sleep(2)  # An entry with its predecessor's time has only an upper bound on its date.
+    for host in site.witnesses + site.shards:
+        host.kill_process()
+    request = gate.CommandRequest(command=site.keys.sign_command(Withdraw()))
+    with pytest.raises(UnavailableError):
+        await site.call_gate("owner", gate.SUBMIT_COMMAND, request, timeout_seconds=5)
+    backups = [host.drive.take_backup() for host in site.gates]
+    for host in site.witnesses:
+        host.start_process()
+    site.world.time_offset_seconds += 86_400
+    await asyncio.sleep(60)
+    assert list_statuses(await site.release_window(-1)) == ["logged"] * 2
+    await site.restore_gates(backups)
+    for host in site.shards:
+        host.start_process()
+    last_witnessed = (await site.call_gate("owner", gate.RECOVER, Empty())).last_witnessed
+    with pytest.raises(RefusedError, match="omits the undelivered withdrawal"):
+        await site.call_gate("owner", gate.START_SUCCESSOR, sign_successor(site, last_witnessed))
+    withdrawals = (await site.call_gate("owner", LIST_WITHDRAWALS, Empty())).withdrawals
+    assert withdrawals == [Withdraw(last_window=START_DATE)]
+    await site.call_gate("owner", gate.START_SUCCESSOR, sign_successor(site, last_witnessed, withdrawals))
 
 
 @simulate_site()
