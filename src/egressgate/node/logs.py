@@ -1,8 +1,14 @@
-"""Structured logs: one JSON object per line on stderr."""
+"""Structured logs: one JSON object per line on stderr. A process never waits for their reader."""
 
+import atexit
+import contextlib
+import functools
 import json
 import logging
+import os
 import sqlite3
+import sys
+import threading
 import traceback
 from datetime import UTC, datetime
 
@@ -10,6 +16,8 @@ from egressgate.errors import EgressGateError
 from egressgate.transport.redaction import redact_credentials
 
 MAX_EXCEPTION_DEPTH = 8
+MAX_BUFFERED_BYTES = 2**20
+FLUSH_TIMEOUT_SECONDS = 1.0
 
 # The text of other types, such as ValueError or a parser's error, can quote the data that caused it.
 _TYPES_WITH_SAFE_TEXT = (EgressGateError, OSError, RuntimeError, sqlite3.Error)
@@ -37,8 +45,59 @@ class JsonFormatter(logging.Formatter):
         return json.dumps(fields, default=str)
 
 
+class NonBlockingStream:
+    """Writes to `descriptor` on a thread, and drops whole lines while `MAX_BUFFERED_BYTES` are waiting.
+
+    O_NONBLOCK would also affect other processes that share the pipe, and would not cover a hung disk.
+    """
+
+    def __init__(self, descriptor: int) -> None:
+        self.dropped_line_count = 0
+        self._descriptor = descriptor
+        self._buffer = bytearray()
+        self._changed = threading.Condition()  # Guards the buffer and the count.
+        threading.Thread(target=self._write_forever, name="log", daemon=True).start()
+
+    def write(self, line: str) -> None:
+        with self._changed:
+            if len(self._buffer) >= MAX_BUFFERED_BYTES:
+                self.dropped_line_count += 1
+            else:
+                self._buffer += line.encode(errors="backslashreplace")
+                self._changed.notify_all()
+
+    def wait_until_written(self, timeout_seconds: float = FLUSH_TIMEOUT_SECONDS) -> None:
+        with self._changed:
+            self._changed.wait_for(lambda: not self._buffer, timeout_seconds)
+
+    def _write_forever(self) -> None:
+        while True:
+            with self._changed:
+                self._changed.wait_for(lambda: self._buffer)
+                data = bytes(self._buffer)
+            size_bytes = len(data)
+            with contextlib.suppress(OSError):  # The reader has gone, or the disk is full.
+                size_bytes = os.write(self._descriptor, data)
+            with self._changed:
+                del self._buffer[:size_bytes]
+                self._changed.notify_all()
+
+
+def get_log_stream() -> NonBlockingStream:
+    """Return stderr, as a long-running process must write to it."""
+    return _open_stream(os.getpid(), sys.stderr.fileno())
+
+
+@functools.cache
+def _open_stream(_process_id: int, descriptor: int) -> NonBlockingStream:
+    """A forked process has none of its parent's threads, so each process opens its own stream."""
+    stream = NonBlockingStream(descriptor)
+    atexit.register(stream.wait_until_written)
+    return stream
+
+
 def configure_logging(node_name: str) -> None:
-    handler = logging.StreamHandler()
+    handler = logging.StreamHandler(get_log_stream())
     handler.setFormatter(JsonFormatter(node_name))
     logging.basicConfig(level=logging.INFO, handlers=[handler], force=True)
     logging.captureWarnings(True)

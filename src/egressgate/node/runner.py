@@ -21,7 +21,7 @@ from egressgate.errors import EgressGateError, InputError
 from egressgate.node.core_dumps import disable_core_dumps
 from egressgate.node.disk import open_disk
 from egressgate.node.environment import Environment, Service
-from egressgate.node.logs import configure_logging
+from egressgate.node.logs import configure_logging, get_log_stream
 from egressgate.node.monitoring import create_monitoring_router
 from egressgate.node.thread_pool import ThreadPool
 from egressgate.storage.group_identity import GroupBinding, bind_data_directory
@@ -57,9 +57,12 @@ def run_node(
     disable_core_dumps()
     _, max_open_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_open_files, max_open_files))
-    exit_code = uvloop.run(
-        _serve_node(config, create_service, binding, require_client_certificate, get_time_seconds)
-    )
+    try:
+        exit_code = uvloop.run(
+            _serve_node(config, create_service, binding, require_client_certificate, get_time_seconds)
+        )
+    finally:
+        get_log_stream().wait_until_written()  # A forked node exits without `atexit`.
     if exit_code != 0:
         raise SystemExit(exit_code)
 
@@ -93,6 +96,7 @@ class _NodeState:
         metrics = {
             "certificate_expiry_timestamp_seconds": self._expiry_time_seconds,
             "certificate_reload_failed": float(self._has_reload_failed),
+            "dropped_log_lines_total": get_log_stream().dropped_line_count,
         }
         for collect_metrics in self.metric_sources:
             metrics.update(collect_metrics())
