@@ -117,12 +117,13 @@ def summarize_costs(
     return costs
 
 
-def wait_for_round(arguments: argparse.Namespace, index: int) -> None:
+def start_round(arguments: argparse.Namespace, nodes: Sequence[NodeStatus], index: int) -> None:
     if arguments.start_time:
         delay_seconds = arguments.start_time + index * arguments.gap_seconds - time.time()
         if delay_seconds < 0:
             raise RuntimeError(f"round {index} was ready {-delay_seconds:.0f} s after its start time")
         time.sleep(delay_seconds)
+    limit_cores(nodes, {"aggregator": arguments.shard_cores, "witness": arguments.witness_cores})
 
 
 def run_clients(arguments: argparse.Namespace, nodes: Sequence[NodeStatus]) -> None:
@@ -143,8 +144,7 @@ def run_clients(arguments: argparse.Namespace, nodes: Sequence[NodeStatus]) -> N
     for index in range(arguments.rounds):
         for pipe in pipes:
             pipe.recv()
-        limit_cores(nodes, {"aggregator": arguments.shard_cores, "witness": arguments.witness_cores})
-        wait_for_round(arguments, index)
+        start_round(arguments, nodes, index)
         counters = read_counters(nodes)
         seconds = [each for reply in call_clients(time.time()) for each in reply]
         summary = {"sites": arguments.sites, "finished": len(seconds)}
@@ -164,7 +164,7 @@ def run_clients(arguments: argparse.Namespace, nodes: Sequence[NodeStatus]) -> N
 def observe_nodes(arguments: argparse.Namespace, nodes: Sequence[NodeStatus]) -> None:
     """Each line covers a round and the idle traffic after it. --sites is the size of the whole fleet."""
     for index in range(arguments.rounds):
-        wait_for_round(arguments, index)
+        start_round(arguments, nodes, index)
         counters = read_counters(nodes)
         time.sleep(arguments.gap_seconds / 2)
         print(json.dumps(summarize_costs(nodes, counters, arguments.sites)), flush=True)

@@ -8,10 +8,11 @@ import msgspec
 from msgspec.structs import replace
 
 from egressgate.api.log import MAX_ROSTER_CHAIN_BYTES
-from egressgate.errors import AuthorizationError, InputError, UnavailableError, VerificationError
+from egressgate.errors import AuthorizationError, InputError, VerificationError
 from egressgate.ledger.chain import MAX_EPOCH_COUNT, RosterNotes
 from egressgate.ledger.unverified import parse_unverified_enrolment
 from egressgate.tlog.keys import VerifierKey
+from egressgate.transport.error_body import OverloadedError
 from egressgate.transport.fair_share import SMALL_BODY_BYTES, FairShare
 from egressgate.transport.interfaces import Request, Response, Worker
 from egressgate.transport.router import Handler, has_json_body
@@ -72,8 +73,8 @@ class SiteAdmission:
         await self._require_service()
         size_bytes, is_known = len(request.body), signer in self._sites
         is_large = size_bytes > LARGE_BODY_BYTES
-        if is_large and not is_known and self._share.get_debt_seconds(_UNAUTHORIZED_CLIENT) > 0:
-            raise UnavailableError("unknown signers have exceeded their share of large requests; retry later")
+        if is_large and not is_known and (debt_seconds := self._share.get_debt_seconds(_UNAUTHORIZED_CLIENT)):
+            raise OverloadedError("unknown signers have exceeded their share of large requests", debt_seconds)
         try:
             site, request = self._authorize_request(endpoint, request, signer)
             if not is_known:

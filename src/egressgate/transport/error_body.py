@@ -1,6 +1,7 @@
 """The closed JSON body that carries an `EgressGateError` from a server to its client."""
 
 import logging
+import math
 import traceback
 
 import msgspec
@@ -10,6 +11,7 @@ from egressgate.transport.interfaces import Response
 
 JSON_CONTENT_TYPE = "application/json"
 MAX_MESSAGE_CHARACTERS = 2000
+RETRY_AFTER_MS_HEADER = "egressgate-retry-after-ms"  # `Retry-After` has only whole seconds.
 
 _ERROR_TYPES: dict[str, type[errors.EgressGateError]] = {
     value.code: value
@@ -18,6 +20,14 @@ _ERROR_TYPES: dict[str, type[errors.EgressGateError]] = {
 }
 
 logger = logging.getLogger(__name__)
+
+
+class OverloadedError(errors.UnavailableError):
+    """This server refuses a request for now. Its reply tells the client to repeat it after a delay."""
+
+    def __init__(self, message: str, retry_delay_seconds: float) -> None:
+        super().__init__(message)
+        self.retry_delay_seconds = retry_delay_seconds
 
 
 class _ErrorBody(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -35,7 +45,11 @@ def encode_error(error: errors.EgressGateError) -> Response:
         body = _ErrorBody(error.code, str(error), leader_id=error.leader_id)
     else:
         body = _ErrorBody(error.code, _sanitize_text(str(error)))
-    return Response(error.http_status, msgspec.json.encode(body), {"content-type": JSON_CONTENT_TYPE})
+    headers = {"content-type": JSON_CONTENT_TYPE}
+    if isinstance(error, OverloadedError):
+        delay_ms = math.ceil(1000 * error.retry_delay_seconds)
+        headers |= {"retry-after": str(delay_ms // 1000), RETRY_AFTER_MS_HEADER: str(delay_ms)}
+    return Response(error.http_status, msgspec.json.encode(body), headers)
 
 
 def encode_exception(error: Exception) -> Response:
@@ -64,6 +78,8 @@ def decode_error(response: Response) -> errors.EgressGateError:
 
 def _sanitize_text(text: str) -> str:
     """Bound `text` and replace its control characters, because it ends up in terminals and logs."""
+    if text.isprintable():
+        return text[:MAX_MESSAGE_CHARACTERS]
     return "".join(
         character if character.isprintable() else " " for character in text[:MAX_MESSAGE_CHARACTERS]
     )

@@ -1,16 +1,16 @@
 """The HTTP/1.1 server, with bounded connections, requests and memory.
 
 A connection serves one request at a time. Idle connections have no timeout, because sites keep theirs open
-between nights; at the connection limit, the least recently used one is closed.
+between nights; at the connection limit, an idle one is closed.
 """
 
 import asyncio
+import random
 import resource
 import ssl
 import time
-from collections import OrderedDict, defaultdict
 from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from dataclasses import asdict, dataclass
 from functools import lru_cache, partial
 from http import HTTPStatus
@@ -18,12 +18,14 @@ from typing import Protocol
 from wsgiref.handlers import format_date_time
 
 from httptools import HttpRequestParser
+from msgspec.structs import replace
 
 from egressgate.errors import AuthorizationError, EgressGateError, FormatError, UnavailableError
-from egressgate.transport.error_body import encode_error, encode_exception
+from egressgate.transport.error_body import OverloadedError, encode_error, encode_exception
 from egressgate.transport.http_message import MessageReader, encode_head
 from egressgate.transport.interfaces import PeerIdentity, Request, Response
 from egressgate.transport.refusal_log import handshake_refusals, request_refusals
+from egressgate.transport.request_queue import MAX_WAIT_SECONDS, MIN_BATCH_SIZE, RequestQueue
 from egressgate.transport.rpc import check_request_size
 from egressgate.transport.sliced_write import write_message
 from egressgate.transport.sockets import HTTP_KEEPALIVE_INTERVAL_SECONDS, create_listener, enable_keepalive
@@ -32,15 +34,10 @@ from egressgate.transport.tls import get_peer_identity
 DRAIN_TIMEOUT_SECONDS = 0.5
 # Closing a socket that still receives data resets it, which can discard the reply before the client reads it.
 LINGER_SECONDS = 5.0
-# Handlers that start in one loop iteration. A reply needs several iterations, to sync and to replicate,
-# so without this bound no reply to a burst would leave until the whole burst had been processed.
-MAX_HANDLER_STARTS_PER_ITERATION = 8
-# Larger bodies have a queue for each power of two, of which one handler starts in each iteration. So after
-# an outage, tonight's deliveries do not wait behind the backlogs, and neither kind is starved.
-MAX_BATCHED_BODY_BYTES = 32 * 2**10
-# uvloop accepts one connection in each iteration. A large body lets up to this many go first; otherwise the
-# kernel's accept queue, which is first in, first out, would hold the whole burst.
-MAX_ACCEPTS_PER_LARGE_BODY = 16
+# A client with a certificate may ask, with this header, for an interim response while its body arrives.
+PROGRESS_HEADER = "egressgate-progress"
+PROGRESS_INTERVAL_SECONDS = 0.05
+_MAX_EVICTION_DRAW_COUNT = 64
 
 _STATUS_LINES = {status.value: f"HTTP/1.1 {status.value} {status.phrase}" for status in HTTPStatus}
 
@@ -55,7 +52,7 @@ class RequestHandler(Protocol):
 
 @dataclass(frozen=True, slots=True)
 class ServerLimits:
-    max_connections: int = 8192
+    max_connections: int = 2**16
     max_active_requests: int = 4096
     max_buffered_bytes: int = 512 << 20  # The bodies of all requests together.
     request_timeout_seconds: float = 120  # From the first byte of a request to its last.
@@ -74,13 +71,11 @@ class HttpServer:
         self.limits = limits
         self.port = 0
         self.loop = asyncio.get_running_loop()
-        self.connections: OrderedDict[_HttpConnection, None] = OrderedDict()  # Least recently used first.
+        self.connections: list[_HttpConnection] = []  # Each knows its index.
         self.tasks: dict[_HttpConnection, asyncio.Task[None]] = {}
         self.buffered_bytes = 0
         self.request_count = 0
-        self.accept_count = 0
-        self._handler_starts: dict[int, asyncio.Semaphore] = defaultdict(asyncio.Semaphore)  # By size class.
-        self._handler_starts[0] = asyncio.Semaphore(MAX_HANDLER_STARTS_PER_ITERATION)
+        self.queue = RequestQueue()
         self._overload_count = 0
         self._connection_count = 0
         # The remaining descriptors are for the log's files and for peer links.
@@ -93,46 +88,54 @@ class HttpServer:
             "http_overload_rejections_total": self._overload_count,
             "refused_credentials_total": handshake_refusals.refusal_count + request_refusals.refusal_count,
             "http_active_requests": len(self.tasks),
+            "http_queued_requests": len(self.queue),
             "http_connections_total": self._connection_count,
             "http_open_connections": len(self.connections),
         }
 
     def add_connection(self, connection: "_HttpConnection") -> None:
         self._connection_count += 1
-        self.connections[connection] = None
-        if len(self.connections) > self._max_connections:
-            evicted = next(other for other in self.connections if other not in self.tasks)
-            del self.connections[evicted]
-            evicted.transport.abort()
+        if len(self.connections) < self._max_connections or self._evict_connection():
+            connection.index = len(self.connections)
+            self.connections.append(connection)
+        else:
+            connection.transport.abort()
 
-    async def wait_for_handler_start(self, size_bytes: int) -> None:
-        size_class = (size_bytes // MAX_BATCHED_BODY_BYTES).bit_length()
-        semaphore = self._handler_starts[size_class]
-        await semaphore.acquire()
-        try:
-            for _ in range(MAX_ACCEPTS_PER_LARGE_BODY if size_class else 0):
-                accept_count = self.accept_count
-                await asyncio.sleep(0)
-                if accept_count == self.accept_count:
-                    break
-        finally:
-            self.loop.call_soon(semaphore.release)
+    def remove_connection(self, connection: "_HttpConnection") -> None:
+        if connection.index is not None:
+            if (last := self.connections.pop()) is not connection:
+                self.connections[connection.index], last.index = last, connection.index
+            connection.index = None
 
     def retire_connections(self) -> None:
         for connection in list(self.connections):
             connection.retire_connection()
 
-    def create_overload_error(self) -> UnavailableError:
+    def create_overload_error(self, retry_delay_seconds: float | None = None) -> OverloadedError:
+        """The default delay is for a limit on memory, where the queue has no estimate."""
         self._overload_count += 1
-        return UnavailableError("the server is overloaded")
+        delay_seconds = retry_delay_seconds or MAX_WAIT_SECONDS * random.uniform(1, 2)
+        return OverloadedError("the server is overloaded", delay_seconds)
+
+    def _evict_connection(self) -> bool:
+        """Close a random idle connection. Clients return in turn, so the least recently used is due next."""
+        for _ in range(_MAX_EVICTION_DRAW_COUNT):
+            if not (connection := random.choice(self.connections)).has_request:
+                self.remove_connection(connection)
+                connection.transport.abort()
+                return True
+        return False
 
 
 class _HttpConnection(MessageReader[HttpRequestParser]):
-    """One client. A handler keeps running if its client disconnects."""
+    """One client. If it disconnects, its queued request is dropped, but a started handler keeps running."""
 
     def __init__(self, server: HttpServer) -> None:
         super().__init__(HttpRequestParser)
-        server.accept_count += 1
+        server.queue.record_accept()
+        self.index: int | None = None  # In `server.connections`.
+        self.has_request = False  # A complete request is queued, or its handler is running.
+        self.is_retry = False
         self._server = server
         self._peer: PeerIdentity | None = None
         self._timer: asyncio.TimerHandle | None = None
@@ -140,7 +143,8 @@ class _HttpConnection(MessageReader[HttpRequestParser]):
         self._is_receiving = False
         self._is_writing_paused = False  # The client has not read an earlier response.
         self._url = b""
-        self._request = Request("", "")  # The current request, without its body.
+        self._request = Request("", "")  # The current request. It has its body only while it is queued.
+        self._progress_time: float | None = None  # Of the head, or of the last interim response.
         self._max_request_bytes = 0
         self._buffered_bytes = 0
         self._refusal: Response | None = None
@@ -156,7 +160,7 @@ class _HttpConnection(MessageReader[HttpRequestParser]):
 
     def retire_connection(self) -> None:
         """Close the connection after its active request, if any."""
-        if self in self._server.tasks:
+        if self.has_request:
             self._should_keep_alive = False
         else:
             self.is_parsing = False
@@ -164,11 +168,12 @@ class _HttpConnection(MessageReader[HttpRequestParser]):
 
     def connection_lost(self, error: Exception | None) -> None:
         super().connection_lost(error)
-        self._server.connections.pop(self, None)
+        self._server.remove_connection(self)
         self._cancel_timer()
         if self._retirement_timer is not None:
             self._retirement_timer.cancel()
         if self not in self._server.tasks:
+            self._server.queue.remove_request(self)
             self._release_body()
 
     def data_received(self, data: bytes) -> None:
@@ -189,7 +194,7 @@ class _HttpConnection(MessageReader[HttpRequestParser]):
         self._is_writing_paused = False
 
     def on_message_begin(self) -> None:
-        if self in self._server.tasks or self._is_writing_paused:
+        if self.has_request or self._is_writing_paused:
             raise FormatError("pipelined requests are not supported")
         self._is_receiving = True
         self._url = b""
@@ -200,8 +205,8 @@ class _HttpConnection(MessageReader[HttpRequestParser]):
     def receive_headers(self, headers: dict[str, str]) -> None:
         server = self._server
         server.request_count += 1
-        if self in server.connections:
-            server.connections.move_to_end(self)
+        reports_progress = self._peer is not None and headers.get(PROGRESS_HEADER) == "1"
+        self._progress_time = server.loop.time() if reports_progress else None
         self._should_keep_alive = self.parser.should_keep_alive() and self.parser.get_http_version() == "1.1"
         method, path = self.parser.get_method().decode(), self._url.decode("latin-1")
         self._request = Request(method, path, b"", headers, self._peer)
@@ -227,30 +232,54 @@ class _HttpConnection(MessageReader[HttpRequestParser]):
             self._refuse_largest_body(body_bytes)
         self._server.buffered_bytes += chunk_bytes
         self._buffered_bytes += chunk_bytes
+        if self._progress_time is not None:
+            self._report_progress(self._progress_time)
         return True
 
     def receive_body(self, body: bytes) -> None:
-        server, head = self._server, self._request
+        server = self._server
         refusal, self._refusal = self._refusal, None
         self._is_receiving = False
         self._cancel_timer()
-        if refusal is None and len(server.tasks) >= server.limits.max_active_requests:
-            refusal = encode_error(server.create_overload_error())
-        if refusal is None:
-            request = Request(head.method, head.path, body, head.headers, head.peer)
-            server.tasks[self] = server.loop.create_task(self._serve_request(request))
-        else:
+        if refusal is not None:
             self._send_response(refusal)
+            return
+        self._request, self.has_request = replace(self._request, body=body), True
+        if len(server.tasks) < MIN_BATCH_SIZE and not server.queue:
+            self.start_handler()
+        else:
+            server.queue.add_request(self, len(body))
+
+    def start_handler(self) -> None:
+        server = self._server
+        if len(server.tasks) >= server.limits.max_active_requests:
+            self.refuse_request()
+        else:
+            self.is_retry = False
+            server.tasks[self] = server.loop.create_task(self._serve_request(self._take_request()))
+
+    def refuse_request(self, retry_delay_seconds: float | None = None) -> None:
+        self._take_request()
+        self.is_retry = True
+        self._send_response(encode_error(self._server.create_overload_error(retry_delay_seconds)))
 
     def handle_error(self, error: EgressGateError) -> None:
-        if self not in self._server.tasks:  # Otherwise the connection closes after the handler's response.
+        if not self.has_request:  # Otherwise the connection closes after that request's response.
             self._refuse_and_close(encode_error(error))
+
+    def _take_request(self) -> Request:
+        request, self._request = self._request, replace(self._request, body=b"")
+        return request
+
+    def _report_progress(self, previous_time: float) -> None:
+        now = self._server.loop.time()
+        if now - previous_time >= PROGRESS_INTERVAL_SECONDS and not self._is_writing_paused:
+            self._progress_time = now
+            self.transport.write(encode_head(_STATUS_LINES[102], {}))
 
     async def _serve_request(self, request: Request) -> None:
         server = self._server
         try:
-            if len(server.tasks) > MAX_HANDLER_STARTS_PER_ITERATION:
-                await server.wait_for_handler_start(len(request.body))
             self._send_response(await server.handler.handle_request(request))
         except Exception as error:
             self._send_response(encode_exception(error))
@@ -264,7 +293,7 @@ class _HttpConnection(MessageReader[HttpRequestParser]):
     def _refuse_largest_body(self, own_body_bytes: int) -> None:
         """Free the largest incomplete body, so that slow senders of large ones cannot exclude small ones."""
         server = self._server
-        receivers = (other for other in server.connections if other not in server.tasks)
+        receivers = (other for other in server.connections if not other.has_request)
         largest = max(receivers, key=lambda other: other._buffered_bytes, default=self)
         if largest._buffered_bytes <= own_body_bytes:
             raise server.create_overload_error()
@@ -277,6 +306,7 @@ class _HttpConnection(MessageReader[HttpRequestParser]):
         self._send_response(response)
 
     def _send_response(self, response: Response) -> None:
+        self.has_request = False
         self._release_body()
         if self.transport.is_closing():
             return
@@ -328,9 +358,12 @@ async def serve_http(
         yield server
     finally:
         listener.close()
-        if server.tasks:
-            await asyncio.wait(server.tasks.values(), timeout=DRAIN_TIMEOUT_SECONDS)
+        with suppress(TimeoutError):
+            async with asyncio.timeout(DRAIN_TIMEOUT_SECONDS):
+                while server.tasks or server.queue:
+                    await (asyncio.wait(server.tasks.values()) if server.tasks else asyncio.sleep(0))
         for task in server.tasks.values():
             task.cancel()
         for connection in list(server.connections):
+            server.queue.remove_request(connection)
             connection.transport.abort()

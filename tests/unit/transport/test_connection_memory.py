@@ -23,7 +23,7 @@ def test_closed_connection_is_counted_and_freed_without_the_cyclic_collector() -
             async with asyncio.timeout(WAIT_TIMEOUT_SECONDS):
                 while server.connections:  # noqa: ASYNC110 - the server has no event for it
                     await asyncio.sleep(0.001)
-            assert (server.accept_count, connection()) == (1, None)
+            assert (server.collect_metrics()["http_connections_total"], connection()) == (1, None)
 
     gc.disable()
     try:

@@ -1,0 +1,142 @@
+"""The queue between a server's connections and its handlers, which is bounded by time.
+
+A request is either started soon, or refused at once with a time at which the server expects to have room for
+it. So a client that hears nothing has a bad path, and a hedge adds no work (journal/overload.md).
+"""
+
+import asyncio
+import random
+import time
+from collections import OrderedDict
+from collections.abc import Callable
+from typing import Protocol
+
+# A request that is expected to wait longer is refused. A night of 340 sites fits without a refusal.
+MAX_EXPECTED_WAIT_SECONDS = 0.5
+# A request that has waited this long is refused too, because the estimate was wrong.
+MAX_WAIT_SECONDS = 2 * MAX_EXPECTED_WAIT_SECONDS
+MAX_RETRY_DELAY_SECONDS = 30.0
+# Handlers that start in one loop iteration. A reply needs several iterations, to sync and to replicate, so
+# without a bound no reply to a burst would leave until the whole burst had been processed.
+MIN_BATCH_SIZE = 8
+# A long queue is started in this many batches, because a larger batch takes less CPU time for each request.
+BATCHES_PER_QUEUE = 8
+# Larger bodies have a queue for each power of two, with a minimum batch size of 1. So after an outage,
+# tonight's deliveries do not wait behind the backlogs, and neither kind is starved.
+SMALLEST_CLASS_BYTES = 32 * 2**10
+# uvloop accepts one connection in each iteration. A batch lets up to this many go first; otherwise they would
+# wait in the kernel's accept queue, where nothing answers them.
+MAX_ACCEPTS_PER_BATCH = 16
+# Retries are this fraction of a service time apart. An early retry costs one more refusal, whereas a late one
+# leaves the server idle. A request that is refused for the first time may be a hedge, and never return.
+FIRST_RETRY_SPACING = 0.3
+RETRY_SPACING = 0.8
+_ESTIMATE_DECAY = 0.9  # For each batch.
+_INITIAL_SERVICE_SECONDS = 0.001
+
+
+class QueuedRequest(Protocol):
+    is_retry: bool  # Whether the previous request of its client was refused.
+
+    def start_handler(self) -> None: ...
+
+    def refuse_request(self, retry_delay_seconds: float) -> None: ...
+
+
+class _SizeClass:
+    """The waiting requests whose bodies have similar sizes, and the time that each takes."""
+
+    def __init__(self, min_batch_size: int) -> None:
+        self.arrival_times: OrderedDict[QueuedRequest, float] = OrderedDict()  # Oldest first.
+        self._min_batch_size = min_batch_size
+        self._batch_size = 0  # Of the last batch; 0 if it emptied the queue.
+        self.service_seconds = _INITIAL_SERVICE_SECONDS
+        self._sample_weight = 1.0
+        self._last_retry_time = 0.0  # The latest that any refused request was given.
+
+    def start_batch(self, now: float, elapsed_seconds: float, accept_count: int) -> None:
+        """`elapsed_seconds` is the time since the last batch, apart from reading requests."""
+        if self._batch_size:
+            weight = self._batch_size + accept_count  # A handshake costs about as much as a request.
+            self._sample_weight = _ESTIMATE_DECAY * self._sample_weight + weight
+            self.service_seconds += (elapsed_seconds - weight * self.service_seconds) / self._sample_weight
+        size = min(len(self.arrival_times) // BATCHES_PER_QUEUE, 2 * self._batch_size)
+        size = min(max(size, self._min_batch_size), len(self.arrival_times))
+        for _ in range(size):
+            self.arrival_times.popitem(last=False)[0].start_handler()
+        self.refuse_excess(now)
+        self._batch_size = size
+        if not self.arrival_times:
+            self._batch_size, self._last_retry_time = 0, now
+
+    def refuse_excess(self, now: float) -> None:
+        while (len(self.arrival_times) - 1) * self.service_seconds > MAX_EXPECTED_WAIT_SECONDS:
+            self._refuse_request(self.arrival_times.popitem()[0], now)
+        while now - next(iter(self.arrival_times.values()), now) > MAX_WAIT_SECONDS:
+            self._refuse_request(self.arrival_times.popitem(last=False)[0], now)
+
+    def _refuse_request(self, request: QueuedRequest, now: float) -> None:
+        """Its retry follows those of the requests that were refused earlier."""
+        spacing = RETRY_SPACING if request.is_retry else FIRST_RETRY_SPACING
+        delay_seconds = max(self._last_retry_time - now, MAX_EXPECTED_WAIT_SECONDS / 2)
+        delay_seconds += spacing * self.service_seconds
+        if delay_seconds > MAX_RETRY_DELAY_SECONDS:
+            delay_seconds = MAX_RETRY_DELAY_SECONDS * random.uniform(0.5, 1)
+        else:
+            self._last_retry_time = now + delay_seconds
+        request.refuse_request(delay_seconds)
+
+
+class RequestQueue:
+    """Calls exactly one method of each request, unless the request is removed first."""
+
+    def __init__(self, get_time_seconds: Callable[[], float] = time.monotonic) -> None:
+        self._get_time_seconds = get_time_seconds  # The loop's own time stands still during an iteration.
+        self._loop = asyncio.get_running_loop()
+        self._classes: dict[int, _SizeClass] = {}
+        self._is_scheduled = False
+        self._batch_time = 0.0
+        # These are since the last batch.
+        self._accept_count = 0
+        self._reading_seconds = 0.0
+        self._arrival_time: float | None = None
+
+    def __len__(self) -> int:
+        return sum(len(each.arrival_times) for each in self._classes.values()) if self._is_scheduled else 0
+
+    def add_request(self, request: QueuedRequest, size_bytes: int) -> None:
+        size_class, now = self._get_class(size_bytes), self._get_time_seconds()
+        size_class.arrival_times[request] = now
+        size_class.refuse_excess(now)
+        if self._arrival_time is not None:  # A gap that is longer than a request's service held other work.
+            self._reading_seconds += min(now - self._arrival_time, size_class.service_seconds)
+        self._arrival_time = now
+        if not self._is_scheduled:
+            self._is_scheduled, self._accept_count = True, 0
+            self._loop.call_soon(self._start_batches, 0)
+
+    def remove_request(self, request: QueuedRequest) -> None:
+        for size_class in self._classes.values():
+            size_class.arrival_times.pop(request, None)
+
+    def record_accept(self) -> None:
+        self._accept_count += 1
+
+    def _get_class(self, size_bytes: int) -> _SizeClass:
+        if (index := (size_bytes // SMALLEST_CLASS_BYTES).bit_length()) not in self._classes:
+            self._classes[index] = _SizeClass(1 if index else MIN_BATCH_SIZE)
+        return self._classes[index]
+
+    def _start_batches(self, previous_accept_count: int) -> None:
+        """Run once in each loop iteration, until no request waits."""
+        if not previous_accept_count < self._accept_count < MAX_ACCEPTS_PER_BATCH:
+            now = self._get_time_seconds()
+            # A longer time was a pause of the process, and says nothing about the next requests.
+            elapsed_seconds = min(now - self._batch_time - self._reading_seconds, MAX_EXPECTED_WAIT_SECONDS)
+            for size_class in self._classes.values():
+                size_class.start_batch(now, elapsed_seconds, self._accept_count)
+            self._batch_time = self._get_time_seconds()
+            self._accept_count, self._reading_seconds, self._arrival_time = 0, 0.0, None
+            self._is_scheduled = len(self) > 0
+        if self._is_scheduled:
+            self._loop.call_soon(self._start_batches, self._accept_count)
