@@ -8,7 +8,7 @@ from egressgate.aggregator.inspection import open_recomputation
 from egressgate.aggregator.session import Session
 from egressgate.errors import InputError
 from egressgate.lineage.ratios import Ratio, compute_ratio, pair_releases
-from egressgate.lineage.statistics import RunningStatistic, Statistic
+from egressgate.lineage.statistics import DistinctStatistic, Statistic
 
 
 @dataclass(frozen=True, slots=True)
@@ -43,10 +43,10 @@ async def export_statistics(
         raise InputError(f"the first version, {first_version}, is after the last, {last.version}")
     if same_names := [name for name, other in ratios if name == other]:
         raise InputError(f"a ratio needs two different queries, not {same_names[0]} twice")
-    statistics: defaultdict[str, RunningStatistic] = defaultdict(RunningStatistic)
+    statistics: defaultdict[str, DistinctStatistic] = defaultdict(DistinctStatistic)
     # By the queries' names and their definitions' digests.
-    pairs: defaultdict[tuple[tuple[str, str], str, str], tuple[RunningStatistic, RunningStatistic]] = (
-        defaultdict(lambda: (RunningStatistic(), RunningStatistic()))
+    pairs: defaultdict[tuple[tuple[str, str], str, str], tuple[DistinctStatistic, DistinctStatistic]] = (
+        defaultdict(lambda: (DistinctStatistic(), DistinctStatistic()))
     )
     release_count = 0
     for version in range(first_version, last.version + 1):

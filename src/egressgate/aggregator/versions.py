@@ -24,8 +24,8 @@ from egressgate.aggregator.version_attempt import (
 from egressgate.errors import ConflictError, InputError, VerificationError
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.roster import TreeHead
-from egressgate.lineage.manifest import Manifest, compute_staleness
-from egressgate.lineage.merge import compute_shares
+from egressgate.lineage.manifest import Manifest, compute_staleness, decode_manifest
+from egressgate.lineage.merge import compute_shares, select_algorithm
 from egressgate.lineage.model_file import build_initial_model, build_published_model
 from egressgate.lineage.model_ledger import VersionPayload
 from egressgate.lineage.preview import MergePin, decode_pin, encode_preview, refuse_preview
@@ -49,7 +49,7 @@ async def merge_releases(
 ) -> VersionResult:
     """Add a version that uses every delivered release that no earlier version has considered.
 
-    Without `recipe`, it has the settings of the last merge and the newest algorithm. Sites whose new leaves
+    Without `recipe`, it has the settings of the last merge and the default algorithm. Sites whose new leaves
     do not fit in `max_input_bytes` are deferred, like those of an unreachable shard.
     """
     recipe, excluded = recipe and _validate_recipe(recipe), tuple(sorted(set(excluded_sites)))
@@ -89,6 +89,7 @@ async def preview_merge(
             source = await read_new_releases(session, attempt, store, max_input_bytes)
         recipe = recipe or _inherit_recipe(history)
         output = _compute_bounded_merge(attempt, label, recipe, excluded, source)
+        recipe = decode_manifest(output.payload.manifest).recipe or recipe  # With the selected algorithm.
         updates = _list_updates(output, recipe)
     payload = output.payload
     encode_version(payload)  # The merge would refuse a version that is too large.
@@ -245,6 +246,7 @@ def _compute_merge(
     if unknown_sites := set(excluded_sites) - {cursor.site for cursor in attempt.cursors}:
         raise InputError(f"cannot exclude {min(unknown_sites)!r}: no site with that name is enrolled")
     parent = attempt.version - 1
+    recipe = replace(recipe, algorithm=select_algorithm(source.definitions, recipe.algorithm))
     header = VersionHeader(attempt.version, label, "merge", parent, attempt.salt_seed, recipe, excluded_sites)
     staleness = compute_staleness(attempt.history.manifests, parent, recipe.algorithm)
     return build_merge(header, source, attempt.previous_model, staleness)

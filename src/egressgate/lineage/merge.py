@@ -14,12 +14,19 @@ from egressgate.lineage import estimator, pooling
 from egressgate.lineage.estimator import Floats, Updates, sum_groups
 from egressgate.lineage.model_file import convert_weights, decode_model, encode_model
 from egressgate.lineage.model_ledger import MAX_MODEL_BYTES
-from egressgate.lineage.recipe import Recipe
+from egressgate.lineage.recipe import DISTINCT_WINDOW_ALGORITHM, MERGE_ALGORITHM, Recipe
 from egressgate.lineage.release_table import NO_BASE_VERSION, Definition, Definitions, Mask, Selection
 from egressgate.lineage.spool import SpooledMatrix, iterate_chunks
 from egressgate.privacy.plan import VALUE_SIZE_BYTES, Query, normalize_label
 
 TENSOR_HEADER_BYTES = 256  # Bounds one tensor's entry in a safetensors header.
+
+
+def select_algorithm(definitions: Definitions, requested_algorithm: int) -> int:
+    """Return the algorithm that a new version of `definitions` records."""
+    is_repeated = any(item.drop_repeated_windows() is not item for item in _select_updates(definitions))
+    is_default = requested_algorithm == MERGE_ALGORITHM
+    return DISTINCT_WINDOW_ALGORITHM if is_default and is_repeated else requested_algorithm
 
 
 def screen_updates(
@@ -52,7 +59,7 @@ def screen_updates(
 
 def compute_model(definitions: Definitions, parent_model: bytes, recipe: Recipe) -> bytes:
     """Return the parent with one step added for each vector sum. A tensor that it lacks starts at zero."""
-    tensors = decode_model(parent_model)
+    tensors, definitions = decode_model(parent_model), _select_inputs(definitions, recipe)
     for definition in _select_updates(definitions):
         query, denominator = definition.query, definition.denominator
         releases = _load_updates(definition, definitions)
@@ -67,7 +74,7 @@ def compute_model(definitions: Definitions, parent_model: bytes, recipe: Recipe)
 
 def compute_shares(definitions: Definitions, recipe: Recipe) -> dict[str, dict[int, tuple[float, float]]]:
     """Return, by vector sum and slot, the shares of the noised counts and of the step before clipping."""
-    shares = {}
+    shares, definitions = {}, _select_inputs(definitions, recipe)
     for definition in _select_updates(definitions):
         sites = _sum_scalars(_load_updates(definition, definitions), definition.site_starts)
         counts = np.maximum(sites.counts, 0.0)
@@ -108,6 +115,12 @@ def _compute_mean(sites: Updates, recipe: Recipe, prior_norm: float) -> Floats:
     if recipe.algorithm == 1:
         return estimator.divide_weighted(sites, weights, is_clipped=True).shrink_mean(prior_norm)
     return pooling.compute_pooled_mean(sites, weights, prior_norm)
+
+
+def _select_inputs(definitions: Definitions, recipe: Recipe) -> Definitions:
+    if recipe.algorithm < DISTINCT_WINDOW_ALGORITHM:
+        return definitions
+    return {digest: definition.drop_repeated_windows() for digest, definition in definitions.items()}
 
 
 def _select_updates(definitions: Definitions) -> list[Definition]:

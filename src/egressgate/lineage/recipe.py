@@ -4,7 +4,10 @@ from typing import Annotated, Literal
 
 import msgspec
 
-MERGE_ALGORITHM = 2  # The newest, and the default. Every earlier one still recomputes its versions.
+MERGE_ALGORITHM = 2  # The default. Every algorithm still recomputes its versions.
+# The newest: algorithm 2 on one release for each site, window and definition. A merge records it only if
+# an update is repeated, so that release 0.2.0 can recompute every other version.
+DISTINCT_WINDOW_ALGORITHM = 3
 # Reserved for a version whose weights the vendor supplied. In format 1 it is a merge with empty ranges.
 PUBLISH_ALGORITHM = 2**31
 

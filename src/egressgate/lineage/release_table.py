@@ -91,6 +91,18 @@ class Definition:
         keys: Integers = self.rows["slot"].astype(np.int64) << 32 | self.rows["window"]
         return keys
 
+    def drop_repeated_windows(self) -> "Definition":
+        """Keep one release for each slot and window: the first with the least noise.
+
+        A renamed query, or two that differ only in name, release the same rows more than once.
+        """
+        keys = self.compute_window_keys()
+        if (keys[1:] > keys[:-1]).all():
+            return self
+        order = np.lexsort((self.rows["grid_sigma"], keys))
+        indexes = order[np.unique(keys[order], return_index=True)[1]]
+        return self if len(indexes) == len(keys) else self.select_rows(np.sort(indexes))
+
     def find_last_rows(self, window_keys: Integers) -> NDArray[np.intp]:
         """Return the last row that has each of `window_keys`, or -1 if none has it."""
         own_keys = self.compute_window_keys()

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from egressgate.lineage.estimator import Floats, sum_rows
+from egressgate.lineage.model_ledger import MAX_SLOT_COUNT
 from egressgate.lineage.release_table import Definition
 from egressgate.lineage.spool import iterate_chunks
 from egressgate.privacy.plan import Query
@@ -81,6 +82,28 @@ class RunningStatistic:
             weighted_means=(weighted_total / precision * scale).tolist(),
             weighted_mean_standard_error=scale / math.sqrt(precision),
         )
+
+
+class DistinctStatistic(RunningStatistic):
+    """Counts each site's window once, in the first part that has it."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self._slot_bits: dict[int, bytes] = {}  # By the window's ordinal: the slots that are counted.
+
+    def add_releases(self, definition: Definition) -> None:
+        definition = definition.drop_repeated_windows()
+        windows, is_new = definition.rows["window"], np.zeros(len(definition.rows), np.bool_)
+        for window in np.unique(windows).tolist():
+            indexes = np.flatnonzero(windows == window)
+            slots = definition.rows["slot"][indexes]
+            packed_bits = self._slot_bits.get(window, b"").ljust(MAX_SLOT_COUNT // 8, b"\0")
+            bits = np.unpackbits(np.frombuffer(packed_bits, np.uint8))
+            is_new[indexes] = bits[slots] == 0
+            bits[slots] = 1
+            self._slot_bits[window] = np.packbits(bits).tobytes().rstrip(b"\0")
+        if is_new.any():
+            super().add_releases(definition.select_rows(is_new))
 
 
 def compute_statistic(definition: Definition) -> Statistic:

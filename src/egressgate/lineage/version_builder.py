@@ -12,7 +12,7 @@ from egressgate.ledger.canonical import compute_digest, encode_canonical
 from egressgate.lineage.manifest import Manifest, VersionKind
 from egressgate.lineage.merge import compute_model, screen_updates
 from egressgate.lineage.model_ledger import SiteUsage, UsageTree, VersionPayload
-from egressgate.lineage.recipe import MERGE_ALGORITHM, Recipe
+from egressgate.lineage.recipe import DISTINCT_WINDOW_ALGORITHM, Recipe
 from egressgate.lineage.release_table import Definitions, Rows, Selection, sort_definitions
 from egressgate.lineage.releases import SiteReleases
 from egressgate.lineage.statistics import Statistic, compute_statistic, compute_statistics_digest
@@ -52,7 +52,7 @@ class MergeInput:
 @dataclass(frozen=True, slots=True)
 class MergeOutput:
     payload: VersionPayload
-    statistics: list[Statistic]
+    statistics: list[Statistic]  # Each site's window counts once.
     definitions: Definitions  # The releases that were not excluded.
 
 
@@ -60,7 +60,7 @@ def build_merge(
     header: VersionHeader, source: MergeInput, parent_model: bytes, staleness: Mapping[int, int]
 ) -> MergeOutput:
     recipe = header.recipe or Recipe()
-    if recipe.algorithm > MERGE_ALGORITHM:
+    if recipe.algorithm > DISTINCT_WINDOW_ALGORITHM:
         raise UpgradeNeededError(f"upgrade needed: the recipe names merge algorithm {recipe.algorithm}")
 
     # 1. The owner's withdrawals and the operator's exclusions.
@@ -78,8 +78,12 @@ def build_merge(
     # 3. The model and the statistics, from the remaining releases alone.
     definitions = sort_definitions(selection.definitions.values())
     model = compute_model(definitions, parent_model, recipe)
+    # The manifest's digest covers every listed release, including those that repeat a window.
     statistics = [compute_statistic(definition) for definition in definitions.values()]
     payload = build_payload(header, source, model, statistics, selection.exclusions)
+    for index, definition in enumerate(definitions.values()):
+        if (distinct := definition.drop_repeated_windows()) is not definition:
+            statistics[index] = compute_statistic(distinct)
     return MergeOutput(payload, statistics, definitions)
 
 

@@ -1,19 +1,24 @@
 """Statistics over a range of versions, with ratios and confidence intervals."""
 
 import datetime
+import random
 
 import numpy as np
 import pytest
 
+from egressgate.aggregator.inspection import fetch_model, recompute_version
 from egressgate.aggregator.statistics_export import export_statistics
-from egressgate.aggregator.versions import merge_releases
+from egressgate.aggregator.versions import merge_preview, merge_releases, preview_merge
 from egressgate.errors import InputError
+from egressgate.ledger.commands import Withdraw
+from egressgate.lineage.model_file import decode_model
 from egressgate.lineage.ratios import compute_ratio_interval
+from egressgate.lineage.recipe import Recipe
 from egressgate.lineage.release_table import group_by_definition
-from egressgate.lineage.statistics import RunningStatistic, compute_statistic
+from egressgate.lineage.statistics import DistinctStatistic, RunningStatistic, compute_statistic
 from egressgate.privacy.accounting import GRID_BOUND
-from tests.support.site_log import START_DATE
-from tests.unit.aggregator.vendor import SimulatedVendor, simulate_vendor
+from tests.support.site_log import PLAN_TOML, START_DATE
+from tests.unit.aggregator.vendor import SimulatedVendor, append_update, simulate_vendor
 from tests.unit.lineage.test_merge import DIGEST, MEAN, PLANS, build_pair
 
 
@@ -44,6 +49,65 @@ async def test_range_adds_its_versions_and_a_ratio_uses_only_paired_windows(vend
     ]:
         with pytest.raises(InputError, match=cause):
             await export_statistics(vendor.session, *arguments)
+
+
+@simulate_vendor(site_count=1)
+async def test_queries_that_differ_only_in_name_count_once_with_the_least_noise(
+    vendor: SimulatedVendor,
+) -> None:
+    (site,) = vendor.sites
+    site.approve_plan(PLAN_TOML + b'[[query]]\nname = "total"\nkind = "count"\nclip_norm = 1.0\nweight = 9\n')
+    windows = [START_DATE - datetime.timedelta(days) for days in (1, 0)]
+    for window in windows:
+        for name, count in (("tasks", 5010), ("total", 5001)):
+            site.append_leaf(site.build_release(name, window, [count * GRID_BOUND]))
+    site.append_command(Withdraw(first_window=START_DATE, queries=("total",)))
+    await vendor.deliver_log(site)
+    version = await merge_releases(vendor.session, "week")
+    assert (version.release_count, version.recipe.algorithm) == (3, 2)
+    (tasks,) = (await export_statistics(vendor.session)).statistics
+    assert (tasks.totals, tasks.release_count) == ([5001 + 5010], 2)
+    sigmas = [site.ledger.get_schedule().charges[name].grid_sigma / GRID_BOUND for name in ("tasks", "total")]
+    assert tasks.total_standard_error == pytest.approx(np.hypot(*sigmas))
+    assert (await recompute_version(vendor.session)).statistics == [tasks]
+
+
+@simulate_vendor()
+async def test_renamed_update_does_not_double_its_sites_share(vendor: SimulatedVendor) -> None:
+    site, other = vendor.sites
+    append_update(site, mean=(0.5, 0, 0, 0))
+    append_update(other, mean=(0, 0.5, 0, 0))
+    site.approve_plan(PLAN_TOML.replace(b'name = "update"', b'name = "gradient"'))
+    site.append_leaf(site.build_release("gradient", START_DATE, [50 * GRID_BOUND, 0, 0, 0]))
+    for each in vendor.sites:
+        await vendor.deliver_log(each)
+    preview, model = await preview_merge(vendor.session, "first")
+    assert (
+        (await merge_preview(vendor.session, "first", model)).recipe == preview.recipe == Recipe(algorithm=3)
+    )
+    (weights,) = decode_model(await fetch_model(vendor.session)).values()
+    assert weights == pytest.approx([0.25, 0.25, 0, 0], abs=1e-3)
+    assert (await merge_releases(vendor.session, "first", Recipe())).duplicate
+    assert (await recompute_version(vendor.session)).statistics[1].totals == [50, 50, 0, 0]
+    assert (await merge_releases(vendor.session, "second")).recipe == Recipe()
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_each_sites_window_counts_once_however_the_releases_are_divided(seed: int) -> None:
+    generator, running = random.Random(seed), DistinctStatistic()
+    keys = [(generator.choice([0, 7, 8, 65_535]), generator.randint(1, 5)) for _ in range(24)]
+    releases = [
+        build_pair(
+            slot, 1, (slot % 10 + day) * MEAN, plan=generator.choice(["standard", "renamed"]), day=day
+        )[1]
+        for slot, day in keys
+    ]
+    part_size = generator.randint(1, len(keys))
+    for start in range(0, len(keys), part_size):
+        running.add_releases(group_by_definition(releases[start : start + part_size], PLANS)[DIGEST])
+    statistic = running.get_statistic()
+    assert statistic.release_count == len(set(keys))
+    assert statistic.totals == pytest.approx(sum(slot % 10 + day for slot, day in set(keys)) * MEAN, abs=0.01)
 
 
 def test_running_statistic_equals_that_of_all_releases_at_once() -> None:
