@@ -203,18 +203,6 @@ def test_slowness_that_all_replicas_share_causes_no_election(fault: str) -> None
     simulate_night(run_scenario)
 
 
-@pytest.mark.parametrize("leader_id", range(3))
-@pytest.mark.parametrize("fault_seconds", [-0.3, 0.003])
-def test_leader_that_only_the_releaser_cannot_reach_hands_over(fault_seconds: float, leader_id: int) -> None:
-    async def run_scenario(night: Night) -> None:
-        cut_path = functools.partial(
-            night.site.world.network.block_links, [night.get_leader().name], ["releaser"]
-        )
-        await night.require_bounds(cut_path, fault_seconds, 2.5)
-
-    simulate_night(run_scenario, leader_id)
-
-
 @pytest.mark.parametrize("has_new_leader", [False, True])
 def test_failed_request_to_a_witness_is_repeated_while_another_hangs(has_new_leader: bool) -> None:
     async def run_scenario(night: Night) -> None:

@@ -5,6 +5,7 @@ that it has seen by taking the maximum, and checks each connection before a requ
 """
 
 import logging
+import re
 from collections.abc import Callable, Sequence
 from itertools import zip_longest
 from pathlib import Path
@@ -20,6 +21,9 @@ from egressgate.transport.config import TlsConfig
 from egressgate.transport.interfaces import CheckServer, HttpClient, PeerIdentity, Request, Response
 
 SERIALS_FILE_NAME = "replica-serials.json"
+# The client's minimum serials by member ID, with commas between. A follower applies them when it forwards.
+MINIMUM_SERIALS_HEADER = "egressgate-minimum-serials"
+_HEADER_PATTERN = re.compile(r"[0-9]{1,18}(,[0-9]{1,18})*")
 
 logger = logging.getLogger(__name__)
 
@@ -64,6 +68,10 @@ class ReplicaSerials:
         if has_revocation and self._path is not None:
             self._write_serials(self._path)
 
+    def build_headers(self) -> dict[str, str]:
+        value = ",".join(map(str, self._minimum_serials))
+        return {MINIMUM_SERIALS_HEADER: value} if value else {}
+
     def is_current(self, identity: PeerIdentity) -> bool:
         member_id = parse_member_id(identity)
         if member_id is None:
@@ -107,16 +115,38 @@ class ServerCheckingClient:
         return await self._http.send_request(base_url, request, timeout_seconds)
 
 
+class SerialCheckingClient:
+    """An `HttpClient` whose requests reach no replaced replica, neither directly nor through a follower."""
+
+    def __init__(
+        self,
+        http: HttpClient,
+        serials: ReplicaSerials,
+        get_chain: Callable[[], RosterChain | None] = lambda: None,
+    ) -> None:
+        self._http = ServerCheckingClient(http, serials.check_server)
+        self._serials = serials
+        self._get_chain = get_chain
+
+    async def send_request(self, base_url: str, request: Request, timeout_seconds: float) -> Response:
+        if (chain := self._get_chain()) is not None:
+            self._serials.add_roster(chain.roster)
+        request = msgspec.structs.replace(
+            request, headers={**request.headers, **self._serials.build_headers()}
+        )
+        return await self._http.send_request(base_url, request, timeout_seconds)
+
+
 def refuse_replaced_replicas(http: HttpClient, get_chain: Callable[[], RosterChain | None]) -> HttpClient:
     """Wrap `http` for a client that keeps its own verified roster chain."""
-    serials = ReplicaSerials()
+    return SerialCheckingClient(http, ReplicaSerials(), get_chain)
 
-    def check_server(identity: PeerIdentity | None) -> None:
-        if (chain := get_chain()) is not None:
-            serials.add_roster(chain.roster)
-        serials.check_server(identity)
 
-    return ServerCheckingClient(http, check_server)
+def parse_minimum_serials(request: Request, member_count: int) -> list[int] | None:
+    """Return the serials that `request` states, or None unless it states one for each member."""
+    value = request.headers.get(MINIMUM_SERIALS_HEADER, "")
+    is_valid = value.count(",") == member_count - 1 and _HEADER_PATTERN.fullmatch(value)
+    return list(map(int, value.split(","))) if is_valid else None
 
 
 def _select_highest(first: Sequence[int], second: Sequence[int]) -> tuple[int, ...]:

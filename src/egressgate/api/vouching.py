@@ -13,7 +13,12 @@ from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
 
 from egressgate.api.log import RosterView
-from egressgate.api.replica_serials import ReplicaSerials, ServerCheckingClient, parse_member_id
+from egressgate.api.replica_serials import (
+    ReplicaSerials,
+    SerialCheckingClient,
+    ServerCheckingClient,
+    parse_member_id,
+)
 from egressgate.errors import EgressGateError, UnavailableError
 from egressgate.ledger.chain import TrustAnchor, verify_chain
 from egressgate.transport.interfaces import HttpClient, PeerIdentity, Request, Response
@@ -72,7 +77,7 @@ class VouchedGroupClient:
         use_long_polls: bool = False,
     ) -> None:
         self._http = http
-        self._checked_http = ServerCheckingClient(http, serials.check_server)
+        self._checked_http = SerialCheckingClient(http, serials)
         self._anchor = anchor
         self._serials = serials
         self._fetch_view = fetch_view

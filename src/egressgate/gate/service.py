@@ -14,7 +14,6 @@ from egressgate.api.withdrawals import GET_WITHDRAWN, LIST_WITHDRAWALS
 from egressgate.errors import InputError
 from egressgate.gate import recovery
 from egressgate.gate.access import check_client_certificate, get_roster_view
-from egressgate.gate.client_reach import ClientReachMonitor
 from egressgate.gate.commands import (
     FORMAT_2_FEATURE,
     check_bootstrap,
@@ -36,7 +35,16 @@ from egressgate.node.environment import Environment
 from egressgate.privacy.noise import SAMPLERS, DrawNoise
 from egressgate.signedlog.replica import ReplicaSettings, load_settings
 from egressgate.transport.interfaces import PeerNetwork, Request, Response
-from egressgate.transport.router import Router, parse_overdue_member
+from egressgate.transport.router import Router
+
+_WRITE_ENDPOINTS = (
+    gate.RELEASE,
+    gate.SUBMIT_COMMAND,
+    STOP,
+    CHANGE_ROSTER,
+    gate.RECOVER,
+    gate.START_SUCCESSOR,
+)
 
 
 class GateService:
@@ -52,7 +60,7 @@ class GateService:
         self._noise_supply = noise_supply = NoiseSupply(log, draw_noise)
         self._sequencer = Sequencer(log, noise_supply)
         self._deliverer = Deliverer(log)
-        self._client_reach = ClientReachMonitor(log)
+        self._forwarder = log.create_forwarder(self._handle_locally, _WRITE_ENDPOINTS, gate.RELEASE)
         self._router = router = Router()
 
         site_roles, owner = ("releaser", "auditor", "owner"), ("owner",)
@@ -101,11 +109,12 @@ class GateService:
         return self._router.get_max_request_bytes(request)
 
     async def handle_request(self, request: Request) -> Response:
-        with self._client_reach.track_request(request):
-            if (overdue_id := parse_overdue_member(request)) is not None:
-                await self._client_reach.serve_long_poll(request, overdue_id)
-            check_client_certificate(self.log, request)  # Again, because the body may have arrived slowly.
-            return await self._router.handle_request(request)
+        return await self._forwarder.serve_request(request)
+
+    async def _handle_locally(self, request: Request) -> Response:
+        # Checked again: the body may have arrived slowly, or through a follower with a stale roster.
+        check_client_certificate(self.log, request)
+        return await self._router.handle_request(request)
 
     async def prepare_shutdown(self) -> None:
         await self.log.transfer_leadership()
@@ -120,6 +129,7 @@ class GateService:
     def collect_metrics(self) -> Mapping[str, float]:
         ledger = self.log.store.state
         return self.log.collect_metrics() | {
+            "forwarded_requests_total": self._forwarder.forwarded_count,
             "log_delivered_size": self.log.store.head.delivered_size,
             "release_queue_length": self._sequencer.queue_length,
             "reserved_noise_values": self._noise_supply.reserved_value_count,

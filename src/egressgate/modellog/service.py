@@ -53,6 +53,11 @@ class ModelLogService:
             environment.run_in_worker,
         )
         self._routes = self._build_routes(self._first_chain.roster.log_key)
+        self._forwarder = self.log.create_forwarder(
+            lambda request: self._get_router().handle_request(request),
+            (vendor.SUBMIT_VERSION, vendor.RECOVER_MODEL_LOG, CHANGE_ROSTER),
+            vendor.SUBMIT_VERSION,  # It holds the usage records of all sites.
+        )
         self._usage_trees: dict[str, UsageTree] = {}  # By manifest digest, least recently used first.
         self._tree_build_lock = asyncio.Lock()
 
@@ -63,7 +68,7 @@ class ModelLogService:
         return self._get_router().get_max_request_bytes(request)
 
     async def handle_request(self, request: Request) -> Response:
-        return await self._get_router().handle_request(request)
+        return await self._forwarder.serve_request(request)
 
     async def prepare_shutdown(self) -> None:
         await self.log.transfer_leadership()
@@ -74,6 +79,7 @@ class ModelLogService:
     def collect_metrics(self) -> Mapping[str, float]:
         versions = self.log.store.state.versions
         return self.log.collect_metrics() | {
+            "forwarded_requests_total": self._forwarder.forwarded_count,
             "model_log_has_mirror": float(self._mirror.has_mirror),
             "model_log_mirror_size": self._mirror.mirror_size,
             "model_version": len(versions),

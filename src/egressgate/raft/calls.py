@@ -7,7 +7,6 @@ from collections.abc import Awaitable, Callable
 from egressgate.errors import EgressGateError, InputError, UnavailableError
 from egressgate.raft.messages import CallKind, CallReply, CallRequest, CommitNotice, encode_frame
 from egressgate.storage.entries import HEADER_SIZE_BYTES, MAX_DATA_SIZE_BYTES
-from egressgate.transport.interfaces import PeerNetwork
 
 CallHandler = Callable[[int, bytes], Awaitable[bytes]]
 MAX_CALL_COUNT = 1024  # In each direction.
@@ -24,8 +23,8 @@ def _expire_call(reply: asyncio.Future[bytes], member_id: int, timeout_seconds: 
 
 
 class CallChannel:
-    def __init__(self, peers: PeerNetwork, incarnation: int) -> None:
-        self._peers = peers
+    def __init__(self, send_frame: Callable[[int, bytes], None], incarnation: int) -> None:
+        self._send_frame = send_frame
         self._incarnation = incarnation  # It keeps replies to an earlier process from matching a call ID.
         self.handlers: dict[CallKind, CallHandler] = {}
         self._call_count = 0
@@ -33,9 +32,10 @@ class CallChannel:
         self._request_count = 0
         self._handler_tasks: dict[int, asyncio.Task[None]] = {}  # By request number.
 
-    async def call_member(
+    def call_member(
         self, member_id: int, kind: CallKind, body: bytes, timeout_seconds: float, notice: CommitNotice | None
-    ) -> bytes:
+    ) -> asyncio.Future[bytes]:
+        """Send the request before returning. Cancelling the future abandons the call."""
         if len(body) > MAX_BODY_SIZE_BYTES:
             raise InputError(f"a call has {len(body)} bytes; the limit is {MAX_BODY_SIZE_BYTES}")
         if len(self._replies) >= MAX_CALL_COUNT:
@@ -46,13 +46,15 @@ class CallChannel:
         reply: asyncio.Future[bytes] = loop.create_future()
         self._replies[key] = reply
         timer = loop.call_later(timeout_seconds, _expire_call, reply, member_id, timeout_seconds)
-        try:
-            request = CallRequest(self._incarnation, self._call_count, kind, notice, body)
-            self._peers.send_frame(member_id, encode_frame(request))
-            return await reply
-        finally:
+
+        def remove_call(_: object) -> None:
             timer.cancel()
             del self._replies[key]
+
+        reply.add_done_callback(remove_call)
+        request = CallRequest(self._incarnation, self._call_count, kind, notice, body)
+        self._send_frame(member_id, encode_frame(request))
+        return reply
 
     def handle_request(self, sender_id: int, request: CallRequest) -> None:
         if len(self._handler_tasks) >= MAX_CALL_COUNT:
@@ -97,4 +99,4 @@ class CallChannel:
 
     def _send_reply(self, sender_id: int, request: CallRequest, error: str | None, body: bytes) -> None:
         reply = CallReply(self._incarnation, request.incarnation, request.call_id, error, body)
-        self._peers.send_frame(sender_id, encode_frame(reply))
+        self._send_frame(sender_id, encode_frame(reply))

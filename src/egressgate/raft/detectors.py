@@ -1,11 +1,14 @@
-"""Failure detectors that are faster than the election timeout, and cost nothing while a group is idle.
+"""Replaces a leader that hangs or syncs slowly, sooner than the election timeout would.
 
-They only start a pre-vote or a transfer, so safety does not depend on them. See journal/leader-handover.md.
+The core replaces a leader that is dead or cut off from its peers. Nothing else causes an election: requests
+are routed around any other broken path. The detector only starts a pre-vote or a transfer, so safety does not
+depend on it, and it costs nothing while the group is idle. See journal/leader-handover.md.
 """
 
 import asyncio
+import contextlib
 import logging
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
 
 from egressgate.node.waiting import ChangeSignal
 from egressgate.raft.driver import RaftDriver
@@ -16,79 +19,65 @@ from egressgate.raft.timing import RaftTiming
 logger = logging.getLogger(__name__)
 
 
-class HungLeaderDetector:
-    """Runs on a follower, for as long as a client reports that the leader's reply is overdue."""
-
-    def __init__(self, driver: RaftDriver, changes: ChangeSignal, timing: RaftTiming) -> None:
-        self._driver = driver
-        self._changes = changes
-        self._timing = timing
-        self._loop = asyncio.get_running_loop()
-        self._has_report = asyncio.Event()
-        self._end_time = 0.0
-
-    def report_overdue_leader(self, duration_seconds: float) -> None:
-        self._end_time = self._loop.time() + duration_seconds
-        self._has_report.set()
-
-    async def detect_forever(self) -> None:
-        while await self._has_report.wait():
-            role = self._driver.core.role
-            if not isinstance(role, Followership) or self._loop.time() >= self._end_time:
-                self._has_report.clear()
-            elif await self._is_leader_hung(role):
-                logger.warning("leader %d does not answer while a client waits for it", role.leader_id)
-                self._driver.suspect_leader(role.leader_id)
-                await asyncio.sleep(self._timing.detector_cooldown_seconds)
-
-    async def _is_leader_hung(self, role: Followership) -> bool:
-        core, start_seconds = self._driver.core, role.silence_start_seconds
-
-        def has_progress() -> bool:
-            return core.role is not role or role.silence_start_seconds != start_seconds
-
-        await asyncio.sleep(start_seconds + self._timing.probe_silence_seconds - self._loop.time())
-        if has_progress():
-            return False
-        core.probe_leader()
-        self._driver.schedule_flush()
-        return await self._changes.confirm_stall(has_progress, self._timing.probe_timeout_seconds)
-
-
-class SlowDiskDetector:
-    """Runs on a leader. A commit without its own sync shows that the followers can do without it."""
-
+class LeaderFaultDetector:
     def __init__(
-        self,
-        driver: RaftDriver,
-        changes: ChangeSignal,
-        timing: RaftTiming,
-        transfer_leadership: Callable[[], Awaitable[None]],
+        self, changes: ChangeSignal, timing: RaftTiming, transfer_leadership: Callable[[], Awaitable[None]]
     ) -> None:
-        self._driver = driver
         self._changes = changes
         self._timing = timing
         self._transfer_leadership = transfer_leadership
+        self._waiting_request_count = 0
+        self._is_probe_requested = False
 
-    async def detect_forever(self) -> None:
-        while True:
-            await self._changes.wait_until(self._is_behind_followers)
-            if await self._is_write_slow():
-                logger.warning(
-                    "handing over leadership: this member's sync is far slower than its followers'"
-                )
+    @contextlib.contextmanager
+    def monitor_leader(self) -> Iterator[None]:
+        """Check that the leader answers, at least once and for as long as the block runs."""
+        self._waiting_request_count += 1
+        self._is_probe_requested = True
+        self._changes.notify_waiters()
+        try:
+            yield
+        finally:
+            self._waiting_request_count -= 1
+
+    async def detect_forever(self, driver: RaftDriver) -> None:
+        def is_check_due() -> bool:
+            if isinstance(driver.core.role, Leadership):
+                # A commit without the leader's own sync shows that the followers can do without it.
+                return driver.replica.commit_index > driver.replica.log.durable_index
+            return isinstance(driver.core.role, Followership) and (
+                self._is_probe_requested or self._waiting_request_count > 0
+            )
+
+        while await self._changes.wait_until(is_check_due):
+            role, self._is_probe_requested = driver.core.role, False
+            if isinstance(role, Followership) and await self._is_leader_hung(driver, role):
+                logger.warning("leader %d does not answer while a client waits for it", role.leader_id)
+                driver.suspect_leader(role.leader_id)
+            elif isinstance(role, Leadership) and await self._is_own_sync_slow(driver):
+                logger.warning("transferring leadership: this member syncs far slower than its followers")
                 await self._transfer_leadership()
-                await asyncio.sleep(self._timing.detector_cooldown_seconds)
+            else:
+                continue
+            await asyncio.sleep(self._timing.hold_down_seconds)
 
-    def _is_behind_followers(self) -> bool:
-        state = self._driver.replica
-        return state.commit_index > state.log.durable_index and isinstance(self._driver.core.role, Leadership)
+    async def _is_leader_hung(self, driver: RaftDriver, role: Followership) -> bool:
+        start_seconds = role.silence_start_seconds
 
-    async def _is_write_slow(self) -> bool:
-        driver, timing = self._driver, self._timing
+        def has_progress() -> bool:
+            return driver.core.role is not role or role.silence_start_seconds != start_seconds
+
+        probe_time = start_seconds + self._timing.probe_silence_seconds
+        if await self._changes.wait_until(has_progress, probe_time - asyncio.get_running_loop().time()):
+            return False
+        driver.core.probe_leader()
+        driver.schedule_flush()
+        return await self._changes.confirm_stall(has_progress, self._timing.probe_timeout_seconds)
+
+    async def _is_own_sync_slow(self, driver: RaftDriver) -> bool:
         role, durable_index = driver.core.role, driver.replica.log.durable_index
         follower_seconds = asyncio.get_running_loop().time() - driver.write_start_seconds
         return await self._changes.confirm_stall(
             lambda: driver.core.role is not role or driver.replica.log.durable_index > durable_index,
-            max(timing.max_sync_lag_seconds, timing.max_sync_lag_ratio * follower_seconds),
+            max(self._timing.max_sync_lag_seconds, self._timing.max_sync_lag_ratio * follower_seconds),
         )

@@ -16,7 +16,7 @@ from egressgate.raft.messages import (
 from egressgate.raft.quorum import QuorumLevel, find_quorum_level
 from egressgate.raft.replica import MemberState
 from egressgate.raft.timing import RaftTiming
-from egressgate.storage.entries import MAX_BATCH_SIZE_BYTES, EntryKind, create_entry
+from egressgate.storage.entries import MAX_BATCH_SIZE_BYTES, MAX_DATA_SIZE_BYTES, EntryKind, create_entry
 
 # Unacknowledged data per follower. This also bounds the follower's memory while it catches up.
 MAX_IN_FLIGHT_SIZE_BYTES = 4 << 20
@@ -195,7 +195,7 @@ class Leadership:
             entries = [entry.encoded for entry in log.get_entries(progress.next_index, log.last.log_index)]
             size_bytes = sum(map(len, entries))
             if size_bytes > MAX_BATCH_SIZE_BYTES:
-                messages.append((member_id, self._announce_large_entry(size_bytes)))
+                messages.append((member_id, self.announce_large_frame(size_bytes)))
             messages.append((member_id, self._create_request(progress, entries)))
             progress.next_index += len(entries)
             progress.in_flight.append((progress.next_index - 1, size_bytes))
@@ -218,10 +218,10 @@ class Leadership:
             and not self.is_transferring
         )
 
-    def _announce_large_entry(self, size_bytes: int) -> LargeEntryNotice:
+    def announce_large_frame(self, size_bytes: int) -> LargeEntryNotice:
         transfer_seconds = size_bytes / self._timing.min_link_bytes_per_second
         self._blocked_link_seconds = max(self._blocked_link_seconds, transfer_seconds)
-        return LargeEntryNotice(self._replica.incarnation, self.term, size_bytes)
+        return LargeEntryNotice(self._replica.incarnation, self.term, min(size_bytes, MAX_DATA_SIZE_BYTES))
 
     def _create_request(self, progress: Progress, entries: list[bytes]) -> AppendRequest:
         replica = self._replica

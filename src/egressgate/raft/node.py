@@ -1,22 +1,24 @@
-"""One member of a replica group, as the gate, the aggregator shards and the model log use it."""
+"""One member of a replica group, as the gate and the model log use it."""
 
 import asyncio
 import contextlib
+import functools
 from collections.abc import Callable, Collection, Coroutine
 from typing import Any
 
 from egressgate.errors import CorruptStateError, NotLeaderError, UnavailableError
 from egressgate.node.environment import Environment
 from egressgate.raft.calls import CallChannel, CallHandler
-from egressgate.raft.detectors import HungLeaderDetector, SlowDiskDetector
+from egressgate.raft.detectors import LeaderFaultDetector
 from egressgate.raft.driver import RaftDriver
+from egressgate.raft.follower import Followership
 from egressgate.raft.leader import Leadership
-from egressgate.raft.messages import MAX_NUMBER, CallKind, CommitNotice
+from egressgate.raft.messages import MAX_NUMBER, CallKind, CommitNotice, encode_frame
 from egressgate.raft.requests import PendingRequests
 from egressgate.raft.storage import RaftStorage
 from egressgate.raft.timing import RaftTiming
 from egressgate.storage.derived_state import DerivedState, StateMachine
-from egressgate.storage.entries import DamagedEntryError, EntryKind
+from egressgate.storage.entries import MAX_BATCH_SIZE_BYTES, DamagedEntryError, EntryKind
 from egressgate.transport.interfaces import PeerNetwork
 
 __all__ = ["LeaderTask", "RaftNode", "RaftTiming", "StateMachine"]
@@ -24,7 +26,6 @@ __all__ = ["LeaderTask", "RaftNode", "RaftTiming", "StateMachine"]
 LeaderTask = Callable[[], Coroutine[Any, Any, None]]
 
 _DEFAULT_TIMING = RaftTiming()
-MAX_SUCCESSOR_WAIT_SECONDS = 2.0
 
 
 class RaftNode:
@@ -44,7 +45,9 @@ class RaftNode:
         self._timing = timing
         self._derived = DerivedState(environment.disk, state_machine, timing.max_unsaved_size_bytes)
         self._requests = PendingRequests()
-        self._calls = CallChannel(peers, environment.random.randrange(1, MAX_NUMBER))
+        self._calls = CallChannel(self._send_call_frame, environment.random.randrange(1, MAX_NUMBER))
+        self._detector = LeaderFaultDetector(self._requests.changes, timing, self.transfer_leadership)
+        self.monitor_leader = self._detector.monitor_leader
         self._driver: RaftDriver | None = None  # Set once the storage is open.
 
     async def run(self) -> None:
@@ -67,10 +70,7 @@ class RaftNode:
                 self._requests,
                 self._calls,
             )
-            changes = self._requests.changes
-            self._hung_leader_detector = hung = HungLeaderDetector(self._driver, changes, self._timing)
-            slow = SlowDiskDetector(self._driver, changes, self._timing, self.transfer_leadership)
-            await self._driver.run_tasks([hung.detect_forever, slow.detect_forever])
+            await self._driver.run_tasks([functools.partial(self._detector.detect_forever, self._driver)])
 
     @property
     def is_loaded(self) -> bool:
@@ -156,18 +156,15 @@ class RaftNode:
     async def wait_until_applied(self, index: int) -> None:
         await self._requests.changes.wait_until(lambda: self._has_applied(index))
 
-    async def wait_for_successor(self, member_id: int) -> None:
-        """Wait up to `MAX_SUCCESSOR_WAIT_SECONDS` for a known leader other than `member_id`.
-
-        A client waits for that member, so a follower of it checks meanwhile that it still answers.
-        """
-        if self.leader_id == member_id:
-            self._hung_leader_detector.report_overdue_leader(MAX_SUCCESSOR_WAIT_SECONDS)
-
-        def has_successor() -> bool:
-            return self._is_ready_to_lead() or self.leader_id not in (None, member_id, self.member_id)
-
-        await self._requests.changes.wait_until(has_successor, MAX_SUCCESSOR_WAIT_SECONDS)
+    async def wait_for_leader(self, after_term: int) -> tuple[int, int]:
+        """Return the ID and term of a leader after `after_term`, or raise after one election timeout."""
+        await self._requests.changes.wait_until(
+            lambda: self.term > after_term and self._get_trusted_leader() is not None,
+            self._timing.election_timeout_seconds,
+        )
+        if self.term <= after_term or (leader_id := self._get_trusted_leader()) is None:
+            raise NotLeaderError(self.leader_id)
+        return leader_id, self.term
 
     def read_record(self, index: int) -> bytes:
         """Return the committed application record at `index`, verified against its digest."""
@@ -203,13 +200,34 @@ class RaftNode:
 
         A leader's call carries its commit index, so the callee need not wait for a heartbeat to apply.
         """
-        notice = None
-        if self._driver is not None and self.is_leader:
-            replica = self._driver.replica
-            notice = CommitNotice(replica.incarnation, replica.vote.term, replica.commit_index)
         return await self._calls.call_member(
-            member_id, CallKind.APPLICATION, request, timeout_seconds, notice
+            member_id, CallKind.APPLICATION, request, timeout_seconds, self._create_commit_notice()
         )
+
+    def send_commit_notice(self, member_id: int) -> None:
+        """If this member leads, let a follower apply the committed entries before the next heartbeat."""
+        if (notice := self._create_commit_notice()) is not None:
+            self._peers.send_frame(member_id, encode_frame(notice))
+
+    async def call_leader(self, request: bytes, timeout_seconds: float, minimum_serial: int) -> bytes | None:
+        """Call the leader, if its certificate has `minimum_serial` or a higher one.
+
+        Return None if that leader is lost or replaced first. Any other failure is an `UnavailableError`.
+        """
+        leader_id, term, changes = self._get_trusted_leader(), self.term, self._requests.changes
+        if leader_id is None or (serial := self._peers.get_link_serial(leader_id)) is None:
+            return None
+        if serial < minimum_serial:
+            raise UnavailableError(f"member {leader_id} has serial {serial}; the minimum is {minimum_serial}")
+        # Nothing is awaited between the check and the send, so both use the same link.
+        reply = self._calls.call_member(leader_id, CallKind.APPLICATION, request, timeout_seconds, None)
+        reply.add_done_callback(lambda _: changes.notify_waiters())
+        try:
+            await changes.wait_until(lambda: reply.done() or self.term != term)
+        finally:
+            reply.cancel()
+        is_lost = reply.cancelled() or (reply.exception() and self._get_trusted_leader() != leader_id)
+        return None if is_lost else reply.result()
 
     def list_current_followers(self) -> list[int]:
         """Return the followers that have synced every record that this leader has applied."""
@@ -262,6 +280,23 @@ class RaftNode:
         if driver is None or leadership is None or driver.core.role is not leadership:
             raise NotLeaderError(self.leader_id)
         return driver, leadership
+
+    def _create_commit_notice(self) -> CommitNotice | None:
+        if self._driver is None or not self.is_leader:
+            return None
+        replica = self._driver.replica
+        return CommitNotice(replica.incarnation, replica.vote.term, replica.commit_index)
+
+    def _get_trusted_leader(self) -> int | None:
+        role = self._driver.core.role if self._driver else None
+        return None if isinstance(role, Followership) and role.is_leader_suspected else self.leader_id
+
+    def _send_call_frame(self, member_id: int, frame: bytes) -> None:
+        """Like a large entry, a leader's large call or reply blocks its heartbeats, and so is announced."""
+        if len(frame) > MAX_BATCH_SIZE_BYTES and self.is_leader:
+            notice = self._require_leadership()[1].announce_large_frame(len(frame))
+            self._peers.send_frame(member_id, encode_frame(notice))
+        self._peers.send_frame(member_id, frame)
 
     def _has_applied(self, index: int) -> bool:
         return self._derived.applied_index >= index and self.is_loaded

@@ -18,16 +18,16 @@ class RaftTiming:
     stagger_seconds: float = 0.05
     # The first interval between repeated pre-votes. It doubles up to `heartbeat_seconds`.
     pre_vote_retry_seconds: float = 0.01
-    # While a client reports the leader overdue, a follower probes it after this silence. It exceeds
+    # While a request waits for the leader, a follower probes it after this silence. It exceeds
     # `heartbeat_seconds`, so a busy leader gets no probes.
     probe_silence_seconds: float = 0.26
     probe_timeout_seconds: float = 0.08
-    # A leader hands over once its own sync ends this much later than those of a quorum of followers,
+    # A leader transfers leadership once its sync ends this much later than those of a quorum of followers,
     max_sync_lag_seconds: float = 0.3
     # and that lag is at least this multiple of the time that they needed.
     max_sync_lag_ratio: float = 3.0
-    # Each of these two detectors acts at most once in this time, so that neither can prevent progress.
-    detector_cooldown_seconds: float = 3.0
+    # A member acts on either finding at most once in this time, across terms, so leadership cannot cycle.
+    hold_down_seconds: float = 3.0
     # A leader steps down after this many heartbeats without replies from a quorum. Counting heartbeats
     # instead of seconds keeps a pause of the leader itself from looking like a loss of quorum.
     check_quorum_heartbeat_count: int = 8

@@ -19,16 +19,18 @@ PROBE_INTERVAL_SECONDS = 0.25
 PROBE_TIMEOUT_SECONDS = 2.0
 
 _FEATURES_SETTING = "features/1"
-# A replica that predates this module answers with an error, as it does to any unknown call.
-_PROBE_REQUEST = msgspec.msgpack.encode(["features/1"])
 _NAMES_DECODER = msgspec.msgpack.Decoder(frozenset[str])
+
+
+class _FeaturesRequest(msgspec.Struct, frozen=True, array_like=True, tag="features/1"):
+    pass
 
 
 class FeatureNegotiator:
     def __init__(self, replica: LogReplica[Any], supported_names: Collection[str]) -> None:
         self._replica = replica
         self._supported_names = frozenset(supported_names)
-        replica.call_handlers[_PROBE_REQUEST] = self._handle_probe
+        replica.calls.add_handler(_FeaturesRequest, self._handle_probe)
 
     def is_enabled(self, name: str) -> bool:
         value = self._replica.store.settings.get(_FEATURES_SETTING)
@@ -67,11 +69,12 @@ class FeatureNegotiator:
         return dict(zip(member_ids, reports, strict=True))
 
     async def _probe_member(self, member_id: int) -> frozenset[str]:
+        request = msgspec.msgpack.encode(_FeaturesRequest())
         try:
-            reply = await self._replica.node.call_member(member_id, _PROBE_REQUEST, PROBE_TIMEOUT_SECONDS)
+            reply = await self._replica.node.call_member(member_id, request, PROBE_TIMEOUT_SECONDS)
         except UnavailableError:
             return frozenset()
         return _NAMES_DECODER.decode(reply)
 
-    async def _handle_probe(self, _sender_id: int) -> bytes:
+    async def _handle_probe(self, _sender_id: int, _request: _FeaturesRequest) -> bytes:
         return msgspec.msgpack.encode(sorted(self._supported_names))

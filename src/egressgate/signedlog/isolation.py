@@ -46,6 +46,10 @@ _REACHED, _UNREACHED = b"\x01", b"\x00"
 logger = logging.getLogger(__name__)
 
 
+class ReachRequest(msgspec.Struct, frozen=True, array_like=True, tag="reach/1"):
+    target: Target
+
+
 class IsolationMonitor:
     def __init__(
         self, node: RaftNode, changes: ChangeSignal, store: LogStore[Any], outbound: Outbound
@@ -93,11 +97,11 @@ class IsolationMonitor:
                 )
                 await self._node.transfer_leadership()
 
-    async def handle_probe(self, target: Target, leader_id: int) -> bytes:
+    async def handle_probe(self, leader_id: int, request: ReachRequest) -> bytes:
         """Answer the leader's question whether this follower reaches `target`."""
         if not self._node.is_verified or leader_id != self._node.leader_id or self._store.state.size == 0:
             raise UnavailableError(f"member {self._node.member_id} is unverified or follows another leader")
-        return _REACHED if await self._probe_target(target) else _UNREACHED
+        return _REACHED if await self._probe_target(request.target) else _UNREACHED
 
     def _is_awaited(self, target: Target) -> bool:
         if target in self._failed_targets:

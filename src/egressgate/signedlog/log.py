@@ -2,7 +2,8 @@
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Coroutine, Iterator, Sequence
+import functools
+from collections.abc import AsyncIterator, Callable, Collection, Coroutine, Iterator, Sequence
 from typing import Any, Generic
 
 from egressgate.api.gate import JournalReply
@@ -27,6 +28,7 @@ from egressgate.node.environment import Environment
 from egressgate.raft.node import LeaderTask
 from egressgate.signedlog.draft import Draft, State
 from egressgate.signedlog.features import FeatureNegotiator
+from egressgate.signedlog.forwarding import Forwarder
 from egressgate.signedlog.mirror_link import MirrorLink
 from egressgate.signedlog.publisher import PrepareWitnessing, Publisher, Round
 from egressgate.signedlog.records import StoreSetting
@@ -65,6 +67,7 @@ class SignedLog(Generic[State]):
         self.store: LogView[State] = replica.store
         self.features = FeatureNegotiator(replica, feature_names)
         self.refiller = Refiller(replica, self._get_publisher, self.get_mirror)
+        self.create_forwarder = functools.partial(Forwarder, replica)
         self._bootstrap = settings.bootstrap
         self._publisher: Publisher[State] | None = None
         self._append_lock = asyncio.Lock()
@@ -166,18 +169,8 @@ class SignedLog(Generic[State]):
         self.require_leadership()
         await self._node.confirm_leadership()
 
-    async def transfer_leadership(self, successor_ids: Sequence[int] | None = None) -> None:
-        await self._node.transfer_leadership(successor_ids)
-
-    def add_call_handler(self, request: bytes, handler: Callable[[int], Awaitable[bytes]]) -> None:
-        """Answer the members that send exactly `request`. `handler` gets the sender's member ID."""
-        self._replica.call_handlers[request] = handler
-
-    async def call_member(self, member_id: int, request: bytes, timeout_seconds: float) -> bytes:
-        return await self._node.call_member(member_id, request, timeout_seconds)
-
-    async def wait_for_successor(self, member_id: int) -> None:
-        await self._node.wait_for_successor(member_id)
+    async def transfer_leadership(self) -> None:
+        await self._node.transfer_leadership()
 
     async def wait_as_leader(
         self, is_satisfied: Callable[[], bool], timeout_seconds: float | None = None

@@ -1,7 +1,6 @@
 """The parts of one replica that outlive a term: its Raft node, store, keys and outbound module."""
 
-import functools
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from typing import Generic
 
@@ -15,11 +14,12 @@ from egressgate.raft.node import RaftNode, RaftTiming
 from egressgate.raft.proposals import propose_record, schedule_rebuild
 from egressgate.signedlog.config import DEFAULT_RECHECK_INTERVAL_SECONDS, SignedLogConfig
 from egressgate.signedlog.draft import Draft, State
-from egressgate.signedlog.isolation import PROBE_REQUESTS, IsolationMonitor
+from egressgate.signedlog.isolation import IsolationMonitor, ReachRequest
 from egressgate.signedlog.keyring import Keyring
+from egressgate.signedlog.member_calls import CallDispatcher
 from egressgate.signedlog.outbound import Outbound
 from egressgate.signedlog.records import AppendLeaves, Record
-from egressgate.signedlog.replica_signing import ReplicaSigner
+from egressgate.signedlog.replica_signing import CosignRequest, ReplicaSigner
 from egressgate.signedlog.store import LogStore
 from egressgate.storage.files import MAX_SETTINGS_FILE_SIZE_BYTES, read_bounded_file
 from egressgate.tlog.keys import SigningKey
@@ -74,18 +74,17 @@ class LogReplica(Generic[State]):
         )
         self.signer = ReplicaSigner(member_id, self.node, self.store, keyring, environment)
         self.isolation = IsolationMonitor(self.node, self.changes, self.store, self.outbound)
-        # By the whole request. Any other call asks for a cosignature.
-        self.call_handlers: dict[bytes, Callable[[int], Awaitable[bytes]]] = {
-            request: functools.partial(self.isolation.handle_probe, target)
-            for target, request in PROBE_REQUESTS.items()
-        }
-        self.node.set_call_handler(self._handle_call)
+        self.calls = CallDispatcher()
+        self.calls.add_handler(CosignRequest, self.signer.handle_cosign_request)
+        self.calls.add_handler(ReachRequest, self.isolation.handle_probe)
+        self.node.set_call_handler(self.calls.handle_call)
         self._was_verified, self._witnessed_size = False, 0  # At the previous change.
         self._weak_quorum_count: int | None = None  # When this process last saw a new checkpoint commit.
         self.leader_term: int | None = None  # The term whose leader tasks are running.
         # Ended runs of the leader tasks. A term has several if a transfer of leadership fails.
         self.ended_run_count = 0
         self._peers = peers
+        self._timing = settings.timing
         self._enforced_epoch_count = 1
 
     @property
@@ -121,16 +120,18 @@ class LogReplica(Generic[State]):
             raise NotLeaderError(self.node.leader_id)
         return is_satisfied()
 
+    async def wait_for_leader_tasks(self) -> None:
+        """Followers learn of a new leader before it has applied the earlier terms and can serve them."""
+        await self.changes.wait_until(
+            lambda: self.leader_term is not None or not self.node.is_leader,
+            self._timing.election_timeout_seconds,
+        )
+
     def schedule_rebuild(self, detail: str) -> CorruptStateError:
         return schedule_rebuild(self.node, detail)
 
     def draw_recheck_delay_seconds(self) -> float:
         return self.recheck_interval_seconds * self.environment.random.uniform(0.5, 1.0)
-
-    async def _handle_call(self, sender_id: int, request: bytes) -> bytes:
-        if (handler := self.call_handlers.get(request)) is not None:
-            return await handler(sender_id)
-        return await self.signer.handle_cosign_request(sender_id, request)
 
     def _handle_change(self) -> None:
         state, witnessed_size = self.store.state, self.store.head.witnessed_size

@@ -6,7 +6,7 @@ from typing import Any
 
 import msgspec
 
-from egressgate.errors import UnavailableError, UpgradeNeededError
+from egressgate.errors import UnavailableError
 from egressgate.ledger.log_state import LogState
 from egressgate.node.environment import Environment
 from egressgate.node.waiting import Spawn
@@ -28,7 +28,7 @@ from egressgate.tlog.note import (
 COSIGN_TIMEOUT_SECONDS = 3.0
 
 
-class _CosignRequest(msgspec.Struct, frozen=True, array_like=True, tag="cosign/1"):
+class CosignRequest(msgspec.Struct, frozen=True, array_like=True, tag="cosign/1"):
     """It names no root: a follower signs only what it computed itself."""
 
     record_index: int  # A committed Raft record at which the log had `size` leaves or more.
@@ -66,7 +66,7 @@ class ReplicaSigner:
         keys = [key for roster in rosters for key in roster.list_replica_keys()]
         timestamps: dict[VerifierKey, int] = verify_signatures(note, keys)
         request = msgspec.msgpack.encode(
-            _CosignRequest(self._node.applied_index, rosters[-1].generation, checkpoint.size)
+            CosignRequest(self._node.applied_index, rosters[-1].generation, checkpoint.size)
         )
 
         def has_majority() -> bool:
@@ -94,11 +94,7 @@ class ReplicaSigner:
             raise UnavailableError(f"no replica majority cosigned: {requests.describe_errors()}")
         return note
 
-    async def handle_cosign_request(self, leader_id: int, data: bytes) -> bytes:
-        try:
-            request = msgspec.msgpack.decode(data, type=_CosignRequest)
-        except msgspec.DecodeError as error:
-            raise UpgradeNeededError(f"upgrade needed: unknown request from member {leader_id}") from error
+    async def handle_cosign_request(self, leader_id: int, request: CosignRequest) -> bytes:
         try:
             async with asyncio.timeout(COSIGN_TIMEOUT_SECONDS):
                 await self._node.wait_until_applied(request.record_index)

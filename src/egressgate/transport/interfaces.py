@@ -26,6 +26,9 @@ class PeerNetwork(Protocol):
     def send_frame(self, member_id: int, frame: bytes) -> None:
         """Queue `frame` without blocking. It is dropped if the link is down or its buffer is full."""
 
+    def get_link_serial(self, member_id: int) -> int | None:
+        """Return the serial of the certificate to which `send_frame` would send now; None without a link."""
+
     def set_minimum_serial(self, member_id: int, serial: int) -> None:
         """Refuse certificates of `member_id` whose identity has a `serial` below this one."""
 

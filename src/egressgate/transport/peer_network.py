@@ -182,6 +182,10 @@ class TlsPeerNetwork:
         else:
             write_message(transport, encode_frame_header(frame), frame)
 
+    def get_link_serial(self, member_id: int) -> int | None:
+        links = self._peers[member_id].links
+        return links[-1].serial if links else None
+
     def set_minimum_serial(self, member_id: int, serial: int) -> None:
         if member_id == self._config.member_id:
             return

@@ -94,6 +94,10 @@ class FakePeerNetwork:
     def set_receiver(self, receiver: PeerReceiver) -> None:
         self._receiver = receiver
 
+    def get_link_serial(self, member_id: int) -> int | None:
+        identity = self._network.server_identities.get(self._member_names[member_id])
+        return identity.serial if identity else 0
+
     def set_minimum_serial(self, member_id: int, serial: int) -> None:
         self.minimum_serials[member_id] = serial
 

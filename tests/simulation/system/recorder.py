@@ -11,6 +11,7 @@ import msgspec
 from egressgate.api.vendor import SUBMIT_VERSION
 from egressgate.raft import storage
 from egressgate.shard import record_log
+from egressgate.signedlog.forwarding import LEADER_HEADER
 from egressgate.transport.interfaces import Request, Response
 from tests.simulation.outcome import ViolationError
 from tests.simulation.runtime.host import Host
@@ -76,6 +77,7 @@ class Recorder:
         self.version_submissions: dict[bytes, float] = {}  # By manifest.
         self._payloads: dict[tuple[str, str, str], bytes] = {}  # By origin, window and query.
         self._served_sizes: dict[tuple[str, str], int] = defaultdict(int)  # By server and origin.
+        self._sizes_at_request: dict[int, dict[tuple[str, str], int]] = {}  # By the `id` of a request.
         self._world.network.request_observers.append(self._record_request)
         self._world.network.response_observers.append(self._record_response)
 
@@ -83,7 +85,9 @@ class Recorder:
         times = sorted(self._sync_histories[host.name].find_sync_time(content) for host in hosts)
         return times[len(hosts) // 2]
 
-    def _record_request(self, source: str, _destination: str, request: Request) -> None:
+    def _record_request(self, source: str, destination: str, request: Request) -> None:
+        if destination in self._origins:
+            self._sizes_at_request[id(request)] = self._served_sizes.copy()
         if request.path == "/add-checkpoint":
             note = request.body.split(b"\n\n", 1)[1]
             self._record_checkpoint(note, is_acknowledged=False)
@@ -129,10 +133,14 @@ class Recorder:
             self._record_checkpoint(note, is_acknowledged=True)
         if (notes or "heads" in reply) and not self.is_rollback_allowed:
             origin, size, _ = parse_claim(notes[-1]) if notes else (self._origins[server], 0, b"")
-            if size < (earlier_size := self._served_sizes[server, origin]):
+            served_size = self._served_sizes[server, origin]
+            # A forwarded reply is in transit while the follower answers concurrent requests by itself.
+            is_forwarded = LEADER_HEADER in response.headers
+            sizes = self._sizes_at_request[id(request)] if is_forwarded else self._served_sizes
+            if size < (earlier_size := sizes[server, origin]):
                 detail = f"{server} served size {size} at {request.path} after {earlier_size}"
                 raise ViolationError("P5-view-rolled-back", detail)
-            self._served_sizes[server, origin] = size
+            self._served_sizes[server, origin] = max(size, served_size)
 
     def _record_checkpoint(self, note: bytes, *, is_acknowledged: bool) -> None:
         claim = parse_claim(note)

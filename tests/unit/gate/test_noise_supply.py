@@ -13,7 +13,7 @@ from egressgate.api import gate
 from egressgate.api.announcement import ANNOUNCE, ANNOUNCEMENT_LIFETIME_SECONDS, Announcement
 from egressgate.api.log import Empty
 from egressgate.api.stop import STOP
-from egressgate.errors import AuthorizationError, InputError, NotLeaderError
+from egressgate.errors import AuthorizationError, InputError
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.commands import ApprovePlan, Command, Pause
 from egressgate.privacy.noise import Noise, NoiseShape
@@ -114,8 +114,8 @@ async def test_nothing_is_drawn_for_a_release_that_would_not_be_admitted(site: S
     with pytest.raises(AuthorizationError):
         await site.call_gate("auditor", ANNOUNCE, build_announcement(site))
     follower = next(host for host in site.gates if host is not site.find_leader())
-    with pytest.raises(NotLeaderError):
-        await site.call_member(follower, "releaser", ANNOUNCE, build_announcement(site))
+    with pytest.raises(AuthorizationError):
+        await site.call_member(follower, "auditor", ANNOUNCE, build_announcement(site))
     await site.submit_action(Pause())
     await announce_release(site)
     assert sampler.draws == []

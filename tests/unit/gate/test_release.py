@@ -175,7 +175,7 @@ async def test_follower_cannot_add_text_to_a_checkpoint_or_stop_the_leader(site)
 
     async def add_text(leader_id, request):
         extra_line = NoteSignature("free-text", bytes(4), b"secret").encode()
-        return await first.signer.handle_cosign_request(leader_id, request) + extra_line
+        return await first.calls.handle_call(leader_id, request) + extra_line
 
     async def reply_with_garbage(*_):
         return b"\xff"

@@ -15,11 +15,10 @@ from egressgate.errors import (
     UpgradeNeededError,
 )
 from egressgate.ledger.commands import Action, Close, Command, Pause, Resume, Withdraw
-from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.signedlog import store
 from egressgate.signedlog.draft import Draft
+from egressgate.signedlog.features import FeatureNegotiator
 from egressgate.signedlog.records import AppendLeaves, StoreCheckpoint, StoreReceipt
-from egressgate.signedlog.replica import LogReplica
 from egressgate.storage.records import create_record_decoder
 from tests.simulation.runtime.loop import run_simulation, wait_until
 from tests.unit.gate.site import SimulatedSite, list_statuses, simulate_site
@@ -161,12 +160,12 @@ async def test_closing_supersedes_the_stop(site: SimulatedSite) -> None:
 
 def test_no_new_record_exists_until_the_last_replica_is_upgraded(monkeypatch: pytest.MonkeyPatch) -> None:
     released_ids = {2}
-    handle_call = LogReplica._handle_call
+    handle_probe = FeatureNegotiator._handle_probe
 
-    async def handle_call_by_version(self: LogReplica[SiteLedger], sender_id: int, request: bytes) -> bytes:
-        if self.node.member_id in released_ids:
-            return await self.signer.handle_cosign_request(sender_id, request)
-        return await handle_call(self, sender_id, request)
+    async def handle_probe_by_version(self: FeatureNegotiator, *arguments) -> bytes:
+        if self._replica.node.member_id in released_ids:
+            raise UpgradeNeededError("unknown request")
+        return await handle_probe(self, *arguments)
 
     async def run_scenario() -> None:
         site = SimulatedSite()
@@ -189,5 +188,5 @@ def test_no_new_record_exists_until_the_last_replica_is_upgraded(monkeypatch: py
         await stop_releases(site)
         assert list_statuses(await site.release_window()) == REFUSED
 
-    monkeypatch.setattr(LogReplica, "_handle_call", handle_call_by_version)
+    monkeypatch.setattr(FeatureNegotiator, "_handle_probe", handle_probe_by_version)
     run_simulation(run_scenario())

@@ -1,0 +1,132 @@
+"""Lets any replica serve any client: a follower forwards, one hop, what only the leader can answer.
+
+A request is forwarded only after the follower's own handler has answered 421, so a replica's roster view and
+send journal always come from that replica. journal/routing.md has the alternatives.
+"""
+
+import asyncio
+import contextlib
+from collections.abc import Awaitable, Callable, Collection
+from http import HTTPStatus
+from typing import Any
+
+import msgspec
+
+from egressgate.api.replica_serials import parse_minimum_serials
+from egressgate.errors import EgressGateError, NotLeaderError, UnavailableError
+from egressgate.signedlog.replica import LogReplica
+from egressgate.transport.error_body import encode_error
+from egressgate.transport.interfaces import PeerIdentity, Request, Response
+from egressgate.transport.rpc import Endpoint
+
+# In a reply that a follower relays: the member ID of the leader that produced it.
+LEADER_HEADER = "egressgate-leader-id"
+# A replica forwards a request for this long after its arrival, so that one which hung revives no old request.
+FORWARD_TIMEOUT_SECONDS = 30.0
+
+
+class _ForwardedRequest(msgspec.Struct, frozen=True, array_like=True, tag="forward/1"):
+    method: str
+    path: str
+    body: bytes
+    headers: dict[str, str]
+    peer: PeerIdentity | None  # The subject of the certificate that the client presented to the follower.
+
+    def __repr__(self) -> str:
+        return f"_ForwardedRequest(path={self.path})"  # The body may hold totals.
+
+
+class Forwarder:
+    def __init__(
+        self,
+        replica: LogReplica[Any],
+        handle_request: Callable[[Request], Awaitable[Response]],
+        write_endpoints: Collection[Endpoint[Any, Any]],
+        secret_endpoint: Endpoint[Any, Any],
+    ) -> None:
+        """`handle_request` authorises and serves a request on this replica, whichever replica received it.
+
+        A request for `secret_endpoint` is forwarded only if it states the replicas' minimum serials.
+        """
+        self._replica = replica
+        self._handle_request = handle_request
+        self._write_paths = frozenset(endpoint.path for endpoint in write_endpoints)
+        self._secret_path = secret_endpoint.path
+        self._running_writes: dict[tuple[object, ...], asyncio.Task[Response]] = {}
+        self.forwarded_count = 0
+        replica.calls.add_handler(_ForwardedRequest, self._serve_forwarded_request)
+
+    async def serve_request(self, request: Request) -> Response:
+        """Serve a client. The reply is 421 only if the request cannot be forwarded to any leader."""
+        node, loop = self._replica.node, asyncio.get_running_loop()
+        deadline = loop.time() + FORWARD_TIMEOUT_SECONDS
+        response = await self._serve_locally(request)
+        if response.status != HTTPStatus.MISDIRECTED_REQUEST:
+            return response
+        # 1. This replica's roster may be stale, so it cannot tell by itself that its leader is not revoked.
+        minimum_serials = parse_minimum_serials(request, node.member_count)
+        has_needed_serials = minimum_serials is not None or request.path != self._secret_path
+        with node.monitor_leader(), contextlib.suppress(UnavailableError, TimeoutError):
+            if has_needed_serials and node.is_verified and loop.time() < deadline:
+                async with asyncio.timeout_at(deadline):
+                    return await self._send_to_leader(request, minimum_serials or [0] * node.member_count)
+        return encode_error(NotLeaderError(node.leader_id))
+
+    async def _send_to_leader(self, request: Request, minimum_serials: list[int]) -> Response:
+        """Send `request` at most once in each term. Raise `UnavailableError` if no leader serves it."""
+        node, term = self._replica.node, 0
+        response: Response | None = None
+        while response is None or response.status == HTTPStatus.MISDIRECTED_REQUEST:
+            leader_id, term = await node.wait_for_leader(after_term=term)
+            if leader_id == node.member_id:
+                response = await self._serve_as_leader(request)
+            else:
+                response = await self._forward_request(request, leader_id, minimum_serials[leader_id])
+        return response
+
+    async def _forward_request(
+        self, request: Request, leader_id: int, minimum_serial: int
+    ) -> Response | None:
+        """Return None if the leader is lost or replaced before it replies."""
+        node = self._replica.node
+        self.forwarded_count += 1
+        message = _ForwardedRequest(
+            request.method, request.path, request.body, dict(request.headers), request.peer
+        )
+        # 2. The leader's certificate on the link must meet the serial that the client requires.
+        data = await node.call_leader(
+            msgspec.msgpack.encode(message), FORWARD_TIMEOUT_SECONDS, minimum_serial
+        )
+        if data is None:
+            return None
+        applied_index, response = msgspec.msgpack.decode(data, type=tuple[int, Response])
+        # 4. This replica catches up first, so that its own later replies never show less than this one.
+        await node.wait_until_applied(applied_index)
+        return Response(response.status, response.body, {**response.headers, LEADER_HEADER: str(leader_id)})
+
+    async def _serve_forwarded_request(self, follower_id: int, message: _ForwardedRequest) -> bytes:
+        # 3. The leader checks the client's role and serial against its own roster, and forwards no further.
+        request = Request(message.method, message.path, message.body, message.headers, message.peer)
+        response = await self._serve_as_leader(request)
+        self._replica.node.send_commit_notice(follower_id)
+        return msgspec.msgpack.encode((self._replica.node.applied_index, response))
+
+    async def _serve_as_leader(self, request: Request) -> Response:
+        await self._replica.wait_for_leader_tasks()
+        return await self._serve_locally(request)
+
+    async def _serve_locally(self, request: Request) -> Response:
+        """Concurrent copies of a write share one run. A read cannot join one that began before it."""
+        if request.path not in self._write_paths:
+            return await self._run_handler(request)
+        key = (request.path, request.peer, request.headers.get("content-type"), request.body)
+        if (task := self._running_writes.get(key)) is None:
+            task = self._running_writes[key] = asyncio.create_task(self._run_handler(request))
+            task.add_done_callback(lambda _: self._running_writes.pop(key))
+        return await asyncio.shield(task)
+
+    async def _run_handler(self, request: Request) -> Response:
+        try:
+            return await self._handle_request(request)
+        except EgressGateError as error:
+            return encode_error(error)

@@ -1,0 +1,187 @@
+"""A follower serves any client through its leader, and never passes totals to a revoked certificate."""
+
+import asyncio
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from egressgate.api import gate
+from egressgate.api.log import CHANGE_ROSTER, Empty, RosterChange
+from egressgate.api.replica_serials import MINIMUM_SERIALS_HEADER
+from egressgate.api.stop import STOP
+from egressgate.errors import AuthorizationError, NotLeaderError, UpgradeNeededError
+from egressgate.ledger.revocation import encode_revocation
+from egressgate.signedlog.forwarding import FORWARD_TIMEOUT_SECONDS
+from egressgate.transport.interfaces import PeerIdentity
+from egressgate.transport.rpc import Call
+from tests.simulation.runtime.loop import get_loop_seconds, wait_until
+from tests.unit.gate.site import SimulatedSite, list_statuses, simulate_site
+
+TOTALS = {"tasks": (0x1234567).to_bytes(8, "little")}
+
+
+async def call_member(site, member_id, role, endpoint, message, serials="0,0,0", client_serial=0):
+    call = Call(endpoint, message, None)
+    headers = {**call.request.headers, **({} if serials is None else {MINIMUM_SERIALS_HEADER: serials})}
+    http = site.world.create_client(role, PeerIdentity(role, role, client_serial))
+    request = replace(call.request, headers=headers)
+    return call.decode_reply(await http.send_request(site.gates[member_id].url, request, 100))
+
+
+def start_release(site, member_id, request=None, **options):
+    request = request or site.build_request(totals=TOTALS, wait_seconds=10)
+    return asyncio.create_task(call_member(site, member_id, "releaser", gate.RELEASE, request, **options))
+
+
+def record_receivers_of_totals(site: SimulatedSite, member_id: int) -> list[int]:
+    peers, receiver_ids = site.world.network.peer_endpoints[site.gates[member_id].name], []
+    send_frame = peers.send_frame
+
+    def record_frame(receiver_id: int, frame: bytes) -> None:
+        receiver_ids.extend([receiver_id] * frame.count(TOTALS["tasks"]))
+        send_frame(receiver_id, frame)
+
+    peers.send_frame = record_frame
+    return receiver_ids
+
+
+def count_forwarded_requests(site: SimulatedSite) -> float:
+    return sum(host.program.collect_metrics()["forwarded_requests_total"] for host in site.gates)
+
+
+@simulate_site()
+async def test_follower_serves_a_release_a_current_head_and_a_stop(site):
+    receiver_ids = record_receivers_of_totals(site, 1)
+    reply = await start_release(site, 1)
+    assert (list_statuses(reply.outcomes), receiver_ids) == (["delivered"], [0])
+    for member_id, is_linearizable in ((1, False), (2, True), (2, False)):
+        request = gate.HeadRequest(is_linearizable=is_linearizable)
+        head = await call_member(site, member_id, "auditor", gate.READ_HEAD, request, serials=None)
+        assert head.heads[0].checkpoint == reply.checkpoint
+    assert (await call_member(site, 2, "owner", STOP, Empty())).stop.requester == "owner"
+    assert list_statuses(await site.release_window(1)) == ["refused"] * 2
+    assert site.find_leader() is site.gates[0]
+
+
+@simulate_site()
+async def test_totals_without_a_serial_for_each_member_are_redirected(site):
+    receiver_ids = record_receivers_of_totals(site, 1)
+    for serials in (None, "", "0,0", "0,0,0,0", "-1,0,0", "\xb2,0,0", "0" * 5000 + ",0,0"):
+        with pytest.raises(NotLeaderError, match="member 0"):
+            await start_release(site, 1, serials=serials)
+    assert receiver_ids == []
+
+
+@simulate_site()
+async def test_stale_follower_sends_nothing_to_a_leader_that_the_client_knows_to_be_revoked(site):
+    receiver_ids = record_receivers_of_totals(site, 1)
+    with pytest.raises(NotLeaderError):
+        await start_release(site, 1, serials="1,0,0")
+    with pytest.raises(NotLeaderError):
+        await call_member(site, 1, "owner", STOP, Empty(), serials="1,0,0")
+    assert receiver_ids == []
+    site.world.network.server_identities["gate-0"] = PeerIdentity("gate", "gate-0", 1)
+    assert list_statuses((await start_release(site, 1, serials="1,0,0")).outcomes) == ["delivered"]
+
+
+@simulate_site()
+async def test_held_totals_do_not_go_to_a_revoked_successor(site):
+    receiver_ids = record_receivers_of_totals(site, 2)
+    for host in site.shards:
+        host.process.pause()
+    release = start_release(site, 2, serials="0,1,0")
+    await asyncio.sleep(0.1)
+    site.gates[0].kill_process()
+    with pytest.raises(NotLeaderError, match="member 1"):
+        await release
+    assert receiver_ids == [0]
+
+
+@simulate_site()
+async def test_leader_refuses_a_revoked_client_that_a_stale_follower_accepted(site):
+    site.gates[2].drive.wait_for_sync = lambda: asyncio.sleep(2)
+    auditor_keys = (*site.keys.ledger.chain.roster.auditor_keys, encode_revocation("releaser", 1))
+    change = RosterChange(roster=site.keys.sign_roster(auditor_keys=auditor_keys))
+    await call_member(site, 0, "owner", CHANGE_ROSTER, change)
+    with pytest.raises(AuthorizationError, match="revoked"):
+        await start_release(site, 2)
+    assert count_forwarded_requests(site) == 1
+    assert not (await start_release(site, 1, client_serial=1)).outcomes[0].is_duplicate
+
+
+@simulate_site()
+async def test_leader_checks_the_role_and_a_follower_forwards_no_second_hop(site):
+    node = site.gates[1].program.log._replica.node
+    for member_id, role, expected_status in ((0, "auditor", 403), (2, "owner", 421)):
+        message = ["forward/1", "POST", STOP.path, b"\x80", {}, PeerIdentity(role, role)]
+        _, response = msgspec.msgpack.decode(
+            await node.call_member(member_id, msgspec.msgpack.encode(message), 5)
+        )
+        assert response["status"] == expected_status
+    assert not (await site.fetch_ledger()).is_paused
+
+
+@simulate_site()
+async def test_roster_views_and_journals_are_never_forwarded(site):
+    journal_ids = set()
+    for member_id in range(3):
+        await call_member(site, member_id, "releaser", gate.GET_ROSTER, Empty())
+        page = await call_member(site, member_id, "auditor", gate.READ_JOURNAL, gate.JournalRequest(offset=0))
+        journal_ids.add(page.journal_id)
+    assert (len(journal_ids), count_forwarded_requests(site)) == (3, 0)
+
+
+@simulate_site()
+async def test_concurrent_copies_of_a_stop_commit_one_record(site):
+    node = site.gates[0].program.log._replica.node
+    for host in site.gates:
+        host.drive.wait_for_sync = lambda: asyncio.sleep(0.05)
+    await asyncio.sleep(1)
+    applied_index = node.applied_index
+    await asyncio.gather(*(call_member(site, member_id, "owner", STOP, Empty()) for member_id in range(3)))
+    assert node.applied_index == applied_index + 1
+
+
+@simulate_site()
+async def test_leader_that_hung_does_not_forward_an_old_stop(site):
+    stop = asyncio.create_task(call_member(site, 0, "owner", STOP, Empty()))
+    site.world.network.block_links(["gate-0"], ["gate-1", "gate-2"])
+    await asyncio.sleep(0.01)
+    site.gates[0].process.pause()
+    site.world.network.heal_links()
+    await asyncio.sleep(FORWARD_TIMEOUT_SECONDS)
+    site.gates[0].process.resume()
+    with pytest.raises(NotLeaderError):
+        await stop
+    assert not (await site.fetch_ledger()).is_paused
+
+
+@simulate_site()
+async def test_client_is_redirected_to_a_leader_that_does_not_know_forwarding(site):
+    async def refuse_call(*_):
+        raise UpgradeNeededError("unknown request")
+
+    site.gates[0].program.log._replica.node.set_call_handler(refuse_call)
+    with pytest.raises(NotLeaderError, match="member 0"):
+        await asyncio.wait_for(start_release(site, 1), 0.01)
+
+
+@pytest.mark.parametrize("fault", ["pause", "kill"])
+@pytest.mark.parametrize("fault_delay_seconds", [0.0, 0.5, 1.5, 1.97, 2.03, 3.02])
+def test_held_release_completes_within_100_ms_of_the_election(fault, fault_delay_seconds):
+    async def run_scenario(site):
+        for host in site.shards:
+            host.process.pause()
+        release = start_release(site, 2)
+        await asyncio.sleep(fault_delay_seconds)
+        old_leader, *followers = site.gates
+        old_leader.process.pause() if fault == "pause" else old_leader.kill_process()
+        for host in site.shards:
+            host.process.resume()
+        await wait_until(lambda: any(host.program.log._replica.node.is_leader for host in followers))
+        election_seconds = get_loop_seconds()
+        assert list_statuses((await release).outcomes) == ["delivered"]
+        assert get_loop_seconds() - election_seconds < 0.1
+
+    simulate_site()(run_scenario)()
