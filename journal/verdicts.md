@@ -49,3 +49,12 @@ restore, and also requires that no two trees of one size were witnessed. Both sc
 
 **A wrong guess:** that random schedules would catch an auditor that calls every lag proven. None of 20 seeds did, and none of 10 once half
 of the audits started without a stored copy. The mirror nearly always makes up for a stale replica. A scripted schedule catches it.
+
+## No finding is not a proof
+
+The verdict was `proven` whenever no source had reported a problem. A watch that started before its gate's first checkpoint had no roster,
+so its first comparison asked no outside party and found nothing. The next poll read the site log, which cleared the only finding.
+
+Keeping that one finding longer would have fixed that one order of events. Instead, `Assessment.require_coverage` refuses `proven` unless
+both logs are confirmed current, for audits, watches and bundles alike. A test takes a report at every request of a comparison, under random
+outages. Doing so showed a second case: a new model version was listed under the previous `proven` before its usage record was checked.

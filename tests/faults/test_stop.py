@@ -47,6 +47,15 @@ def test_bare_majority_stops_without_the_outside_and_the_pause_follows(
     scenario.verify_history()
 
 
+def test_audit_shows_a_stop_while_two_witnesses_are_down(create_scenario: Callable[..., Scenario]) -> None:
+    scenario = create_scenario(site_count=1)
+    scenario.release()
+    scenario.cluster.kill_nodes(*WITNESSES[:2])
+    assert run_policy(scenario, "pause")["proof"] is None
+    report = scenario.cluster.run_as("auditor", "audit", expected_exit_code=75)
+    assert "stopped" in [finding["check"] for finding in report["warnings"]]
+
+
 def test_stop_under_load_needs_no_key_or_lock_and_resuming_needs_the_key(
     scenario: Scenario, tmp_path: Path
 ) -> None:

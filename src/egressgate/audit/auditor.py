@@ -240,23 +240,25 @@ class Auditor:
         site, model = self._records.site, self._records.model
         # 1. The gate's view comes first, because its roster names everyone else.
         await self._site.refresh_view(timeout_seconds)
-        findings = Assessment()
-        if site.chain is not None:
-            # 2. The views from outside.
-            reports, findings = await self._read_outside_views(timeout_seconds)
-            if violations := self._site.assess_view().violations:
-                # The mirror may have extended the copy far enough to turn the gate's view into evidence.
-                findings.violations += violations
-                await self._site.refresh_view(timeout_seconds)
-            # 3. The gate must now serve everything that they showed.
-            await self._site.reconcile_witnesses(reports, timeout_seconds)
-            await self._site.wait_for_position(find_merged_position(model), timeout_seconds)
-            findings.merge(assess_usage(site, model, self._site.is_confirmed, self._verified_versions))
-            if self._site.is_current:
-                findings.merge(await self._site.assess_stop(timeout_seconds))
-            # 4. The journals come last, so that they cover every receipt.
-            findings.merge(await self._journals.reconcile_journals(timeout_seconds))
-            findings.merge(self._model.assess_view())
+        if site.chain is None:
+            # Nothing was compared, so each poll repeats the cross-check until the gate has a checkpoint.
+            self._cross_check_findings, self._status = Assessment(), None
+            self._cross_check_time = asyncio.get_running_loop().time()
+            return
+        # 2. The views from outside.
+        reports, findings = await self._read_outside_views(timeout_seconds)
+        if violations := self._site.assess_view().violations:
+            # The mirror may have extended the copy far enough to turn the gate's view into evidence.
+            findings.violations += violations
+            await self._site.refresh_view(timeout_seconds)
+        # 3. The gate must now serve everything that they showed.
+        await self._site.reconcile_witnesses(reports, timeout_seconds)
+        await self._site.wait_for_position(find_merged_position(model), timeout_seconds)
+        findings.merge(assess_usage(site, model, self._site.is_confirmed, self._verified_versions))
+        await self._site.read_stop(timeout_seconds)
+        # 4. The journals come last, so that they cover every receipt.
+        findings.merge(await self._journals.reconcile_journals(timeout_seconds))
+        findings.merge(self._model.assess_view())
         self._cross_check_findings, self._status = findings, None
         delay_seconds = self._interval_seconds * self._peers.random.uniform(0.5, 1.5)
         self._cross_check_time = asyncio.get_running_loop().time() + delay_seconds
@@ -282,6 +284,10 @@ class Auditor:
         assessment.merge(assess_conditions(self._records))
         if assessment.state == "ok" and not self._records.site.copies:
             assessment.lags.append(Finding("unavailable", "gate: the site log has no witnessed entry yet"))
+        if assessment.state == "ok":  # A running cross-check may have read versions that it has not checked.
+            site, model = self._records.site, self._records.model
+            assessment.merge(assess_usage(site, model, False, self._verified_versions))
+        assessment.require_coverage(self._get_coverage())
         return assessment
 
     def _get_coverage(self) -> Coverage:

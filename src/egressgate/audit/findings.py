@@ -58,6 +58,16 @@ class Assessment(msgspec.Struct, kw_only=True):
             return "upgrade-needed"
         return "lagging" if self.lags else "ok"
 
+    def require_coverage(self, coverage: Coverage) -> None:
+        """Make the state `lagging` if it is `ok` without both logs current. No finding is not yet a proof."""
+        is_current = {"site": coverage.is_site_log_current, "model": coverage.is_model_log_current}
+        if self.state == "ok":
+            self.lags += [
+                Finding("unfinished", f"no quorums have confirmed that the {name} log is current")
+                for name in is_current
+                if not is_current[name]
+            ]
+
     def list_warnings(self) -> list[Finding]:
         """Return every finding that is not a violation, the most severe first."""
         return self.upgrades + self.lags + self.warnings

@@ -2,12 +2,13 @@
 
 import functools
 from collections.abc import Sequence
+from contextlib import suppress
 
 from egressgate.api import gate, shard
 from egressgate.api.log import Empty, LeavesRequest
 from egressgate.api.stop import GET_STOP
 from egressgate.audit.checks.fork_evidence import read_checkpoint
-from egressgate.audit.checks.log_copy import SiteCopy, SiteHistory
+from egressgate.audit.checks.log_copy import Position, SiteCopy, SiteHistory
 from egressgate.audit.checks.receipts import ReceiptIndex
 from egressgate.audit.findings import Assessment, Finding, View
 from egressgate.audit.reports.report import convert_to_datetime
@@ -39,6 +40,8 @@ class SiteReader(LogReader[SiteCopy, gate.HeadReply]):
         self.receipts = receipts
         self._client = GroupClient(peers.gate_http, urls, hedge_delay_seconds=GATE_HEDGE_DELAY_SECONDS)
         self._receipt_cursors: dict[int, int] = {}  # By generation: the last size read from the gate.
+        self._stop_finding: Finding | None = None
+        self._pause_position: Position = (0, 0)  # The gate's committed position, if it was paused or closed.
 
     def load_stored(self) -> None:
         self.follower.load_stored()
@@ -52,23 +55,41 @@ class SiteReader(LogReader[SiteCopy, gate.HeadReply]):
         chain = verify_chain(reply.ledger.roster_notes).verify_anchor(self.history.anchor)
         return chain.select_longer(self.history.chain or chain)
 
-    async def assess_stop(self, timeout_seconds: float) -> Assessment:
-        """Report a stop that no signed pause has replaced yet. It is outside the tree, so it has no proof."""
+    async def read_stop(self, timeout_seconds: float) -> None:
+        """Ask the leader for a stop, or a pause that is not witnessed yet. Neither has a proof.
+
+        Without a leader, the previous answer is kept.
+        """
+        if not self.has_quorum:
+            return
+        stop = None
         try:
-            stop = (await self._client.call(GET_STOP, Empty(), timeout_seconds)).stop
-        except NotFoundError:  # A replica that predates the stop, so that the group has none.
-            stop = None
+            # The stop is read first, because committing the signed pause ends it.
+            with suppress(NotFoundError):  # A replica that predates the stop, so that the group has none.
+                stop = (await self._client.call(GET_STOP, Empty(), timeout_seconds)).stop
+            ledger = (await self._client.call(gate.GET_POLICY, Empty(), timeout_seconds)).ledger
+            position = (ledger.chain.roster.generation, ledger.size)
         except EgressGateError as error:
-            return Assessment(
-                warnings=[Finding("stop-unknown", f"the gate did not report its stop: {error}")]
+            self._stop_finding = Finding("stop-unknown", f"the gate did not report its stop: {error}")
+            return
+        self._stop_finding = None
+        self._pause_position = position if ledger.is_paused or ledger.is_closed else (0, 0)
+        if stop is not None:
+            detail = (
+                f"the gate reports that {stop.requester} stopped releases at "
+                f"{convert_to_datetime(stop.time):%Y-%m-%d %H:%M:%S} UTC; no signed pause is logged yet"
             )
-        if stop is None:
-            return Assessment()
-        detail = (
-            f"the gate reports that {stop.requester} stopped releases at "
-            f"{convert_to_datetime(stop.time):%Y-%m-%d %H:%M:%S} UTC; no signed pause is logged yet"
-        )
-        return Assessment(warnings=[Finding("stopped", detail)])
+            self._stop_finding = Finding("stopped", detail)
+
+    def assess_view(self) -> Assessment:
+        assessment, log = super().assess_view(), self.history.newest_copy
+        is_copy_releasing = log is None or not (log.state.is_paused or log.state.is_closed)
+        if self._stop_finding is not None:
+            assessment.warnings.append(self._stop_finding)
+        elif is_copy_releasing and self.history.position < self._pause_position:
+            detail = "the gate reports that the owner stopped releases; that entry is not witnessed yet"
+            assessment.warnings.append(Finding("stopped", detail))
+        return assessment
 
     async def read_mirror(self, timeout_seconds: float) -> Assessment:
         """Compare the shard's mirror with the copy, and take from it whatever the gate has not shown."""
