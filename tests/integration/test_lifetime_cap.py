@@ -54,13 +54,21 @@ def test_cap_holds_across_periods_and_audits_show_it(create_cluster: CreateClust
     report = cluster.run_as("auditor", "audit")
     assert report["lifetime"]["epsilon"] <= report["lifetime"]["cap_epsilon"] == 11
     assert report["budget"]["rho_remaining"] == report["lifetime"]["rho_remaining"] < releases[0]["rho"]
-    assert (
-        "Lifetime     epsilon 11" in run_cli("policy", "show", "--config", cluster.get_config("owner")).stdout
+    shown, explained = (
+        run_cli(*command, "--config", cluster.get_config("owner")).stdout
+        for command in (("policy", "show"), ("plan", "explain"))
     )
+    assert "Lifetime     epsilon 11" in shown and "releasing" not in shown
+    assert "State        exhausted: the lifetime cap has no room for a full run, and never renews" in shown
+    assert "periods add up to epsilon 11." in explained and "leaves 0 full runs" in explained
 
     run_policy(cluster, "set-budget", "--lifetime-epsilon", 13, expected_exit_code=2)
     run_policy(cluster, "set-budget", "--lifetime-epsilon", 13, "--yes")
     release_after(cluster, 90)
+    run_policy(cluster, "set-budget", "--lifetime-epsilon", 100, "--yes")
+    assert run_policy(cluster, "show")["exhausted_cap"] == "period"
+    cluster.set_clock(START_TIME + datetime.timedelta(days=180))
+    assert run_policy(cluster, "show")["exhausted_cap"] is None
 
 
 @pytest.mark.parametrize("is_cap_first", [True, False], ids=["cap-then-recovery", "recovery-then-cap"])

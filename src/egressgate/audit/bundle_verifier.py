@@ -34,6 +34,7 @@ from egressgate.tlog.keys import parse_verifier_key
 from egressgate.tlog.note import verify_signatures
 
 BLOCK_SIZE_BYTES = 2**16
+_TRUNCATION_HINT = "; the file is probably truncated"
 
 PayloadHandler = Callable[[bytes], None]
 
@@ -56,7 +57,8 @@ def verify_file(path: Path, trust: Trust, handle_payload: PayloadHandler | None 
     except OSError as error:
         raise InputError(f"cannot read {path}: {error.strerror}") from error
     except VerificationError as error:
-        return summarize_findings(Assessment(violations=[Finding(error.check, error.detail)]))
+        report = summarize_findings(Assessment(violations=[Finding(error.check, error.detail)]))
+        return msgspec.structs.replace(report, is_file_invalid=True)
 
 
 def _verify_stream(file: BinaryIO, trust: Trust, handle_payload: PayloadHandler | None) -> AuditReport:
@@ -122,6 +124,8 @@ class _BundleVerifier:
             raise VerificationError("bundle-verdict", detail)
         verdict = verdicts[0] if verdicts else _create_unknown_verdict()
         assessment = verdict.convert_to_assessment()
+        # `assess_conditions` derives this warning again. Version 0.2.0 wrote that a lifetime cap renews.
+        assessment.warnings = [each for each in assessment.warnings if each.check != "budget-exhausted"]
         if not model.copies:
             detail = "the bundle has no model log, so it is unknown which versions used the releases"
             assessment.lags.append(Finding("model-log-missing", detail))
@@ -132,6 +136,8 @@ class _BundleVerifier:
         assessment.merge(assess_lifetime_cap(site, self._records.receipts))
         assessment.merge(assess_conditions(self._records))
         assessment.violations += forks
+        if verdicts:
+            assessment.require_coverage(verdict.coverage)
         return build_report(self._records, assessment, verdict.coverage, traffic=None)
 
     def _verify_generation(self) -> int:
@@ -183,11 +189,13 @@ class _BundleVerifier:
     def _verify_seal(self, receipt_count: int, fork_count: int) -> None:
         log = self._records.site.newest_copy
         if log is None:
-            raise VerificationError("entry-count", "the bundle has no site log")
+            raise VerificationError("entry-count", f"the bundle has no site log{_TRUNCATION_HINT}")
         try:
             record = decode_canonical(self._last_line[:-1], records.SealRecord)
         except FormatError as error:
-            raise VerificationError("bundle-seal", "the last line is not a seal") from error
+            raise VerificationError(
+                "bundle-seal", f"the last line is not a seal{_TRUNCATION_HINT}"
+            ) from error
         signed = parse_statement(record.note, records.Seal)
         auditor_keys = map(parse_verifier_key, log.state.chain.roster.auditor_keys)
         if not self._last_line.endswith(b"\n") or not verify_signatures(signed.note, auditor_keys):
@@ -216,9 +224,8 @@ class _BundleVerifier:
     def _take_checkpoint(self, record_type: type) -> Any:
         checkpoints = list(itertools.islice(self._take_group(record_type), 2))
         if len(checkpoints) != 1:
-            raise VerificationError(
-                "checkpoint-missing", "a log's entries must end with exactly one checkpoint"
-            )
+            detail = "a log's entries must end with exactly one checkpoint"
+            raise VerificationError("checkpoint-missing", detail + _TRUNCATION_HINT * self._is_next(None))
         return checkpoints[0]
 
     def _read_blocks(self, file: BinaryIO) -> Iterator[list[Any]]:

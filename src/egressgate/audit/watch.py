@@ -64,6 +64,9 @@ def _derive_metrics(status: AuditStatus, report: AuditReport) -> dict[str, float
         "audit_policy_weakened_timestamp_seconds": max(
             (time.timestamp() for time in weakening_times if time), default=0
         ),
+        "audit_lifetime_cap_spent": report.budget is not None
+        and report.budget.lifetime_run_count == 0
+        and not report.budget.is_closed,
         "audit_deliveries_overdue": any(finding.check == "undelivered" for finding in status.warnings),
     }
     if report.periods and report.lifetime is not None:

@@ -192,9 +192,12 @@ def _list_budget_answers(report: AuditReport) -> list[tuple[str, str]]:
 
 def _list_policy_answers(report: AuditReport, has_all_rows: bool) -> list[tuple[str, str]]:
     """Return the changes with their old and new values. One screen has the latest that replaced a value."""
-    changes = [change for change in report.policy_changes if has_all_rows or change.differences]
+    changes = [
+        change for change in report.policy_changes if has_all_rows or change.differences or change.weakenings
+    ]
+    changes = changes if has_all_rows else changes[-SUMMARY_CHANGE_COUNT:]
     lines = []
-    for change in changes if has_all_rows else changes[-SUMMARY_CHANGE_COUNT:]:
+    for change in changes:
         sentences = [f"{change.description}."] * has_all_rows + change.differences
         if not has_all_rows and len(sentences) > SUMMARY_DIFFERENCE_COUNT:
             omitted_count = len(sentences) - SUMMARY_DIFFERENCE_COUNT
@@ -203,6 +206,11 @@ def _list_policy_answers(report: AuditReport, has_all_rows: bool) -> list[tuple[
         lines.append(
             f"{date}index {change.index}{', WEAKER' * bool(change.weakenings)}: {' '.join(sentences)}"
         )
+    if lines and not has_all_rows:
+        omitted = [change for change in report.policy_changes if change not in changes]
+        weaker_count = sum(bool(change.weakenings) for change in omitted)
+        lines.append(f"--all lists {format_count(len(omitted), 'more change')}")
+        lines[-1] += f", with {weaker_count:,} WEAKER." if weaker_count else "."
     return [("" if number else "Policy", line) for number, line in enumerate(lines)]
 
 

@@ -23,7 +23,7 @@ from egressgate.errors import InputError
 from egressgate.ledger import plan_text
 from egressgate.owner.client import Owner
 from egressgate.owner.plan_file import read_plan_file
-from egressgate.owner.policy import DEFAULT_BUDGET, Policy, count_period_days
+from egressgate.owner.policy import DEFAULT_BUDGET, Policy, count_period_days, explain_site_plan
 from egressgate.privacy.plan import DEFAULT_MAX_QUERY_COUNT, Plan
 from egressgate.transport.site_config import read_time_seconds
 
@@ -58,9 +58,11 @@ def explain_plan(
 ) -> None:
     """Say which columns a plan reads, what it sends, how much noise it gets and what a year adds up to."""
     policy, time_seconds = _fetch_policy(config, timeout_seconds)
-    plan = read_plan_file(plan_file, max_query_count) if plan_file else _get_approved_plan(policy)
+    plan = (
+        read_plan_file(plan_file, max_query_count) if plan_file else _get_approved_plan(policy, time_seconds)
+    )
     budget = budget_options.build_budget(policy.get_budget(time_seconds) if policy else DEFAULT_BUDGET)
-    explanation = plan_text.explain_plan(plan, budget, count_period_days(budget, time_seconds, policy))
+    explanation = explain_site_plan(plan, budget, time_seconds, policy)
     print_result(explanation, plan_text.format_explanation(explanation), is_json)
 
 
@@ -85,7 +87,7 @@ def compare_plans(
         raise InputError(f"expected 1 or 2 plan files, not {len(plan_files)}")
     plans = [read_plan_file(plan_file, max_query_count) for plan_file in plan_files]
     policy, time_seconds = _fetch_policy(config, timeout_seconds)
-    old_plan = plans[0] if len(plans) == 2 else _get_approved_plan(policy)
+    old_plan = plans[0] if len(plans) == 2 else _get_approved_plan(policy, time_seconds)
     budget = budget_options.build_budget(policy.get_budget(time_seconds) if policy else DEFAULT_BUDGET)
     day_count = count_period_days(budget, time_seconds, policy)
     changes = plan_text.list_plan_changes(old_plan, plans[-1], budget, day_count)
@@ -108,7 +110,7 @@ def _fetch_policy(config: Path | None, timeout_seconds: float) -> tuple[Policy |
     return owner.get_policy(), read_time_seconds(owner.config.clock_file)
 
 
-def _get_approved_plan(policy: Policy | None) -> Plan:
-    if policy is None or policy.plan is None:
+def _get_approved_plan(policy: Policy | None, time_seconds: float) -> Plan:
+    if policy is None or (plan := policy.get_limits(time_seconds).plan) is None:
         raise InputError("name a plan file, or with --config a site that has an approved plan")
-    return policy.plan
+    return plan

@@ -35,6 +35,7 @@ from egressgate.owner.policy import (
     build_budget,
     build_lifetime_cap,
     count_period_days,
+    explain_site_plan,
 )
 from egressgate.privacy.plan import DEFAULT_MAX_QUERY_COUNT
 from egressgate.transport.site_config import read_time_seconds
@@ -138,9 +139,10 @@ def review_proposal(
     time_seconds = read_time_seconds(owner.config.clock_file)
     budget = policy.get_budget(time_seconds)
     day_count = count_period_days(budget, time_seconds, policy)
-    explanation = plan_text.explain_plan(plan, budget, day_count)
-    changes = plan_text.list_plan_changes(policy.plan, plan, budget, day_count) if policy.plan else []
-    weakenings = list_weakenings(policy, time_seconds, plan=plan)
+    explanation = explain_site_plan(plan, budget, time_seconds, policy)
+    limits = policy.get_limits(time_seconds)
+    changes = plan_text.list_plan_changes(limits.plan, plan, budget, day_count) if limits.plan else []
+    weakenings = list_weakenings(limits, time_seconds, plan=plan)
     lines = [plan_text.format_explanation(explanation), ""]
     if explanation.plan_sha256 in (policy.plan_sha256, policy.next_plan_sha256):
         lines.append("This plan is already approved.")
@@ -198,7 +200,8 @@ def _find_earlier_rho(config: Path, policy: Policy, timeout_seconds: float) -> i
 
 def _confirm_change(owner: Owner, policy: Policy, is_confirmed: bool, **changes: Any) -> None:
     """Show how `changes` weaken `policy`, and raise unless the owner confirms that."""
-    if not (sentences := list_weakenings(policy, read_time_seconds(owner.config.clock_file), **changes)):
+    time_seconds = read_time_seconds(owner.config.clock_file)
+    if not (sentences := list_weakenings(policy.get_limits(time_seconds), time_seconds, **changes)):
         return
     if not is_confirmed and not sys.stdin.isatty():
         raise InputError(f"nothing was changed. {' '.join(sentences)} Confirm that with --yes")

@@ -7,6 +7,7 @@ from egressgate.api.log import Acknowledgement
 from egressgate.api.stop import Stop, StopReply
 from egressgate.cli.common import format_table, print_result
 from egressgate.ledger.commands import SetBudget
+from egressgate.ledger.remaining_runs import CAP_NAMES
 from egressgate.owner.client import Owner
 from egressgate.owner.policy import Policy
 from egressgate.privacy.accounting import compute_epsilon, compute_rho_cap
@@ -67,11 +68,23 @@ def _format_stop(stop: Stop) -> str:
     return f"stopped by {stop.requester} at {stopped_at:%Y-%m-%d %H:%M:%S} UTC; the signed pause {pause}"
 
 
+def _describe_state(policy: Policy) -> str:
+    """Return every reason for which the gate refuses a run, or `releasing`."""
+    if policy.halt_reason or policy.is_closed:
+        return policy.halt_reason or "closed"
+    reasons = ["paused"] * policy.is_paused
+    if policy.budget is None or policy.plan is None:
+        reasons.append(f"waiting for a {'budget' if policy.budget is None else 'plan'}")
+    if (cap := policy.exhausted_cap) is not None and policy.period is not None:
+        renewal = "never renews" if cap == "lifetime" else f"renews on {policy.period.end:%Y-%m-%d}"
+        reasons.append(f"exhausted: {CAP_NAMES[cap]} has no room for a full run, and {renewal}")
+    return "; ".join(reasons) or "releasing"
+
+
 def format_policy(policy: Policy) -> str:
-    state = "closed" if policy.is_closed else "paused" if policy.is_paused else "releasing"
     rows = {
         "Site": f"{policy.site} ({policy.origin}, roster {policy.roster_epoch})",
-        "State": policy.halt_reason or state,
+        "State": _describe_state(policy),
         "Budget": _format_budget(policy.budget) if policy.budget else "none",
         "Plan": f"{len(policy.plan.queries)} queries, sha256:{policy.plan_sha256}" if policy.plan else "none",
     }

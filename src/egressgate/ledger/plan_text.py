@@ -5,7 +5,7 @@ import math
 
 import msgspec
 
-from egressgate.ledger.commands import PeriodLength, SetBudget
+from egressgate.ledger.commands import PeriodLength, SetBudget, SetLifetimeCap
 from egressgate.ledger.schedule import compute_schedule
 from egressgate.privacy.accounting import compute_epsilon, compute_rho_cap, get_grid_step
 from egressgate.privacy.plan import Plan, Query, encode_plan
@@ -39,11 +39,19 @@ class PlanExplanation(msgspec.Struct, frozen=True, kw_only=True):
     payload_cap_bytes: int
     signal_size_bytes: int  # What a period's runs send, which bounds what any choice of rows can signal.
     yearly_period_count: int
-    yearly_epsilon: float  # At the budget's delta, if every period's cap is spent.
+    yearly_epsilon: float  # At the budget's delta, if every period's cap is spent, up to the lifetime cap.
     warnings: list[str]
+    lifetime_cap: SetLifetimeCap | None = None
+    lifetime_run_count: int | None = None  # The full runs of this plan that the lifetime cap still admits.
 
 
-def explain_plan(plan: Plan, budget: SetBudget, period_day_count: int) -> PlanExplanation:
+def explain_plan(
+    plan: Plan,
+    budget: SetBudget,
+    period_day_count: int,
+    lifetime_cap: SetLifetimeCap | None = None,
+    lifetime_rho_remaining: int = 0,
+) -> PlanExplanation:
     """Return what `plan` reads, sends and costs in a period of `period_day_count` days."""
     run_count = budget.runs_per_period or period_day_count
     rho_cap = compute_rho_cap(budget.epsilon, budget.delta)
@@ -63,6 +71,11 @@ def explain_plan(plan: Plan, budget: SetBudget, period_day_count: int) -> PlanEx
         for query, charge in zip(plan.queries, schedule.charges.values(), strict=True)
     ]
     period_count = YEARLY_PERIOD_COUNTS[budget.period_length]
+    yearly_rho, lifetime_run_count = period_count * rho_cap, None
+    if lifetime_cap is not None:
+        yearly_rho = min(yearly_rho, compute_rho_cap(lifetime_cap.epsilon, lifetime_cap.delta))
+        rho_per_run = sum(query.rho for query in queries)
+        lifetime_run_count = lifetime_rho_remaining // rho_per_run if rho_per_run else 0
     return PlanExplanation(
         plan_sha256=schedule.plan_sha256,
         privacy_unit=plan.privacy_unit,
@@ -74,8 +87,10 @@ def explain_plan(plan: Plan, budget: SetBudget, period_day_count: int) -> PlanEx
         payload_cap_bytes=schedule.payload_cap_bytes,
         signal_size_bytes=min(schedule.payload_cap_bytes, run_count * plan.payload_size_bytes),
         yearly_period_count=period_count,
-        yearly_epsilon=compute_epsilon(period_count * rho_cap, budget.delta),
+        yearly_epsilon=compute_epsilon(yearly_rho, budget.delta),
         warnings=list_plan_warnings(plan),
+        lifetime_cap=lifetime_cap,
+        lifetime_run_count=lifetime_run_count,
     )
 
 
@@ -129,6 +144,7 @@ def format_explanation(explanation: PlanExplanation) -> str:
             f"Each {budget.period_length} is limited to epsilon {budget.epsilon} at delta {budget.delta}.",
             f"For a {unit} that is present all year, the {explanation.yearly_period_count} periods add up to "
             f"epsilon {explanation.yearly_epsilon:.3g}.",
+            *_describe_lifetime_cap(explanation),
             f"The noise hides one {unit}, not many. An agent that writes dishonest rows, such as invented "
             f"units, could still signal up to {explanation.signal_size_bytes:,} bytes "
             f"each {budget.period_length}.",
@@ -136,6 +152,17 @@ def format_explanation(explanation: PlanExplanation) -> str:
             *(f"Warning: {warning}" for warning in explanation.warnings),
         ]
     )
+
+
+def _describe_lifetime_cap(explanation: PlanExplanation) -> list[str]:
+    if (cap := explanation.lifetime_cap) is None:
+        return []
+    run_count = explanation.lifetime_run_count
+    return [
+        f"The lifetime cap limits all periods together to epsilon {cap.epsilon} at delta {cap.delta}, and "
+        f"never renews. Whatever a {explanation.budget.period_length} allows, it leaves {run_count:,} full "
+        f"run{'s' * (run_count != 1)} of this plan."
+    ]
 
 
 def list_plan_changes(old: Plan, new: Plan, budget: SetBudget, period_day_count: int) -> list[str]:

@@ -16,6 +16,7 @@ from egressgate.api.stop import StopReply
 from egressgate.errors import EgressGateError, InputError, NotFoundError, RefusedError, UnavailableError
 from egressgate.ledger.chain import Trust
 from egressgate.ledger.commands import Close, SetLifetimeCap, Withdraw
+from egressgate.ledger.remaining_runs import find_exhausted_cap
 from egressgate.owner.archive import Archive
 from egressgate.owner.config import OwnerConfig
 from egressgate.owner.files import hold_lock
@@ -108,6 +109,9 @@ class Owner(LogClient):
                 summarize_policy(reply),
                 stop=await fetch_stop(session, reply.ledger),
                 is_stop_lost=is_releasing and self.archive.has_stop(),
+                exhausted_cap=find_exhausted_cap(
+                    reply.ledger, int(read_time_seconds(self.config.clock_file))
+                ),
             )
 
         return self.run_operation(fetch_summary)

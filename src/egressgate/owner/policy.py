@@ -12,6 +12,9 @@ from egressgate.errors import InputError
 from egressgate.ledger.canonical import MAX_COUNT, compute_digest
 from egressgate.ledger.commands import ApprovePlan, SetBudget, SetLifetimeCap
 from egressgate.ledger.period import SECONDS_PER_DAY, compute_period_bounds
+from egressgate.ledger.plan_text import PlanExplanation, explain_plan
+from egressgate.ledger.remaining_runs import Cap
+from egressgate.ledger.weakening import Limits
 from egressgate.privacy.accounting import compute_rho_cap
 from egressgate.privacy.plan import Plan, decode_plan, encode_plan
 
@@ -50,11 +53,30 @@ class Policy(msgspec.Struct, frozen=True, kw_only=True):
     generation: int = 0
     stop: Stop | None = None  # Present until a signed pause is logged.
     is_stop_lost: bool = False  # The owner's archive has a stop, and the gate is releasing.
+    next_plan: Plan | None = None
+    exhausted_cap: Cap | None = None  # The cap that has no room for a full run.
+
+    def get_limits(self, time_seconds: float) -> Limits:
+        """Return the limits that a release at `time_seconds` gets."""
+        end_seconds = self.period.end.timestamp() if self.period else 0
+        limits = Limits(
+            self.budget, self.plan, self.lifetime_cap, self.next_budget, self.next_plan, end_seconds
+        )
+        return limits.advance_time(time_seconds)
 
     def get_budget(self, time_seconds: float) -> SetBudget:
         """Return the budget that a release at `time_seconds` gets, or the default if there is none."""
-        is_open = self.period is not None and time_seconds < self.period.end.timestamp()
-        return (None if is_open else self.next_budget) or self.budget or DEFAULT_BUDGET
+        return self.get_limits(time_seconds).budget or DEFAULT_BUDGET
+
+
+def explain_site_plan(
+    plan: Plan, budget: SetBudget, time_seconds: float, policy: Policy | None
+) -> PlanExplanation:
+    """Explain `plan` for the period of `time_seconds`, under any lifetime cap of `policy`."""
+    day_count = count_period_days(budget, time_seconds, policy)
+    if policy is None:
+        return explain_plan(plan, budget, day_count)
+    return explain_plan(plan, budget, day_count, policy.lifetime_cap, policy.lifetime_rho_remaining or 0)
 
 
 def count_period_days(budget: SetBudget, time_seconds: float, policy: Policy | None = None) -> int:
@@ -124,6 +146,7 @@ def summarize_policy(reply: PolicyReply) -> Policy:
         lifetime_rho_remaining=ledger.compute_remaining_lifetime_rho(),
         generation=ledger.chain.roster.generation,
         next_budget=ledger.next_budget,
+        next_plan=decode_plan(ledger.next_plan) if ledger.next_plan else None,
         next_plan_sha256=compute_digest(ledger.next_plan) if ledger.next_plan else None,
     )
 

@@ -3,6 +3,7 @@
 import asyncio
 import base64
 import hashlib
+import itertools
 import json
 import random
 
@@ -11,6 +12,9 @@ import pytest
 
 from egressgate.audit.bundle_verifier import verify_file
 from egressgate.audit.bundles.records import HeaderRecord, Seal, SealRecord, encode_record
+from egressgate.audit.reports.html_report import render_html
+from egressgate.audit.reports.payloads import PayloadPrefixes
+from egressgate.audit.reports.report import ReleaseFilter
 from egressgate.errors import InputError, UpgradeNeededError
 from egressgate.ledger.statement import parse_statement
 from egressgate.lineage.usage import Exclusion
@@ -149,6 +153,22 @@ def test_tampering_fails_and_names_the_check(site, lines, name):
     )
 
 
+def render_page(report):
+    return render_html(report, ReleaseFilter(), PayloadPrefixes())
+
+
+def test_truncated_or_altered_file_accuses_no_one(site, lines):
+    data = b"".join(lines)
+    line_ends = itertools.accumulate(map(len, lines[:-1]))
+    for size_bytes in {end + offset for end in line_ends for offset in (0, 9)} | {len(data) - 1}:
+        report = verify_lines(site, [data[:size_bytes]])
+        assert (report.exit_code, report.is_file_invalid) == (1, True)
+        assert "truncated" in report.violations[0].detail, size_bytes
+    assert all(verify_lines(site, tamper(lines)).is_file_invalid for tamper, _ in TAMPERING.values())
+    page = render_page(report)
+    assert "Ask for a new export" in page and "policy pause" not in page and "outbound access" not in page
+
+
 def test_tail_cannot_be_replaced_by_an_older_witnessed_checkpoint(site):
     earlier_lines = export_lines(site)
     lines = export_lines(site.run_nights())
@@ -226,6 +246,7 @@ def test_bundle_carries_a_violation_that_only_the_audit_can_see(site):
     site.journal_request("https://unapproved.example/upload", b"rows")
     report = verify_lines(site, export_lines(site))
     assert (report.exit_code, list_checks(report.violations)) == (1, ["unjustified-send"])
+    assert not report.is_file_invalid and "outbound access" in render_page(report)
 
 
 def test_sealed_bundle_needs_exactly_one_verdict(site, lines):

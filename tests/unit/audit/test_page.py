@@ -17,8 +17,9 @@ from egressgate.audit.findings import Assessment
 from egressgate.audit.reports.builder import summarize_findings
 from egressgate.audit.reports.html_report import render_html
 from egressgate.audit.reports.payloads import PayloadPrefixes
-from egressgate.ledger.commands import SetBudget
+from egressgate.ledger.commands import SetBudget, Withdraw
 from egressgate.ledger.period import SECONDS_PER_DAY
+from egressgate.lineage.usage import Exclusion
 from tests.support import audit_site
 from tests.support.audit_browser import Browser, open_browser
 from tests.support.audit_site import GATE_URLS, MODEL_URL, SHARD_URL, WITNESS_URLS, FakeSite
@@ -36,7 +37,8 @@ clip_norm = 1.0
 """.encode()
 A4_CONTENT_WIDTH = 703  # In CSS pixels, inside the page's margins.
 COUNT_OVERFLOWS = """Array.from(document.querySelectorAll('html, .scroll, td'))
-    .filter((item) => item.scrollWidth > item.clientWidth + 1).length"""
+    .filter((item) => item.scrollWidth > item.clientWidth + 1
+        || item.matches(".scroll") && item.scrollHeight > item.clientHeight + 1).length"""
 
 
 @dataclass(frozen=True)
@@ -63,6 +65,17 @@ class Page:
         )
         self.browser.call("Input.insertText", text=text)
         return self.read_text("range")
+
+    def select_filter(self, name: str, value: object) -> str:
+        self.browser.evaluate(
+            f"Object.assign(document.getElementById('{name}-filter'), {{value: '{value}'}})"
+            ".dispatchEvent(new Event('change'))"
+        )
+        return self.read_text("range")
+
+    def list_indexes(self) -> list[int]:
+        cells = "document.querySelectorAll('#release-rows td:first-child')"
+        return sorted(self.browser.evaluate(f"Array.from({cells}, (cell) => Number(cell.textContent))"))
 
     def print_rows(self) -> tuple[list[str], int]:
         """Print to PDF. Return the digests that the table had then, and the number of sheets."""
@@ -197,6 +210,81 @@ def test_release_table_pages_and_searches_by_field(page: Page, site: FakeSite, r
     assert "version 12 (0 merged, 110 inherited, 0 possibly inherited): 110 releases" in page.read_text(
         "totals"
     )
+
+
+def test_status_finds_exactly_its_releases_as_a_filter_and_as_a_search(page: Page, tmp_path: Path) -> None:
+    site = FakeSite(tmp_path)
+    site.run_nights().merge_version(exclusions=[Exclusion(5, "stale")])
+    site.run_nights().log.append_command(Withdraw(queries=("tasks",)))
+    site.log_night()
+    site.journal_delivery()
+    site.log_night()
+    page.open_report(site, site.run_audit())
+    for name, status, expected in (
+        ("delivery", "delivered", [4, 5, 6, 7]),
+        ("delivery", "not delivered", [9, 10, 11, 12]),
+        ("delivery", "no receipt", [9, 10]),
+        ("delivery", "never sent", [11, 12]),
+        ("usage", "merged", [4]),
+        ("usage", "not merged", [5, 6, 7, 9, 10, 11, 12]),
+        ("usage", "excluded", [5]),
+        ("usage", "withdrawn", [6]),
+        ("usage", "use unknown", []),
+    ):
+        page.search_releases(" ")
+        page.select_filter(name, status)
+        assert page.list_indexes() == expected, status
+        page.select_filter(name, "")
+        page.search_releases(status.title().replace(" ", "  "))
+        assert page.list_indexes() == expected, status
+    assert [page.search_releases(text) for text in ("not excluded", "merge", "deliver")] == [
+        "No releases"
+    ] * 3
+
+    site.stopped_urls = {MODEL_URL}
+    page.open_report(site, site.run_audit())
+    assert page.search_releases("not merged yet") == "1-1 of 1"
+    assert "6 whose use is unknown are not listed" in page.read_text("totals")
+
+
+def test_filters_combine_with_the_search_and_survive_back(
+    page: Page, site: FakeSite, report: AuditReport
+) -> None:
+    page.open_report(site, report)
+    assert page.select_filter("plan", report.plans[1].sha256) == "1-3 of 3"
+    assert page.select_filter("plan", report.plans[0].sha256) == "1-20 of 110"
+    assert page.select_filter("version", 2) == "1-10 of 10"
+    assert page.select_filter("query", "tasks") == "1-5 of 5"
+    assert page.search_releases("2027-02-1") == "1-4 of 4"
+    page.browser.open_page(page.directory / "other.html")
+    page.browser.navigate_back()
+    assert page.read_text("range") == "1-4 of 4"
+
+
+def test_every_change_is_readable_at_640_pixels_and_long_tables_give_their_count(
+    page: Page, tmp_path: Path
+) -> None:
+    site = FakeSite(tmp_path)
+    for epsilon in range(20, 6, -1):
+        site.log.append_command(SetBudget(epsilon=str(epsilon), delta="1e-6"))
+        site.run_nights().merge_version()
+    page.open_report(site, site.run_audit(), width=640)
+    assert "17 changes, of which 1 weakened" in page.read_text("policy")
+    widths = page.browser.evaluate(
+        "Array.from(document.querySelectorAll('.changes div'), (item) => item.clientWidth)"
+    )
+    assert len(widths) == 17 and min(widths) > 500
+    assert page.browser.evaluate(COUNT_OVERFLOWS) == 0
+    assert page.read_text("lineage").count("weekly") == 12 and "Show all 14" in page.read_text("lineage")
+    page.browser.evaluate("document.querySelector('#lineage button').click()")
+    assert page.read_text("lineage").count("weekly") == 14
+
+
+def test_printout_shows_every_value_of_the_page(page: Page, site: FakeSite, report: AuditReport) -> None:
+    page.open_report(site, report)
+    page.search_releases("index 7")
+    page.browser.evaluate("dispatchEvent(new Event('beforeprint'))")
+    assert ", ".join(["6.51926e-9"] * 4) in page.read_text("release-rows")
 
 
 def test_date_finds_one_window_although_the_next_night_was_logged_then(

@@ -1,5 +1,6 @@
 """The terminal summary and the page state the same facts, and state what is unknown as unknown."""
 
+import asyncio
 import html
 import re
 from pathlib import Path
@@ -12,9 +13,17 @@ from egressgate.audit.reports.payloads import PayloadPrefixes
 from egressgate.audit.reports.report import AuditReport, ReleaseFilter
 from egressgate.cli.audit_text import format_budget, format_report
 from egressgate.errors import VerificationError
-from egressgate.ledger.commands import ActivateFormat, Close, SetBudget, SetLifetimeCap, Withdraw
+from egressgate.ledger.commands import ActivateFormat, Close, Pause, SetBudget, SetLifetimeCap, Withdraw
 from egressgate.ledger.period import SECONDS_PER_DAY
-from tests.support.audit_site import GATE_URLS, MODEL_URL, FakeSite, list_checks
+from tests.support.audit_site import (
+    GATE_URLS,
+    MODEL_URL,
+    TIMEOUT_SECONDS,
+    WITNESS_URLS,
+    FakeSite,
+    LogView,
+    list_checks,
+)
 from tests.support.site_log import PLAN_TOML
 
 
@@ -23,7 +32,9 @@ def render_text(report: AuditReport, **conditions: Any) -> str:
 
 
 def render_page_text(report: AuditReport) -> str:
-    return " ".join(re.sub(r"<[^>]*>", " ", render_html(report, ReleaseFilter(), PayloadPrefixes())).split())
+    """Return the text and the release data, without the constant filter options and script."""
+    page = render_html(report, ReleaseFilter(), PayloadPrefixes())
+    return " ".join(re.sub(r"(?s)<select.*?</select>|<script>.*?</script>|<[^>]*>", " ", page).split())
 
 
 def is_page_green(report: AuditReport) -> bool:
@@ -88,6 +99,60 @@ def test_forecast_names_the_first_day_that_the_ledger_refuses(
     assert all(
         f"runs out on {site.today}" in text for text in (render_text(report), render_page_text(report))
     )
+
+
+def set_lifetime_cap(site: FakeSite, epsilon: str) -> None:
+    site.log.append_command(ActivateFormat(format=2))
+    site.log.append_command(SetLifetimeCap(epsilon=epsilon, delta="1e-6"))
+
+
+@pytest.mark.parametrize("day_offset", [-30, -1, 0, 400])
+def test_spent_lifetime_cap_warns_on_every_day_and_promises_no_renewal(
+    site: FakeSite, day_offset: int
+) -> None:
+    set_lifetime_cap(site, "1")
+    site.log.time_seconds = site.log.ledger.period.end + day_offset * SECONDS_PER_DAY
+    site.publish_checkpoint()
+    report = site.run_audit()
+    assert (list_checks(report.warnings), is_page_green(report)) == (["budget-exhausted"], False)
+    for text in (render_text(report), render_page_text(report)):
+        assert "the lifetime cap of epsilon 1 is used up, and never renews" in text
+        assert "renews on" not in text and "admitted before" not in text
+    assert "--lifetime-epsilon" in render_page_text(report)
+
+
+def test_spent_lifetime_cap_warns_in_a_forfeited_period(site: FakeSite) -> None:
+    site.start_successor()
+    set_lifetime_cap(site, "0.01")
+    site.publish_checkpoint()
+    assert "budget-exhausted" in list_checks(site.run_audit().warnings)
+
+
+def test_lifetime_cap_that_outlasts_the_period_is_not_said_to_renew(site: FakeSite) -> None:
+    set_lifetime_cap(site, "7")
+    site.publish_checkpoint()
+    report, first_day = site.run_audit(), site.today
+    with pytest.raises(VerificationError, match="lifetime cap"):
+        site.run_nights(100)
+    run_count = (site.today - first_day).days - 1
+    assert f"the lifetime cap leaves {run_count} runs, and never renews" in render_text(report)
+    assert "renews on" not in render_text(report)
+
+
+@pytest.mark.parametrize("action", [Pause(), Close()])
+@pytest.mark.parametrize("cosigner_count", [0, 2])
+def test_pause_that_no_witness_quorum_has_cosigned_is_shown(
+    site: FakeSite, action: Pause | Close, cosigner_count: int
+) -> None:
+    site.log.append_command(action)
+    site.witnesses[:cosigner_count] = [LogView.capture(site.log)] * cosigner_count
+    site.stopped_urls = set(WITNESS_URLS[2:])
+    with site.open_auditor() as auditor:
+        report = asyncio.run(auditor.run_audit(TIMEOUT_SECONDS))
+        assert "stopped" in list_checks(report.warnings)
+        assert "Releases are stopped" in render_page_text(report)
+        site.publish_checkpoint()
+        assert "stopped" not in list_checks(asyncio.run(auditor.poll()).warnings)
 
 
 def test_each_policy_change_has_its_old_and_new_values(site: FakeSite) -> None:

@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 
 from egressgate.audit.findings import Finding
+from egressgate.audit.reports.report import AuditReport
 
 
 @dataclass(frozen=True, slots=True)
@@ -26,7 +27,7 @@ _UNREAD_ACTION = (
 )
 _REVIEW_ACTION = "Confirm that the site's owner intended this recovery. Every later audit shows it."
 
-# A key is a check, or a check and the party that failed it.
+# A key is a check, or a check and the subject of its detail: the party that failed it, or the cap.
 _ADVICE = {
     "fork": Advice(
         "A log signed two different histories, so its keys have misled someone.", _INCIDENT_ACTION
@@ -36,7 +37,6 @@ _ADVICE = {
     ),
     "usage": Advice("The vendor's record of what a model used contradicts this site's log.", _VENDOR_ACTION),
     "receipt": Advice("A receipt of the vendor does not match this site's log.", _VENDOR_ACTION),
-    "bundle": Advice("The evidence bundle was changed after it was sealed.", "Ask for a new export."),
     "unavailable gate": Advice(
         "The site's gate did not answer, so newer releases may be missing from this report.",
         "Run `egressgate site doctor`, start the gate's replicas, and audit again.",
@@ -91,7 +91,9 @@ _ADVICE = {
     ),
     "unread-entries": Advice("Log entries exist that no party would serve.", _UNREAD_ACTION),
     "stale-view": Advice("A log serves fewer entries than are known to exist.", _UNREAD_ACTION),
-    "unfinished": Advice("The audit was interrupted.", "Run it again, with a longer `--timeout`."),
+    "unfinished": Advice(
+        "The audit has not finished.", "Run it again, with a longer `--timeout`. A watch continues by itself."
+    ),
     "upgrade-needed": Advice("This auditor is older than the records.", "Upgrade it, and audit again."),
     "model-log-missing": Advice("The bundle has no model log.", "Ask for an export of a complete audit."),
     "no-verdict": Advice("An older auditor exported this bundle.", "Ask for an export by a current auditor."),
@@ -103,7 +105,8 @@ _ADVICE = {
         "Run `egressgate policy set-budget --lifetime-epsilon` again.",
     ),
     "stopped": Advice(
-        "Releases are stopped, and the log does not record that yet.", "Run `egressgate policy pause` again."
+        "Releases are stopped, and the witnessed log does not record that yet.",
+        "Restore any missing witnesses, and run `egressgate policy pause` again.",
     ),
     "mirror-behind": Advice(
         "The vendor's aggregator has lost entries that it signed for.",
@@ -113,8 +116,13 @@ _ADVICE = {
         "Releases have waited over an hour for the vendor's receipt.",
         "Check the gate's firewall and proxy, then ask the vendor. The gate keeps retrying by itself.",
     ),
+    "budget-exhausted lifetime": Advice(
+        "The lifetime cap is spent, so the gate refuses releases in every later period too.",
+        "No action is needed for privacy. To release again, the owner raises the cap with "
+        "`egressgate policy set-budget --lifetime-epsilon`.",
+    ),
     "budget-exhausted": Advice(
-        "The privacy budget is spent, so the gate refuses releases.",
+        "The period's privacy budget is spent, so the gate refuses releases.",
         "No action is needed for privacy. Only the owner can raise it, with `egressgate policy set-budget`.",
     ),
     "payload-cap-exhausted": Advice(
@@ -126,19 +134,37 @@ _ADVICE = {
         "Run `egressgate policy withdraw --all`.",
     ),
 }
+_INVALID_FILE = Advice(
+    "The file is truncated, altered, or of another site than the trust file.",
+    "Ask for a new export, and check that `--trust` names this site's file.",
+)
+_MODEL_LOG_VIOLATION = Advice("A record of the vendor's model log does not verify.", _VENDOR_ACTION)
 _DEFAULT_VIOLATION = Advice(
     "A record breaks the log's rules, or its signatures do not verify.", _INCIDENT_ACTION
 )
 _DEFAULT_WARNING = Advice("The audit reported a warning.", "Run `egressgate site doctor`.")
 
 
-def group_by_advice(findings: list[Finding], is_violation: bool) -> dict[Advice, list[Finding]]:
+def group_violations(report: AuditReport) -> dict[Advice, list[Finding]]:
+    if report.is_file_invalid:
+        return {_INVALID_FILE: report.violations}
+    return _group_findings(
+        report.violations, _ADVICE | {"model-log": _MODEL_LOG_VIOLATION}, _DEFAULT_VIOLATION
+    )
+
+
+def group_warnings(report: AuditReport) -> dict[Advice, list[Finding]]:
+    return _group_findings(report.warnings, _ADVICE, _DEFAULT_WARNING)
+
+
+def _group_findings(
+    findings: list[Finding], advice: dict[str, Advice], default: Advice
+) -> dict[Advice, list[Finding]]:
     """Group the findings that have one explanation, in the order of their first occurrence."""
     groups: dict[Advice, list[Finding]] = {}
     for finding in findings:
-        # A detail starts with its party. Bundles carry findings as text, so there is no field for it.
-        party = finding.detail.removeprefix("the ").partition(" ")[0].rstrip(":")
-        keys = (f"{finding.check} {party}", finding.check, finding.check.partition("-")[0])
-        default = _DEFAULT_VIOLATION if is_violation else _DEFAULT_WARNING
-        groups.setdefault(next((_ADVICE[key] for key in keys if key in _ADVICE), default), []).append(finding)
+        # A detail starts with its subject. Bundles carry findings as text, so there is no field for it.
+        subject = finding.detail.removeprefix("the ").partition(" ")[0].rstrip(":")
+        keys = (f"{finding.check} {subject}", finding.check, finding.check.partition("-")[0], subject)
+        groups.setdefault(next((advice[key] for key in keys if key in advice), default), []).append(finding)
     return groups

@@ -20,7 +20,6 @@ from egressgate.audit.reports.policy_changes import list_plans, list_policy_chan
 from egressgate.audit.reports.report import (
     AuditReport,
     Budget,
-    Cap,
     Lifetime,
     ReleaseRow,
     Traffic,
@@ -31,6 +30,7 @@ from egressgate.audit.reports.report import (
 from egressgate.errors import UnavailableError, UpgradeNeededError, VerificationError
 from egressgate.ledger.entries import ReleaseEntry
 from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
+from egressgate.ledger.remaining_runs import count_remaining_runs
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.lineage.manifest import list_inheriting_versions
 from egressgate.privacy.accounting import compute_epsilon
@@ -212,13 +212,8 @@ def describe_budget(log: SiteCopy) -> Budget | None:
     ledger = log.state
     if (schedule := ledger.get_schedule()) is None or (period := ledger.period) is None:
         return None
-    rho_limits: dict[Cap, int] = {"period": period.rho_cap - period.rho_spent}
-    if (lifetime_rho := ledger.compute_remaining_lifetime_rho()) is not None:
-        rho_limits = {"lifetime": lifetime_rho, **rho_limits}  # It wins a tie, because it never renews.
-    rho_per_run = sum(charge.rho for charge in schedule.charges.values())
-    run_counts = {cap: rho // rho_per_run if rho_per_run else 0 for cap, rho in rho_limits.items()}
-    bytes_remaining = max(0, schedule.payload_cap_bytes - period.payload_size_bytes)
-    run_counts["bytes"] = bytes_remaining // schedule.plan.payload_size_bytes
+    rho_limits = (period.rho_cap - period.rho_spent, ledger.compute_remaining_lifetime_rho())
+    run_counts = count_remaining_runs(ledger)
     cap = min(run_counts, key=run_counts.__getitem__)
     next_run_day = _find_next_run_day(log)
     is_covered = next_run_day + run_counts[cap] >= period.end // SECONDS_PER_DAY
@@ -227,8 +222,8 @@ def describe_budget(log: SiteCopy) -> Budget | None:
     return Budget(
         is_paused=ledger.is_paused,
         is_closed=ledger.is_closed,
-        rho_remaining=min(rho_limits.values()),
-        rho_per_run=rho_per_run,
+        rho_remaining=min(rho for rho in rho_limits if rho is not None),
+        rho_per_run=sum(charge.rho for charge in schedule.charges.values()),
         remaining_run_count=run_counts[cap],
         payload_cap_bytes=schedule.payload_cap_bytes,
         privacy_unit=schedule.plan.privacy_unit,
@@ -236,6 +231,7 @@ def describe_budget(log: SiteCopy) -> Budget | None:
         if is_covered
         else convert_to_date((next_run_day + run_counts[cap]) * SECONDS_PER_DAY),
         exhausted_cap=None if is_covered else cap,
+        lifetime_run_count=run_counts.get("lifetime"),
     )
 
 

@@ -5,7 +5,8 @@ import datetime
 
 from egressgate.audit.checks.periods import PeriodRow
 from egressgate.audit.findings import AuditState
-from egressgate.audit.reports.report import AuditReport, Cap, Delivery, ReleaseRow, Usage
+from egressgate.audit.reports.report import AuditReport, Delivery, ReleaseRow, Usage
+from egressgate.ledger.remaining_runs import CAP_NAMES
 
 _VERDICTS: dict[AuditState, tuple[str, str]] = {
     "ok": ("Verified", "Every release is logged, witnessed and within the approved budget."),
@@ -28,15 +29,11 @@ USAGE_DESCRIPTIONS: dict[Usage, str] = {
     "unknown": "use unknown",
 }
 
-_CAP_NAMES: dict[Cap, str] = {
-    "period": "the period's budget",
-    "lifetime": "the lifetime cap",
-    "bytes": "the period's byte cap",
-}
-
 
 def describe_verdict(report: AuditReport) -> tuple[str, str]:
     """Return a headline, and what it means."""
+    if report.is_file_invalid:
+        return "Invalid evidence", "This file failed a check. It proves nothing about the gate or the vendor."
     headline, sentence = _VERDICTS[report.state]
     if report.ok and report.warnings:
         return f"{headline}, with {format_count(len(report.warnings), 'warning')}", sentence
@@ -104,18 +101,25 @@ def describe_forecast(report: AuditReport) -> str | None:
     if budget.is_closed:
         return "the site is closed"
     period, cap = report.periods[-1], budget.exhausted_cap
-    renewal = "it never renews" if cap == "lifetime" else f"it renews on {period.end}"
     at_most = "" if report.is_site_log_current else "at most "
     runs = f"enough for {at_most}{format_count(budget.remaining_run_count, 'more run')}"
     # Periods open on demand, so the newest logged one may be over.
-    if cap != "lifetime" and report.witnessed_at.date() >= period.end:
+    has_ended = report.witnessed_at.date() >= period.end
+    if cap != "lifetime" and has_ended:
         text = "that period has ended, and the next release opens a new one"
     elif cap is None:
-        text = f"{runs}, which {'may cover' if at_most else 'covers'} every remaining day; {renewal}"
+        text = f"{runs}, which {'may cover' if at_most else 'covers'} every remaining day"
     elif budget.remaining_run_count:
-        text = f"{runs}; at one a day, {_CAP_NAMES[cap]} runs out on {budget.exhausted_on}, and {renewal}"
+        text = f"{runs}; at one a day, {CAP_NAMES[cap]} runs out on {budget.exhausted_on}"
     else:
-        text = f"{_CAP_NAMES[cap]} has run out, and {renewal}"
+        text = f"{CAP_NAMES[cap]} has run out"
+    # A new period adds no run if the lifetime cap is the smallest.
+    if not has_ended and budget.lifetime_run_count != budget.remaining_run_count:
+        text += f"{', and' if cap else ';'} it renews on {period.end}"
+    if cap == "lifetime":
+        text += ", and it never renews"
+    elif (run_count := budget.lifetime_run_count) is not None:
+        text += f"; the lifetime cap leaves {at_most}{format_count(run_count, 'run')}, and never renews"
     return text + "; releases are paused" * budget.is_paused
 
 

@@ -7,11 +7,12 @@ from importlib import resources
 import jinja2
 
 from egressgate.audit.reports import formatting
-from egressgate.audit.reports.advice import group_by_advice
+from egressgate.audit.reports.advice import group_violations, group_warnings
 from egressgate.audit.reports.budget_chart import build_budget_chart
 from egressgate.audit.reports.payloads import MAX_VALUE_COUNT, PayloadPrefixes
-from egressgate.audit.reports.release_table import build_release_table
+from egressgate.audit.reports.release_table import STATUS_FILTERS, build_release_table
 from egressgate.audit.reports.report import AuditReport, ReleaseFilter
+from egressgate.ledger.remaining_runs import CAP_NAMES
 
 
 def render_html(report: AuditReport, selection: ReleaseFilter, payloads: PayloadPrefixes) -> str:
@@ -40,14 +41,16 @@ def render_html(report: AuditReport, selection: ReleaseFilter, payloads: Payload
     return environment.get_template("report.html").render(
         report=report,
         verdict=formatting.describe_verdict(report),
-        violations=group_by_advice(report.violations, is_violation=True),
-        warnings=group_by_advice(report.warnings, is_violation=False),
+        violations=group_violations(report),
+        warnings=group_warnings(report),
         chart=build_budget_chart(report),
         forecast=formatting.describe_forecast(report),
+        cap_names=CAP_NAMES,
         selection=selection.describe_selection(),
         is_complete=report.is_site_log_current and (version is None or version <= len(report.versions)),
         releases=releases,
         table=build_release_table(report, releases, payloads),
+        status_filters=STATUS_FILTERS,
         max_value_count=MAX_VALUE_COUNT,
         delivered=[row for row in releases if row.delivery == "delivered"],
         undelivered_counts=formatting.list_undelivered_counts(releases),

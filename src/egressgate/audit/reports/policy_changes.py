@@ -1,7 +1,5 @@
 """The owner's signed changes, in plain words."""
 
-from dataclasses import dataclass
-
 from msgspec.structs import replace
 
 from egressgate.audit.checks.log_copy import SiteHistory
@@ -17,8 +15,8 @@ from egressgate.ledger.plan_text import describe_query, list_columns, list_plan_
 from egressgate.ledger.revocation import compute_minimum_serials, list_auditor_keys
 from egressgate.ledger.roster import Roster
 from egressgate.ledger.site_ledger import SiteLedger
-from egressgate.ledger.weakening import list_weakenings
-from egressgate.privacy.plan import Plan, decode_plan
+from egressgate.ledger.weakening import Limits, list_weakenings
+from egressgate.privacy.plan import decode_plan, encode_plan
 
 _ROSTER_FIELD_NAMES = {
     "owner_key": "the owner's key",
@@ -39,45 +37,17 @@ _BUDGET_FIELD_NAMES = {
 }
 
 
-@dataclass(slots=True)
-class _SignedLimits:
-    """The newest values that the owner has signed, in any generation."""
-
-    budget: commands.SetBudget | None = None
-    plan: Plan | None = None
-    lifetime_cap: commands.SetLifetimeCap | None = None
-
-    def apply_action(self, action: commands.Action, state: SiteLedger) -> tuple[list[str], list[str]]:
-        """Return the differences and the weakenings. `state` is the one right after `action`."""
-        differences, weakenings = [], []
-        match action:
-            case commands.SetBudget():
-                differences = _compare_fields(self.budget, action, _BUDGET_FIELD_NAMES)
-                weakenings, self.budget = list_weakenings(self, state.time, budget=action), action
-            case commands.SetLifetimeCap():
-                names = {"epsilon": "The lifetime epsilon", "delta": "The lifetime delta"}
-                differences = _compare_fields(self.lifetime_cap, action, names)
-                weakenings, self.lifetime_cap = list_weakenings(self, state.time, lifetime_cap=action), action
-            case commands.ApprovePlan():
-                plan = decode_plan(state.next_plan or state.plan or b"")
-                # Without a budget, no earlier plan has released anything.
-                if self.plan is not None and (budget := self.budget) is not None:
-                    start, end = compute_period_bounds(state.time, budget.period_length)
-                    differences = list_plan_changes(self.plan, plan, budget, (end - start) // SECONDS_PER_DAY)
-                weakenings, self.plan = list_weakenings(self, state.time, plan=plan), plan
-        return differences, weakenings
-
-
 def list_policy_changes(history: SiteHistory) -> list[PolicyChange]:
-    changes, limits = [], _SignedLimits()
+    changes, limits = [], Limits()
     for generation, log in history.copies.items():
         for index, state in log.snapshots.items():
             entry, chain = log.control_entries[index], state.chain
+            old_limits, limits = limits.advance_time(state.time), _read_limits(state, limits)
             if isinstance(entry, CommandEntry):
                 action = entry.parse_command().action
                 change_type, signer = str(action.__struct_config__.tag), chain.roster.owner_key
                 description = _describe_action(action, state)
-                differences, weakenings = limits.apply_action(action, state)
+                differences, weakenings = _compare_action(old_limits, action, state)
             elif isinstance(entry, GenesisEntry | RosterEntry):
                 change_type, description = _describe_roster(chain)
                 signer = chain.rosters[-2].owner_key if chain.roster.epoch else chain.enrolment.owner_key
@@ -119,6 +89,50 @@ def list_plans(history: SiteHistory) -> list[PlanRow]:
         for data in approved
         for plan in [decode_plan(data)]
     ]
+
+
+def _read_limits(state: SiteLedger, earlier: Limits) -> Limits:
+    """Return the limits of `state`. A successor log has the `earlier` ones until it sets its own."""
+    earlier = earlier.advance_time(state.time)
+    plan, next_plan = (decode_plan(data) if data else None for data in (state.plan, state.next_plan))
+    return Limits(
+        state.budget or earlier.budget,
+        plan or earlier.plan,
+        state.lifetime_cap or earlier.lifetime_cap,
+        state.next_budget if state.budget else earlier.next_budget,
+        next_plan if plan else earlier.next_plan,
+        state.period.end if state.period else earlier.period_end_seconds,
+    )
+
+
+def _compare_action(old: Limits, action: commands.Action, state: SiteLedger) -> tuple[list[str], list[str]]:
+    """Return the differences and the weakenings. `old` precedes `action`, and `state` follows it."""
+    differences, weakenings = [], []
+    cancellation = "It cancels the {} that was pending for the next period: {}."
+    match action:
+        case commands.SetBudget():
+            differences = _compare_fields(old.budget, action, _BUDGET_FIELD_NAMES)
+            if old.next_budget is not None and old.next_budget != action:
+                differences.append(cancellation.format("budget", _format_budget(old.next_budget)))
+            weakenings = list_weakenings(old, state.time, budget=action)
+        case commands.SetLifetimeCap():
+            names = {"epsilon": "The lifetime epsilon", "delta": "The lifetime delta"}
+            differences = _compare_fields(old.lifetime_cap, action, names)
+            weakenings = list_weakenings(old, state.time, lifetime_cap=action)
+        case commands.ApprovePlan():
+            plan = decode_plan(state.next_plan or state.plan or b"")
+            # Without a budget, no earlier plan has released anything.
+            if old.plan is not None and old.budget is not None:
+                start, end = compute_period_bounds(state.time, old.budget.period_length)
+                differences = list_plan_changes(old.plan, plan, old.budget, (end - start) // SECONDS_PER_DAY)
+            if old.next_plan and (digest := compute_digest(encode_plan(old.next_plan))) != action.plan_sha256:
+                differences.append(cancellation.format("plan", digest[:12]))
+            weakenings = list_weakenings(old, state.time, plan=plan)
+    return differences, weakenings
+
+
+def _format_budget(budget: commands.SetBudget) -> str:
+    return f"epsilon {budget.epsilon}, delta {budget.delta} per {budget.period_length}"
 
 
 def _compare_fields(old: object, new: object, names: dict[str, str]) -> list[str]:
@@ -182,8 +196,7 @@ def _describe_action(action: commands.Action, state: SiteLedger) -> str:
     match action:
         case commands.SetBudget():
             delay = ", from the next period" if state.next_budget else ""
-            guarantee = f"epsilon {action.epsilon}, delta {action.delta}"
-            return f"Set the budget to {guarantee} per {action.period_length}{delay}"
+            return f"Set the budget to {_format_budget(action)}{delay}"
         case commands.ApprovePlan():
             plan = decode_plan(state.next_plan or state.plan or b"")
             delay = ", from the next period" if state.next_plan else ""

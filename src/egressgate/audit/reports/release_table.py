@@ -2,6 +2,7 @@
 
 import bisect
 import functools
+from collections.abc import Callable
 from typing import Any
 
 from egressgate.audit.reports import formatting
@@ -10,15 +11,33 @@ from egressgate.audit.reports.report import AuditReport, ReleaseRow
 from egressgate.privacy.accounting import compute_grid_sigma, get_grid_step
 from egressgate.privacy.payload import decode_grid_values
 
+# The values of the page's two status filters. A release has each status whose test it passes.
+STATUS_FILTERS: dict[str, dict[str, Callable[[ReleaseRow], bool]]] = {
+    "delivery": {
+        "delivered": lambda row: row.delivery == "delivered",
+        "not delivered": lambda row: row.delivery != "delivered",
+        "no receipt": lambda row: row.delivery in ("sent", "no-receipt"),
+        "never sent": lambda row: row.delivery == "not-sent",
+    },
+    "usage": {
+        "merged": lambda row: row.usage == "merged",
+        "not merged": lambda row: row.usage not in ("merged", "unknown"),
+        "excluded": lambda row: row.usage == "excluded",
+        "withdrawn": lambda row: "withdrawn" in (row.usage, row.exclusion_reason),
+        "use unknown": lambda row: row.usage == "unknown",
+    },
+}
+
 
 def build_release_table(
     report: AuditReport, releases: list[ReleaseRow], payloads: PayloadPrefixes
 ) -> dict[str, Any]:
-    """Return the rows, newest first. What many rows share is in `charges`, to which each has an index."""
+    """Return the rows, newest first. Each has an index into `charges` and one into `statuses`."""
     plans = {row.sha256: row.plan for row in report.plans}
     supplied = [row for row in report.versions if row.supplied_in_version == row.version]
     format_time = functools.cache(formatting.format_time)
     charges: dict[tuple[str, str, int], int] = {}
+    statuses: dict[tuple[str, ...], int] = {}
     rows = []
     for row in reversed(releases):
         grid_step = get_grid_step(plans[row.plan_sha256].get_query(row.query))
@@ -36,12 +55,14 @@ def build_release_table(
                 else formatting.DELIVERY_DESCRIPTIONS[row.delivery],
                 row.model_version or formatting.describe_usage(row),
                 supplied[heir_index].version if heir_index < len(supplied) else None,
+                statuses.setdefault(_list_statuses(row), len(statuses)),
                 row.payload_sha256,
                 [float(f"{value * grid_step:.6g}") for value in grid_values],
             )
         )
     return {
         "rows": rows,
+        "statuses": list(statuses),
         "charges": [
             {
                 "query": name,
@@ -59,3 +80,7 @@ def build_release_table(
             {"parent": row.parent_version, "suppliedIn": row.supplied_in_version} for row in report.versions
         ],
     }
+
+
+def _list_statuses(row: ReleaseRow) -> tuple[str, ...]:
+    return tuple(name for tests in STATUS_FILTERS.values() for name, test in tests.items() if test(row))

@@ -9,6 +9,7 @@ import msgspec
 from egressgate.audit.checks.log_copy import Position
 from egressgate.audit.checks.periods import PeriodRow
 from egressgate.audit.findings import AuditState, Finding, Verdict, View
+from egressgate.ledger.remaining_runs import Cap
 from egressgate.lineage.usage import ExclusionReason
 from egressgate.privacy.plan import Plan
 
@@ -20,7 +21,6 @@ Delivery = Literal["delivered", "sent", "not-sent", "no-receipt"]
 # "not-merged" and "withdrawn" hold as of `AuditReport.model_witnessed_at`. The next version may merge the
 # first, and must exclude the second. "unknown" means that a version which was not verified may have used it.
 Usage = Literal["merged", "excluded", "not-merged", "withdrawn", "unknown"]
-Cap = Literal["period", "lifetime", "bytes"]
 
 
 class ReleaseRow(msgspec.Struct, gc=False):
@@ -104,6 +104,7 @@ class Budget(msgspec.Struct, frozen=True, kw_only=True):
     # of the period is covered.
     exhausted_on: datetime.date | None = None
     exhausted_cap: Cap | None = None
+    lifetime_run_count: int | None = None  # The runs that the lifetime cap admits at `rho_per_run`.
 
 
 class Lifetime(msgspec.Struct, frozen=True, kw_only=True):
@@ -127,6 +128,8 @@ class AuditReport(msgspec.Struct, frozen=True, kw_only=True):
     violations: list[Finding]
     warnings: list[Finding]
     acknowledged: list[Finding] = []  # Former warnings that the owner has signed for.
+    # The file given to `verify` failed a check itself, so it is evidence of nothing and against no one.
+    is_file_invalid: bool = False
     site: str | None = None
     origin: str | None = None
     generation: int = 0

@@ -3,11 +3,12 @@
 from egressgate.audit.checks.log_copy import SiteCopy
 from egressgate.audit.checks.usage import find_pending_releases
 from egressgate.audit.findings import Assessment, Finding
-from egressgate.audit.reports.builder import VerifiedRecords, describe_budget
+from egressgate.audit.reports.builder import VerifiedRecords
 from egressgate.audit.reports.formatting import format_count, format_size, format_time
 from egressgate.audit.reports.report import convert_to_datetime
 from egressgate.ledger.entries import ReleaseEntry
 from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
+from egressgate.ledger.remaining_runs import find_exhausted_cap
 
 DELIVERY_TIMEOUT_SECONDS = 3600
 
@@ -38,21 +39,25 @@ def _find_overdue_releases(log: SiteCopy, delivered_size: int) -> Finding | None
 
 
 def _find_exhausted_cap(log: SiteCopy) -> Finding | None:
-    budget, period = describe_budget(log), log.state.period
-    if budget is None or period is None or budget.remaining_run_count or budget.is_closed:
+    ledger = log.state
+    # A site that releases daily spends its last run on the period's last day, so tomorrow's run decides.
+    cap = find_exhausted_cap(ledger, log.read_witness_time() + SECONDS_PER_DAY)
+    schedule, period = ledger.get_schedule(), ledger.period
+    if cap is None or schedule is None or period is None or ledger.is_closed:
         return None
-    # A forfeit has its own warning, and a site that releases daily spends the last run on the last day.
-    if (
-        period.is_forfeited
-        or not budget.rho_per_run
-        or log.read_witness_time() >= period.end - SECONDS_PER_DAY
-    ):
+    if cap == "lifetime" and ledger.lifetime_cap is not None:
+        detail = (
+            f"the lifetime cap of epsilon {ledger.lifetime_cap.epsilon} is used up, and never renews, so no "
+            "full run is admitted until the owner raises it"
+        )
+        return Finding("budget-exhausted", detail)
+    if period.is_forfeited:  # A forfeit has its own warning.
         return None
     consequence = f"is used up, so no full run is admitted before {convert_to_date(period.end)}"
-    if budget.rho_remaining < budget.rho_per_run:
+    if cap == "period":
         return Finding("budget-exhausted", f"the period's privacy budget {consequence}")
-    cap = format_size(budget.payload_cap_bytes)
-    return Finding("payload-cap-exhausted", f"the period's payload cap of {cap} {consequence}")
+    size = format_size(schedule.payload_cap_bytes)
+    return Finding("payload-cap-exhausted", f"the period's payload cap of {size} {consequence}")
 
 
 def _find_mergeable_releases(records: VerifiedRecords) -> Finding | None:

@@ -1,21 +1,51 @@
 "use strict";
 // The release table. Only one page is in the DOM, so years of releases stay responsive. Cells are set as text.
 const PAGE_ROW_COUNT = 20;
-const MAX_PRINTED_ROW_COUNT = 5000; // About 250 sheets. A printout of more states what it omits.
+const MAX_PRINTED_ROW_COUNT = 5000; // At least 250 sheets. A printout of more states what it omits.
 const INLINE_VALUE_COUNT = 3;
+const COLLAPSED_ROW_COUNT = 12;
 
 const getElement = (id) => document.getElementById(id);
 const formatCount = (count) => count.toLocaleString("en");
 const table = JSON.parse(getElement("release-data").textContent);
-const releases = table.rows.map(([index, day, charge, logged, delivered, usage, firstSupplied, digest, values]) => ({
-  index, day, charge: table.charges[charge], logged, delivered, usage, firstSupplied, digest, values,
+const releases = table.rows.map(([index, day, charge, logged, delivered, usage, firstSupplied, statuses, digest, values]) => ({
+  index, day, charge: table.charges[charge], logged, delivered, usage, firstSupplied, statuses: table.statuses[statuses], digest, values,
 }));
 let matches = releases;
 let start = 0;
 
-// Search. Each term becomes a description and a predicate, and a release must satisfy all of them.
+// Each filter and each search term becomes a description and a predicate. A release must satisfy all of them.
 
-const TERM_PATTERN = /(?:(index|window|logged|delivered|version)\s*:?\s*(?=\d))?(\S+)/g;
+const createTerm = (description, test) => ({ describe: () => description, test });
+const countStatus = (rows, status) => rows.filter((each) => each.statuses.includes(status)).length;
+
+function createStatusTerm(status) {
+  // A negative status says how many releases may have the positive one.
+  const describe = () => {
+    const [count, caveat] = {
+      "not delivered": [countStatus(matches, "no receipt"), "may have arrived without a receipt"],
+      "not merged": [countStatus(releases, "use unknown"), "whose use is unknown are not listed"],
+    }[status] ?? [0];
+    return `status ${status}` + (count ? ` (${formatCount(count)} ${caveat})` : "");
+  };
+  return { describe, test: (each) => each.statuses.includes(status) };
+}
+
+const createQueryTerm = (name) => createTerm(`query ${name}`, (each) => each.charge.query === name);
+
+const FILTERS = {
+  "delivery-filter": createStatusTerm,
+  "usage-filter": createStatusTerm,
+  "query-filter": createQueryTerm,
+  "plan-filter": (digest) => createTerm(`plan ${digest.slice(0, 8)}`, (each) => each.charge.plan === digest),
+  "version-filter": (version) => createTerm(`merged by version ${version}`, (each) => each.usage === Number(version)),
+};
+const STATUSES = Array.from(document.querySelectorAll("#delivery-filter option, #usage-filter option"), (each) => each.value).filter(Boolean);
+// A status is matched whole, and `not` stays with its word, so that no term finds its own opposite.
+const TERM_PATTERN = new RegExp(
+  String.raw`(?:(index|window|logged|delivered|version) ?:? ?(?=\d))?((?:${STATUSES.join("|")})(?!\S)|(?:not )?\S+)(?: yet\b)?`,
+  "g",
+);
 
 function parseVersionTerm(version) {
   const ancestors = new Set();
@@ -35,27 +65,29 @@ function parseVersionTerm(version) {
 }
 
 function parseTerm([, field, text]) {
-  const createTerm = (description, test) => ({ describe: () => description, test });
+  if (STATUSES.includes(text)) return createStatusTerm(text);
   const isNumber = /^\d{1,7}$/.test(text);
   if (field === "version" && isNumber) return parseVersionTerm(Number(text));
   if (field === "logged" || field === "delivered") return createTerm(`${field} ${text}`, (each) => each[field].startsWith(text));
   if (field === "window" || /^\d{4}-[\d-]*$/.test(text)) return createTerm(`window ${text}`, (each) => each.day.startsWith(text));
-  if (!field && table.charges.some((charge) => charge.query === text)) return createTerm(`query ${text}`, (each) => each.charge.query === text);
+  if (!field && table.charges.some((charge) => charge.query === text)) return createQueryTerm(text);
   if (field === "index" || isNumber || /^\d+\/\d+$/.test(text)) {
     return createTerm(`index ${text}`, (each) => each.index === text || each.index.endsWith(`/${text}`));
   }
   if (/^[0-9a-f]{8,64}$/.test(text)) {
     return createTerm(`payload or plan digest ${text}`, (each) => each.digest.startsWith(text) || each.charge.plan.startsWith(text));
   }
-  const listTexts = (each) => [each.charge.query, isDelivered(each) ? "delivered" : each.delivered, isMerged(each) ? "" : each.usage];
-  return createTerm(`text “${text}”`, (each) => listTexts(each).some((cell) => cell.includes(text)));
+  return createTerm(`a query name that contains “${text}”`, (each) => each.charge.query.includes(text));
 }
 
-const isDelivered = (release) => /^\d/.test(release.delivered);
 const isMerged = (release) => typeof release.usage === "number";
 
 function applySearch() {
-  const terms = Array.from(getElement("search").value.toLowerCase().matchAll(TERM_PATTERN), parseTerm);
+  const text = getElement("search").value.toLowerCase().replace(/\s+/g, " ");
+  const terms = [
+    ...Object.keys(FILTERS).filter((id) => getElement(id).value).map((id) => FILTERS[id](getElement(id).value)),
+    ...Array.from(text.matchAll(TERM_PATTERN), parseTerm),
+  ];
   matches = releases.filter((release) => terms.every((term) => term.test(release)));
   const sumCharges = (field) => matches.reduce((sum, release) => sum + release.charge[field], 0);
   const conditions = terms.length ? `Matching ${terms.map((term) => term.describe()).join(" and ")}` : "In this report";
@@ -76,47 +108,57 @@ function createElement(tag, className, ...children) {
   return element;
 }
 
-function renderValues({ charge, values }) {
+function formatValues({ charge, values }) {
   const texts = values.map((value, index) => (charge.labels ? `${charge.labels[index]}: ${value}` : String(value)));
-  const noise = createElement("small", "", `noise σ ${formatNumber(charge.sigma)}`);
-  if (charge.valueCount <= INLINE_VALUE_COUNT) return [texts.join(", "), noise];
-  const omittedCount = charge.valueCount - values.length;
-  const summary = `${texts.slice(0, INLINE_VALUE_COUNT).join(", ")}, … (${formatCount(charge.valueCount)} values)`;
-  const rest = texts.slice(INLINE_VALUE_COUNT).join(", ") + (omittedCount ? `, and ${formatCount(omittedCount)} more` : "");
-  return [createElement("details", "", createElement("summary", "", summary), rest), noise];
+  return charge.valueCount > values.length ? [...texts, `and ${formatCount(charge.valueCount - values.length)} more`] : texts;
 }
 
-function renderRow(release) {
+// A release with many values has them in a disclosure on screen, and in a second, full-width row in print.
+function renderRelease(release, isPrinted) {
   const { charge } = release;
-  return createElement(
+  const texts = formatValues(release);
+  const valueCount = `${formatCount(charge.valueCount)} values`;
+  const valueRows = [];
+  let values = texts.join(", ");
+  if (texts.length > INLINE_VALUE_COUNT && isPrinted) {
+    const cell = Object.assign(createElement("td", "text", values), { colSpan: 7 });
+    valueRows.push(createElement("tr", "continued", createElement("td", ""), cell));
+    values = `${valueCount}, below`;
+  } else if (texts.length > INLINE_VALUE_COUNT) {
+    const summary = createElement("summary", "", `${texts.slice(0, INLINE_VALUE_COUNT).join(", ")}, … (${valueCount})`);
+    values = createElement("details", "", summary, texts.slice(INLINE_VALUE_COUNT).join(", "));
+  }
+  const row = createElement(
     "tr",
     "",
     createElement("td", "number", release.index),
     createElement("td", "", release.day),
     createElement("td", "text", charge.query, createElement("small", "", `plan ${charge.plan.slice(0, 8)}`)),
-    createElement("td", "text values", ...renderValues(release)),
+    createElement("td", "text values", values, createElement("small", "", `noise σ ${formatNumber(charge.sigma)}`)),
     createElement("td", "", release.logged, createElement("div", "", release.delivered)),
     createElement("td", "number", formatNumber(charge.rho), createElement("small", "", `${formatCount(charge.sizeBytes)} bytes`)),
     createElement("td", "text", isMerged(release) ? `version ${release.usage}` : release.usage),
     createElement("td", "digest", release.digest),
   );
+  return [row, ...valueRows];
 }
 
-function renderRows(first, count) {
+function renderRows(first, count, isPrinted) {
   const page = matches.slice(first, first + count);
-  getElement("release-rows").replaceChildren(...page.map(renderRow));
+  getElement("release-rows").replaceChildren(...page.flatMap((release) => renderRelease(release, isPrinted)));
+  if (!isPrinted) labelCells(getElement("release-rows").parentElement);
   const range = `${formatCount(first + 1)}–${formatCount(first + page.length)} of ${formatCount(matches.length)}`;
   getElement("range").textContent = page.length ? range : "No releases";
 }
 
 function renderPage() {
-  renderRows(start, PAGE_ROW_COUNT);
+  renderRows(start, PAGE_ROW_COUNT, false);
   getElement("previous").disabled = start === 0;
   getElement("next").disabled = start + PAGE_ROW_COUNT >= matches.length;
 }
 
 function renderPrintout() {
-  renderRows(0, MAX_PRINTED_ROW_COUNT);
+  renderRows(0, MAX_PRINTED_ROW_COUNT, true);
   getElement("print-limit").textContent =
     matches.length > MAX_PRINTED_ROW_COUNT
       ? `This printout lists only the newest ${formatCount(MAX_PRINTED_ROW_COUNT)} of these releases. ` +
@@ -129,17 +171,49 @@ function movePage(step) {
   renderPage();
 }
 
-// The history entry holds the search, so that Back and Reload restore the box and the table together.
+// On a narrow screen, the style sheet shows each row as a card, and each cell under its label.
+function labelCells(element) {
+  const labels = Array.from(element.tHead.rows[0].cells, (cell) => cell.textContent);
+  for (const row of element.querySelectorAll("tbody tr, tfoot tr")) {
+    Array.from(row.cells).reverse().forEach((cell, index) => {
+      if (cell.colSpan === 1) cell.dataset.label = labels.at(-1 - index);
+    });
+  }
+  element.classList.add("labelled");
+}
+
+// A long table shows its first rows and the count of all. A printout has every row.
+function collapseRows(element) {
+  const rows = Array.from(element.tBodies[0].rows);
+  if (rows.length <= COLLAPSED_ROW_COUNT) return;
+  const button = createElement("button", "expand");
+  const toggleRows = () => {
+    const isCollapsed = element.classList.toggle("collapsed");
+    button.textContent = `${isCollapsed ? "Show all" : `Show only ${COLLAPSED_ROW_COUNT} of`} ${formatCount(rows.length)} ${element.dataset.rows}`;
+  };
+  rows.slice(COLLAPSED_ROW_COUNT).forEach((row) => row.classList.add("extra"));
+  button.addEventListener("click", toggleRows);
+  element.parentElement.after(button);
+  toggleRows();
+}
+
+// The history entry holds the search and the filters, so that Back and Reload restore them with the table.
+
+const CONTROL_IDS = ["search", ...Object.keys(FILTERS)];
 
 function restoreSearch() {
-  getElement("search").value = history.state?.search ?? "";
+  for (const id of CONTROL_IDS) getElement(id).value = history.state?.[id] ?? "";
   applySearch();
 }
 
-getElement("search").addEventListener("input", () => {
-  applySearch();
-  history.replaceState({ search: getElement("search").value }, "");
-});
+for (const id of CONTROL_IDS) {
+  getElement(id).addEventListener(id === "search" ? "input" : "change", () => {
+    applySearch();
+    history.replaceState(Object.fromEntries(CONTROL_IDS.map((each) => [each, getElement(each).value])), "");
+  });
+}
+document.querySelectorAll("table").forEach(labelCells);
+document.querySelectorAll("table[data-rows]").forEach(collapseRows);
 getElement("previous").addEventListener("click", () => movePage(-1));
 getElement("next").addEventListener("click", () => movePage(1));
 addEventListener("pageshow", restoreSearch);
