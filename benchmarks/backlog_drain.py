@@ -36,14 +36,13 @@ from egressgate.cluster.local import ClusterOptions, start_cluster
 from egressgate.errors import UnavailableError
 from egressgate.ledger.commands import Receipt
 from egressgate.ledger.statement import parse_statement
-from egressgate.node.backoff import LONG_OUTAGE_FAILURE_COUNT, Backoff
-from egressgate.signedlog.outbound import MIRROR_TIMEOUT_SECONDS, QUERY_TIMEOUT_SECONDS
+from egressgate.node.backoff import Backoff
 from egressgate.tlog.keys import parse_verifier_key
-from egressgate.transport.hedged_client import HedgedClient
+from egressgate.transport.group_client import ShardClient
 from egressgate.transport.http_client import PooledHttpClient
 from egressgate.transport.interfaces import Request, Response
 from egressgate.transport.signed import Credentials
-from egressgate.transport.throttling import Throttle, ThrottledClient
+from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, LONG_OUTAGE_FAILURE_COUNT
 from tests.support.site_log import START_DATE, SiteLogBuilder
 from tests.unit.aggregator.vendor import change_enrolment
 
@@ -72,8 +71,7 @@ class BacklogSite:
         credentials = Credentials(
             log.replica_keys[0], mirror.shard, parse_verifier_key(mirror.key), self._random
         )
-        http = ThrottledClient(self, Throttle(self._random))
-        self._group = HedgedClient(http, mirror.urls, credentials, fails_fast=True)
+        self._group = ShardClient(self, mirror.urls, credentials, fails_fast=True)
 
     @staticmethod
     def _build_delivery(log: SiteLogBuilder, start: int) -> shard.Delivery:
@@ -92,17 +90,17 @@ class BacklogSite:
         return response
 
     async def deliver_genesis(self) -> None:
-        await self._group.call(shard.DELIVER, self._genesis, MIRROR_TIMEOUT_SECONDS)
+        await self._group.call(shard.DELIVER, self._genesis, CALL_TIMEOUT_SECONDS)
         self._http.close_connections()
         self.request_count, self.first_reply_time = 0, float("inf")
 
     async def deliver_backlog(self) -> None:
         delivery = msgspec.msgpack.decode(self._backlog, type=shard.Delivery)
-        self._verify_head(await self._group.call(shard.DELIVER, delivery, MIRROR_TIMEOUT_SECONDS))
+        self._verify_head(await self._group.call(shard.DELIVER, delivery, CALL_TIMEOUT_SECONDS))
 
     async def read_head(self) -> shard.MirrorHead:
         return await self._group.call(
-            shard.READ_MIRROR_HEAD, self._head_request, QUERY_TIMEOUT_SECONDS, is_probe=True
+            shard.READ_MIRROR_HEAD, self._head_request, CALL_TIMEOUT_SECONDS, is_probe=True
         )
 
     async def retry_until_delivered(self, failure_count: int = 0) -> float:

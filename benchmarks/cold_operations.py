@@ -26,9 +26,9 @@ from benchmarks.raft_group import (
     sum_cpu_seconds,
 )
 from egressgate.raft.node import RaftTiming
+from egressgate.transport.group_client import GroupClient
 from egressgate.transport.http_client import create_internal_client
 from egressgate.transport.router import Router
-from egressgate.transport.rpc import GroupClient
 
 OPERATIONS = ("idle", "commit", "barrier", "call", "rpc", "connection")
 VARIANTS = {"product": None, "inline-sync": sync_on_event_loop, "quorum-first": replicate_to_quorum_first}

@@ -18,12 +18,13 @@ from egressgate.storage.group_identity import GroupIdentity
 from egressgate.tlog.keys import KeyType, generate_signing_key
 from egressgate.transport.certificates import create_authority, issue_tls_files
 from egressgate.transport.config import OutboundConfig, ReplicaConfig, TlsConfig
+from egressgate.transport.group_client import GroupClient
 from egressgate.transport.http_client import create_internal_client, create_outbound_client
 from egressgate.transport.http_server import serve_http
 from egressgate.transport.interfaces import PeerIdentity
 from egressgate.transport.peer_network import TlsPeerNetwork
 from egressgate.transport.router import Router
-from egressgate.transport.rpc import Endpoint, GroupClient, call_endpoint
+from egressgate.transport.rpc import Endpoint, call_endpoint
 from egressgate.transport.signed import Credentials
 from egressgate.transport.tls import create_client_context, create_outbound_context, create_server_context
 

@@ -38,7 +38,7 @@ from egressgate.transport.http_client import PooledHttpClient
 from egressgate.transport.interfaces import Request, Response
 from egressgate.transport.rpc import Call
 from egressgate.transport.signed import Credentials
-from egressgate.transport.throttling import Throttle, ThrottledClient, parse_retry_after
+from egressgate.transport.throttling import parse_retry_after
 from egressgate.transport.tls import ReloadableContext, create_outbound_context
 from egressgate.witness.config import WitnessConfig
 from tests.support.site_log import START_DATE, SiteLogBuilder
@@ -99,10 +99,8 @@ class ScriptedSite:
         store = SimpleNamespace(
             generation=0, head=self._head, get_subtree_reader=lambda _: log.tree.read_subtree
         )
-        self._witnesses = WitnessClient(store, self._outbound, self._spawn_task, self._random)
-        auditor_http = ThrottledClient(
-            PooledHttpClient(vendor.context, vendor.outbound), Throttle(self._random)
-        )
+        self._witnesses = WitnessClient(store, self._outbound, self._spawn_task)
+        auditor_http = PooledHttpClient(vendor.context, vendor.outbound)
         self._auditor = Peers(auditor_http, auditor_http, log.auditor_key, self._random)
 
     async def open_connections(self, *, is_witnessed: bool) -> None:
@@ -110,8 +108,13 @@ class ScriptedSite:
         await self._outbound.fetch_mirror_head(0, self._chain)
         if not is_witnessed:
             return await self.prepare_deliveries(1)()
-        for target in self._chain.roster.witnesses:
-            await self._outbound.send_roster(target)
+        await self._outbound.call_witnesses(
+            self._log.ledger,
+            lambda _, attempt: self._outbound.send_roster(attempt),
+            lambda: False,
+            self._spawn_task,
+            operation="roster",
+        )
         await self.prepare_night()()
         await self._cross_check()
         self._spawn_task(self._recheck_forever())

@@ -46,9 +46,10 @@ from egressgate.privacy.accounting import GRID_BOUND
 from egressgate.privacy.plan import Query, parse_plan_toml
 from egressgate.tlog.keys import parse_verifier_key
 from egressgate.tlog.witness_protocol import AddCheckpoint
+from egressgate.transport.group_client import GroupClient
 from egressgate.transport.http_client import create_outbound_client
 from egressgate.transport.interfaces import HttpClient, Request
-from egressgate.transport.rpc import GroupClient, call_endpoint
+from egressgate.transport.rpc import call_endpoint
 from egressgate.transport.signed import Credentials
 from tests.support.site_log import START_DATE, SiteLogBuilder
 from tests.unit.aggregator.vendor import change_enrolment

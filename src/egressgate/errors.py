@@ -105,6 +105,10 @@ class UnavailableError(EgressGateError):
     http_status = 503
 
 
+class UnreachableError(UnavailableError):
+    """No response of the server itself arrived. The cause may be the network path."""
+
+
 class NotLeaderError(UnavailableError):
     """This replica is not the leader. `leader_id` is the member that it believes to be, if any."""
 

@@ -20,10 +20,10 @@ from egressgate.tlog.keys import KeyType, parse_verifier_key
 from egressgate.tlog.merkle import build_consistency_proof
 from egressgate.tlog.witness_protocol import AddCheckpoint
 from egressgate.transport.config import load_config, load_signing_keys
+from egressgate.transport.group_client import GroupClient
 from egressgate.transport.http_client import create_outbound_client
 from egressgate.transport.http_server import serve_http
 from egressgate.transport.interfaces import Request
-from egressgate.transport.rpc import GroupClient
 from egressgate.transport.signed import Credentials
 from egressgate.transport.tls import create_server_context
 from tests.support.audit_site import GATE_URLS, MODEL_URL, FakeSite, LogView, ModelLogBuilder

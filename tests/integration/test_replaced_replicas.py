@@ -91,7 +91,7 @@ def list_statuses(report: Any) -> set[str]:
 def test_replaced_gate_replica_gets_no_totals_and_no_owner_request(cluster: RunningCluster) -> None:
     async def run_clients() -> None:
         async with create_releaser(cluster) as client:
-            plan = await client.fetch_plan()  # This client's votes and connections precede the replacement.
+            plan = await client.fetch_plan()  # Its vouchers and connections precede the replacement.
             directory = await asyncio.to_thread(replace_member, cluster, GATE, 0, is_file_copied=False)
             serials_file = directory.parent / "releaser" / "tls" / SERIALS_FILE_NAME
             behaviours: tuple[Behaviour, ...] = ("replays-roster", "claims-version-0.1.0")

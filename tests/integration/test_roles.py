@@ -16,8 +16,8 @@ from egressgate.owner.client import Owner
 from egressgate.releaser.config import ReleaserConfig
 from egressgate.tlog.keys import parse_verifier_key
 from egressgate.transport.config import load_config, load_signing_key, load_signing_keys, write_config
+from egressgate.transport.group_client import GroupClient
 from egressgate.transport.http_client import create_internal_client, create_outbound_client
-from egressgate.transport.rpc import GroupClient
 from egressgate.transport.signed import Credentials
 from tests.support.cluster import TODAY, run_cli
 

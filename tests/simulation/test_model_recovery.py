@@ -9,7 +9,7 @@ import pytest
 from egressgate.api import vendor
 from egressgate.api.log import CHANGE_ROSTER, RosterChange
 from egressgate.errors import RefusedError, UnavailableError
-from egressgate.transport.rpc import GroupClient
+from egressgate.transport.group_client import GroupClient
 from tests.simulation.runtime.disk import EMPTY_BACKUP
 from tests.simulation.runtime.host import Host
 from tests.simulation.runtime.loop import wait_until
@@ -94,10 +94,9 @@ async def test_copy_that_was_rebuilt_under_new_keys_refills_an_emptied_log(
         await operator.group.call(CHANGE_ROSTER, RosterChange(roster=roster_note), 60)
     await asyncio.sleep(5)
     restore_hosts(deployment.shard_hosts)
-    origin = deployment.model_log.origin
-    await wait_until(
-        lambda: all(host.program.replica.store.find_mirror(origin) for host in deployment.shard_hosts), 120
-    )
+    stores = [host.program.replica.store for host in deployment.shard_hosts]
+    origins = [log.origin for log in (deployment.model_log, *deployment.sites)]
+    await wait_until(lambda: all(store.find_mirror(origin) for store in stores for origin in origins), 120)
     restore_hosts(operator.hosts)
     assert await operator.recover_log() == (5, 1)
     assert (await operator.merge_version("second", 60)).version == 2

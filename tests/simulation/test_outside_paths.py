@@ -205,10 +205,10 @@ def test_idle_journal_grows_under_100_kb_a_day_and_covers_every_request() -> Non
         size_bytes, request_counts = len(journal), [len(path.requests) for path in paths]
         await asyncio.sleep(2 * 3600)
         assert 12 * (len(journal) - size_bytes) < 100_000
-        # Two connections carry a request at least once a minute, so no proxy closes them as idle.
+        # One connection carries a request at least once a minute, so no proxy closes it as idle.
         assert (
             sum(len(path.requests) >= count + 120 for path, count in zip(paths, request_counts, strict=True))
-            == 2
+            == 1
         )
 
         page = await site.call_member(leader, "auditor", gate.READ_JOURNAL, gate.JournalRequest(offset=0))

@@ -4,9 +4,7 @@ import asyncio
 from typing import Any
 from unittest import mock
 
-from egressgate.audit.sources import witness_reader
-from egressgate.errors import UnavailableError
-from egressgate.transport.interfaces import HttpClient
+from egressgate.transport.interfaces import StaleConnectionError
 from tests.simulation.runtime.loop import get_loop_seconds
 from tests.simulation.system.clients import SiteClients
 from tests.simulation.system.deployment import Deployment
@@ -40,14 +38,15 @@ async def test_audit_is_proven_after_its_idle_connections_to_the_witnesses_died(
     await clients.release_window(clients.get_today(), ["tasks"], 30)
     assert (await auditor.run_audit()).ok
     dead_urls = {host.url for host in deployment.witness_hosts}
-    call_endpoint = witness_reader.call_endpoint
+    http = auditor._peers.outbound_http
+    send_request = http.send_request
 
-    async def call_on_dead_connection(http: HttpClient, url: str, *arguments: Any) -> Any:
+    async def send_on_dead_connection(url: str, *arguments: Any) -> Any:
         if url in dead_urls:
             dead_urls.remove(url)
-            raise UnavailableError("the server closed the connection")
-        return await call_endpoint(http, url, *arguments)
+            raise StaleConnectionError("the server closed the connection")
+        return await send_request(url, *arguments)
 
-    with mock.patch.object(witness_reader, "call_endpoint", call_on_dead_connection):
+    with mock.patch.object(http, "send_request", send_on_dead_connection):
         assert (await auditor.run_audit()).ok
     assert not dead_urls

@@ -12,9 +12,9 @@ import pytest
 from egressgate.api import gate
 from egressgate.errors import NotLeaderError, UnavailableError
 from egressgate.signedlog.isolation import IsolationMonitor
+from egressgate.transport.group_client import GroupClient
 from egressgate.transport.interfaces import PeerIdentity
-from egressgate.transport.retry_schedule import LONG_POLL_DELAY_SECONDS
-from egressgate.transport.rpc import GroupClient
+from egressgate.transport.timing import MIN_OVERDUE_SECONDS
 from tests.simulation.runtime.host import Host
 from tests.simulation.runtime.loop import get_loop_seconds, run_simulation, wait_until
 from tests.unit.gate.site import SimulatedSite, list_statuses
@@ -30,7 +30,7 @@ class Night:
     def __init__(self) -> None:
         self.site = site = SimulatedSite()
         http = site.world.create_client("releaser", PeerIdentity("releaser", "releaser"))
-        self._client = GroupClient(http, [host.url for host in site.gates], use_long_polls=True)
+        self._client = GroupClient(http, [host.url for host in site.gates])
         self._release_count = 0
 
     async def measure_added_seconds(self) -> float:
@@ -224,7 +224,7 @@ def test_long_poll_that_the_releaser_abandoned_causes_no_election(latency_second
         for host in site.shards:
             delay_syncs(host, latency_seconds)
         for pause_seconds in (5, 1.7, 2, 5):
-            assert await night.measure_added_seconds() > LONG_POLL_DELAY_SECONDS
+            assert await night.measure_added_seconds() > MIN_OVERDUE_SECONDS
             await asyncio.sleep(pause_seconds)
         assert night.count_elections() == election_count
 

@@ -18,7 +18,8 @@ from egressgate.owner.archive import Archive
 from egressgate.provision.organisation import Organisation
 from egressgate.provision.vendor import VENDOR_FILE_NAME, load_vendor_key, load_vendor_record
 from egressgate.transport.config import load_config
-from egressgate.transport.rpc import GroupClient, call_endpoint
+from egressgate.transport.group_client import GroupClient
+from egressgate.transport.rpc import call_endpoint
 
 FEATURES_TIMEOUT_SECONDS = 5.0
 

@@ -20,7 +20,7 @@ from egressgate.aggregator.config import OperatorConfig
 from egressgate.api.gate import GET_ROSTER
 from egressgate.api.log import Empty
 from egressgate.api.model_log import READ_MODEL_HEAD, ModelHeadRequest
-from egressgate.api.vouching import VOTE_LIFETIME_SECONDS
+from egressgate.api.vouching import VOUCHER_LIFETIME_SECONDS
 from egressgate.errors import (
     ConflictError,
     InputError,
@@ -119,7 +119,7 @@ class RosterEditor:
 
         result = self._change_roster(f"replace-replica {member_id}", prepare_replacement, is_prepare_only)
         if not is_prepare_only:
-            time.sleep(VOTE_LIFETIME_SECONDS)  # A client may still rely on a vote for the old certificate.
+            time.sleep(VOUCHER_LIFETIME_SECONDS)  # A client may still hold vouchers for the old one.
         return result
 
     def revoke_certificate(self, role: ClientRole, *, is_prepare_only: bool = False) -> RosterResult:

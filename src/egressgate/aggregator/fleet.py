@@ -20,7 +20,7 @@ from egressgate.ledger.roster import Mirror
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.privacy.plan import Plan, encode_plan
 from egressgate.tlog.keys import MessageSigner
-from egressgate.transport.hedged_client import HedgedClient
+from egressgate.transport.group_client import ShardClient
 
 
 class FleetSite(msgspec.Struct, frozen=True, kw_only=True):
@@ -49,7 +49,7 @@ async def fetch_fleet_status(session: Session, window: datetime.date) -> list[Fl
     timeout_seconds = session.shard_timeout_seconds
 
     async def fetch_batch(mirror: Mirror, slots: list[int]) -> list[FleetSite]:
-        group = HedgedClient(session.http, mirror.urls)
+        group = ShardClient(session.http, mirror.urls)
         reads = [SiteRead(slot, enrolments[slot], []) for slot in slots]
         request = vendor.StatusRequest(origins=[read.enrolment.origin for read in reads], window=window)
         try:
@@ -84,7 +84,7 @@ async def fetch_fleet_status(session: Session, window: datetime.date) -> list[Fl
 
 
 async def _fetch_base_versions(
-    group: HedgedClient, read: SiteRead, entry_count: int, timeout_seconds: float
+    group: ShardClient, read: SiteRead, entry_count: int, timeout_seconds: float
 ) -> set[int]:
     """Return the base versions that the last `entry_count` entries of the mirror name."""
     generation, end = read.mirrored
@@ -111,7 +111,7 @@ async def propose_plan(
     plan_bytes = encode_plan(plan)
     proposal = PlanProposal(plan_sha256=compute_digest(plan_bytes), time=time_seconds)
     request = vendor.ProposalRequest(proposal=proposal.sign_note(vendor_key), plan=plan_bytes)
-    groups = [HedgedClient(session.http, shard.urls) for shard in shards]
+    groups = [ShardClient(session.http, shard.urls) for shard in shards]
     await asyncio.gather(
         *(group.call(vendor.PUBLISH_PROPOSAL, request, session.timeout_seconds) for group in groups)
     )

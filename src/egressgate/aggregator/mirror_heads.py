@@ -14,7 +14,7 @@ from egressgate.lineage.model_ledger import RosterHead
 from egressgate.lineage.releases import SiteReleases
 from egressgate.tlog.merkle import EMPTY_ROOT, Frontier
 from egressgate.tlog.note import parse_note
-from egressgate.transport.hedged_client import HedgedClient
+from egressgate.transport.group_client import ShardClient
 
 # A gate delivers its entries just after the witnesses cosign them, so a mirror is briefly behind every night.
 _MAX_DELIVERY_WAIT_SECONDS = 3.0
@@ -63,7 +63,7 @@ def batch_by_shard(enrolments: Mapping[int, Enrolment]) -> dict[Mirror, list[lis
 class HeadReader:
     """Reads one shard for one operation."""
 
-    def __init__(self, group: HedgedClient, witnesses: WitnessReader | None, timeout_seconds: float) -> None:
+    def __init__(self, group: ShardClient, witnesses: WitnessReader | None, timeout_seconds: float) -> None:
         self._group = group
         self._witnesses = witnesses
         self._timeout_seconds = timeout_seconds

@@ -16,8 +16,8 @@ from egressgate.lineage.release_table import ReleaseStore
 from egressgate.lineage.releases import DecodedRelease, RangeVerifier
 from egressgate.privacy.plan import Plan, decode_plan
 from egressgate.tlog.merkle import Frontier
-from egressgate.transport.hedge_schedule import MemberRanking
-from egressgate.transport.hedged_client import HedgedClient
+from egressgate.transport.call_history import CallHistory
+from egressgate.transport.group_client import ShardClient
 
 # While one page is hashed here, the shard reads the next.
 _WORKERS_PER_SHARD = 3
@@ -42,8 +42,7 @@ async def read_mirrors(
         {slot: read.enrolment for slot, read in reads_by_slot.items()}
     ).items():
         queue = deque([reads_by_slot[slot] for slot in batch] for batch in batches)
-        ranking = MemberRanking(len(mirror.urls), random.Random(ranking_seed))
-        group = HedgedClient(session.http, mirror.urls, ranking=ranking)
+        group = ShardClient(session.http, mirror.urls, history=CallHistory(random.Random(ranking_seed)))
         reader = _ShardReader(group, mirror.shard, plans, store, witnesses, session.shard_timeout_seconds)
         workers += [asyncio.create_task(reader.read_batches(queue)) for _ in range(_WORKERS_PER_SHARD)]
     try:
@@ -57,7 +56,7 @@ async def read_mirrors(
 class _ShardReader:
     def __init__(
         self,
-        group: HedgedClient,
+        group: ShardClient,
         shard: str,
         plans: dict[str, Plan],
         store: ReleaseStore,

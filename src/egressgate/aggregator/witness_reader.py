@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import random
 from collections import defaultdict
 from collections.abc import AsyncIterator, Collection, Iterable, Mapping, Sequence
 from typing import NamedTuple
@@ -14,14 +15,16 @@ from egressgate.api.witness import (
     LogSize,
     LogSizes,
 )
-from egressgate.errors import EgressGateError, NotFoundError, UnavailableError, VerificationError
+from egressgate.errors import UnavailableError, VerificationError
 from egressgate.ledger.chain import TrustAnchor, verify_chain
 from egressgate.ledger.roster import Enrolment, Roster
-from egressgate.node.waiting import StragglerTimeout
 from egressgate.tlog.checkpoint import parse_checkpoint
 from egressgate.tlog.note import parse_note
+from egressgate.transport.call_history import CallHistory, Candidate
+from egressgate.transport.calls import Attempt, run_call
 from egressgate.transport.interfaces import HttpClient
 from egressgate.transport.rpc import call_endpoint
+from egressgate.transport.timing import STRAGGLER_SECONDS
 
 _MAX_REQUESTS_PER_WITNESS = 8
 
@@ -52,7 +55,6 @@ class WitnessReader:
         self._timeout_seconds = timeout_seconds
         self._semaphores = {url: asyncio.Semaphore(_MAX_REQUESTS_PER_WITNESS) for url in urls}
         self._failed_urls: set[str] = set()
-        self._unbatched_urls: set[str] = set()  # The witnesses of 0.1.0.
 
     async def fetch_verdicts(self, sites: Sequence[MirroredSite]) -> list[WitnessVerdict]:
         """Return what the witnesses show of each site's log, under the quorum rule of its own roster."""
@@ -76,58 +78,56 @@ class WitnessReader:
         return tuple(url for url in urls if url in self._semaphores)
 
     async def _ask_group(self, urls: Sequence[str], sites: Sequence[MirroredSite]) -> list[WitnessVerdict]:
-        stragglers = StragglerTimeout[str](
-            lambda replied: (
-                len(replied) >= len(urls) - 1
-                and all(_meets_every_quorum(site.roster, replied) for site in sites)
-            )
-        )
         proven: list[dict[str, LogPosition]] = [{} for _ in sites]
-
-        async def ask_witness(url: str) -> None:
-            try:
-                await stragglers.await_reply(url, self._collect_positions(url, sites, proven))
-            except EgressGateError:
-                self._failed_urls.add(url)
-
-        await asyncio.gather(*map(ask_witness, urls))
+        answers = await run_call(
+            CallHistory(random.Random(0)),
+            [Candidate(url) for url in urls],
+            lambda attempt: self._collect_positions(attempt, sites, proven),
+            self._timeout_seconds,
+            needed_count=len(urls) - 1,
+            is_enough=lambda answers: (
+                len(answers.replies) >= len(urls) - 1
+                and all(_meets_every_quorum(site.roster, answers.replies) for site in sites)
+            ),
+            fan_out="all",
+            fails_fast=True,
+            max_timeout_seconds=self._timeout_seconds
+            * (1 + len(sites)),  # An attempt has this many requests.
+            straggler_seconds=STRAGGLER_SECONDS,
+        )
+        self._failed_urls.update(answers.errors)
         return [judge_replies(site, positions) for site, positions in zip(sites, proven, strict=True)]
 
     async def _collect_positions(
-        self, url: str, sites: Sequence[MirroredSite], proven: Sequence[dict[str, LogPosition]]
+        self, attempt: Attempt[str], sites: Sequence[MirroredSite], proven: Sequence[dict[str, LogPosition]]
     ) -> None:
         """Store under `url`, in each item of `proven`, the position that this witness proves."""
-        longer_indexes = await self._find_longer_logs(url, sites)
+        http, url = attempt.bind_client(self._http), attempt.target
+        longer_indexes = await self._find_longer_logs(http, url, sites)
         for index in set(range(len(sites))) - longer_indexes:
             proven[index][url] = sites[index].position
 
         async def fetch_proof(index: int) -> None:
             with contextlib.suppress(VerificationError):
                 proven[index][url] = await self._ask_witness(
-                    url, sites[index].enrolment, sites[index].position
+                    http, url, sites[index].enrolment, sites[index].position
                 )
 
         for result in await asyncio.gather(*map(fetch_proof, sorted(longer_indexes)), return_exceptions=True):
             if result is not None:
                 raise result
 
-    async def _find_longer_logs(self, url: str, sites: Sequence[MirroredSite]) -> set[int]:
+    async def _find_longer_logs(self, http: HttpClient, url: str, sites: Sequence[MirroredSite]) -> set[int]:
         """Return the indexes of the sites for which this witness may hold more than the mirror."""
-        indexes = set(range(len(sites)))
         logs = [
             LogSize(site.enrolment.format_origin(site.position.generation), site.position.size)
             for site in sites
         ]
         async with self._limit_requests(url):
-            if url not in self._unbatched_urls:
-                try:
-                    reply = await call_endpoint(
-                        self._http, url, FIND_LONGER_LOGS, LogSizes(logs=logs), self._timeout_seconds
-                    )
-                    return indexes.intersection(reply.indexes)
-                except NotFoundError:
-                    self._unbatched_urls.add(url)
-        return indexes
+            reply = await call_endpoint(
+                http, url, FIND_LONGER_LOGS, LogSizes(logs=logs), self._timeout_seconds
+            )
+        return set(range(len(sites))).intersection(reply.indexes)
 
     @contextlib.asynccontextmanager
     async def _limit_requests(self, url: str) -> AsyncIterator[None]:
@@ -140,21 +140,23 @@ class WitnessReader:
                 self._failed_urls.add(url)
                 raise
 
-    async def _ask_witness(self, url: str, enrolment: Enrolment, mirrored: LogPosition) -> LogPosition:
+    async def _ask_witness(
+        self, http: HttpClient, url: str, enrolment: Enrolment, mirrored: LogPosition
+    ) -> LogPosition:
         async with self._limit_requests(url):
-            reply = await self._fetch_checkpoints(url, enrolment.format_origin(mirrored.generation))
+            reply = await self._fetch_checkpoints(http, url, enrolment.format_origin(mirrored.generation))
             if not reply.roster_notes:
                 return mirrored
             anchor = TrustAnchor(enrolment.origin, enrolment.owner_key)
             position = _select_proven(reply, mirrored, anchor)
             if (roster := verify_chain(reply.roster_notes).roster).generation > mirrored.generation:
-                reply = await self._fetch_checkpoints(url, roster.origin)
+                reply = await self._fetch_checkpoints(http, url, roster.origin)
                 position = _select_proven(reply, position, anchor)
             return position
 
-    async def _fetch_checkpoints(self, url: str, origin: str) -> KnownCheckpoints:
+    async def _fetch_checkpoints(self, http: HttpClient, url: str, origin: str) -> KnownCheckpoints:
         query = LogQuery(origin=origin)
-        return await call_endpoint(self._http, url, READ_KNOWN_CHECKPOINTS, query, self._timeout_seconds)
+        return await call_endpoint(http, url, READ_KNOWN_CHECKPOINTS, query, self._timeout_seconds)
 
 
 def judge_replies(site: MirroredSite, positions: Mapping[str, LogPosition]) -> WitnessVerdict:

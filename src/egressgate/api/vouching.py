@@ -1,16 +1,17 @@
 """A client that sends only to replicas for which a current majority of their group vouches.
 
 It asks every member for its committed roster chain, in parallel, and keeps the highest serials of all
-answers. An answer is a vote if its connection's certificate meets those serials. A majority of the old roster
-signs each replacement, so a majority of votes includes a member that knows of it. The same answers name the
-leader. journal/replica-vouching.md has the argument and the alternatives.
+answers. An answer is a voucher if its connection's certificate meets those serials. A majority of the old
+roster signs each replacement, so a majority of vouchers includes a member that knows of it. The same answers
+name the leader. journal/replica-vouching.md has the argument and the alternatives.
 """
 
 import asyncio
-import math
+import random
 from collections import Counter
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from dataclasses import dataclass
+from typing import Any
 
 from egressgate.api.log import RosterView
 from egressgate.api.replica_serials import (
@@ -21,46 +22,27 @@ from egressgate.api.replica_serials import (
 )
 from egressgate.errors import EgressGateError, UnavailableError
 from egressgate.ledger.chain import TrustAnchor, verify_chain
+from egressgate.node.waiting import ChangeSignal
+from egressgate.transport.call_history import CallHistory, Candidate
+from egressgate.transport.calls import Answers, Attempt, run_call
+from egressgate.transport.group_client import GroupClient
 from egressgate.transport.interfaces import HttpClient, PeerIdentity, Request, Response
-from egressgate.transport.retry_schedule import (
-    BACKOFF_GROWTH_FACTOR,
-    FAST_RETRY_COUNT,
-    FIRST_ATTEMPT_TIMEOUT_SECONDS,
-    MAX_BACKOFF_SECONDS,
-    MIN_BACKOFF_SECONDS,
-)
-from egressgate.transport.rpc import Endpoint, GroupClient, Message, Reply
+from egressgate.transport.rpc import Endpoint, Message, Reply
+from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, MIN_OVERDUE_SECONDS
 
-# A vote covers the requests that start within this time after it was asked for. `roster replace-replica`
+# A voucher covers the requests that start within this time after it was asked for. `roster replace-replica`
 # waits as long before it returns.
-VOTE_LIFETIME_SECONDS = 2.0
-# A request waits at most this long for the connection that carries a vote, to save a second handshake.
-_CONNECTION_REUSE_TIMEOUT_SECONDS = 0.25
+VOUCHER_LIFETIME_SECONDS = 2.0
 
 # Asks the member at a base URL for its view, once, within a timeout in seconds.
 FetchView = Callable[[HttpClient, str, float], Awaitable[RosterView]]
 
 
 @dataclass(frozen=True, slots=True)
-class _Vote:
+class _Voucher:
     identity: PeerIdentity
     leader_id: int | None
     request_time: float
-
-
-@dataclass(slots=True)
-class _Member:
-    url: str
-    vote: _Vote | None = None
-    poll: asyncio.Task[None] | None = None  # The newest one.
-    poll_time: float = -math.inf  # When `poll` sends its request.
-    error: EgressGateError | None = None
-    error_time: float = -math.inf
-    failure_count: int = 0
-    backoff_seconds: float = MIN_BACKOFF_SECONDS
-
-    def get_running_poll(self) -> asyncio.Task[None] | None:
-        return None if self.poll is None or self.poll.done() else self.poll
 
 
 class VouchedGroupClient:
@@ -73,16 +55,19 @@ class VouchedGroupClient:
         anchor: TrustAnchor,
         serials: ReplicaSerials,
         fetch_view: FetchView,
-        *,
-        use_long_polls: bool = False,
     ) -> None:
         self._http = http
         self._checked_http = SerialCheckingClient(http, serials)
         self._anchor = anchor
         self._serials = serials
         self._fetch_view = fetch_view
-        self._group = GroupClient(self, urls, use_long_polls=use_long_polls)
-        self._members = [_Member(url) for url in urls]
+        self._history = CallHistory(random.Random(0))
+        self._group = GroupClient(self, urls, history=self._history)
+        self._urls = urls
+        self._vouchers: dict[str, _Voucher] = {}  # By URL.
+        self._poll_times: dict[str, float] = {}  # By URL, of the newest poll if it is running.
+        self._poll_ends = ChangeSignal()
+        self._renewal_lock = asyncio.Lock()  # Concurrent attempts share one round of polls.
         self._majority_count = len(urls) // 2 + 1  # The first roster replaces it, in case `urls` omits some.
         self._polls: set[asyncio.Task[None]] = set()
 
@@ -101,112 +86,92 @@ class VouchedGroupClient:
         """Send one attempt of `call`. Every retry, redirect and hedged request passes through here."""
         loop = asyncio.get_running_loop()
         start_time = loop.time()
-        await self._wait_for_majority(start_time, timeout_seconds)
-        member = next(member for member in self._members if member.url == base_url)
-        reuse_seconds = member.poll_time + _CONNECTION_REUSE_TIMEOUT_SECONDS - loop.time()
-        if (poll := member.get_running_poll()) and member.error is None and reuse_seconds > 0:
-            await asyncio.wait((poll,), timeout=reuse_seconds)
+        async with self._renewal_lock:
+            await self._wait_for_majority(start_time, timeout_seconds)
+        if (poll_time := self._poll_times.get(base_url)) is not None:
+            # The connection of a poll that is about to end saves a second handshake.
+            wait_seconds = poll_time + MIN_OVERDUE_SECONDS - loop.time()
+            await self._poll_ends.wait_until(lambda: base_url not in self._poll_times, wait_seconds)
         return await self._checked_http.send_request(base_url, request, timeout_seconds)
 
     async def cancel_polls(self) -> None:
         """End the requests to members that have not answered. Call it before closing the connections."""
+        await asyncio.sleep(0)  # A task that has not started would not cancel its attempts.
         for poll in self._polls:
             poll.cancel()
         await asyncio.gather(*self._polls, return_exceptions=True)
 
-    def _get_valid_vote(self, member: _Member, start_time: float) -> _Vote | None:
-        vote = member.vote
-        if vote is None or vote.request_time < start_time - VOTE_LIFETIME_SECONDS:
-            return None
-        return vote if self._serials.is_current(vote.identity) else None
+    def _list_valid_vouchers(self, start_time: float) -> dict[str, _Voucher]:
+        return {
+            url: voucher
+            for url, voucher in self._vouchers.items()
+            if voucher.request_time >= start_time - VOUCHER_LIFETIME_SECONDS
+            and self._serials.is_current(voucher.identity)
+        }
 
-    def _list_voter_ids(self, start_time: float) -> list[int | None]:
-        """Return, for each URL, the member ID in the certificate of its valid vote, if it has one."""
-        votes = (self._get_valid_vote(member, start_time) for member in self._members)
-        return [None if vote is None else parse_member_id(vote.identity) for vote in votes]
-
-    def _count_voters(self, start_time: float) -> int:
+    def _count_vouching_members(self, start_time: float) -> int:
         """One certificate counts once, even if it answers at several URLs."""
-        return len(set(self._list_voter_ids(start_time)) - {None})
-
-    def _list_unconfirmed_members(self, start_time: float) -> list[_Member]:
-        """Return the members without a vote, and those whose certificate also voted at another URL."""
-        voter_ids = self._list_voter_ids(start_time)
-        pairs = zip(self._members, voter_ids, strict=True)
-        return [member for member, voter_id in pairs if voter_id is None or voter_ids.count(voter_id) > 1]
+        return len(
+            {parse_member_id(each.identity) for each in self._list_valid_vouchers(start_time).values()}
+        )
 
     def _has_majority(self, start_time: float) -> bool:
-        return self._count_voters(start_time) >= self._majority_count
+        return self._count_vouching_members(start_time) >= self._majority_count
 
     def _select_leader(self, start_time: float) -> int:
-        """Return the leader that most votes name, or else a member that voted."""
-        votes = {
-            member_id: vote
-            for member_id, member in enumerate(self._members)
-            if (vote := self._get_valid_vote(member, start_time))
-        }
-        counts = Counter(vote.leader_id for vote in votes.values())
-        return max(range(len(self._members)), key=lambda other: (counts[other], other in votes))
+        """Return the leader that most vouchers name, or else a member that vouched."""
+        vouchers = self._list_valid_vouchers(start_time)
+        counts = Counter(voucher.leader_id for voucher in vouchers.values())
+        return max(range(len(self._urls)), key=lambda other: (counts[other], self._urls[other] in vouchers))
 
     async def _wait_for_majority(self, start_time: float, timeout_seconds: float) -> None:
         """Slower members are not waited for, but their answers apply whenever they arrive."""
-        loop = asyncio.get_running_loop()
+
+        def find_refusal(answers: Answers[str, None]) -> EgressGateError | None:
+            """A minority's refusal may come from a replaced replica, so only a majority's ends the call."""
+            refusals = [error for error in answers.errors.values() if not isinstance(error, UnavailableError)]
+            return refusals[0] if len(refusals) > len(self._urls) // 2 else None
+
+        loop, answers = asyncio.get_running_loop(), Answers[str, None]()
+        # A later answer can revoke an earlier one, so each round asks every member again.
         while not self._has_majority(start_time):
-            self._raise_majority_refusal(start_time)
-            members = self._list_unconfirmed_members(start_time)
-            remaining_seconds = start_time + timeout_seconds - loop.time()
-            if remaining_seconds <= 0 or not members:
-                causes = "".join(f"; {item.url}: {item.error or 'no vote'}" for item in members)
+            if (refusal := find_refusal(answers)) is not None:
+                raise refusal
+            if (remaining_seconds := start_time + timeout_seconds - loop.time()) <= 0:
                 raise UnavailableError(
                     f"the roster needs confirmation by {self._majority_count} replicas, and "
-                    f"{self._count_voters(start_time)} gave it within {timeout_seconds:.3g} s{causes}"
+                    f"{self._count_vouching_members(start_time)} gave it within {timeout_seconds:.3g} s; "
+                    f"{answers.describe_errors()}"
                 )
-            polls = [self._ensure_poll(member, start_time) for member in members]
-            # uvloop's timers have a resolution of 1 ms; a shorter wait would spin.
-            await asyncio.wait(polls, timeout=max(remaining_seconds, 0.001), return_when="FIRST_COMPLETED")
+            answers = await run_call(
+                self._history,
+                [Candidate(url) for url in self._urls],
+                self._poll_member,
+                # The last round is the longest, so that it has an error for each member.
+                remaining_seconds if remaining_seconds < 2 * CALL_TIMEOUT_SECONDS else CALL_TIMEOUT_SECONDS,
+                needed_count=len(self._urls),
+                is_enough=lambda answers: self._has_majority(start_time) or bool(find_refusal(answers)),
+                fan_out="all",
+                max_timeout_seconds=min(remaining_seconds, 4 * CALL_TIMEOUT_SECONDS),
+                spawn=self._spawn_polls,
+            )
 
-    def _raise_majority_refusal(self, start_time: float) -> None:
-        """A minority's refusal may come from a replaced replica, so only a majority's ends the call."""
-        refusals = [
-            member.error
-            for member in self._members
-            if member.error is not None
-            and member.error_time >= start_time
-            and not isinstance(member.error, UnavailableError)
-        ]
-        if len(refusals) > len(self._members) // 2:
-            raise refusals[0]
+    def _spawn_polls(self, coroutine: Coroutine[Any, Any, None]) -> None:
+        self._polls.add(task := asyncio.create_task(coroutine))
+        task.add_done_callback(self._polls.discard)
 
-    def _ensure_poll(self, member: _Member, start_time: float) -> asyncio.Task[None]:
-        """Return a poll whose vote will be recent enough. An older one still runs, for an earlier caller."""
-        poll = member.get_running_poll()
-        if poll is None or member.poll_time < start_time - VOTE_LIFETIME_SECONDS:
-            retry_time = max(member.poll_time, member.error_time) + member.backoff_seconds
-            member.poll_time = max(asyncio.get_running_loop().time(), retry_time)
-            poll = member.poll = asyncio.create_task(self._poll_member(member, member.poll_time))
-            self._polls.add(poll)
-            poll.add_done_callback(self._polls.discard)
-        return poll
-
-    async def _poll_member(self, member: _Member, request_time: float) -> None:
-        loop = asyncio.get_running_loop()
-        if (delay_seconds := request_time - loop.time()) > 0:
-            await asyncio.sleep(delay_seconds)
+    async def _poll_member(self, attempt: Attempt[str]) -> None:
+        url = attempt.target
+        request_time = self._poll_times[url] = asyncio.get_running_loop().time()
         try:
-            vote = await self._fetch_vote(member.url, request_time)
-        except EgressGateError as error:
-            member.error, member.error_time = error, loop.time()
-            member.failure_count += 1
-            if member.failure_count > FAST_RETRY_COUNT:
-                member.backoff_seconds = min(
-                    member.backoff_seconds * BACKOFF_GROWTH_FACTOR, MAX_BACKOFF_SECONDS
-                )
-        else:
-            member.error, member.failure_count, member.backoff_seconds = None, 0, MIN_BACKOFF_SECONDS
-            if member.vote is None or member.vote.request_time <= request_time:
-                member.vote = vote
+            voucher = await self._fetch_voucher(attempt, request_time)
+        finally:
+            self._poll_times.pop(url, None)
+            self._poll_ends.notify_waiters()
+        if url not in self._vouchers or self._vouchers[url].request_time <= request_time:
+            self._vouchers[url] = voucher
 
-    async def _fetch_vote(self, url: str, request_time: float) -> _Vote:
+    async def _fetch_voucher(self, attempt: Attempt[str], request_time: float) -> _Voucher:
         identity: PeerIdentity | None = None
 
         def record_server(server: PeerIdentity | None) -> None:
@@ -214,11 +179,11 @@ class VouchedGroupClient:
             self._serials.check_server(server)
             identity = server
 
-        http = ServerCheckingClient(self._http, record_server)
-        view = await self._fetch_view(http, url, FIRST_ATTEMPT_TIMEOUT_SECONDS)
+        http = attempt.bind_client(ServerCheckingClient(self._http, record_server))
+        view = await self._fetch_view(http, attempt.target, attempt.timeout_seconds)
         if identity is None:
             raise UnavailableError("the HTTP client did not apply Request.check_server")
         roster = verify_chain(view.roster_notes).verify_anchor(self._anchor).roster
         self._serials.add_roster(roster)
         self._majority_count = roster.replica_majority
-        return _Vote(identity, view.leader_id, request_time)
+        return _Voucher(identity, view.leader_id, request_time)

@@ -43,7 +43,6 @@ from egressgate.storage.files import open_output_file
 from egressgate.transport.config import load_config, load_signing_key
 from egressgate.transport.http_client import create_internal_client, create_outbound_client
 from egressgate.transport.interfaces import HttpClient
-from egressgate.transport.throttling import Throttle, ThrottledClient
 from egressgate.transport.tls import ReloadableContext
 
 QUORUM_TIMEOUT_SECONDS = 10.0
@@ -90,7 +89,6 @@ class Auditor:
         receipts = ReceiptIndex(site, self._store, max_cached_entry_count // _ENTRIES_PER_CACHED_RECEIPT)
         gate_http = refuse_replaced_replicas(gate_http, lambda: site.chain)
         random_source = random_source or random.SystemRandom()
-        outbound_http = ThrottledClient(outbound_http, Throttle(random_source))
         self._peers = Peers(gate_http, outbound_http, key, random_source)
         self._site = SiteReader(site, receipts, self._store, self._peers, config.gate_urls)
         self._model = ModelReader(trust.model_log, site, self._store, self._peers, config.model_log_urls)

@@ -8,7 +8,7 @@ from egressgate.transport.interfaces import Request
 
 
 async def get_roster_view(log: GateLog) -> RosterView:
-    """Return the committed chain. An unverified replica may have lost a replacement, so it has no vote."""
+    """Return the committed chain. An unverified replica may have lost a replacement, and cannot vouch."""
     log.check_serving()
     return RosterView(roster_notes=log.store.state.roster_notes, leader_id=log.leader_id)
 

@@ -9,13 +9,13 @@ from egressgate.errors import (
     EgressGateError,
     NotLeaderError,
     UnavailableError,
+    UnreachableError,
     VerificationError,
 )
 from egressgate.gate.periods import GateLog
 from egressgate.ledger.log_state import Leaf
 from egressgate.node.backoff import Backoff
 from egressgate.signedlog.records import StoreCheckpoint
-from egressgate.transport.hedged_client import UnreachableError
 from egressgate.transport.throttling import RequestTooLargeError
 
 # With the roster chain and the checkpoint, a range of this size fits nginx's default body limit of 1 MiB.

@@ -6,11 +6,7 @@ import random
 from collections.abc import Awaitable, Callable
 
 from egressgate.errors import EgressGateError, NotLeaderError, UnavailableError
-
-_MIN_BACKOFF_SECONDS = 0.02
-# The backoff doubles up to 1 s. An outage that lasts for this many failures is long, and gets the maximum.
-LONG_OUTAGE_FAILURE_COUNT = 60
-_MAX_BACKOFF_SECONDS = 5.0
+from egressgate.transport.timing import draw_backoff_seconds
 
 logger = logging.getLogger(__name__)
 
@@ -26,10 +22,7 @@ class Backoff:
 
     async def wait_after_failure(self) -> None:
         self._failure_count += 1
-        seconds = _MAX_BACKOFF_SECONDS
-        if self._failure_count < LONG_OUTAGE_FAILURE_COUNT:
-            seconds = min(1.0, _MIN_BACKOFF_SECONDS * 2.0 ** (self._failure_count - 1))
-        await asyncio.sleep(seconds * self._random.uniform(0.5, 1.0))
+        await asyncio.sleep(draw_backoff_seconds(self._failure_count, self._random))
 
     async def run_attempt(
         self,

@@ -41,12 +41,9 @@ from egressgate.owner.stop import (
 )
 from egressgate.privacy.plan import Plan
 from egressgate.transport.config import TlsConfig, load_config
+from egressgate.transport.group_client import GroupClient
 from egressgate.transport.http_client import create_internal_client
-from egressgate.transport.rpc import GroupClient
 from egressgate.transport.site_config import read_time_seconds
-
-# A command does not know the leader, so it soon asks every member instead of waiting for the first.
-_HEDGE_DELAY_SECONDS = 0.04
 
 Result = TypeVar("Result")
 
@@ -82,9 +79,7 @@ class LogClient:
                 # The archive has every replacement, because the owner signed each of them.
                 http = refuse_replaced_replicas(connections, self.archive.find_chain)
                 deadline = asyncio.get_running_loop().time() + end_time - time.monotonic()
-                group = GroupClient(
-                    http, self._urls, use_long_polls=True, hedge_delay_seconds=_HEDGE_DELAY_SECONDS
-                )
+                group = GroupClient(http, self._urls)
                 return await operation(LogSession(group, self._signer, self.archive, deadline))
 
         lock = hold_lock(self.archive.directory / "lock", max(0.0, end_time - time.monotonic()))

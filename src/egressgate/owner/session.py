@@ -22,7 +22,8 @@ from egressgate.owner.acknowledgement import verify_acknowledgement
 from egressgate.owner.archive import Archive, CommandCopy
 from egressgate.owner.signer import Signer
 from egressgate.privacy.plan import Plan, decode_plan
-from egressgate.transport.rpc import Endpoint, GroupClient, Message, Reply
+from egressgate.transport.group_client import GroupClient
+from egressgate.transport.rpc import Endpoint, Message, Reply
 
 
 @dataclass(frozen=True, slots=True)

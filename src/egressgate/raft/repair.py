@@ -4,23 +4,20 @@ An entry is given up only when every other member has answered that it has no in
 survives damage on every member at once, provided that each entry is intact on one of them.
 """
 
-import asyncio
 import contextlib
-import functools
+import random
 import struct
 
 from egressgate.errors import FormatError, UnavailableError
-from egressgate.node.waiting import RequestSet, open_task_scope
 from egressgate.raft.calls import CallChannel
 from egressgate.raft.messages import CallKind
 from egressgate.raft.replica import MemberState
 from egressgate.storage.entries import DamagedEntryError, EntryPosition, RaftEntry, decode_entry
 from egressgate.storage.log_file import LogFile
+from egressgate.transport.call_history import CallHistory, Candidate
+from egressgate.transport.calls import Attempt, run_call
+from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
 
-# A member that has just started has no links yet, and its first requests are dropped. So the timeout starts
-# low, and doubles with each failed attempt.
-MIN_REPAIR_TIMEOUT_SECONDS = 0.1
-MAX_REPAIR_TIMEOUT_SECONDS = 5.0
 _REQUEST = struct.Struct(">Q32s")
 
 
@@ -30,7 +27,6 @@ class LogRepairer:
         self._log_file = log_file
         self._calls = calls
         self.repaired_count = 0
-        self._timeout_seconds = MIN_REPAIR_TIMEOUT_SECONDS
         calls.handlers[CallKind.REPAIR] = self._serve_entry
 
     def check_batch(self, first_index: int) -> int:
@@ -48,7 +44,7 @@ class LogRepairer:
     async def repair_entry(self, index: int) -> bool:
         """Return whether the entry at `index` needs no more repair, or `False` if it must be discarded.
 
-        Raises `UnavailableError`, at the time for the next attempt, if that may succeed.
+        Raises `UnavailableError` if a later attempt may succeed.
         """
         if index > self._get_last_stored_index():
             return True
@@ -56,18 +52,14 @@ class LogRepairer:
             position = self._log_file.read_position(index)
         except DamagedEntryError:
             return False  # Both copies of its identity are damaged, so no peer's entry could be checked.
-        retry_time = asyncio.get_running_loop().time() + self._timeout_seconds
         entry, failures = await self._fetch_first_copy(position)
         if index > self._get_last_stored_index() or self._log_file.read_position(index) != position:
             return True  # A leader has replaced it meanwhile.
         if entry is not None:
-            self._timeout_seconds = MIN_REPAIR_TIMEOUT_SECONDS
             await self._log_file.repair_entry(entry)
             self.repaired_count += 1
             return True
         if failures:
-            self._timeout_seconds = min(2 * self._timeout_seconds, MAX_REPAIR_TIMEOUT_SECONDS)
-            await asyncio.sleep(retry_time - asyncio.get_running_loop().time())
             raise UnavailableError(f"no member supplied an intact copy of entry {index}: {failures}")
         # It never committed, or most members have lost it. In that case no verified majority remains, and
         # the next leader's rollback check halts the log.
@@ -78,23 +70,28 @@ class LogRepairer:
 
     async def _fetch_first_copy(self, position: EntryPosition) -> tuple[RaftEntry | None, str | None]:
         """Ask all peers at once. Return the first intact copy, and the errors so far, if there are any."""
-        copies: list[RaftEntry] = []
+        request = _REQUEST.pack(position.log_index, position.digest)
 
-        async def request_copy(member_id: int) -> None:
-            request = _REQUEST.pack(position.log_index, position.digest)
-            if reply := await self._calls.call_member(
-                member_id, CallKind.REPAIR, request, self._timeout_seconds, None
-            ):
-                if (entry := decode_entry(reply)).position != position:
-                    raise FormatError(f"member {member_id} sent another entry than {position.log_index}")
-                copies.append(entry)
-
-        with open_task_scope() as spawn:
-            requests = RequestSet(
-                spawn, [functools.partial(request_copy, each) for each in self._replica.list_peer_ids()]
+        async def request_copy(attempt: Attempt[int]) -> RaftEntry | None:
+            reply = await self._calls.call_member(
+                attempt.target, CallKind.REPAIR, request, attempt.timeout_seconds, None
             )
-            await requests.wait_until(lambda: bool(copies))
-        return next(iter(copies), None), requests.describe_errors() if requests.has_error else None
+            entry = decode_entry(reply) if reply else None
+            if entry is not None and entry.position != position:
+                raise FormatError(f"member {attempt.target} sent another entry than {position.log_index}")
+            return entry
+
+        peers = [Candidate(member_id) for member_id in self._replica.list_peer_ids()]
+        answers = await run_call(
+            CallHistory(random.Random(position.log_index)),
+            peers,
+            request_copy,
+            CALL_TIMEOUT_SECONDS,
+            needed_count=len(peers),
+            is_enough=lambda answers: len(answers.replies) == len(peers) or any(answers.replies.values()),
+        )
+        copy = next(filter(None, answers.replies.values()), None)
+        return copy, None if len(answers.replies) == len(peers) else answers.describe_errors()
 
     async def _serve_entry(self, _sender_id: int, request: bytes) -> bytes:
         """Return the requested entry, or nothing if this log has no intact copy."""

@@ -40,9 +40,9 @@ from egressgate.releaser.totals import compute_totals_in_thread
 from egressgate.transport.config import load_config
 from egressgate.transport.http_client import create_internal_client
 from egressgate.transport.interfaces import HttpClient
-from egressgate.transport.retry_schedule import FIRST_ATTEMPT_TIMEOUT_SECONDS
 from egressgate.transport.rpc import call_endpoint
 from egressgate.transport.site_config import read_time_seconds
+from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
 
 DEFAULT_TIMEOUT_SECONDS = 60.0
 _ANNOUNCEMENT_TIMEOUT_SECONDS = 2.0
@@ -96,9 +96,7 @@ class ReleaseClient:
 
     def _create_gate(self, http: HttpClient) -> VouchedGroupClient:
         serials = ReplicaSerials(get_serials_file(self.config.tls))
-        return VouchedGroupClient(
-            http, self.config.gate_urls, self._anchor, serials, _fetch_roster_view, use_long_polls=True
-        )
+        return VouchedGroupClient(http, self.config.gate_urls, self._anchor, serials, _fetch_roster_view)
 
     def _get_gate(self) -> VouchedGroupClient:
         if self._gate is None:
@@ -249,8 +247,8 @@ class ReleaseClient:
         releases = {name: Release(query=name, status="pending") for name in request.totals}
         final_statuses = ("refused", "delivered", request.wait_for)
         while request.totals and (remaining_seconds := deadline - loop.time()) > 0:
-            # The gate must reply before the attempt or the call times out, or "logged" would never be seen.
-            wait_seconds = min(remaining_seconds, FIRST_ATTEMPT_TIMEOUT_SECONDS) / 2
+            # The gate must reply before the call times out, or "logged" would never be seen.
+            wait_seconds = min(remaining_seconds / 2, CALL_TIMEOUT_SECONDS)
             request = msgspec.structs.replace(request, wait_seconds=wait_seconds)
             next_poll_time = min(loop.time() + _MIN_POLL_INTERVAL_SECONDS, deadline)
             try:

@@ -13,13 +13,13 @@ from typing import Any, Literal
 
 import msgspec
 
-from egressgate.errors import EgressGateError, UnavailableError
+from egressgate.errors import EgressGateError, UnavailableError, UnreachableError
 from egressgate.node.waiting import ChangeSignal, open_task_scope
 from egressgate.raft.node import LeaderTask, RaftNode
-from egressgate.signedlog.outbound import QUERY_TIMEOUT_SECONDS, Outbound
+from egressgate.signedlog.outbound import Outbound
 from egressgate.signedlog.rollback_check import collect_reports
 from egressgate.signedlog.store import LogStore
-from egressgate.transport.hedged_client import UnreachableError
+from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
 
 Target = Literal["witnesses", "mirror"]
 
@@ -156,7 +156,7 @@ class IsolationMonitor:
             else:
                 with contextlib.suppress(UnavailableError):
                     reply = await self._node.call_member(
-                        member_id, PROBE_REQUESTS[target], 2 * QUERY_TIMEOUT_SECONDS
+                        member_id, PROBE_REQUESTS[target], 2 * CALL_TIMEOUT_SECONDS
                     )
                     results[member_id] = reply == _REACHED
             finished_ids.add(member_id)

@@ -50,9 +50,7 @@ class MirrorLink:
         replica = self._replica
         if not self._publisher.is_checked:
             raise UnavailableError("the log has not passed the rollback check yet")
-        note = await replica.signer.collect_cosignatures(
-            state, self._publisher.spawn, is_broadcast=True, size=start + len(leaves)
-        )
+        note = await replica.signer.collect_cosignatures(state, is_broadcast=True, size=start + len(leaves))
         frontier = read_frontier(start, replica.store.get_subtree_reader(0))
         head = await replica.outbound.send_model_leaves(frontier, leaves, note)
         await self._check.verify_head(0, head)

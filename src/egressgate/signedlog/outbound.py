@@ -7,14 +7,14 @@ checkpoint.
 
 import contextlib
 import hashlib
-from collections.abc import Callable, Iterator
-from typing import Any, TypeVar
+from collections.abc import Awaitable, Callable, Iterator, Sequence
+from typing import Any, Protocol, TypeVar
 
 from egressgate.api import shard, witness
 from egressgate.api.gate import SendRecord
-from egressgate.errors import AuthorizationError, UnavailableError, VerificationError
+from egressgate.errors import AuthorizationError, EgressGateError, UnavailableError, VerificationError
 from egressgate.ledger.chain import RosterChain, verify_chain
-from egressgate.ledger.log_state import Leaf, verify_payload_digest
+from egressgate.ledger.log_state import Leaf, LogState, verify_payload_digest
 from egressgate.ledger.roster import Mirror, Witness
 from egressgate.node.environment import Environment
 from egressgate.signedlog.keyring import Keyring
@@ -26,17 +26,25 @@ from egressgate.tlog.keys import SigningKey, parse_verifier_key
 from egressgate.tlog.merkle import Frontier, hash_leaf
 from egressgate.tlog.note import Note, parse_note
 from egressgate.tlog.witness_protocol import AddCheckpoint
-from egressgate.transport.hedge_schedule import MemberRanking
-from egressgate.transport.hedged_client import HedgedClient
+from egressgate.transport.call_history import CallHistory, Candidate
+from egressgate.transport.calls import Answers, Attempt, Spawn, run_call
+from egressgate.transport.group_client import ShardClient
 from egressgate.transport.interfaces import HttpClient, Request, Response
 from egressgate.transport.rpc import Endpoint, Reply, call_endpoint
 from egressgate.transport.signed import Credentials
-from egressgate.transport.throttling import Throttle, ThrottledClient
+from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, MAX_CALL_SECONDS
 
-QUERY_TIMEOUT_SECONDS = 5.0
-MIRROR_TIMEOUT_SECONDS = 30.0
-
+WitnessAttempt = Attempt[str]  # Its target is the URL of a witness.
 SiteRequest = TypeVar("SiteRequest", bound=shard.MirrorRequest)
+
+
+class Relays(Protocol):
+    """The followers that can send a request for this replica."""
+
+    def list_relay_ids(self) -> Sequence[int]: ...
+
+    def create_client(self, member_id: int, **description: Any) -> HttpClient:
+        """Return a client whose requests `member_id` journals with `description`, and sends."""
 
 
 class _JournalledClient:
@@ -78,14 +86,54 @@ class Outbound:
         self._keyring = keyring
         self._get_chain = get_chain
         self._schedule_rebuild = schedule_rebuild
-        self._throttle = Throttle(environment.random)
-        self._rankings: dict[tuple[str, ...], MemberRanking] = {}  # By the URLs of each shard of the chain.
+        self._history = CallHistory(environment.random)
+        self.relays: Relays | None = None
 
     def count_hedges(self) -> int:
-        return sum(ranking.hedge_count for ranking in self._rankings.values())
+        return self._history.hedge_count
+
+    async def call_witnesses(
+        self,
+        state: LogState,
+        send: Callable[[Witness, WitnessAttempt], Awaitable[None]],
+        is_enough: Callable[[], bool],
+        spawn: Spawn,
+        *,
+        operation: str,
+        straggler_seconds: float | None = None,
+    ) -> Answers[str, None]:
+        """Run `send` for every active witness until `is_enough()`. The slower ones continue in `spawn`."""
+        rosters = state.list_active_rosters()
+        witnesses = {each.key: each for roster in rosters for each in roster.witnesses}.values()
+
+        async def send_request(attempt: WitnessAttempt) -> None:
+            # While a witness changes its key, its URL has two. It can answer for only one of them.
+            *old_witnesses, newest_witness = (each for each in witnesses if each.url == attempt.target)
+            for old_witness in old_witnesses:
+                with contextlib.suppress(EgressGateError):
+                    await send(old_witness, attempt)
+            await send(newest_witness, attempt)
+
+        # Equally fast witnesses reply in the order of the requests. Shuffling puts each in some quorums.
+        urls = list(dict.fromkeys(each.url for each in witnesses))
+        self._environment.random.shuffle(urls)
+        return await run_call(
+            self._history,
+            [Candidate(url, via) for via in (None, *self._list_relay_ids()) for url in urls],
+            send_request,
+            CALL_TIMEOUT_SECONDS,
+            needed_count=max(roster.witness_threshold for roster in rosters),
+            is_enough=lambda _: is_enough(),
+            fan_out="all",
+            operation=operation,
+            fails_fast=True,
+            max_timeout_seconds=MAX_CALL_SECONDS,
+            straggler_seconds=straggler_seconds,
+            spawn=spawn,
+        )
 
     async def send_checkpoint(
-        self, target: Witness, note: Note, old_size: int, proof: list[bytes]
+        self, attempt: WitnessAttempt, note: Note, old_size: int, proof: list[bytes]
     ) -> Response:
         """Send a C2SP `add-checkpoint` request."""
         roster = self._get_chain().roster
@@ -96,33 +144,36 @@ class Outbound:
             AddCheckpoint(old_size, proof, note.encode()).encode(),
             {witness.ROSTER_EPOCH_HEADER: str(roster.epoch)},
         )
-        client = self._create_client(roster.generation, tree_size=checkpoint.size, root=checkpoint.root)
-        return await client.send_request(target.url, request, QUERY_TIMEOUT_SECONDS)
+        client = self._create_client(
+            attempt.via, generation=roster.generation, tree_size=checkpoint.size, root=checkpoint.root
+        )
+        return await attempt.bind_client(client).send_request(
+            attempt.target, request, attempt.timeout_seconds
+        )
 
-    async def send_roster(self, target: Witness) -> None:
+    async def send_roster(self, attempt: WitnessAttempt) -> None:
         chain = self._get_chain()
-        client = self._create_client(chain.roster.generation)
+        client = attempt.bind_client(self._create_client(attempt.via, generation=chain.roster.generation))
         message = witness.AddRoster(roster_notes=chain.notes)
-        await call_endpoint(client, target.url, witness.ADD_ROSTER, message, QUERY_TIMEOUT_SECONDS)
+        await call_endpoint(client, attempt.target, witness.ADD_ROSTER, message, attempt.timeout_seconds)
 
-    async def fetch_report(self, target: Witness) -> witness.LogReport:
+    async def fetch_report(self, attempt: WitnessAttempt, target: Witness) -> witness.LogReport:
         roster = self._get_chain().roster
         return await call_endpoint(
-            self._create_client(roster.generation),
-            target.url,
+            attempt.bind_client(self._create_client(attempt.via, generation=roster.generation)),
+            attempt.target,
             witness.REPORT_LOG,
             witness.LogQuery(origin=roster.origin),
-            QUERY_TIMEOUT_SECONDS,
+            attempt.timeout_seconds,
             self._create_credentials(self._get_chain(), parse_verifier_key(target.key).name, target.key),
         )
 
     async def fetch_mirror_head(self, generation: int, chain: RosterChain) -> shard.MirrorHead:
-        """Ask two members at once, which ranks them and keeps a connection open for a delivery's hedge."""
         message = shard.MirrorRequest(roster_notes=chain.notes, generation=generation)
-        group = self._create_mirror_client(chain, self._create_client(generation))
+        group = self._create_mirror_client(chain, generation=generation)
         signing_key = self._select_request_key(chain)
         try:
-            return await group.call(shard.READ_MIRROR_HEAD, message, QUERY_TIMEOUT_SECONDS, is_probe=True)
+            return await group.call(shard.READ_MIRROR_HEAD, message, CALL_TIMEOUT_SECONDS, is_probe=True)
         except AuthorizationError:
             self._keyring.refused_keys.add(signing_key.verifier)
             raise
@@ -130,12 +181,12 @@ class Outbound:
     async def fetch_mirror_page(self, chain: RosterChain, generation: int, start: int) -> shard.MirrorPage:
         """Read from the mirror that `chain` names, which may be newer than a restored log's own chain."""
         message = shard.MirrorReadRequest(roster_notes=chain.notes, generation=generation, start=start)
-        return await self._call_mirror(shard.READ_MIRROR, message, self._create_client(generation))
+        return await self._call_mirror(shard.READ_MIRROR, message)
 
     async def fetch_proposal(self) -> shard.Proposal:
         chain = self._get_chain()
         message = shard.MirrorRequest(roster_notes=chain.notes, generation=chain.roster.generation)
-        return await self._call_mirror(shard.READ_PROPOSAL, message, self._create_client(message.generation))
+        return await self._call_mirror(shard.READ_PROPOSAL, message)
 
     async def send_leaves(
         self, frontier: Frontier, leaves: list[Leaf], witnessed: StoreCheckpoint
@@ -173,33 +224,42 @@ class Outbound:
         delivery = shard.Delivery(
             roster_notes=chain.notes, generation=generation, start=start, leaves=leaves, checkpoint=note
         )
-        client = self._create_client(
-            generation,
+        return await self._call_mirror(
+            shard.DELIVER,
+            delivery,
             tree_size=checkpoint.size,
             root=checkpoint.root,
             start=start,
             epoch=chain.roster.epoch,
             checkpoint=note,
         )
-        return await self._call_mirror(shard.DELIVER, delivery, client)
 
     async def _call_mirror(
-        self, endpoint: Endpoint[SiteRequest, Reply], message: SiteRequest, client: HttpClient
+        self, endpoint: Endpoint[SiteRequest, Reply], message: SiteRequest, **description: Any
     ) -> Reply:
-        group = self._create_mirror_client(verify_chain(message.roster_notes), client)
-        return await group.call(endpoint, message, MIRROR_TIMEOUT_SECONDS)
+        chain = verify_chain(message.roster_notes)
+        group = self._create_mirror_client(chain, generation=message.generation, **description)
+        return await group.call(endpoint, message, CALL_TIMEOUT_SECONDS)
 
-    def _create_mirror_client(self, chain: RosterChain, client: HttpClient) -> HedgedClient:
-        """Each caller has a backoff of its own, so a call ends once every member has failed."""
+    def _create_mirror_client(self, chain: RosterChain, **description: Any) -> ShardClient:
         mirror = get_mirror(chain)
-        if mirror.urls not in self._rankings:
-            self._rankings[mirror.urls] = MemberRanking(len(mirror.urls), self._environment.random)
-        credentials = self._create_credentials(chain, mirror.shard, mirror.key)
-        return HedgedClient(client, mirror.urls, credentials, self._rankings[mirror.urls], fails_fast=True)
+        return ShardClient(
+            self._create_client(None, **description),
+            mirror.urls,
+            self._create_credentials(chain, mirror.shard, mirror.key),
+            self._history,
+            relays={via: self._create_client(via, **description) for via in self._list_relay_ids()},
+            fails_fast=True,
+        )
 
-    def _create_client(self, generation: int, **description: Any) -> HttpClient:
-        client = _JournalledClient(self._environment, self.journal, generation=generation, **description)
-        return ThrottledClient(client, self._throttle)
+    def _list_relay_ids(self) -> Sequence[int]:
+        return self.relays.list_relay_ids() if self.relays else ()
+
+    def _create_client(self, via: int | None, **description: Any) -> HttpClient:
+        """`description` has the fields of a `SendRecord` that say what the requests carry."""
+        if via is None or self.relays is None:
+            return _JournalledClient(self._environment, self.journal, **description)
+        return self.relays.create_client(via, **description)
 
     def _create_credentials(self, chain: RosterChain, audience: str, reply_key: str) -> Credentials:
         key = self._select_request_key(chain)

@@ -45,7 +45,7 @@ class Publisher(Generic[State]):
         self._replica = replica
         self._run_index = replica.ended_run_count
         self.spawn = spawn
-        self._witnesses = WitnessClient(replica.store, replica.outbound, spawn, replica.environment.random)
+        self._witnesses = WitnessClient(replica.store, replica.outbound, spawn)
         self._checked_weak_quorum_count: int | None = None
         self._has_passed_check = False  # In this term, and after the last rollback that was found.
         self._kept_reports: dict[tuple[str, int], Report] = {}  # By source and generation.
@@ -129,7 +129,7 @@ class Publisher(Generic[State]):
             await self._prepare_witnessing(state)
         # New leaves need only a majority. A recheck or a handover asks every replica, and finds the fastest.
         is_broadcast = replica.store.head.witnessed_size == state.size or state.outgoing_epoch is not None
-        note = await replica.signer.collect_cosignatures(state, self.spawn, is_broadcast=is_broadcast)
+        note = await replica.signer.collect_cosignatures(state, is_broadcast=is_broadcast)
         note = await self._witnesses.collect_cosignatures(state, note)
         result = Round(state, note.encode(), roster.find_agreed_time(roster.read_cosignatures(note)))
         self.clock.record_time(result.time_seconds)

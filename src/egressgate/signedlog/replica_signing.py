@@ -1,7 +1,6 @@
 """Step 3 of a release: each replica cosigns a committed prefix of its own tree, with its own key."""
 
 import asyncio
-from collections.abc import Awaitable
 from typing import Any
 
 import msgspec
@@ -9,10 +8,8 @@ import msgspec
 from egressgate.errors import UnavailableError
 from egressgate.ledger.log_state import LogState
 from egressgate.node.environment import Environment
-from egressgate.node.waiting import Spawn
 from egressgate.raft.node import RaftNode
 from egressgate.signedlog.keyring import Keyring
-from egressgate.signedlog.quorum_client import QuorumClient
 from egressgate.signedlog.store import LogStore
 from egressgate.tlog.keys import VerifierKey
 from egressgate.tlog.note import (
@@ -24,8 +21,9 @@ from egressgate.tlog.note import (
     sign_text,
     verify_signatures,
 )
-
-COSIGN_TIMEOUT_SECONDS = 3.0
+from egressgate.transport.call_history import CallHistory, Candidate
+from egressgate.transport.calls import Attempt, run_call
+from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
 
 
 class CosignRequest(msgspec.Struct, frozen=True, array_like=True, tag="cosign/1"):
@@ -50,10 +48,11 @@ class ReplicaSigner:
         self._store = store
         self._keyring = keyring
         self._get_time_seconds = environment.get_time_seconds
-        self._followers: QuorumClient[int] = QuorumClient(environment.random)
+        self._random = environment.random
+        self._last_signer_ids: list[int] = []
 
     async def collect_cosignatures(
-        self, state: LogState, spawn: Spawn, *, is_broadcast: bool, size: int | None = None
+        self, state: LogState, *, is_broadcast: bool, size: int | None = None
     ) -> Note:
         """Return the checkpoint of the committed `state`, signed by the log key and a replica majority.
 
@@ -72,31 +71,43 @@ class ReplicaSigner:
         def has_majority() -> bool:
             return all(roster.has_replica_quorum(timestamps) for roster in rosters)
 
-        def request_cosignature(member_id: int) -> Awaitable[bytes]:
-            return self._node.call_member(member_id, request, COSIGN_TIMEOUT_SECONDS)
-
-        def add_cosignature(_: int, reply: bytes) -> bool:
-            nonlocal note
-            signatures = select_signatures(parse_signature_lines(reply), keys)
-            timestamps.update(verify_signatures(Note(text, signatures), keys))
-            note = note.add_signatures(signatures)
+        def is_complete() -> bool:
             return has_majority() and rosters[-1].find_replica_time(timestamps) is not None
 
-        follower_ids = [index for index in range(len(rosters[-1].replicas)) if index != self._member_id]
-        requests = await self._followers.collect_replies(
-            spawn,
-            follower_ids,
-            request_cosignature,
-            add_cosignature,
-            [] if is_broadcast else self._node.list_current_followers(),
+        async def request_cosignature(attempt: Attempt[int]) -> None:
+            nonlocal note
+            reply = await self._node.call_member(attempt.target, request, attempt.timeout_seconds)
+            if not is_complete():
+                signatures = select_signatures(parse_signature_lines(reply), keys)
+                timestamps.update(verify_signatures(Note(text, signatures), keys))
+                note = note.add_signatures(signatures)
+
+        # A follower that has synced the entry can sign at once. Among those, the last signers were fastest.
+        current_ids, needed_count = self._node.list_current_followers(), rosters[-1].replica_majority - 1
+        history = CallHistory(self._random)
+        follower_ids = sorted(
+            history.shuffle_targets(set(range(len(rosters[-1].replicas))) - {self._member_id}),
+            key=lambda member_id: (member_id not in current_ids, member_id not in self._last_signer_ids),
         )
+        asks_all = is_broadcast or not needed_count <= len(self._last_signer_ids) <= len(current_ids)
+        answers = await run_call(
+            history,
+            [Candidate(member_id) for member_id in follower_ids],
+            request_cosignature,
+            CALL_TIMEOUT_SECONDS,
+            needed_count=needed_count,
+            is_enough=lambda _: is_complete(),
+            fan_out="all" if asks_all else "needed",
+            fails_fast=True,
+        )
+        self._last_signer_ids = list(answers.replies)
         if not has_majority():
-            raise UnavailableError(f"no replica majority cosigned: {requests.describe_errors()}")
+            raise UnavailableError(f"no replica majority cosigned: {answers.describe_errors()}")
         return note
 
     async def handle_cosign_request(self, leader_id: int, request: CosignRequest) -> bytes:
         try:
-            async with asyncio.timeout(COSIGN_TIMEOUT_SECONDS):
+            async with asyncio.timeout(CALL_TIMEOUT_SECONDS):
                 await self._node.wait_until_applied(request.record_index)
         except TimeoutError:
             raise UnavailableError(f"member {self._member_id} is catching up") from None

@@ -6,7 +6,6 @@ were restored too. The check signs no checkpoint.
 """
 
 import contextlib
-import functools
 from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import Any
@@ -14,18 +13,16 @@ from typing import Any
 from egressgate.errors import UnavailableError, VerificationError
 from egressgate.ledger.chain import RosterChain, verify_chain
 from egressgate.ledger.roster import Witness
-from egressgate.node.waiting import RequestSet, Spawn
-from egressgate.signedlog.outbound import Outbound
+from egressgate.node.waiting import Spawn
+from egressgate.signedlog.outbound import Outbound, WitnessAttempt
 from egressgate.signedlog.store import LogStore
 from egressgate.signedlog.view import LogView
-from egressgate.signedlog.witness_signing import list_active_witnesses, read_conflict_size
+from egressgate.signedlog.witness_signing import read_conflict_size
 from egressgate.tlog.checkpoint import Checkpoint, parse_checkpoint
 from egressgate.tlog.keys import VerifierKey, parse_verifier_key
 from egressgate.tlog.note import Note, parse_note
+from egressgate.transport.timing import ROLLBACK_STRAGGLER_SECONDS
 
-# If a loss is possible and a quorum has reported, how long the others may take to show a checkpoint
-# that only they hold. No such checkpoint was acknowledged, but continuing without it would look like a fork.
-STRAGGLER_TIMEOUT_SECONDS = 0.1
 # One witness may be faulty, so this many must claim a larger tree before a claim without a proof counts.
 MIN_CLAIM_COUNT = 2
 MIRROR_SOURCE = "the mirror"
@@ -70,26 +67,24 @@ async def collect_reports(
     state = store.state
     received: dict[VerifierKey, Report] = {}
 
-    async def request_report(witness: Witness) -> None:
+    async def request_report(witness: Witness, attempt: WitnessAttempt) -> None:
         if witness.is_standard:
-            report = await _probe_standard_witness(witness, store, outbound, claimed_sizes)
+            report = await _probe_standard_witness(witness, attempt, store, outbound, claimed_sizes)
         else:
-            report = await _fetch_report(witness, store, outbound)
+            report = await _fetch_report(witness, attempt, store, outbound)
         received[parse_verifier_key(witness.key)] = report
         if report.claimed_size > store.state.size:
-            raise UnavailableError(f"{witness.url} claims size {report.claimed_size}, beyond this log")
+            raise UnavailableError(f"it claims size {report.claimed_size}, beyond this log")
 
     def has_quorum() -> bool:
         keys = [key for key, report in received.items() if report.claimed_size <= store.state.size]
         return all(roster.has_witness_quorum(keys) for roster in state.list_active_rosters())
 
-    requests = RequestSet(
-        spawn, [functools.partial(request_report, each) for each in list_active_witnesses(state)]
+    straggler_seconds = ROLLBACK_STRAGGLER_SECONDS if waits_for_stragglers else None
+    answers = await outbound.call_witnesses(
+        state, request_report, has_quorum, spawn, operation="report", straggler_seconds=straggler_seconds
     )
-    await requests.wait_with_retries(has_quorum)
-    if waits_for_stragglers:
-        await requests.wait_until(lambda: False, STRAGGLER_TIMEOUT_SECONDS)
-    failure = f"no witness quorum reported its checkpoint: {requests.describe_errors()}"
+    failure = f"no witness quorum reported its checkpoint: {answers.describe_errors()}"
     return list(received.values()), None if has_quorum() else failure
 
 
@@ -164,21 +159,27 @@ def find_own_checkpoint(store: LogStore[Any], chain: RosterChain, note: Note) ->
     return None
 
 
-async def _fetch_report(witness: Witness, store: LogStore[Any], outbound: Outbound) -> Report:
+async def _fetch_report(
+    witness: Witness, attempt: WitnessAttempt, store: LogStore[Any], outbound: Outbound
+) -> Report:
     own_chain, source = store.state.chain, f"witness {witness.url}"
-    reply = await outbound.fetch_report(witness)
+    reply = await outbound.fetch_report(attempt, witness)
     chain = (
         verify_chain(reply.roster_notes).verify_anchor(own_chain.anchor) if reply.roster_notes else own_chain
     )
     if reply.checkpoint is None:
         return Report(source, chain, None)
     if (checkpoint := find_own_checkpoint(store, chain, parse_note(reply.checkpoint))) is None:
-        raise UnavailableError(f"{witness.url} reported a checkpoint that no replica majority signed")
+        raise UnavailableError("it reported a checkpoint that no replica majority signed")
     return Report(source, chain, checkpoint)
 
 
 async def _probe_standard_witness(
-    witness: Witness, store: LogStore[Any], outbound: Outbound, claimed_sizes: Mapping[str, int]
+    witness: Witness,
+    attempt: WitnessAttempt,
+    store: LogStore[Any],
+    outbound: Outbound,
+    claimed_sizes: Mapping[str, int],
 ) -> Report:
     """Offer the last witnessed checkpoint again, because C2SP defines no authenticated query.
 
@@ -187,8 +188,8 @@ async def _probe_standard_witness(
     """
     size: int | None = claimed_sizes.get(witness.key, 0)
     if (stored := store.head.checkpoint) is not None:
-        response = await outbound.send_checkpoint(witness, parse_note(stored.note), stored.size, [])
+        response = await outbound.send_checkpoint(attempt, parse_note(stored.note), stored.size, [])
         size = stored.size if response.status == 200 else read_conflict_size(response)
     if size is None:
-        raise UnavailableError(f"{witness.url} did not report its size")
+        raise UnavailableError("it did not report its size")
     return Report(f"witness {witness.url}", store.state.chain, None, size)

@@ -2,15 +2,14 @@
 
 import asyncio
 import collections
-import functools
-import random
+import contextlib
 from typing import Any
 
-from egressgate.errors import UnavailableError
+from egressgate.errors import UnavailableError, UnreachableError
 from egressgate.ledger.log_state import LogState
 from egressgate.ledger.roster import Witness
-from egressgate.node.waiting import RequestSet, Spawn
-from egressgate.signedlog.outbound import Outbound
+from egressgate.node.waiting import Spawn
+from egressgate.signedlog.outbound import Outbound, WitnessAttempt
 from egressgate.signedlog.store import LogStore
 from egressgate.tlog.keys import parse_verifier_key
 from egressgate.tlog.merkle import build_consistency_proof
@@ -22,13 +21,6 @@ from egressgate.transport.interfaces import Response
 _MAX_ATTEMPT_COUNT = 4
 
 
-def list_active_witnesses(state: LogState) -> list[Witness]:
-    witnesses = {
-        witness.key: witness for roster in state.list_active_rosters() for witness in roster.witnesses
-    }
-    return list(witnesses.values())
-
-
 def read_conflict_size(response: Response) -> int | None:
     """Return the witness's size from a 409 reply. Without this content type, a 409 reports a fork."""
     if response.status == 409 and response.headers.get("content-type", "").startswith(SIZE_CONTENT_TYPE):
@@ -37,19 +29,16 @@ def read_conflict_size(response: Response) -> int | None:
 
 
 class WitnessClient:
-    """One leader's dealings with the witnesses. At most one request to each is in flight."""
+    """One leader's dealings with the witnesses."""
 
-    def __init__(
-        self, store: LogStore[Any], outbound: Outbound, spawn: Spawn, random_source: random.Random
-    ) -> None:
+    def __init__(self, store: LogStore[Any], outbound: Outbound, spawn: Spawn) -> None:
         self.has_conflict = False  # A witness claimed another history. Its proof has not been examined yet.
         self._store = store
         self._outbound = outbound
         self._spawn = spawn
         self._sizes: dict[tuple[str, int], int] = {}  # By witness key and generation.
         self._claimed_sizes: dict[int, dict[str, int]] = collections.defaultdict(dict)
-        self._locks: dict[str, asyncio.Lock] = collections.defaultdict(asyncio.Lock)
-        self._random = random_source
+        self._locks: dict[tuple[str, int | None], asyncio.Lock] = collections.defaultdict(asyncio.Lock)
         self._newest_request: tuple[LogState, Note] | None = None
 
     def get_claimed_sizes(self) -> dict[str, int]:
@@ -69,31 +58,34 @@ class WitnessClient:
         def is_complete() -> bool:
             return has_quorum() and rosters[-1].find_agreed_time(timestamps) is not None
 
-        async def request_cosignature(witness: Witness) -> None:
+        async def request_cosignature(witness: Witness, attempt: WitnessAttempt) -> None:
             nonlocal note
-            reply = await self._request_cosignature(request, witness)
+            reply = await self._request_cosignature(request, witness, attempt)
             if not is_complete():
                 key = parse_verifier_key(witness.key)
                 lines = select_signatures(parse_signature_lines(reply), [key])
                 timestamps.update(verify_signatures(Note(note.text, lines), [key]))
                 note = note.add_signatures(lines)
 
-        # Equally fast witnesses reply in the order of the requests. Shuffling puts each in some quorums.
-        witnesses = list_active_witnesses(state)
-        self._random.shuffle(witnesses)
-        requests = RequestSet(
-            self._spawn, [functools.partial(request_cosignature, each) for each in witnesses]
+        answers = await self._outbound.call_witnesses(
+            state, request_cosignature, is_complete, self._spawn, operation="cosign"
         )
-        await requests.wait_with_retries(is_complete)
         if not has_quorum():
-            raise UnavailableError(f"no witness quorum cosigned: {requests.describe_errors()}")
+            raise UnavailableError(f"no witness quorum cosigned: {answers.describe_errors()}")
         return note
 
-    async def _request_cosignature(self, request: tuple[LogState, Note], witness: Witness) -> bytes:
-        async with self._locks[witness.key]:
-            if request is not self._newest_request:
-                raise UnavailableError(f"a newer checkpoint replaced the one for {witness.url}")
-            return await self._add_checkpoint(witness, *request)
+    async def _request_cosignature(
+        self, request: tuple[LogState, Note], witness: Witness, attempt: WitnessAttempt
+    ) -> bytes:
+        """A slow witness skips to the newest checkpoint. A repeat does not wait for the first attempt."""
+        lock = self._locks[witness.key, attempt.via]
+        async with contextlib.nullcontext() if attempt.needs_new_connection else lock:
+            self._require_newest(request)
+            return await self._add_checkpoint(witness, attempt, request)
+
+    def _require_newest(self, request: tuple[LogState, Note]) -> None:
+        if request is not self._newest_request:
+            raise UnreachableError("a newer checkpoint replaced this one")
 
     def _select_note(self, state: LogState, note: Note) -> Note:
         """Show the witnesses that an unchanged tree reached its quorum, so that they can tell their peers.
@@ -106,24 +98,30 @@ class WitnessClient:
         stored_note = parse_note(stored.note)
         return stored_note if state.outgoing_epoch is None else stored_note.add_signatures(note.signatures)
 
-    async def _add_checkpoint(self, witness: Witness, state: LogState, note: Note) -> bytes:
+    async def _add_checkpoint(
+        self, witness: Witness, attempt: WitnessAttempt, request: tuple[LogState, Note]
+    ) -> bytes:
+        state, note = request
         generation = state.chain.roster.generation
         size_key = (witness.key, generation)
         for _ in range(_MAX_ATTEMPT_COUNT):
             old_size = min(self._sizes.get(size_key, self._store.head.witnessed_size), state.size)
             proof = build_consistency_proof(old_size, state.size, self._store.get_subtree_reader(generation))
-            response = await self._outbound.send_checkpoint(witness, note, old_size, proof)
+            response = await self._outbound.send_checkpoint(attempt, note, old_size, proof)
             if response.status == 200:
-                self._sizes[size_key] = state.size
+                self._sizes[size_key] = max(state.size, self._sizes.get(size_key, 0))
                 return response.body
+            self._require_newest(request)  # A newer checkpoint may have overtaken it, which is no conflict.
             witness_size = read_conflict_size(response)
             if response.status in (403, 404) and not witness.is_standard:
                 self.has_conflict |= response.status == 403
-                await self._outbound.send_roster(witness)
+                await self._outbound.send_roster(attempt)
             elif witness_size is not None and witness_size <= state.size:
                 self._sizes[size_key] = witness_size
             else:
                 self.has_conflict |= response.status in (409, 422)
                 self._claimed_sizes[generation][witness.key] = witness_size or 0
                 break
-        raise UnavailableError(f"{witness.url} answered HTTP {response.status}")
+        # The reply is unsigned, so any other status may be that of a proxy on this path.
+        error_type = UnavailableError if response.status in (409, 422, 503) else UnreachableError
+        raise error_type(f"it answered HTTP {response.status}")

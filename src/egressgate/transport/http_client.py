@@ -8,7 +8,7 @@ import asyncio
 import base64
 import encodings.idna  # noqa: F401 - the first request of a process would otherwise wait for this import
 import ssl
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import AbstractAsyncContextManager, asynccontextmanager
 from dataclasses import dataclass, field
 from functools import partial
@@ -18,11 +18,26 @@ from httptools import HttpResponseParser
 
 from egressgate.errors import AuthorizationError, EgressGateError, FormatError, InputError, UnavailableError
 from egressgate.transport.config import OutboundConfig, TlsConfig
-from egressgate.transport.http_message import MessageReader, encode_head
-from egressgate.transport.interfaces import CheckServer, Request, Response
+from egressgate.transport.http_message import PROGRESS_HEADER, MessageReader, encode_head
+from egressgate.transport.interfaces import (
+    CheckServer,
+    Progress,
+    Request,
+    RequestMonitor,
+    Response,
+    StaleConnectionError,
+)
 from egressgate.transport.redaction import redact_url
+from egressgate.transport.resolver import Resolver, SocketAddress
 from egressgate.transport.sliced_write import write_message
-from egressgate.transport.sockets import HTTP_KEEPALIVE_INTERVAL_SECONDS, create_connection, enable_keepalive
+from egressgate.transport.sockets import (
+    HTTP_KEEPALIVE_INTERVAL_SECONDS,
+    create_connection,
+    discard_unsent_data,
+    enable_keepalive,
+    read_transfer_state,
+)
+from egressgate.transport.timing import MIN_BYTES_PER_SECOND, MIN_OVERDUE_SECONDS
 from egressgate.transport.tls import (
     ReloadableContext,
     create_client_context,
@@ -48,6 +63,7 @@ class _Server:
     connections: set["_Connection"] = field(default_factory=set)
     idle_connections: list["_Connection"] = field(default_factory=list)
     connecting_count: int = 0
+    abandoned_handshake: asyncio.Task["_Connection"] | None = None
 
     def close_idle_connections(self) -> None:
         while self.idle_connections:
@@ -85,6 +101,27 @@ class _Connection(MessageReader[HttpResponseParser]):
         self._exchange = response, loop.call_at(deadline, self._fail_exchange, TimeoutError())
         write_message(self.transport, head, body)
         return response
+
+    def abandon_exchange(self) -> None:
+        """Close the connection, unless the reply has arrived and so another request may be using it."""
+        if self._exchange is not None and self._exchange[0].cancelled():
+            if not self.transport.is_closing():
+                discard_unsent_data(self.transport.get_extra_info("socket"))
+            self.transport.abort()
+
+    def track_progress(self) -> Callable[[], Progress]:
+        """Return a reader of the progress of the exchange that starts now."""
+        loop, tcp_socket = asyncio.get_running_loop(), self.transport.get_extra_info("socket")
+        send_time, (start_bytes, _) = loop.time(), read_transfer_state(tcp_socket)
+
+        def read_progress() -> Progress:
+            if self._exchange is None or self.transport.is_closing():
+                return Progress(send_time)
+            total_bytes, idle_seconds = read_transfer_state(tcp_socket)
+            earned_seconds = (total_bytes - start_bytes) / MIN_BYTES_PER_SECOND
+            return Progress(send_time, max(0.0, min(loop.time() - idle_seconds - send_time, earned_seconds)))
+
+        return read_progress
 
     def check_server(self, check_identity: CheckServer) -> None:
         """Close the connection if `check_identity` raises, so that the next request reconnects."""
@@ -179,7 +216,7 @@ class PooledHttpClient:
         self._server_roles = server_roles
         self._config = config
         self._servers: dict[str, _Server] = {}
-        self._abandoned_handshakes: set[asyncio.Task[_Connection]] = set()
+        self._resolver = Resolver()
 
     async def send_request(self, base_url: str, request: Request, timeout_seconds: float) -> Response:
         deadline = asyncio.get_running_loop().time() + timeout_seconds
@@ -187,14 +224,27 @@ class PooledHttpClient:
         headers = {"host": server.authority, **request.headers}
         if request.body or request.method != "GET":
             headers["content-length"] = str(len(request.body))
+        if (
+            isinstance(self._config, TlsConfig)
+            and len(request.body) > MIN_BYTES_PER_SECOND * MIN_OVERDUE_SECONDS
+        ):
+            headers[PROGRESS_HEADER] = "1"
         start_line = f"{request.method} {server.path_prefix}{request.path} HTTP/1.1"
         head = encode_head(start_line, headers)
-        connection = None
+        monitor = request.monitor or RequestMonitor()
+        if request.needs_new_connection:
+            server.close_idle_connections()
+        connection = idle_connection = _take_idle_connection(server)
         try:
-            connection = _take_idle_connection(server) or await self._acquire_connection(server, deadline)
+            connection = connection or await self._acquire_connection(server, deadline, monitor)
             if request.check_server is not None:
                 connection.check_server(request.check_server)
+            monitor.read_progress = connection.track_progress() if request.monitor else lambda: None
             return await connection.send_message(head, request.body, deadline)
+        except asyncio.CancelledError:
+            if connection is not None and monitor.closes_on_cancel:
+                connection.abandon_exchange()
+            raise
         except ssl.SSLCertVerificationError as error:
             raise AuthorizationError(
                 f"the certificate of {base_url} was refused: {error.verify_message}"
@@ -203,17 +253,22 @@ class PooledHttpClient:
             # The other connections probably share the cause, and each would cost a later call its timeout.
             server.close_idle_connections()
             if isinstance(error, TimeoutError):
-                raise UnavailableError(f"no reply from {base_url} within {timeout_seconds:.3g} s") from None
+                progress = monitor.read_progress()
+                step = f": {progress.pending_step}" if progress and connection is None else ""
+                raise UnavailableError(
+                    f"no reply from {base_url} within {timeout_seconds:.3g} s{step}"
+                ) from None
             if connection is not None:
                 self._check_own_certificate()
             route = "" if server.proxy_url is None else " through the proxy"
             cause = error.strerror or str(error) or type(error).__name__
-            raise UnavailableError(f"the request to {base_url}{route} failed: {cause}") from None
+            error_type = UnavailableError if idle_connection is None else StaleConnectionError
+            raise error_type(f"the request to {base_url}{route} failed: {cause}") from None
 
     def close_connections(self) -> None:
-        for task in self._abandoned_handshakes:
-            task.cancel()
         for server in self._servers.values():
+            if server.abandoned_handshake is not None:
+                server.abandoned_handshake.cancel()
             for connection in list(server.connections):
                 connection.transport.abort()
 
@@ -230,23 +285,37 @@ class PooledHttpClient:
         self._servers[base_url] = server
         return server
 
-    async def _acquire_connection(self, server: _Server, deadline: float) -> _Connection:
-        """Open a connection. If the caller is cancelled, the handshake finishes and a later call uses it."""
-        task = asyncio.create_task(self._open_connection(server, deadline))
+    async def _acquire_connection(
+        self, server: _Server, deadline: float, monitor: RequestMonitor
+    ) -> _Connection:
+        """Open a connection. One handshake outlives a cancelled caller, for a later request to use."""
+        next_hop = server if server.proxy_url is None else _parse_server(server.proxy_url)
+        step = f"the name lookup (DNS) of {next_hop.host} did not finish"
+        monitor.read_progress = lambda: Progress(None, pending_step=step)
+        async with asyncio.timeout_at(deadline):
+            addresses = await self._resolver.resolve_host(next_hop.host, next_hop.port)
+        step = "no connection was established"
+        task = asyncio.create_task(self._open_connection(server, addresses, deadline))
 
         def keep_connection(_: object) -> None:
-            self._abandoned_handshakes.discard(task)
             if not task.cancelled() and task.exception() is None:
                 server.idle_connections.append(task.result())
+            if server.abandoned_handshake is task:
+                server.abandoned_handshake = None
 
         try:
             return await asyncio.shield(task)
         except asyncio.CancelledError:
-            self._abandoned_handshakes.add(task)
             task.add_done_callback(keep_connection)
+            if server.abandoned_handshake is None:
+                server.abandoned_handshake = task
+            else:
+                task.cancel()
             raise
 
-    async def _open_connection(self, server: _Server, deadline: float) -> _Connection:
+    async def _open_connection(
+        self, server: _Server, addresses: list[SocketAddress], deadline: float
+    ) -> _Connection:
         if len(server.connections) + server.connecting_count >= MAX_CONNECTIONS_PER_SERVER:
             raise UnavailableError(
                 f"{MAX_CONNECTIONS_PER_SERVER} requests to {server.authority} are in progress"
@@ -255,9 +324,11 @@ class PooledHttpClient:
         try:
             async with asyncio.timeout_at(deadline):
                 if server.proxy_url is None:
-                    connection = await self._connect_directly(server, _Connection)
+                    connection = await self._connect_directly(server, addresses, _Connection)
                 else:
-                    connection = await self._connect_through_proxy(server, server.proxy_url, deadline)
+                    connection = await self._connect_through_proxy(
+                        server, server.proxy_url, addresses, deadline
+                    )
         finally:
             server.connecting_count -= 1
         if connection.transport.is_closing():
@@ -278,19 +349,23 @@ class PooledHttpClient:
                 f"the certificate of {server.authority} does not have role {' or '.join(self._server_roles)}"
             )
 
-    async def _connect_directly(self, server: _Server, connection_type: type[_Connection]) -> _Connection:
+    async def _connect_directly(
+        self, server: _Server, addresses: list[SocketAddress], connection_type: type[_Connection]
+    ) -> _Connection:
         transport, connection = await create_connection(
             partial(connection_type, server),
             server.host,
-            server.port,
+            addresses,
             self.context if server.is_https else None,
         )
         if not transport.is_closing():
             enable_keepalive(transport.get_extra_info("socket"), HTTP_KEEPALIVE_INTERVAL_SECONDS)
         return connection
 
-    async def _connect_through_proxy(self, server: _Server, proxy_url: str, deadline: float) -> _Connection:
-        tunnel = await self._connect_directly(_parse_server(proxy_url), _TunnelConnection)
+    async def _connect_through_proxy(
+        self, server: _Server, proxy_url: str, addresses: list[SocketAddress], deadline: float
+    ) -> _Connection:
+        tunnel = await self._connect_directly(_parse_server(proxy_url), addresses, _TunnelConnection)
         try:
             if tunnel.transport.is_closing():
                 raise ConnectionResetError("the proxy closed the connection")

@@ -22,7 +22,7 @@ from msgspec.structs import replace
 
 from egressgate.errors import AuthorizationError, EgressGateError, FormatError, UnavailableError
 from egressgate.transport.error_body import OverloadedError, encode_error, encode_exception
-from egressgate.transport.http_message import MessageReader, encode_head
+from egressgate.transport.http_message import PROGRESS_HEADER, MessageReader, encode_head
 from egressgate.transport.interfaces import PeerIdentity, Request, Response
 from egressgate.transport.refusal_log import handshake_refusals, request_refusals
 from egressgate.transport.request_queue import MAX_WAIT_SECONDS, MIN_BATCH_SIZE, RequestQueue
@@ -34,8 +34,6 @@ from egressgate.transport.tls import get_peer_identity
 DRAIN_TIMEOUT_SECONDS = 0.5
 # Closing a socket that still receives data resets it, which can discard the reply before the client reads it.
 LINGER_SECONDS = 5.0
-# A client with a certificate may ask, with this header, for an interim response while its body arrives.
-PROGRESS_HEADER = "egressgate-progress"
 PROGRESS_INTERVAL_SECONDS = 0.05
 _MAX_EVICTION_DRAW_COUNT = 64
 

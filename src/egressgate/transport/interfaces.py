@@ -2,9 +2,11 @@
 
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
-from typing import Protocol, TypeVar
+from typing import NamedTuple, Protocol, TypeVar
 
 import msgspec
+
+from egressgate.errors import UnavailableError
 
 Result = TypeVar("Result")
 
@@ -45,6 +47,26 @@ class PeerIdentity:
 CheckServer = Callable[[PeerIdentity | None], None]
 
 
+class Progress(NamedTuple):
+    """How far a request has come."""
+
+    send_time: float | None  # When it was written to a connection, in loop time; None until then.
+    transfer_seconds: float = 0.0  # For how long after that its bytes, or its reply's, kept moving.
+    pending_step: str = "no reply"  # For an error message.
+
+
+@dataclass(slots=True)
+class RequestMonitor:
+    """Connects a caller with the `HttpClient` that sends its request. A client may ignore it."""
+
+    read_progress: Callable[[], Progress | None] = lambda: None  # Set by the client.
+    closes_on_cancel: bool = False  # Set by the caller. Otherwise the connection is kept for a later request.
+
+
+class StaleConnectionError(UnavailableError):
+    """A connection that had been idle failed. That says nothing against a new one to the same server."""
+
+
 class Request(msgspec.Struct, frozen=True):
     """An HTTP request. Header names are lowercase; `peer` is set if the client had a certificate."""
 
@@ -56,6 +78,8 @@ class Request(msgspec.Struct, frozen=True):
     # Set by a client. It gets the server's identity on the connection that is about to carry the request,
     # and raises to keep the request from being sent.
     check_server: CheckServer | None = None
+    needs_new_connection: bool = False  # Set by a client that suspects its idle connections to be dead.
+    monitor: RequestMonitor | None = None
 
 
 class Response(msgspec.Struct, frozen=True):

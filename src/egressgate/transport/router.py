@@ -23,7 +23,6 @@ from egressgate.transport.interfaces import Request, Response, Worker
 from egressgate.transport.rpc import (
     DEFAULT_MAX_REQUEST_BYTES,
     MSGPACK_CONTENT_TYPE,
-    OVERDUE_MEMBER_HEADER,
     Endpoint,
     Message,
     Reply,
@@ -157,12 +156,6 @@ class Router:
 
 def _join_roles(roles: frozenset[str]) -> str:
     return " or ".join(sorted(roles))
-
-
-def parse_overdue_member(request: Request) -> int | None:
-    """Return the member ID that a long poll names. The header is a hint, so an invalid one is ignored."""
-    value = request.headers.get(OVERDUE_MEMBER_HEADER, "")
-    return int(value) if len(value) == 1 and value.isdecimal() else None
 
 
 def has_json_body(request: Request) -> bool:

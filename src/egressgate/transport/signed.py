@@ -15,7 +15,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from egressgate.errors import AuthorizationError, UnavailableError, UpgradeNeededError, VerificationError
+from egressgate.errors import AuthorizationError, UnreachableError, UpgradeNeededError, VerificationError
 from egressgate.tlog.keys import SigningKey, VerifierKey, parse_verifier_key
 from egressgate.transport.interfaces import Request, Response, Worker
 
@@ -80,12 +80,12 @@ def sign_reply(response: Response, request_digest: bytes, reply_key: SigningKey)
 
 
 def verify_reply(response: Response, request_digest: bytes, credentials: Credentials) -> None:
-    """Raise `UnavailableError` unless the audience signed `response`: any intermediary could have sent it."""
+    """Raise `UnreachableError` unless the audience signed `response`: any intermediary could have sent it."""
     try:
         signature = _decode_signature(response.headers)
         credentials.reply_key.verify_message(_create_reply_message(response, request_digest), signature)
     except (KeyError, ValueError, VerificationError, UpgradeNeededError):
-        raise UnavailableError(
+        raise UnreachableError(
             f"the reply with HTTP status {response.status} has no valid signature of {credentials.audience}"
         ) from None
 

@@ -1,10 +1,11 @@
 """TCP settings shared by the HTTP server, the HTTP client and the replica links."""
 
 import asyncio
+import contextlib
 import functools
-import itertools
 import socket
 import ssl
+import struct
 from asyncio.staggered import staggered_race
 from asyncio.trsock import TransportSocket
 from collections.abc import Callable
@@ -12,16 +13,18 @@ from typing import Any, TypeVar
 
 from egressgate.errors import InputError
 from egressgate.transport.config import parse_address
+from egressgate.transport.resolver import SocketAddress
+from egressgate.transport.timing import CONNECTION_ATTEMPT_DELAY_SECONDS
 from egressgate.transport.tls import HANDSHAKE_TIMEOUT_SECONDS
 
 # A dropped SYN costs its client a second, so the backlog must hold every site connecting at once.
 LISTEN_BACKLOG = 4096
 KEEPALIVE_PROBE_COUNT = 3
 HTTP_KEEPALIVE_INTERVAL_SECONDS = 60
-CONNECTION_ATTEMPT_DELAY_SECONDS = 0.25  # The default of RFC 8305, section 5.
+# Of Linux's `struct tcp_info`: last_data_sent, last_data_recv, last_ack_recv, bytes_acked and bytes_received.
+_TCP_INFO = struct.Struct("=44xI4xII60xQQ")
 
 StreamProtocol = TypeVar("StreamProtocol", bound=asyncio.Protocol)
-SocketAddress = tuple[socket.AddressFamily, tuple[Any, ...]]
 
 
 async def create_listener(
@@ -29,39 +32,37 @@ async def create_listener(
 ) -> asyncio.Server:
     host, port = parse_address(address)
     try:
+        endpoint: dict[str, Any] = {"host": host, "port": port}
+        if host == "::":  # The event loop would set IPV6_V6ONLY, and so refuse IPv4 clients.
+            endpoint = {
+                "sock": socket.create_server((host, port), family=socket.AF_INET6, dualstack_ipv6=True)
+            }
         return await asyncio.get_running_loop().create_server(
             create_protocol,
-            host,
-            port,
+            **endpoint,
             backlog=LISTEN_BACKLOG,
             ssl=context,
             ssl_handshake_timeout=None if context is None else HANDSHAKE_TIMEOUT_SECONDS,
         )
-    except OSError as error:
-        raise InputError(f"cannot listen on {address}: {error.strerror}") from error
+    except (OSError, ValueError) as error:
+        raise InputError(f"cannot listen on {address}: {getattr(error, 'strerror', error)}") from error
 
 
 async def create_connection(
-    create_protocol: Callable[[], StreamProtocol], host: str, port: int, context: ssl.SSLContext | None
+    create_protocol: Callable[[], StreamProtocol],
+    host: str,
+    addresses: list[SocketAddress],
+    context: ssl.SSLContext | None,
 ) -> tuple[asyncio.Transport, StreamProtocol]:
     """Like `loop.create_connection` with `happy_eyeballs_delay`, which uvloop does not implement."""
-    loop, addresses = asyncio.get_running_loop(), await resolve_host(host, port)
+    loop = asyncio.get_running_loop()
     options: dict[str, Any] = {"ssl": context, "server_hostname": host} if context else {}
     if len(addresses) == 1 and addresses[0][0] == socket.AF_INET:
         return await loop.create_connection(create_protocol, *addresses[0][1], **options)
-    return await loop.create_connection(create_protocol, sock=await _race_addresses(addresses), **options)
+    return await loop.create_connection(create_protocol, sock=await race_addresses(addresses), **options)
 
 
-async def resolve_host(host: str, port: int) -> list[SocketAddress]:
-    """Return the addresses in the resolver's order, with their families interleaved (RFC 8305, section 4)."""
-    results = await asyncio.get_running_loop().getaddrinfo(host, port, type=socket.SOCK_STREAM)
-    by_family: dict[int, list[SocketAddress]] = {}
-    for family, _, _, _, address in results:
-        by_family.setdefault(family, []).append((family, address))
-    return [each for row in itertools.zip_longest(*by_family.values()) for each in row if each is not None]
-
-
-async def _race_addresses(addresses: list[SocketAddress]) -> socket.socket:
+async def race_addresses(addresses: list[SocketAddress]) -> socket.socket:
     """Return the first socket that connects. An attempt starts when the previous one fails or is overdue."""
     sockets: list[socket.socket] = []
 
@@ -92,3 +93,19 @@ def enable_keepalive(tcp_socket: socket.socket | TransportSocket, interval_secon
     tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, interval_seconds)
     tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, interval_seconds)
     tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPCNT, KEEPALIVE_PROBE_COUNT)
+
+
+def read_transfer_state(tcp_socket: socket.socket | TransportSocket) -> tuple[int, float]:
+    """Return the bytes that were acknowledged or received so far, and the seconds since the last of them."""
+    info = b""
+    with contextlib.suppress(OSError, ValueError):  # The socket closes before its transport reports that.
+        info = tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+    sent_ms, received_ms, acknowledged_ms, *byte_counts = _TCP_INFO.unpack(info.ljust(_TCP_INFO.size, b"\0"))
+    # Neither a retransmission nor the acknowledgement of a window probe is progress by itself.
+    return sum(byte_counts), min(max(sent_ms, acknowledged_ms), received_ms) / 1000
+
+
+def discard_unsent_data(tcp_socket: socket.socket | TransportSocket) -> None:
+    """Make closing reset the connection. The kernel would otherwise go on sending its buffer."""
+    with contextlib.suppress(OSError, ValueError):
+        tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))

@@ -1,4 +1,4 @@
-"""Obeys HTTP 413, 429 and `Retry-After`. They usually come from a proxy, so they carry no signature."""
+"""Obeys HTTP 413, 429 and `Retry-After`. A proxy or a busy server sends them, so they carry no signature."""
 
 import asyncio
 import email.utils
@@ -7,7 +7,9 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 
 from egressgate.errors import UnavailableError
+from egressgate.transport.error_body import RETRY_AFTER_MS_HEADER
 from egressgate.transport.interfaces import HttpClient, Request, Response
+from egressgate.transport.timing import MIN_BACKOFF_SECONDS
 
 # Without `Retry-After`, the pause doubles from the minimum to the maximum with each consecutive refusal.
 MIN_PAUSE_SECONDS = 1.0
@@ -20,6 +22,14 @@ JITTER_FRACTION = 0.25
 
 class ThrottledError(UnavailableError):
     """The server, or a proxy before it, is reachable and declines requests for now."""
+
+
+class ServerBusyError(ThrottledError):
+    """The server's queue is full, and has room for this request after `retry_after_seconds`."""
+
+    def __init__(self, retry_after_seconds: float) -> None:
+        super().__init__("the server is busy")
+        self.retry_after_seconds = retry_after_seconds
 
 
 class RequestTooLargeError(ThrottledError):
@@ -54,6 +64,10 @@ class Throttle:
                 previous_pauses[error_type] = pause
 
         response = await http.send_request(base_url, request, timeout_seconds)
+        # Only our own servers send this header. They give each client its own time, which needs no jitter.
+        busy_milliseconds = response.headers.get(RETRY_AFTER_MS_HEADER, "")
+        if response.status in (429, 503) and busy_milliseconds.isdecimal():
+            raise ServerBusyError(max(float(busy_milliseconds) / 1000, MIN_BACKOFF_SECONDS))
         retry_after_seconds = parse_retry_after(response.headers)
         if response.status == 413:
             error_type, min_size_bytes = RequestTooLargeError, size_bytes
@@ -74,17 +88,6 @@ class Throttle:
         pause = _Pause(min_size_bytes, duration_seconds, loop.time() + delay_seconds, reason)
         self._pauses[base_url, error_type] = pause
         raise error_type(reason)
-
-
-@dataclass(frozen=True, slots=True)
-class ThrottledClient:
-    """An `HttpClient` that obeys `throttle`, which several clients may share."""
-
-    http: HttpClient
-    throttle: Throttle
-
-    async def send_request(self, base_url: str, request: Request, timeout_seconds: float) -> Response:
-        return await self.throttle.send_request(self.http, base_url, request, timeout_seconds)
 
 
 def parse_retry_after(headers: Mapping[str, str]) -> float:

@@ -31,8 +31,9 @@ from egressgate.releaser.client import ReleaseClient
 from egressgate.releaser.config import ReleaserConfig
 from egressgate.releaser.reports import ReleaseReport
 from egressgate.storage.files import write_file
+from egressgate.transport.group_client import GroupClient
 from egressgate.transport.interfaces import PeerIdentity
-from egressgate.transport.rpc import GroupClient, call_endpoint
+from egressgate.transport.rpc import call_endpoint
 from tests.simulation.outcome import ViolationError
 from tests.simulation.runtime.loop import get_loop_seconds
 from tests.simulation.system.deployment import BUDGET, PLAN, UNUSED_PATH, UNUSED_TLS, Deployment, LogGroup

@@ -12,6 +12,7 @@ from egressgate.gate import commands, noise_supply, release, sequencer, stop
 from egressgate.ledger.roster import Roster
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.lineage import model_ledger
+from egressgate.node.waiting import open_task_scope
 from egressgate.privacy.noise import Noise
 from egressgate.signedlog import outbound
 from egressgate.signedlog.replica import LogReplica
@@ -49,8 +50,14 @@ async def sign_then_commit(replica, draft, state_type=SiteLedger):
             for key in roster.list_replica_keys()
         ]
         note = Note(text, (sign_text(text, derive_key(roster.origin)), *cosignatures))
-        with contextlib.suppress(EgressGateError):
-            await replica.outbound.send_checkpoint(roster.witnesses[0], note, 0, [])
+        with open_task_scope() as spawn:
+            await replica.outbound.call_witnesses(
+                state,
+                lambda _, attempt: replica.outbound.send_checkpoint(attempt, note, 0, []),
+                lambda: False,
+                spawn,
+                operation="cosign",
+            )
     await _commit_draft(replica, draft)
 
 

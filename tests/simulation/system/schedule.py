@@ -17,7 +17,7 @@ from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.releaser.reports import Release
 from egressgate.tlog.note import parse_note
-from egressgate.transport.rpc import GroupClient
+from egressgate.transport.group_client import GroupClient
 from tests.simulation.nemesis import Nemesis
 from tests.simulation.outcome import RunSummary, ViolationError
 from tests.simulation.runtime.host import World

@@ -10,7 +10,7 @@ import pytest
 from egressgate.aggregator import merge_releases
 from egressgate.api import model_log
 from egressgate.lineage.model_ledger import UsageTree
-from egressgate.transport.rpc import GroupClient
+from egressgate.transport.group_client import GroupClient
 from tests.simulation.runtime.host import Host
 from tests.simulation.runtime.loop import wait_until
 from tests.unit.aggregator.vendor import SimulatedVendor, run_scenario

@@ -23,12 +23,11 @@ from egressgate.aggregator import (
 )
 from egressgate.api import witness
 from egressgate.api.vendor import READ_RANGES
-from egressgate.errors import InputError, NotFoundError, UnavailableError
+from egressgate.errors import InputError, UnavailableError
 from egressgate.ledger.commands import Withdraw
 from egressgate.ledger.log_state import Leaf
 from egressgate.lineage.spool import Spool
 from egressgate.shard import operator_endpoints
-from egressgate.transport.error_body import encode_error
 from egressgate.transport.interfaces import Request, Response
 from tests.unit.aggregator.vendor import SimulatedVendor, append_update, run_scenario, simulate_vendor
 
@@ -77,18 +76,13 @@ def test_withdrawal_on_a_later_page_excludes_earlier_pages(monkeypatch: pytest.M
     run_scenario(merge_withdrawn_pages)
 
 
-@pytest.mark.parametrize(("is_batched", "expected_counts"), [(True, (8, 3)), (False, (8, 160))])
-def test_witnesses_of_either_release_reveal_the_one_mirror_that_is_behind(
-    is_batched: bool, expected_counts: tuple[int, int]
-) -> None:
+def test_witnesses_reveal_the_one_mirror_that_is_behind_in_few_requests() -> None:
     async def merge_with_lag(vendor: SimulatedVendor) -> None:
         path_counts: Counter[str] = Counter()
 
         class CountingClient:
             async def send_request(self, url: str, request: Request, timeout_seconds: float) -> Response:
                 path_counts[request.path] += 1
-                if request.path == witness.FIND_LONGER_LOGS.path and not is_batched:
-                    return encode_error(NotFoundError("no endpoint has this method and path"))
                 return await vendor.session.http.send_request(url, request, timeout_seconds)
 
         await vendor.deliver_updates()
@@ -99,7 +93,7 @@ def test_witnesses_of_either_release_reveal_the_one_mirror_that_is_behind(
         result = await merge_releases(session, "week")
         assert (list(result.deferred_sites), result.unchecked_sites) == (["site-0035"], [])
         paths = (witness.FIND_LONGER_LOGS.path, witness.READ_KNOWN_CHECKPOINTS.path)
-        assert all(path_counts[path] <= count for path, count in zip(paths, expected_counts, strict=True))
+        assert all(path_counts[path] <= count for path, count in zip(paths, (8, 3), strict=True))
 
     run_scenario(merge_with_lag, site_count=40)
 

@@ -23,8 +23,9 @@ from egressgate.tlog.keys import SigningKey, parse_verifier_key
 from egressgate.tlog.merkle import build_consistency_proof
 from egressgate.tlog.witness_protocol import AddCheckpoint, parse_size_conflict
 from egressgate.transport.config import TlsConfig
+from egressgate.transport.group_client import GroupClient
 from egressgate.transport.interfaces import PeerIdentity, Request
-from egressgate.transport.rpc import GroupClient, call_endpoint
+from egressgate.transport.rpc import call_endpoint
 from egressgate.transport.signed import Credentials
 from egressgate.witness.config import WitnessConfig
 from egressgate.witness.service import WitnessService

@@ -19,8 +19,9 @@ from egressgate.shard.service import ShardService
 from egressgate.signedlog.replica import ReplicaSettings
 from egressgate.tlog.keys import SigningKey
 from egressgate.transport.config import TlsConfig
+from egressgate.transport.group_client import GroupClient
 from egressgate.transport.interfaces import PeerIdentity
-from egressgate.transport.rpc import GroupClient, call_endpoint
+from egressgate.transport.rpc import call_endpoint
 from egressgate.witness.config import WitnessConfig
 from egressgate.witness.service import WitnessService
 from tests.simulation.runtime.host import Host, World

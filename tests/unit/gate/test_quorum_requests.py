@@ -7,9 +7,9 @@ import pytest
 from msgspec.structs import replace
 
 from egressgate.api import gate
-from egressgate.signedlog.quorum_client import HEDGE_DELAY_SECONDS
 from egressgate.tlog.note import parse_note, parse_signature_lines
 from egressgate.transport.interfaces import Response
+from egressgate.transport.timing import MIN_OVERDUE_SECONDS
 from tests.simulation.runtime.loop import get_loop_seconds, wait_until
 from tests.unit.gate.site import list_statuses, simulate_site
 
@@ -38,7 +38,7 @@ def delay_other_witnesses(site) -> None:
     for host in site.witnesses[1:]:
 
         async def handle_late(request, handle_request=host.program.handle_request):
-            await asyncio.sleep(HEDGE_DELAY_SECONDS / 10)
+            await asyncio.sleep(MIN_OVERDUE_SECONDS / 10)
             return await handle_request(request)
 
         host.program.handle_request = handle_late
@@ -78,7 +78,7 @@ async def test_idle_rechecks_repeat_one_request(site):
 @simulate_site()
 async def test_stopped_witness_delays_no_release(site):
     site.witnesses[0].kill_process()
-    assert await time_release(site, 1) < HEDGE_DELAY_SECONDS
+    assert await time_release(site, 1) < MIN_OVERDUE_SECONDS
 
 
 @pytest.mark.parametrize("witness_index", range(4))
@@ -109,8 +109,8 @@ async def test_silent_follower_delays_no_release(site):
         if key.verifier.name in names and host is not leader
     ]
     site.world.network.block_links([cosigner.name], [leader.name])
-    assert await time_release(site, 1) < HEDGE_DELAY_SECONDS
-    assert await time_release(site, 2) < HEDGE_DELAY_SECONDS
+    assert await time_release(site, 1) < MIN_OVERDUE_SECONDS
+    assert await time_release(site, 2) < MIN_OVERDUE_SECONDS
 
 
 @simulate_site()
@@ -118,7 +118,7 @@ async def test_witness_with_a_wrong_clock_delays_no_release(site):
     site.witnesses[0].clock_skew_seconds = 86_400
     delay_other_witnesses(site)
     for age_days in (1, 2):
-        assert await time_release(site, age_days) < HEDGE_DELAY_SECONDS
+        assert await time_release(site, age_days) < MIN_OVERDUE_SECONDS
     assert site.find_leader().program.log.delay_reason is None
 
 
@@ -146,7 +146,7 @@ def test_lying_witness_delays_no_release(fault):
         service.handle_request = falsify_reply
         delay_other_witnesses(site)
         for age_days in (1, 2, 3):
-            assert await time_release(site, age_days) < HEDGE_DELAY_SECONDS
+            assert await time_release(site, age_days) < MIN_OVERDUE_SECONDS
 
     run_scenario()
 
@@ -157,5 +157,5 @@ async def test_follower_with_a_wrong_clock_is_replaced_without_the_hedge_delay(s
     for age_days in range(4):  # Each follower is at some time the one that the leader asks first.
         followers[age_days % 2].clock_skew_seconds = 86_400
         followers[1 - age_days % 2].clock_skew_seconds = 0
-        assert await time_release(site, age_days) < HEDGE_DELAY_SECONDS
+        assert await time_release(site, age_days) < MIN_OVERDUE_SECONDS
         assert site.find_leader().program.log.delay_reason is None

@@ -11,7 +11,7 @@ from egressgate.errors import AuthorizationError, VerificationError
 from egressgate.ledger.log_state import Leaf
 from egressgate.lineage.manifest import VersionEntry
 from egressgate.tlog.merkle import hash_leaf
-from egressgate.transport.rpc import GroupClient
+from egressgate.transport.group_client import GroupClient
 from tests.support.site_log import SiteLogBuilder
 from tests.unit.aggregator.vendor import SimulatedVendor, change_enrolment, simulate_vendor
 

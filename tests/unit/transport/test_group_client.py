@@ -7,13 +7,9 @@ import pytest
 
 from egressgate.errors import AuthorizationError, NotLeaderError, RefusedError, UnavailableError
 from egressgate.transport.error_body import encode_error
+from egressgate.transport.group_client import GroupClient
 from egressgate.transport.interfaces import Response
-from egressgate.transport.retry_schedule import (
-    FAST_RETRY_COUNT,
-    FIRST_ATTEMPT_TIMEOUT_SECONDS,
-    MAX_BACKOFF_SECONDS,
-)
-from egressgate.transport.rpc import GroupClient
+from egressgate.transport.timing import MAX_BACKOFF_SECONDS, MIN_OVERDUE_SECONDS
 from tests.simulation.runtime.loop import run_simulation
 from tests.unit.transport.support import ECHO, Text
 
@@ -74,16 +70,16 @@ def test_hint_is_followed_and_the_leader_is_remembered():
     assert group.asked_ids == [0, 2, 2]
 
 
-def test_reply_within_a_second_involves_no_other_member():
-    group = ScriptedGroup(lambda member_id, _: reply_as_member(member_id, 0, 0.99))
+def test_timely_reply_involves_no_other_member():
+    group = ScriptedGroup(lambda member_id, _: reply_as_member(member_id, 0, 0.99 * MIN_OVERDUE_SECONDS))
     group.measure_call_seconds()
     assert group.asked_ids == [0]
 
 
-def test_overdue_attempt_is_neither_cancelled_nor_repeated():
+def test_overdue_attempt_keeps_running_and_its_repeats_become_rarer():
     group = ScriptedGroup(lambda member_id, _: reply_as_member(member_id, 0, 5))
     assert group.measure_call_seconds() == pytest.approx(5)
-    assert group.asked_ids.count(0) == 1
+    assert group.asked_ids.count(0) <= 7
 
 
 @pytest.mark.parametrize("election_seconds", [1.0, 1.13, 1.5, 2.0])
@@ -91,31 +87,19 @@ def test_overdue_attempt_is_neither_cancelled_nor_repeated():
     "failure", [(NEVER, None), (0.001, UnavailableError("refused"))], ids=["pause", "kill"]
 )
 @pytest.mark.parametrize("stale_hint", [0, None])
-def test_successor_is_found_within_50_ms_of_its_election(election_seconds, failure, stale_hint):
+def test_successor_is_found_soon_by_members_that_do_not_forward(election_seconds, failure, stale_hint):
     def get_outcome(member_id, elapsed_seconds):
         leader_id = 2 if elapsed_seconds >= election_seconds else stale_hint
         return failure if member_id == 0 else reply_as_member(member_id, leader_id)
 
-    assert ScriptedGroup(get_outcome).measure_call_seconds() < election_seconds + 0.05
-
-
-def test_member_that_refuses_slowly_is_polled_less_often():
-    def get_outcome(member_id, elapsed_seconds):
-        delay_seconds, response = reply_as_member(member_id, 0 if elapsed_seconds > 2 else None)
-        return (0.05 if member_id == 1 else delay_seconds), response
-
-    group = ScriptedGroup(get_outcome)
-    group.measure_call_seconds()
-    assert group.asked_ids.count(1) < group.asked_ids.count(2) / 5
+    assert ScriptedGroup(get_outcome).measure_call_seconds() < election_seconds + MAX_BACKOFF_SECONDS
 
 
 def test_lost_request_is_resent_and_a_long_operation_completes():
     def get_outcome(member_id, elapsed_seconds):
-        return reply_as_member(
-            member_id, 0, NEVER if elapsed_seconds == 0 else 1.5 * FIRST_ATTEMPT_TIMEOUT_SECONDS
-        )
+        return reply_as_member(member_id, 0, NEVER if elapsed_seconds == 0 else 18)
 
-    assert ScriptedGroup(get_outcome).measure_call_seconds() < 2.6 * FIRST_ATTEMPT_TIMEOUT_SECONDS
+    assert ScriptedGroup(get_outcome).measure_call_seconds() < 18 + 2 * MIN_OVERDUE_SECONDS
 
 
 @pytest.mark.parametrize("hints", [(1, 0, 0), (1, 2, 0), (0, 1, 2), (7, -1, None)], ids=str)
@@ -123,9 +107,7 @@ def test_cyclic_or_invalid_hints_are_rate_limited_until_the_timeout(hints):
     group = ScriptedGroup(lambda member_id, _: (0, encode_error(NotLeaderError(hints[member_id]))))
     with pytest.raises(UnavailableError, match=r"within 60 s: 0: member \d is the leader"):
         group.measure_call_seconds(60)
-    assert len(group.asked_ids) < 3 * (
-        FAST_RETRY_COUNT + BACKOFF_GROWTH_STEP_COUNT + 60 / MAX_BACKOFF_SECONDS
-    )
+    assert len(group.asked_ids) < 3 * (BACKOFF_GROWTH_STEP_COUNT + 60 / (0.7 * MAX_BACKOFF_SECONDS))
 
 
 def test_members_with_hints_to_each_other_do_not_hide_the_leader():
@@ -140,8 +122,8 @@ def test_calls_shorter_than_the_hedge_delay_move_past_a_paused_member():
         lambda member_id, _: (NEVER, None) if member_id == 0 else reply_as_member(member_id, 2)
     )
     with pytest.raises(UnavailableError, match="0: no reply"):
-        group.measure_call_seconds(0.5)
-    group.measure_call_seconds(0.5)
+        group.measure_call_seconds(MIN_OVERDUE_SECONDS / 2)
+    group.measure_call_seconds(MIN_OVERDUE_SECONDS / 2)
 
 
 @pytest.mark.parametrize("error", [RefusedError("cap"), AuthorizationError("role")], ids=repr)
@@ -159,3 +141,10 @@ def test_certificate_failure_is_final_only_at_a_majority():
     ).measure_call_seconds()
     with pytest.raises(AuthorizationError):
         ScriptedGroup(lambda *_: failure).measure_call_seconds()
+
+
+def test_overdue_leader_brings_the_request_to_every_follower_at_once():
+    group = ScriptedGroup(lambda member_id, _: (0.1, REPLY) if member_id else (NEVER, None))
+    assert group.measure_call_seconds() == pytest.approx(MIN_OVERDUE_SECONDS + 0.1, abs=0.002)
+    assert group.measure_call_seconds() == pytest.approx(0.1)
+    assert group.asked_ids == [0, 1, 2, 1]

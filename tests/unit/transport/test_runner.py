@@ -16,10 +16,11 @@ from egressgate.node.runner import run_node
 from egressgate.storage.group_identity import GroupBinding
 from egressgate.transport.certificates import issue_tls_files
 from egressgate.transport.config import OutboundConfig, parse_address
+from egressgate.transport.group_client import GroupClient
 from egressgate.transport.http_client import create_internal_client, create_outbound_client
 from egressgate.transport.interfaces import PeerIdentity, Request
 from egressgate.transport.router import Router
-from egressgate.transport.rpc import GroupClient, call_endpoint
+from egressgate.transport.rpc import call_endpoint
 from egressgate.transport.tls import create_client_context, get_peer_identity
 from tests.unit.transport.support import ECHO, GROUP, WAIT_TIMEOUT_SECONDS, Organisation, Text, wait_until
 

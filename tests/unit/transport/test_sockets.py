@@ -1,6 +1,5 @@
 """Connections to a host that has several addresses (RFC 8305). Every address here is a loopback socket."""
 
-import asyncio
 import contextlib
 import socket
 from collections.abc import Iterator
@@ -10,7 +9,7 @@ import pytest
 import uvloop
 
 from egressgate.errors import UnavailableError
-from egressgate.transport import sockets
+from egressgate.transport import resolver
 from egressgate.transport.config import OutboundConfig
 from egressgate.transport.http_client import create_outbound_client
 from egressgate.transport.http_server import serve_http
@@ -32,10 +31,10 @@ def bind_failing_port(failure: str) -> Iterator[int]:
 
 
 async def send_request(config: OutboundConfig, ports: list[int], monkeypatch: pytest.MonkeyPatch) -> int:
-    async def resolve_host(_host: str, _port: int) -> list[sockets.SocketAddress]:
+    def look_up_host(*_arguments: object) -> list[resolver.SocketAddress]:
         return [(socket.AF_INET, ("127.0.0.1", port)) for port in ports]
 
-    monkeypatch.setattr(sockets, "resolve_host", resolve_host)
+    monkeypatch.setattr(resolver, "look_up_host", look_up_host)
     async with create_outbound_client(config) as http:
         url = f"https://127.0.0.1:{ports[0]}"
         return (await http.send_request(url, Request("GET", "/"), WAIT_TIMEOUT_SECONDS)).status
@@ -65,9 +64,9 @@ def test_address_families_alternate(monkeypatch: pytest.MonkeyPatch) -> None:
     families = {"a": socket.AF_INET6, "b": socket.AF_INET6, "c": socket.AF_INET6, "d": socket.AF_INET}
     results = [(family, socket.SOCK_STREAM, 0, "", (name, 443)) for name, family in families.items()]
 
-    def get_address_info(*_arguments: Any) -> list[Any]:
+    def get_address_info(*_arguments: Any, **_options: Any) -> list[Any]:
         return results
 
     monkeypatch.setattr(socket, "getaddrinfo", get_address_info)
-    addresses = asyncio.run(sockets.resolve_host("localhost", 443))
+    addresses = resolver.look_up_host("localhost", 443)
     assert [address[0] for _, address in addresses] == ["a", "d", "b", "c"]

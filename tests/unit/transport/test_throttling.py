@@ -13,7 +13,6 @@ from egressgate.transport.throttling import (
     MAX_RETRY_AFTER_SECONDS,
     RequestTooLargeError,
     Throttle,
-    ThrottledClient,
     ThrottledError,
     parse_retry_after,
 )
@@ -42,14 +41,16 @@ class ScriptedServer:
     def __init__(self, response: Response) -> None:
         self.response = response
         self.request_times: list[float] = []
-        self._client = ThrottledClient(self, Throttle(random.Random(0)))
+        self._throttle = Throttle(random.Random(0))
 
     async def send_request(self, base_url: str, request: Request, timeout_seconds: float) -> Response:
         self.request_times.append(asyncio.get_running_loop().time())
         return self.response
 
     async def send_body(self, size_bytes: int, url: str = "a") -> int:
-        return (await self._client.send_request(url, Request("POST", "/", bytes(size_bytes)), 1)).status
+        return (
+            await self._throttle.send_request(self, url, Request("POST", "/", bytes(size_bytes)), 1)
+        ).status
 
 
 @pytest.mark.parametrize(

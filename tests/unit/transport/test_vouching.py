@@ -16,7 +16,7 @@ from egressgate.api import replica_serials
 from egressgate.api.gate import GET_ROSTER
 from egressgate.api.log import Empty, RosterView
 from egressgate.api.replica_serials import ReplicaSerials
-from egressgate.api.vouching import VOTE_LIFETIME_SECONDS, VouchedGroupClient
+from egressgate.api.vouching import VOUCHER_LIFETIME_SECONDS, VouchedGroupClient
 from egressgate.errors import (
     AuthorizationError,
     EgressGateError,
@@ -149,7 +149,7 @@ def test_no_retry_redirect_or_hedge_reaches_the_replaced_certificate(seed: int) 
     run_simulation(run_calls())
 
 
-def test_one_certificate_at_every_address_is_one_vote() -> None:
+def test_one_certificate_at_every_address_is_one_voucher() -> None:
     async def run_call() -> None:
         group = Group([create_stand_in()] * 3)
         with pytest.raises(UnavailableError, match="by 2 replicas, and 1 gave it"):
@@ -159,25 +159,25 @@ def test_one_certificate_at_every_address_is_one_vote() -> None:
     run_simulation(run_call())
 
 
-def test_votes_expire_so_that_a_client_learns_of_a_replacement() -> None:
+def test_vouchers_expire_so_that_a_client_learns_of_a_replacement() -> None:
     async def run_calls() -> None:
         group = Group([create_member(index, 0, epoch=0) for index in range(3)])
         await group.send_secret()
         await group.send_secret()
         assert (group.recipients, group.poll_count) == ([OLD_IDENTITY] * 2, 3)
         group.servers[1:] = [create_member(1, 1), create_member(2, 1)]
-        await asyncio.sleep(VOTE_LIFETIME_SECONDS)
+        await asyncio.sleep(VOUCHER_LIFETIME_SECONDS)
         await group.send_secret()
         assert group.recipients[2:] == [group.servers[1].identity]
 
     run_simulation(run_calls())
 
 
-def test_votes_slower_than_their_lifetime_still_complete_a_call() -> None:
+def test_vouchers_slower_than_their_lifetime_still_complete_a_call() -> None:
     async def run_call() -> None:
         group = Group([create_member(index, 1) for index in range(3)])
         for server in group.servers:
-            server.delay_seconds = 2 * VOTE_LIFETIME_SECONDS
+            server.delay_seconds = 2 * VOUCHER_LIFETIME_SECONDS
         await group.send_secret()
         assert group.recipients[0] == group.servers[1].identity
 
@@ -238,7 +238,7 @@ def test_only_a_majority_of_refusals_ends_a_call(error: EgressGateError) -> None
     run_simulation(run_calls())
 
 
-def test_roster_of_another_site_is_no_vote() -> None:
+def test_roster_of_another_site_is_no_voucher() -> None:
     async def run_call() -> None:
         group = Group([create_member(index, 1) for index in range(3)])
         for server in group.servers[1:]:

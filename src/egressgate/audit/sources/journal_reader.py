@@ -6,7 +6,7 @@ from contextlib import suppress
 
 import msgspec
 
-from egressgate.api.gate import READ_JOURNAL, JournalRequest
+from egressgate.api.gate import READ_JOURNAL, JournalReply, JournalRequest
 from egressgate.audit.checks.journal_gaps import JournalGaps, find_unjournalled_ranges
 from egressgate.audit.checks.send_journal import MAX_DEFERRED_COUNT, JournalState, SendChecker, merge_ranges
 from egressgate.audit.findings import Assessment, Finding
@@ -16,8 +16,10 @@ from egressgate.audit.sources.site_reader import SiteReader
 from egressgate.audit.store import AuditStore
 from egressgate.errors import UnavailableError, VerificationError
 from egressgate.ledger.chain import RosterChain
-from egressgate.node.waiting import StragglerTimeout
+from egressgate.transport.call_history import Candidate
+from egressgate.transport.calls import Attempt, run_call
 from egressgate.transport.rpc import call_endpoint
+from egressgate.transport.timing import STRAGGLER_SECONDS
 
 MAX_PAGE_COUNT = 4096  # Of one journal in one audit; the next audit continues.
 
@@ -39,11 +41,14 @@ class JournalReader:
         # A poll may add receipts while the journals are read, so the sizes to cover are taken first.
         delivered_sizes = {each: self._site.receipts.get_delivered_size(each) for each in history.copies}
         stored = {member_id: data for _, member_id, data in self._store.list_records("journal")}
-        stragglers = StragglerTimeout[int](lambda member_ids: len(member_ids) > len(self._urls) // 2)
+        states = [self._decode_state(stored.get(member_id)) for member_id in range(len(self._urls))]
+        first_pages = await self._fetch_first_pages(states, timeout_seconds)
         results = await asyncio.gather(
             *(
-                self._read_journal(member_id, stored.get(member_id), chain, stragglers, timeout_seconds)
-                for member_id in range(len(self._urls))
+                self._read_journal(
+                    member_id, stored.get(member_id), states[member_id], chain, page, timeout_seconds
+                )
+                for member_id, page in enumerate(first_pages)
             )
         )
         traffic = Traffic()
@@ -67,22 +72,48 @@ class JournalReader:
         assessment.merge(self.gaps.assess_gaps(chain, self._store.read_acknowledgements()))
         return assessment
 
+    def _decode_state(self, stored: bytes | None) -> JournalState:
+        try:
+            return JournalState() if stored is None else msgspec.msgpack.decode(stored, type=JournalState)
+        except msgspec.DecodeError as error:
+            raise self._store.create_corruption_error(error) from error
+
+    async def _fetch_first_pages(
+        self, states: Sequence[JournalState], timeout_seconds: float
+    ) -> list[JournalReply | str]:
+        """Return each replica's next page, or why it sent none soon after a majority had."""
+
+        async def fetch_page(attempt: Attempt[int]) -> JournalReply:
+            http, url = attempt.bind_client(self._peers.gate_http), self._urls[attempt.target]
+            request = JournalRequest(offset=states[attempt.target].offset)
+            return await call_endpoint(http, url, READ_JOURNAL, request, attempt.timeout_seconds)
+
+        member_ids = range(len(self._urls))
+        answers = await run_call(
+            self._peers.history,
+            [Candidate(member_id) for member_id in member_ids],
+            fetch_page,
+            timeout_seconds,
+            needed_count=len(member_ids) // 2 + 1,
+            fan_out="all",
+            fails_fast=True,
+            straggler_seconds=STRAGGLER_SECONDS,
+        )
+        return [answers.replies.get(each) or str(answers.errors.get(each, "no reply")) for each in member_ids]
+
     async def _read_journal(
         self,
         member_id: int,
         stored: bytes | None,
+        state: JournalState,
         chain: RosterChain,
-        stragglers: StragglerTimeout[int],
+        page: JournalReply | str,
         timeout_seconds: float,
     ) -> tuple[JournalState, str | None]:
         """Return the journal's new state, and why it was not read to its end, if so."""
-        try:
-            state = JournalState() if stored is None else msgspec.msgpack.decode(stored, type=JournalState)
-        except msgspec.DecodeError as error:
-            raise self._store.create_corruption_error(error) from error
         checker = SendChecker(self._site.history, self._store, chain, is_chain_final=False)
         checker.retry_deferred(state)
-        failure = await self._read_pages(member_id, state, checker, stragglers, timeout_seconds)
+        failure = await self._read_pages(member_id, state, checker, page, timeout_seconds)
         if checker.needs_newer_chain:
             # A replica may have acted on a roster change that is not witnessed yet. The chain that the leader
             # has committed now includes every change that the records read so far could have used.
@@ -99,17 +130,19 @@ class JournalReader:
         member_id: int,
         state: JournalState,
         checker: SendChecker,
-        stragglers: StragglerTimeout[int],
+        page: JournalReply | str,
         timeout_seconds: float,
     ) -> str | None:
+        if isinstance(page, str):
+            return page
         http, url = self._peers.gate_http, self._urls[member_id]
         for page_index in range(MAX_PAGE_COUNT):
             if len(state.deferred) >= MAX_DEFERRED_COUNT:
                 return f"{len(state.deferred)} records refer to entries or rosters beyond the verified log"
             request = JournalRequest(offset=state.offset)
             try:
-                call = await_reply(call_endpoint(http, url, READ_JOURNAL, request, timeout_seconds))
-                page = await (call if page_index else stragglers.await_reply(member_id, call))
+                if page_index:
+                    page = await await_reply(call_endpoint(http, url, READ_JOURNAL, request, timeout_seconds))
             except UnavailableError as error:
                 return str(error)
             if not checker.apply_page(state, page):

@@ -14,7 +14,7 @@ from egressgate.errors import UnavailableError
 from egressgate.ledger.chain import RosterNotes, TrustAnchor, verify_chain
 from egressgate.ledger.log_state import Leaf
 from egressgate.lineage.manifest import Manifest, verify_model
-from egressgate.transport.rpc import GroupClient
+from egressgate.transport.group_client import GroupClient
 
 
 class ModelReader(LogReader[ModelCopy, model_log.ModelHead]):
@@ -26,7 +26,7 @@ class ModelReader(LogReader[ModelCopy, model_log.ModelHead]):
         super().__init__(create_model_history(anchor, site), store, peers)
         self._site = site
         self._urls = urls
-        self._client = GroupClient(peers.outbound_http, urls)
+        self._client = GroupClient(peers.outbound_http, urls, history=peers.history)
 
     async def cross_check(self, timeout_seconds: float) -> None:
         await self.refresh_view(timeout_seconds)

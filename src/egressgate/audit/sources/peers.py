@@ -18,9 +18,9 @@ from egressgate.errors import (
 )
 from egressgate.ledger.roster import Mirror
 from egressgate.tlog.keys import SigningKey, parse_verifier_key
-from egressgate.transport.hedged_client import HedgedClient
+from egressgate.transport.call_history import CallHistory
+from egressgate.transport.group_client import GroupClient, ShardClient
 from egressgate.transport.interfaces import HttpClient
-from egressgate.transport.rpc import GroupClient
 from egressgate.transport.signed import Credentials
 
 Reply = TypeVar("Reply")
@@ -35,8 +35,11 @@ class Peers:
     outbound_http: HttpClient
     signing_key: SigningKey
     random: random.Random
+    history: CallHistory = field(init=False)
     _clients: dict[tuple[object, ...], GroupClient] = field(default_factory=dict)
-    _shard_clients: dict[Mirror, HedgedClient] = field(default_factory=dict)
+
+    def __post_init__(self) -> None:
+        self.history = CallHistory(self.random)
 
     def create_credentials(self, audience: str, reply_key: str) -> Credentials:
         return Credentials(self.signing_key, audience, parse_verifier_key(reply_key), self.random)
@@ -45,15 +48,12 @@ class Peers:
         """Return one client for each service, so that it remembers the leader."""
         if (key := (*urls, audience, reply_key)) not in self._clients:
             credentials = self.create_credentials(audience, reply_key)
-            self._clients[key] = GroupClient(self.outbound_http, urls, credentials)
+            self._clients[key] = GroupClient(self.outbound_http, urls, credentials, self.history)
         return self._clients[key]
 
-    def get_shard_client(self, mirror: Mirror) -> HedgedClient:
-        """Return one client for each shard, so that it remembers which replicas are slow."""
-        if mirror not in self._shard_clients:
-            credentials = self.create_credentials(mirror.shard, mirror.key)
-            self._shard_clients[mirror] = HedgedClient(self.outbound_http, mirror.urls, credentials)
-        return self._shard_clients[mirror]
+    def get_shard_client(self, mirror: Mirror) -> ShardClient:
+        credentials = self.create_credentials(mirror.shard, mirror.key)
+        return ShardClient(self.outbound_http, mirror.urls, credentials, self.history)
 
 
 async def await_reply(call: Awaitable[Reply]) -> Reply:

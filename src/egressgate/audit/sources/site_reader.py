@@ -18,11 +18,7 @@ from egressgate.audit.store import AuditStore
 from egressgate.errors import EgressGateError, InputError, NotFoundError, UnavailableError
 from egressgate.ledger.chain import RosterChain, verify_chain
 from egressgate.ledger.log_state import Leaf
-from egressgate.transport.hedged_client import HedgedClient
-from egressgate.transport.rpc import GroupClient
-
-# Any replica answers a poll, so a hung one costs this much, once.
-GATE_HEDGE_DELAY_SECONDS = 0.25
+from egressgate.transport.group_client import GroupClient, ShardClient
 
 
 class SiteReader(LogReader[SiteCopy, gate.HeadReply]):
@@ -38,7 +34,7 @@ class SiteReader(LogReader[SiteCopy, gate.HeadReply]):
     ) -> None:
         super().__init__(history, store, peers)
         self.receipts = receipts
-        self._client = GroupClient(peers.gate_http, urls, hedge_delay_seconds=GATE_HEDGE_DELAY_SECONDS)
+        self._client = GroupClient(peers.gate_http, urls, history=peers.history)
         self._receipt_cursors: dict[int, int] = {}  # By generation: the last size read from the gate.
         self._stop_finding: Finding | None = None
         self._pause_position: Position = (0, 0)  # The gate's committed position, if it was paused or closed.
@@ -113,7 +109,7 @@ class SiteReader(LogReader[SiteCopy, gate.HeadReply]):
         return assessment
 
     async def _follow_mirror(
-        self, client: HedgedClient, chain: RosterChain, generation: int, timeout_seconds: float
+        self, client: ShardClient, chain: RosterChain, generation: int, timeout_seconds: float
     ) -> int:
         notes: list[str] = []
 

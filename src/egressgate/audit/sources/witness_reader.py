@@ -1,6 +1,5 @@
 """Asks a log's witnesses what they have cosigned, which exposes forks and entries that the copy lacks."""
 
-import asyncio
 from dataclasses import dataclass
 from typing import Any
 
@@ -8,14 +7,16 @@ from egressgate.api.witness import REPORT_LOG, LogQuery, LogReport
 from egressgate.audit.checks.fork_evidence import ForkError
 from egressgate.audit.findings import Assessment, Finding, View
 from egressgate.audit.sources.follower import LogFollower
-from egressgate.audit.sources.peers import NODE_TIMEOUT_SECONDS, Peers, await_reply, record_failure
+from egressgate.audit.sources.peers import NODE_TIMEOUT_SECONDS, Peers, record_failure
 from egressgate.audit.store import AuditStore
-from egressgate.errors import UnavailableError, UpgradeNeededError, VerificationError
+from egressgate.errors import UpgradeNeededError, VerificationError
 from egressgate.ledger.chain import verify_chain
-from egressgate.ledger.roster import Roster, Witness
-from egressgate.node.waiting import RETRY_DELAY_SECONDS, StragglerTimeout
+from egressgate.ledger.roster import Roster
 from egressgate.tlog.keys import VerifierKey, parse_verifier_key
+from egressgate.transport.call_history import Candidate
+from egressgate.transport.calls import Attempt, run_call
 from egressgate.transport.rpc import call_endpoint
+from egressgate.transport.timing import STRAGGLER_SECONDS
 
 
 @dataclass(frozen=True, slots=True)
@@ -31,17 +32,10 @@ async def read_witnesses(
 ) -> WitnessReports | None:
     """Ask the newest roster's witnesses, and ask again if they know a newer roster."""
     history, reports = follower.history, None
-    timeout_seconds = min(timeout_seconds, NODE_TIMEOUT_SECONDS)
     # A chain is bounded, and each further iteration has a longer one.
     while history.chain is not None and (reports is None or reports.roster != history.chain.roster):
         roster = history.chain.roster
-        stragglers = StragglerTimeout[VerifierKey](roster.has_witness_quorum)
-        replies = await asyncio.gather(
-            *(
-                _read_witness(peers, roster, member, stragglers, timeout_seconds)
-                for member in roster.witnesses
-            )
-        )
+        replies = await _fetch_reports(peers, roster, timeout_seconds)
         reports = WitnessReports(roster, replies)
         for index, reply in enumerate(replies):
             if isinstance(reply, LogReport) and reply.roster_notes:
@@ -52,35 +46,34 @@ async def read_witnesses(
     return reports
 
 
-async def _read_witness(
-    peers: Peers,
-    roster: Roster,
-    witness: Witness,
-    stragglers: StragglerTimeout[VerifierKey],
-    timeout_seconds: float,
-) -> LogReport | str:
-    if witness.is_standard:
-        return "a standard witness has no endpoint for signed reports"
-    key = parse_verifier_key(witness.key)
-    credentials = peers.create_credentials(key.name, witness.key)
-    query = LogQuery(origin=roster.origin)
+async def _fetch_reports(peers: Peers, roster: Roster, timeout_seconds: float) -> list[LogReport | str]:
+    keys = {witness.url: witness.key for witness in roster.witnesses if not witness.is_standard}
 
-    async def fetch_report() -> LogReport:
-        """Repeat a request that fails at once: the witness may have rebooted under an idle connection."""
-        loop = asyncio.get_running_loop()
-        start_time = loop.time()
-        arguments = peers.outbound_http, witness.url, REPORT_LOG, query, timeout_seconds, credentials
-        try:
-            return await call_endpoint(*arguments)
-        except UnavailableError:
-            if loop.time() - start_time > RETRY_DELAY_SECONDS:
-                raise
-        return await call_endpoint(*arguments)
+    async def fetch_report(attempt: Attempt[str]) -> LogReport:
+        http, key = attempt.bind_client(peers.outbound_http), keys[attempt.target]
+        credentials = peers.create_credentials(parse_verifier_key(key).name, key)
+        query = LogQuery(origin=roster.origin)
+        return await call_endpoint(
+            http, attempt.target, REPORT_LOG, query, attempt.timeout_seconds, credentials
+        )
 
-    try:
-        return await stragglers.await_reply(key, await_reply(fetch_report()))
-    except UnavailableError as error:
-        return str(error)
+    answers = await run_call(
+        peers.history,
+        [Candidate(url) for url in keys],
+        fetch_report,
+        min(timeout_seconds, NODE_TIMEOUT_SECONDS),
+        max_timeout_seconds=timeout_seconds,
+        needed_count=roster.witness_threshold,
+        fan_out="all",
+        fails_fast=True,
+        straggler_seconds=STRAGGLER_SECONDS,
+    )
+    return [
+        "a standard witness has no endpoint for signed reports"
+        if witness.is_standard
+        else answers.replies.get(witness.url) or str(answers.errors.get(witness.url, "no reply"))
+        for witness in roster.witnesses
+    ]
 
 
 def compare_witnesses(

@@ -14,7 +14,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass, replace
 
 from egressgate.api.announcement import ANNOUNCEMENT_LIFETIME_SECONDS
-from egressgate.api.vouching import VOTE_LIFETIME_SECONDS
+from egressgate.api.vouching import VOUCHER_LIFETIME_SECONDS
 from egressgate.errors import EgressGateError
 from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
 from egressgate.ledger.site_ledger import SiteLedger
@@ -28,7 +28,7 @@ from egressgate.releaser.sources.day_directories import DayDirectories
 from egressgate.releaser.totals import compute_totals_in_thread
 
 _ANNOUNCEMENT_LEAD_SECONDS = ANNOUNCEMENT_LIFETIME_SECONDS / 2
-_FINAL_ANNOUNCEMENT_LEAD_SECONDS = VOTE_LIFETIME_SECONDS / 2
+_FINAL_ANNOUNCEMENT_LEAD_SECONDS = VOUCHER_LIFETIME_SECONDS / 2
 _CLOCK_POLL_INTERVAL_SECONDS = 1.0
 _CHECK_INTERVAL_SECONDS = 10.0
 _MIN_EXPIRY_ALERT_DAYS = 7

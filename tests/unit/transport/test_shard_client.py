@@ -1,4 +1,4 @@
-"""Hedged calls to a leaderless group on a virtual clock, so each time is exact on any machine."""
+"""Calls to a leaderless group on a virtual clock, so each time is exact on any machine."""
 
 import asyncio
 import dataclasses
@@ -10,16 +10,12 @@ from typing import Any
 import msgspec
 import pytest
 
-from egressgate.errors import AuthorizationError, NotLeaderError, RefusedError, UnavailableError
+from egressgate.errors import AuthorizationError, RefusedError, UnavailableError
+from egressgate.transport.call_history import CallHistory
 from egressgate.transport.error_body import encode_error
-from egressgate.transport.hedge_schedule import (
-    HEDGE_TOKENS_PER_CALL,
-    MAX_HEDGE_TOKENS,
-    MIN_HEDGE_DELAY_SECONDS,
-    MemberRanking,
-)
-from egressgate.transport.hedged_client import HedgedClient
+from egressgate.transport.group_client import ShardClient
 from egressgate.transport.interfaces import Request, Response
+from egressgate.transport.timing import MIN_OVERDUE_SECONDS
 from tests.simulation.runtime.loop import run_simulation
 from tests.unit.transport.support import ECHO, Text
 
@@ -42,9 +38,9 @@ class ScriptedShard:
         self.outcomes = [HEALTHY] * 3
         self.asked_ids: list[int] = []
         self.message = Text("x")
-        self.ranking = MemberRanking(3, random.Random(seed))
-        self.base_order = self.ranking.rank_members()
-        self._client = HedgedClient(self, ["0", "1", "2"], None, self.ranking, fails_fast=fails_fast)
+        history = CallHistory(random.Random(seed))
+        self.base_order = list(map(int, history.shuffle_targets("012")))
+        self._client = ShardClient(self, ["0", "1", "2"], None, history, fails_fast=fails_fast)
 
     async def send_request(self, base_url: str, request: Request, timeout_seconds: float) -> Response:
         self.asked_ids.append(int(base_url))
@@ -74,12 +70,12 @@ def simulate(scenario: Callable[[], Coroutine[Any, Any, None]]) -> Callable[[], 
 
 
 @simulate
-async def test_healthy_call_asks_one_member_and_a_probe_asks_two() -> None:
+async def test_healthy_call_or_probe_asks_one_member() -> None:
     shard = ScriptedShard()
     await shard.measure_call_seconds()
     assert shard.asked_ids == shard.base_order[:1]
     await shard.run_probe()
-    assert sorted(shard.asked_ids) == sorted(shard.base_order[:2])
+    assert shard.asked_ids == shard.base_order[:1]
 
 
 @parametrize_faults
@@ -88,19 +84,20 @@ def test_faulty_member_costs_one_hedge_delay_once(fault: Outcome) -> None:
         shard = ScriptedShard()
         await shard.run_probe()
         shard.outcomes[shard.base_order[0]] = fault
-        assert await shard.measure_call_seconds() < ROUND_TRIP_SECONDS + MIN_HEDGE_DELAY_SECONDS + 0.01
+        assert await shard.measure_call_seconds() < ROUND_TRIP_SECONDS + MIN_OVERDUE_SECONDS + 0.01
         assert await shard.measure_call_seconds() == pytest.approx(ROUND_TRIP_SECONDS)
 
     run_simulation(run_scenario())
 
 
 @simulate
-async def test_successful_hedges_do_not_use_up_the_budget() -> None:
+async def test_earlier_hedges_do_not_delay_the_next_one() -> None:
     shard = ScriptedShard()
     for _ in range(10):
         shard.outcomes = [HEALTHY] * 3
-        shard.outcomes[shard.ranking.rank_members()[0]] = FAULTS["silent"]
-        assert await shard.measure_call_seconds() < ROUND_TRIP_SECONDS + MIN_HEDGE_DELAY_SECONDS + 0.01
+        await shard.measure_call_seconds()
+        shard.outcomes[shard.asked_ids[0]] = FAULTS["silent"]
+        assert await shard.measure_call_seconds() < ROUND_TRIP_SECONDS + MIN_OVERDUE_SECONDS + 0.01
 
 
 @simulate
@@ -115,17 +112,18 @@ async def test_hedges_lost_in_earlier_bursts_do_not_delay_the_next_one() -> None
     shard.outcomes = [HEALTHY] * 3
     await shard.measure_call_seconds()
     await asyncio.sleep(2)
-    shard.outcomes[shard.ranking.rank_members()[0]] = FAULTS["silent"]
-    assert await shard.measure_call_seconds() < ROUND_TRIP_SECONDS + MIN_HEDGE_DELAY_SECONDS + 0.01
+    shard.outcomes[shard.asked_ids[0]] = FAULTS["silent"]
+    assert await shard.measure_call_seconds() < ROUND_TRIP_SECONDS + MIN_OVERDUE_SECONDS + 0.01
 
 
 @parametrize_faults
-def test_first_probe_and_the_next_call_do_not_wait_for_a_faulty_member(fault: Outcome) -> None:
+def test_probe_asks_a_suspect_member_and_does_not_wait_for_it(fault: Outcome) -> None:
     async def run_scenario() -> None:
         shard = ScriptedShard()
         shard.outcomes[shard.base_order[0]] = fault
+        await shard.run_probe()
         assert await shard.measure_call_seconds(is_probe=True) == pytest.approx(ROUND_TRIP_SECONDS)
-        assert await shard.measure_call_seconds() == pytest.approx(ROUND_TRIP_SECONDS)
+        assert sorted(shard.asked_ids) == sorted(shard.base_order[:2])
 
     run_simulation(run_scenario())
 
@@ -155,36 +153,25 @@ async def test_uniformly_slow_group_stops_causing_hedges() -> None:
     shard = ScriptedShard()
     shard.outcomes = [(1.5, REPLY)] * 3
     await shard.measure_call_seconds()
+    await shard.measure_call_seconds()
     for _ in range(20):
         await shard.measure_call_seconds()
         assert len(shard.asked_ids) == 1
 
 
 @simulate
-async def test_hedges_stay_within_their_budget_under_erratic_latency() -> None:
-    shard, generator, call_count = ScriptedShard(), random.Random(1), 500
-    for index in range(call_count):
-        shard.outcomes = [(generator.uniform(0.5, 1.5) if index % 3 == 0 else 0.01, REPLY)] * 3
-        await shard.measure_call_seconds()
-    assert 0 < shard.ranking.hedge_count <= MAX_HEDGE_TOKENS + HEDGE_TOKENS_PER_CALL * call_count
-
-
-@simulate
-async def test_outage_costs_one_request_to_each_member_and_recovery_one_in_all() -> None:
+async def test_outage_costs_one_request_to_each_member_and_delays_no_later_hedge() -> None:
     shard = ScriptedShard()
     shard.outcomes = [(0.001, UnavailableError("connection refused"))] * 3
     with pytest.raises(UnavailableError, match="0: connection refused; 1: connection refused; 2: conn"):
         await shard.measure_call_seconds()
     assert sorted(shard.asked_ids) == [0, 1, 2]
-    shard.outcomes = [(1.5, REPLY)] * 3  # The whole fleet is reconnecting.
+    shard.outcomes = [HEALTHY] * 3
     await shard.run_probe()
     assert len(shard.asked_ids) == 1
-    shard.outcomes = [(0.001, REPLY)] * 3
-    await shard.measure_call_seconds()
-    await shard.measure_call_seconds()
-    shard.message, shard.outcomes = Text("x" * 125_000), [(20.0, REPLY)] * 3  # A backlog waits its turn.
-    await shard.measure_call_seconds()
-    assert len(shard.asked_ids) == 1
+    shard.outcomes[shard.asked_ids[0]] = FAULTS["silent"]
+    shard.message = Text("x" * 240_000)
+    assert await shard.measure_call_seconds() < ROUND_TRIP_SECONDS + MIN_OVERDUE_SECONDS + 0.01
 
 
 @simulate
@@ -193,26 +180,6 @@ async def test_failed_members_are_retried_while_another_is_silent() -> None:
     shard.outcomes = [FAULTS["silent"], FAULTS["refusing"], FAULTS["refusing"]]
     asyncio.get_running_loop().call_later(2, shard.outcomes.__setitem__, 1, HEALTHY)
     assert await shard.measure_call_seconds() < 2.7
-
-
-@pytest.mark.parametrize("leader_id", range(3))
-def test_shard_with_a_leader_is_followed_through_an_election(leader_id: int) -> None:
-    def list_outcomes(elected_id: int | None) -> list[Outcome]:
-        redirect = (ROUND_TRIP_SECONDS, encode_error(NotLeaderError(elected_id)))
-        return [HEALTHY if member_id == elected_id else redirect for member_id in range(3)]
-
-    async def run_scenario() -> None:
-        shard = ScriptedShard()
-        shard.outcomes = list_outcomes(leader_id)
-        assert await shard.measure_call_seconds() < 2.1 * ROUND_TRIP_SECONDS
-        await shard.run_probe()
-        await shard.measure_call_seconds()
-        assert shard.asked_ids == [leader_id]
-        shard.outcomes = list_outcomes(None)
-        asyncio.get_running_loop().call_later(1, setattr, shard, "outcomes", list_outcomes(2 - leader_id))
-        assert await shard.measure_call_seconds() < 1.7
-
-    run_simulation(run_scenario())
 
 
 @simulate

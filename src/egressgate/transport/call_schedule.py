@@ -1,0 +1,289 @@
+"""Decides when a call is sent to which candidate. Pure: the caller passes the time and the outcomes.
+
+1. A call keeps as many timely attempts running as it needs answers.
+2. An attempt that is overdue keeps running, and the next candidate starts, on a new connection. The delay
+   begins at twice the usual latency and doubles. Progress of a transfer postpones it.
+3. The next candidate shares the least with those that failed: another target, then another path.
+4. A candidate that failed is tried again after a backoff.
+5. A busy target counts as a timely attempt, and is asked again when it said.
+6. Once a server has shown that it is alive and slow, the delay is long, because a copy only adds to its load.
+
+Safety depends on none of this, because every request is idempotent.
+"""
+
+import math
+from collections import Counter, defaultdict
+from collections.abc import Hashable, Sequence
+from dataclasses import dataclass
+from typing import Generic, Literal
+
+from egressgate.errors import AuthorizationError, EgressGateError, NotLeaderError, UnreachableError
+from egressgate.transport.call_history import PATH_FAILURE_COUNT, CallHistory, Candidate, Target
+from egressgate.transport.interfaces import Progress
+from egressgate.transport.throttling import ServerBusyError
+from egressgate.transport.timing import LIVE_SERVER_OVERDUE_SECONDS, MIN_OVERDUE_SECONDS, draw_backoff_seconds
+
+# Which attempts start beside the needed ones:
+# - needed: none.
+# - suspects: a direct one to each suspect target, to learn whether it has recovered.
+# - all: a direct one to each target.
+# - leader: none at first, and all other members once one is overdue, because a majority must miss a hung
+#   leader. The candidates are in the order of member IDs, and a redirect is followed.
+FanOut = Literal["needed", "suspects", "all", "leader"]
+# "Busy" carries no signature, so a target that says it more often than this no longer holds back the others.
+MAX_BUSY_COUNT = 3
+
+
+@dataclass(slots=True, eq=False)
+class ScheduledAttempt(Generic[Target]):
+    candidate: Candidate[Target]
+    start_time: float
+    needs_new_connection: bool  # Its path was silent, or another was, so its old connections may be dead.
+    is_overdue: bool = False
+    has_connected: bool = False
+    progress: Progress | None = None
+
+
+@dataclass(slots=True)
+class _TargetState:
+    is_answered: bool = False
+    has_refused: bool = False  # It responded with an error, so another path would not help.
+    setback_count: int = 0  # Attempts that failed or became overdue.
+    retry_count: int = 0
+    retry_time: float = -math.inf
+    busy_count: int = 0  # Consecutive "busy" responses.
+
+
+class CallSchedule(Generic[Target]):
+    """The attempts of one call. `candidates` are in the order of preference, after `first_index`."""
+
+    def __init__(
+        self,
+        history: CallHistory,
+        candidates: Sequence[Candidate[Target]],
+        deadline: float,
+        *,
+        needed_count: int = 1,
+        fan_out: FanOut = "needed",
+        first_index: int = 0,
+        operation: Hashable = None,
+    ) -> None:
+        self.running: list[ScheduledAttempt[Target]] = []
+        self.has_live_server = False  # A server has shown that it is alive, but slow or busy.
+        self._history = history
+        self._candidates = candidates
+        self._deadline = deadline
+        self._end_time = math.inf
+        self._needed_count = needed_count
+        self._fan_out = fan_out
+        self._first_index = first_index
+        self._operation = operation
+        self._latencies_seconds = history.get_latencies_seconds(operation)
+        # The smaller of two latencies counts, so that the end of an outage does not become the usual one.
+        self._delay_seconds = max(MIN_OVERDUE_SECONDS, 2 * min(self._latencies_seconds or [0.0]))
+        self._targets: dict[Target, _TargetState] = defaultdict(_TargetState)
+        self._failure_counts: Counter[Candidate[Target]] = Counter()  # Of attempts that got no response.
+        self._path_setback_counts: Counter[int | None] = Counter()
+        self._ended_candidates: set[Candidate[Target]] = set()
+        self._redirect_index: int | None = None
+        self._followed_indexes: set[int] = set()
+        self._has_started = self._has_overdue_attempt = self._awaits_handshake = False
+
+    def start_due_attempts(self, now: float) -> list[ScheduledAttempt[Target]]:
+        first_new_index = len(self.running)
+        while (index := self._select_candidate(now)) is not None:
+            self._start_attempt(self._candidates[index], now)
+        if not self._has_started:
+            self._has_started = True
+            self._start_extra_attempts(now)
+        return self.running[first_new_index:]
+
+    def get_overdue_time(self) -> float:
+        """Return when the next attempt becomes overdue, unless it makes progress."""
+        return min(map(self._get_due_time, self.running), default=math.inf)
+
+    def get_retry_time(self, now: float) -> float:
+        """Return the next time after `now` at which `start_due_attempts` may have more to start."""
+        times = [state.retry_time for state in self._targets.values()]
+        times += map(_get_repeat_time, self.running)
+        return min((time for time in times if time > now), default=math.inf)
+
+    def is_exhausted(self) -> bool:
+        """Return whether every candidate of an unanswered target has failed, and none may still answer."""
+        return not self.has_stragglers() and all(
+            state.is_answered or (self._has_failed(candidate) and not state.busy_count)
+            for candidate in self._candidates
+            for state in [self._targets[candidate.target]]
+        )
+
+    def has_stragglers(self) -> bool:
+        """Return whether an attempt is running at a target that has not responded on another path."""
+        states = [(self._targets[each.candidate.target], each) for each in self.running]
+        return any(
+            not (state.is_answered or (state.has_refused and each.is_overdue)) for state, each in states
+        )
+
+    def record_progress(self, attempt: ScheduledAttempt[Target], progress: Progress | None) -> None:
+        attempt.progress = progress
+        if progress is None or progress.send_time is None:
+            return
+        self.has_live_server |= (
+            progress.send_time + progress.transfer_seconds > attempt.start_time + MIN_OVERDUE_SECONDS
+        )
+        if self._awaits_handshake and attempt.needs_new_connection and not attempt.has_connected:
+            # The server completed a handshake after the call had stalled.
+            self.has_live_server, self._awaits_handshake = True, False
+            self._delay_seconds = max(2 * self._delay_seconds, LIVE_SERVER_OVERDUE_SECONDS)
+        attempt.has_connected = True
+
+    def mark_overdue_attempts(self, now: float) -> None:
+        """Attempts that started together become overdue together, so that the delay doubles once."""
+        if self.get_overdue_time() > now:
+            return
+        for attempt in [
+            each for each in self.running if self._get_due_time(each) <= now + self._delay_seconds / 4
+        ]:
+            attempt.is_overdue = True
+            self._record_silence(attempt.candidate)
+        self._has_overdue_attempt = self._awaits_handshake = True
+        grown_seconds = self._delay_seconds * self._history.random.uniform(1.5, 2)
+        # Without a sign of life, a copy loads no server, and finds a path that has healed.
+        limit_seconds = math.inf if self.has_live_server else LIVE_SERVER_OVERDUE_SECONDS
+        self._delay_seconds = max(self._delay_seconds, min(grown_seconds, limit_seconds))
+        if self._fan_out == "leader":
+            self._needed_count = len(self._candidates) - 1
+
+    def record_reply(self, attempt: ScheduledAttempt[Target], now: float) -> None:
+        self.running.remove(attempt)
+        state = self._targets[attempt.candidate.target]
+        self._needed_count -= not state.is_answered
+        state.is_answered, state.busy_count = True, 0
+        if now <= self._end_time + MIN_OVERDUE_SECONDS:  # A straggler that lags by more has not recovered.
+            self._history.clear_suspicion(attempt.candidate)
+
+    def record_success(self, latency_seconds: float, now: float) -> None:
+        """End the call. `latency_seconds` is that of the reply that completed it."""
+        self._end_time = now
+        if self._operation is not None:
+            self._history.record_latency(self._operation, latency_seconds)
+
+    def record_failure(self, attempt: ScheduledAttempt[Target], error: EgressGateError, now: float) -> None:
+        self.running.remove(attempt)
+        candidate, state = attempt.candidate, self._targets[attempt.candidate.target]
+        self._ended_candidates.add(candidate)
+        if isinstance(error, ServerBusyError) and now + error.retry_after_seconds < self._deadline:
+            self._history.clear_suspicion(candidate)
+            state.retry_time, state.busy_count = now + error.retry_after_seconds, state.busy_count + 1
+            self.has_live_server = True
+            self._delay_seconds = max(self._delay_seconds, LIVE_SERVER_OVERDUE_SECONDS)
+            return
+        if isinstance(error, UnreachableError | AuthorizationError):
+            self._failure_counts[candidate] += 1
+            self._record_silence(candidate)
+        else:
+            state.has_refused = True
+            state.setback_count += 1
+            self._history.clear_suspicion(candidate)
+            self._history.suspects.add(Candidate(candidate.target))
+        state.retry_count, state.busy_count = state.retry_count + 1, 0
+        state.retry_time = now + draw_backoff_seconds(state.retry_count, self._history.random)
+        # Stale redirects can form a cycle, so each member is exempt from its backoff only once.
+        leader_id = error.leader_id if isinstance(error, NotLeaderError) else None
+        if self._fan_out == "leader" and leader_id is not None and leader_id not in self._followed_indexes:
+            self._followed_indexes.add(leader_id)
+            self._redirect_index = leader_id
+
+    def record_timeout(self) -> None:
+        """Suspect the silent candidates, or calls with short timeouts would all end at the same one."""
+        self._history.suspects.update(attempt.candidate for attempt in self.running)
+
+    def _select_candidate(self, now: float) -> int | None:
+        """Return the index of the best candidate that is needed and may start."""
+        needed_count = max(1, self._needed_count)  # The caller's test may reject some answers.
+        timely_targets = {each.candidate.target for each in self.running if not each.is_overdue}
+        silent_targets = {each.candidate.target for each in self.running if each.is_overdue}
+        # A repeat to a silent target may be as silent, so it holds back no other target.
+        promising_targets = timely_targets - silent_targets
+        if len(promising_targets) >= needed_count:
+            return None
+        awaited_targets = {
+            target for target, state in self._targets.items() if 0 < state.busy_count <= MAX_BUSY_COUNT
+        }
+
+        def may_start(index: int) -> bool:
+            candidate = self._candidates[index]
+            state = self._targets[candidate.target]
+            if state.is_answered or candidate.target in timely_targets:
+                return False
+            if state.busy_count:
+                return state.retry_time <= now
+            if self._has_failed(candidate) and now < state.retry_time and index != self._redirect_index:
+                return False
+            if any(each.candidate == candidate and now < _get_repeat_time(each) for each in self.running):
+                return False
+            rivals = timely_targets if candidate.target in silent_targets else promising_targets
+            return len(rivals | awaited_targets) < needed_count
+
+        indexes = filter(may_start, range(len(self._candidates)))
+        index = min(indexes, key=self._rank_candidate, default=None)
+        self._redirect_index = None
+        return index
+
+    def _rank_candidate(self, index: int) -> tuple[int, ...]:
+        """The evidence of this call counts before the history, and that before the caller's order."""
+        candidate, history = self._candidates[index], self._history
+        return (
+            index != self._redirect_index,
+            self._failure_counts[candidate] + sum(each.candidate == candidate for each in self.running),
+            self._targets[candidate.target].setback_count,
+            self._path_setback_counts[candidate.via] // PATH_FAILURE_COUNT,
+            history.is_path_suspect(candidate.via),
+            candidate in history.suspects,
+            (candidate.target, None) in history.suspects,
+            index != self._first_index,
+        )
+
+    def _start_attempt(self, candidate: Candidate[Target], now: float) -> ScheduledAttempt[Target]:
+        # A connection that has just carried a response is alive, and one that has failed is closed.
+        is_hedge = self._has_overdue_attempt and candidate not in self._ended_candidates
+        self._ended_candidates.discard(candidate)
+        self._history.hedge_count += is_hedge
+        self.running.append(attempt := ScheduledAttempt(candidate, now, needs_new_connection=is_hedge))
+        return attempt
+
+    def _start_extra_attempts(self, now: float) -> None:
+        if self._fan_out not in ("all", "suspects"):
+            return
+        started, suspects = [each.candidate for each in self.running], self._history.suspects
+        # A group that is recovering from an outage gets one request from each client, not several.
+        asks_suspects = suspects.isdisjoint(started)
+        for candidate in self._candidates:
+            is_selected = self._fan_out == "all" or (asks_suspects and candidate in suspects)
+            if is_selected and candidate.via is None and candidate not in started:
+                self._start_attempt(candidate, now).is_overdue = candidate in suspects
+
+    def _get_due_time(self, attempt: ScheduledAttempt[Target]) -> float:
+        if attempt.is_overdue or self._targets[attempt.candidate.target].is_answered:
+            return math.inf
+        if (progress := attempt.progress) is None or progress.send_time is None:
+            return attempt.start_time + self._delay_seconds
+        # A copy would take as long again to get as far.
+        extension_seconds = 2 * progress.transfer_seconds
+        if self._latencies_seconds is not None and not self._has_overdue_attempt:
+            # A transfer that used to be faster gets one rival, in case only this target's link is slow.
+            extension_seconds = min(extension_seconds, 2 * max(self._latencies_seconds))
+        return progress.send_time + extension_seconds + self._delay_seconds
+
+    def _has_failed(self, candidate: Candidate[Target]) -> bool:
+        return self._targets[candidate.target].has_refused or candidate in self._failure_counts
+
+    def _record_silence(self, candidate: Candidate[Target]) -> None:
+        self._targets[candidate.target].setback_count += 1
+        self._path_setback_counts[candidate.via] += 1
+        self._history.record_silence(candidate)
+
+
+def _get_repeat_time(attempt: ScheduledAttempt[Target]) -> float:
+    """An overloaded server cannot say "busy" before its handshake, so a pending one is rarely repeated."""
+    is_connecting = attempt.progress is not None and attempt.progress.send_time is None
+    return attempt.start_time + LIVE_SERVER_OVERDUE_SECONDS if is_connecting else -math.inf

@@ -1,0 +1,242 @@
+"""The one function that calls replicas, witnesses and shards. `call_schedule` has its policy."""
+
+import asyncio
+import math
+from collections.abc import Awaitable, Callable, Coroutine, Hashable, Sequence
+from dataclasses import dataclass, field
+from typing import Any, Generic, TypeVar
+
+from msgspec.structs import replace
+
+from egressgate.errors import EgressGateError, NotLeaderError, UnavailableError, UnreachableError
+from egressgate.transport.call_history import CallHistory, Candidate, Target
+from egressgate.transport.call_schedule import CallSchedule, FanOut, ScheduledAttempt
+from egressgate.transport.interfaces import (
+    HttpClient,
+    Request,
+    RequestMonitor,
+    Response,
+    StaleConnectionError,
+)
+from egressgate.transport.stall import StallTimer
+from egressgate.transport.throttling import Throttle, ThrottledError
+from egressgate.transport.timing import MAX_CALL_SECONDS, MAX_CONFIRMATION_SECONDS
+
+Answer = TypeVar("Answer")
+Spawn = Callable[[Coroutine[Any, Any, None]], object]
+
+
+class Attempt(Generic[Target]):
+    """One try at one candidate."""
+
+    def __init__(
+        self, scheduled: ScheduledAttempt[Target], timeout_seconds: float, throttle: Throttle
+    ) -> None:
+        self.target: Target = scheduled.candidate.target
+        self.via = scheduled.candidate.via
+        self.timeout_seconds = timeout_seconds
+        self.needs_new_connection = scheduled.needs_new_connection
+        self.monitor = RequestMonitor()
+        self._throttle = throttle
+
+    def bind_client(self, http: HttpClient) -> HttpClient:
+        """Return the client for this attempt's requests over the path `http`."""
+        return _AttemptClient(http, self._throttle, self.monitor, self.needs_new_connection)
+
+
+@dataclass(slots=True)
+class _AttemptClient:
+    """Obeys the target's pauses, reports progress, and raises `UnreachableError` if no response arrives."""
+
+    http: HttpClient
+    throttle: Throttle
+    monitor: RequestMonitor
+    needs_new_connection: bool
+
+    async def send_request(self, base_url: str, request: Request, timeout_seconds: float) -> Response:
+        is_new, self.needs_new_connection = self.needs_new_connection, False
+        request = replace(request, monitor=self.monitor, needs_new_connection=is_new)
+        try:
+            return await self.throttle.send_request(self.http, base_url, request, timeout_seconds)
+        except ThrottledError:
+            raise
+        except UnavailableError as error:
+            if is_new or not isinstance(error, StaleConnectionError):
+                raise UnreachableError(str(error)) from None
+        self.needs_new_connection = True
+        return await self.send_request(base_url, request, timeout_seconds)
+
+
+@dataclass(slots=True)
+class Answers(Generic[Target, Answer]):
+    """By target: its first reply, in the order of arrival, or else why it gave none."""
+
+    replies: dict[Target, Answer] = field(default_factory=dict)
+    errors: dict[Target, EgressGateError] = field(default_factory=dict)
+
+    def describe_errors(self) -> str:
+        return "; ".join(sorted(f"{target}: {error}" for target, error in self.errors.items())) or "no reply"
+
+
+async def run_call(
+    history: CallHistory,
+    candidates: Sequence[Candidate[Target]],
+    send: Callable[[Attempt[Target]], Awaitable[Answer]],
+    timeout_seconds: float,
+    *,
+    needed_count: int = 1,
+    is_enough: Callable[[Answers[Target, Answer]], bool] | None = None,
+    fan_out: FanOut = "needed",
+    first_index: int = 0,
+    operation: Hashable = None,
+    fails_fast: bool = False,
+    max_timeout_seconds: float = 0.0,
+    straggler_seconds: float | None = None,
+    spawn: Spawn | None = None,
+) -> Answers[Target, Answer]:
+    """Run `send` for candidates until their answers are enough or the timeout expires, and return them.
+
+    `send` makes one attempt, and fails by raising an `EgressGateError`.
+    `needed_count` replies are enough, or are usually enough if `is_enough` decides.
+    `operation` names the calls that have this one's usual latency.
+    `fails_fast` ends the call once every candidate has answered or failed, for a caller that has a backoff.
+    `max_timeout_seconds` replaces the timeout once a server has shown that it is alive, but slow or busy.
+    `straggler_seconds`, plus the last reply's latency, is how long running attempts may still add answers.
+    `spawn` lets the remaining attempts run until the timeout, instead of being cancelled.
+    """
+    call = _RunningCall(history, send)
+    if timeout_seconds <= 0:
+        return call.answers
+    now = call.loop.time()
+    deadline, max_deadline = now + timeout_seconds, now + max(timeout_seconds, max_timeout_seconds)
+    schedule = CallSchedule(
+        history,
+        candidates,
+        max_deadline,
+        needed_count=needed_count,
+        fan_out=fan_out,
+        first_index=first_index,
+        operation=operation,
+    )
+    # Half of the limit, so that a client asks the followers by the time that they have elected a leader.
+    stall_timer = StallTimer(MAX_CONFIRMATION_SECONDS / 2)
+    try:
+        while not (is_enough(call.answers) if is_enough else len(call.answers.replies) >= needed_count):
+            call.report_progress(schedule)
+            if now >= (deadline := max_deadline if schedule.has_live_server else deadline):
+                schedule.record_timeout()
+                break
+            if now >= stall_timer.get_confirmation_time(schedule.get_overdue_time()):
+                schedule.mark_overdue_attempts(now)
+            for scheduled in schedule.start_due_attempts(now):
+                # The timeout of hedges bounds their number in a call of any length.
+                limit_seconds = MAX_CALL_SECONDS if scheduled.needs_new_connection else math.inf
+                call.start_attempt(scheduled, min(max_deadline - now, limit_seconds))
+            if fails_fast and schedule.is_exhausted():
+                break
+            sample_time = stall_timer.get_wakeup_time(schedule.get_overdue_time(), now)
+            wakeup_time = min(sample_time, schedule.get_retry_time(now), deadline)
+            now = await call.collect_outcomes(schedule, wakeup_time)
+            stall_timer.record_wakeup(wakeup_time, now)
+        else:
+            schedule.record_success(call.last_latency_seconds, now)
+            if straggler_seconds is not None:
+                end_time = min(now + call.last_latency_seconds + straggler_seconds, deadline)
+                while now < end_time and schedule.has_stragglers():
+                    now = await call.collect_outcomes(schedule, end_time)
+            if spawn is not None and schedule.running:
+                call.describe_silence()
+                spawn(call.detach_attempts().finish_attempts(schedule, deadline))
+        call.describe_silence()
+        return call.answers
+    finally:
+        # A quorum's slowest member is needed again in the next call, so it keeps its connection.
+        call.cancel_attempts(closes_connections=fan_out != "all")
+
+
+class _RunningCall(Generic[Target, Answer]):
+    """The tasks of one call's attempts, and their outcomes."""
+
+    def __init__(self, history: CallHistory, send: Callable[[Attempt[Target]], Awaitable[Answer]]) -> None:
+        self.loop = asyncio.get_running_loop()
+        self.answers: Answers[Target, Answer] = Answers()
+        self.last_latency_seconds = 0.0
+        self._history = history
+        self._send = send
+        self._attempts: dict[
+            asyncio.Task[Answer | EgressGateError], tuple[ScheduledAttempt[Target], RequestMonitor]
+        ] = {}
+
+    def start_attempt(self, scheduled: ScheduledAttempt[Target], timeout_seconds: float) -> None:
+        attempt = Attempt(scheduled, timeout_seconds, self._history.throttle)
+        self._attempts[self.loop.create_task(self._run_attempt(attempt))] = scheduled, attempt.monitor
+
+    def report_progress(self, schedule: CallSchedule[Target]) -> None:
+        for scheduled, monitor in self._attempts.values():
+            schedule.record_progress(scheduled, monitor.read_progress())
+
+    async def collect_outcomes(self, schedule: CallSchedule[Target], wakeup_time: float) -> float:
+        """Wait until an attempt has ended or until `wakeup_time`, and return the time."""
+        # uvloop's timers have a resolution of 1 ms; a shorter wait would spin and not advance loop time.
+        wait_seconds = max(wakeup_time - self.loop.time(), 0.001)
+        if self._attempts:
+            await asyncio.wait(self._attempts, timeout=wait_seconds, return_when=asyncio.FIRST_COMPLETED)
+        else:
+            await asyncio.sleep(wait_seconds)
+        now, replies, errors = self.loop.time(), self.answers.replies, self.answers.errors
+        for task in [task for task in self._attempts if task.done()]:
+            scheduled, _ = self._attempts.pop(task)
+            outcome, target = task.result(), scheduled.candidate.target
+            if isinstance(outcome, EgressGateError):
+                schedule.record_failure(scheduled, outcome, now)
+                if target not in replies and _is_better_cause(outcome, scheduled, errors.get(target)):
+                    errors[target] = outcome
+            else:
+                schedule.record_reply(scheduled, now)
+                self.last_latency_seconds = now - scheduled.start_time
+                replies.setdefault(target, outcome)
+                errors.pop(target, None)
+        return now
+
+    def describe_silence(self) -> None:
+        """Give an error to each target that was asked and has no outcome."""
+        for scheduled, monitor in self._attempts.values():
+            if (target := scheduled.candidate.target) not in self.answers.replies:
+                progress = monitor.read_progress()
+                cause = progress.pending_step if progress else "no reply"
+                self.answers.errors.setdefault(target, UnreachableError(cause))
+
+    def detach_attempts(self) -> "_RunningCall[Target, Answer]":
+        """Move the running attempts to a new object, so that `answers` no longer changes."""
+        remainder = _RunningCall(self._history, self._send)
+        remainder._attempts, self._attempts = self._attempts, {}
+        return remainder
+
+    async def finish_attempts(self, schedule: CallSchedule[Target], deadline: float) -> None:
+        try:
+            while self._attempts and await self.collect_outcomes(schedule, deadline) < deadline:
+                pass
+        finally:
+            self.cancel_attempts(closes_connections=True)
+
+    def cancel_attempts(self, *, closes_connections: bool) -> None:
+        """Closing ends a redundant upload, lets the server drop the work, and frees a dead connection."""
+        for task, (_, monitor) in self._attempts.items():
+            monitor.closes_on_cancel = closes_connections
+            task.cancel()
+
+    async def _run_attempt(self, attempt: Attempt[Target]) -> Answer | EgressGateError:
+        try:
+            return await self._send(attempt)
+        except EgressGateError as error:
+            return error
+
+
+def _is_better_cause(
+    error: EgressGateError, scheduled: ScheduledAttempt[Any], earlier_error: EgressGateError | None
+) -> bool:
+    """Neither a redirect nor the failure of a relay hides what went wrong with the target itself."""
+    if isinstance(error, NotLeaderError):
+        return isinstance(earlier_error, NotLeaderError | None)
+    is_relay_failure = scheduled.candidate.via is not None and isinstance(error, UnreachableError)
+    return not is_relay_failure or earlier_error is None

@@ -1,0 +1,190 @@
+"""Calls an endpoint of a replica group, of which one member's reply is enough."""
+
+import asyncio
+import random
+from collections.abc import Coroutine, Mapping, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+from egressgate.errors import (
+    AuthorizationError,
+    EgressGateError,
+    InputError,
+    UnavailableError,
+    UnreachableError,
+)
+from egressgate.transport.call_history import CallHistory, Candidate
+from egressgate.transport.calls import Answers, Attempt, run_call
+from egressgate.transport.interfaces import HttpClient
+from egressgate.transport.rpc import Call, Endpoint, Message, Reply
+from egressgate.transport.signed import Credentials
+from egressgate.transport.throttling import RequestTooLargeError
+from egressgate.transport.timing import MAX_CALL_SECONDS, MIN_BYTES_PER_SECOND
+
+# The client of each path, by `Candidate.via`, in the order of preference.
+Paths = Mapping[int | None, HttpClient]
+
+# The event loop holds only weak references to tasks.
+_probe_tasks: set[asyncio.Task[None]] = set()
+
+
+@dataclass(frozen=True, slots=True)
+class _Refusal:
+    """A reply with an error that every member would give."""
+
+    error: EgressGateError
+
+
+class GroupClient:
+    """Calls a group that has a leader. A member's ID is its index in `urls`."""
+
+    def __init__(
+        self,
+        http: HttpClient,
+        urls: Sequence[str],
+        credentials: Credentials | None = None,
+        history: CallHistory | None = None,
+    ) -> None:
+        self.http = http
+        self.urls = _require_urls(urls)
+        self.leader_id = 0  # The member that replied last. It may be a follower that forwards.
+        self._credentials = credentials
+        self._history = history or _create_history(credentials)
+
+    async def call(
+        self, endpoint: Endpoint[Message, Reply], message: Message, timeout_seconds: float
+    ) -> Reply:
+        """Return the first reply, or raise the first error that a retry cannot resolve."""
+        url, reply = await _call_group(
+            self._history,
+            self.urls,
+            {None: self.http},
+            Call(endpoint, message, self._credentials),
+            timeout_seconds,
+            fan_out="leader",
+            first_index=self.leader_id,
+        )
+        self.leader_id = self.urls.index(url)
+        return reply
+
+
+class ShardClient:
+    """Calls a group in which every member answers alike.
+
+    A replica passes the `relays` through its followers, and `fails_fast`, because it has a backoff.
+    """
+
+    def __init__(
+        self,
+        http: HttpClient,
+        urls: Sequence[str],
+        credentials: Credentials | None = None,
+        history: CallHistory | None = None,
+        *,
+        relays: Paths | None = None,
+        fails_fast: bool = False,
+    ) -> None:
+        self._paths = {None: http, **(relays or {})}
+        self._credentials = credentials
+        self._history = history or _create_history(credentials)
+        self._urls = self._history.shuffle_targets(_require_urls(urls))
+        self._fails_fast = fails_fast
+
+    async def call(
+        self,
+        endpoint: Endpoint[Message, Reply],
+        message: Message,
+        timeout_seconds: float,
+        *,
+        is_probe: bool = False,
+    ) -> Reply:
+        """Like `GroupClient.call`. A probe is cheap, so it also goes to members that may have recovered."""
+        call = Call(endpoint, message, self._credentials)
+        size_bytes = len(call.request.body)
+        _, reply = await _call_group(
+            self._history,
+            self._urls,
+            self._paths,
+            call,
+            timeout_seconds,
+            fan_out="suspects" if is_probe else "needed",
+            operation=(endpoint.path, size_bytes.bit_length() // 2),  # Sizes within a factor of four.
+            fails_fast=self._fails_fast,
+            max_timeout_seconds=MAX_CALL_SECONDS + size_bytes / MIN_BYTES_PER_SECOND
+            if self._fails_fast
+            else 0,
+            spawn=_spawn_probe if is_probe else None,
+        )
+        return reply
+
+
+async def _call_group(
+    history: CallHistory,
+    urls: Sequence[str],
+    paths: Paths,
+    call: Call[Reply],
+    timeout_seconds: float,
+    **options: Any,
+) -> tuple[str, Reply]:
+    """Return the URL that replied, and its reply. `options` are those of `run_call`."""
+    path = call.request.path
+    if timeout_seconds <= 0:
+        raise UnavailableError(f"{path} was not sent, because its timeout had expired")
+
+    async def send_request(attempt: Attempt[str]) -> Reply | _Refusal:
+        http = attempt.bind_client(paths[attempt.via])
+        response = await http.send_request(attempt.target, call.request, attempt.timeout_seconds)
+        try:
+            return call.decode_reply(response)
+        except EgressGateError as error:
+            if isinstance(error, UnavailableError):
+                raise
+            return _Refusal(error)
+
+    def find_rejection(answers: Answers[str, Any]) -> AuthorizationError | None:
+        """One member's certificate may be wrong. If TLS fails with a majority, the client's settings are."""
+        rejections = [error for error in answers.errors.values() if isinstance(error, AuthorizationError)]
+        return rejections[-1] if len(rejections) > len(urls) // 2 else None
+
+    loop = asyncio.get_running_loop()
+    deadline = loop.time() + timeout_seconds
+    answers = await run_call(
+        history,
+        [Candidate(url, via) for via in paths for url in urls],
+        send_request,
+        timeout_seconds,
+        is_enough=lambda answers: bool(answers.replies or find_rejection(answers)),
+        **options,
+    )
+    for url, reply in answers.replies.items():
+        if isinstance(reply, _Refusal):
+            raise reply.error
+        return url, reply
+    if (rejection := find_rejection(answers)) is not None:
+        raise rejection
+    outcome = "failed" if loop.time() < deadline else f"did not complete within {timeout_seconds:.3g} s"
+    error_type = _select_error_type(list(answers.errors.values()))
+    raise error_type(f"{path} {outcome}: {answers.describe_errors()}")
+
+
+def _select_error_type(errors: list[EgressGateError]) -> type[UnavailableError]:
+    if any(isinstance(error, RequestTooLargeError) for error in errors):
+        return RequestTooLargeError
+    is_unreachable = all(isinstance(error, UnreachableError | AuthorizationError) for error in errors)
+    return UnreachableError if is_unreachable else UnavailableError
+
+
+def _require_urls(urls: Sequence[str]) -> tuple[str, ...]:
+    if not urls:
+        raise InputError("a replica group needs at least one URL")
+    return tuple(urls)
+
+
+def _create_history(credentials: Credentials | None) -> CallHistory:
+    """Only a fleet needs jitter that differs between its clients, and a fleet's clients have credentials."""
+    return CallHistory(credentials.random if credentials else random.Random(0))
+
+
+def _spawn_probe(coroutine: Coroutine[Any, Any, None]) -> None:
+    _probe_tasks.add(task := asyncio.create_task(coroutine))
+    task.add_done_callback(_probe_tasks.discard)

@@ -1,0 +1,67 @@
+"""Name lookups that a slow or dead name server delays only once."""
+
+import asyncio
+import contextlib
+import itertools
+import socket
+import threading
+from typing import Any
+
+from egressgate.transport.timing import CONNECTION_ATTEMPT_DELAY_SECONDS
+
+SocketAddress = tuple[socket.AddressFamily, tuple[Any, ...]]
+_Lookup = asyncio.Future[list[SocketAddress] | OSError]
+
+
+class Resolver:
+    """Runs at most one lookup of each host at a time, which no caller's timeout cancels."""
+
+    def __init__(self) -> None:
+        self._lookups: dict[tuple[str, int], _Lookup] = {}
+        self._last_addresses: dict[tuple[str, int], list[SocketAddress]] = {}
+
+    async def resolve_host(self, host: str, port: int) -> list[SocketAddress]:
+        """Return the addresses of `host`. While its lookup is slow or fails, those of the last one apply."""
+        with contextlib.suppress(OSError):
+            return look_up_host(host, port, socket.AI_NUMERICHOST)
+        key = host, port
+        lookup = self._lookups.get(key) or self._start_lookup(key)
+        is_known = key in self._last_addresses
+        await asyncio.wait([lookup], timeout=CONNECTION_ATTEMPT_DELAY_SECONDS if is_known else None)
+        if key not in self._last_addresses:
+            raise OSError(f"the name lookup (DNS) of {host} failed: {lookup.result()}")
+        return self._last_addresses[key]
+
+    def _start_lookup(self, key: tuple[str, int]) -> _Lookup:
+        loop = asyncio.get_running_loop()
+        lookup = self._lookups[key] = loop.create_future()
+
+        def finish_lookup(result: list[SocketAddress] | OSError) -> None:
+            if not isinstance(result, OSError):
+                self._last_addresses[key] = result
+            self._lookups.pop(key).set_result(result)
+
+        def run_lookup() -> None:
+            result: list[SocketAddress] | OSError
+            try:
+                result = look_up_host(*key)
+            except OSError as error:
+                result = error
+            with contextlib.suppress(RuntimeError):  # The loop has been closed meanwhile.
+                loop.call_soon_threadsafe(finish_lookup, result)
+
+        # The event loop's own lookups run two at a time, and delay the exit of the process.
+        threading.Thread(target=run_lookup, name="name-lookup", daemon=True).start()
+        return lookup
+
+
+def look_up_host(host: str, port: int, flags: int = 0) -> list[SocketAddress]:
+    """Return the addresses in the resolver's order, with their families interleaved (RFC 8305, section 4)."""
+    try:
+        results = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM, flags=flags)
+    except UnicodeError as error:
+        raise OSError(f"invalid host name: {error}") from None
+    by_family: dict[int, list[SocketAddress]] = {}
+    for family, _, _, _, address in results:
+        by_family.setdefault(family, []).append((family, address))
+    return [each for row in itertools.zip_longest(*by_family.values()) for each in row if each is not None]

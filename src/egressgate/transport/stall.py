@@ -1,0 +1,32 @@
+"""Tells a peer's stall from this machine's own saturation. Pure: the caller passes the time."""
+
+import math
+
+from egressgate.transport.timing import MAX_TIMER_LATENESS_SECONDS, STALL_SAMPLE_SECONDS
+
+_WINDOW_SECONDS = 4 * STALL_SAMPLE_SECONDS
+
+
+class StallTimer:
+    """Extends a timeout, by at most `max_extension_seconds`, while the caller's timers fire late.
+
+    Late timers show that this machine is saturated. That delays every process on it, and whatever saturates
+    it probably delays the peers too.
+    """
+
+    def __init__(self, max_extension_seconds: float) -> None:
+        self._max_extension_seconds = max_extension_seconds
+        self._late_time = -math.inf
+
+    def get_confirmation_time(self, due_time: float) -> float:
+        """Return when a timeout that expires at `due_time` counts, unless another timer is late."""
+        return min(max(due_time, self._late_time + _WINDOW_SECONDS), due_time + self._max_extension_seconds)
+
+    def get_wakeup_time(self, due_time: float, now: float) -> float:
+        """Return the time of the next sample."""
+        sample_time = max(now, due_time - _WINDOW_SECONDS) + STALL_SAMPLE_SECONDS
+        return min(sample_time, self.get_confirmation_time(due_time))
+
+    def record_wakeup(self, wakeup_time: float, now: float) -> None:
+        if now - wakeup_time > MAX_TIMER_LATENESS_SECONDS:
+            self._late_time = now

@@ -1,0 +1,44 @@
+"""The timing constants of the release path, each with its reason. Safety depends on none of them."""
+
+import random
+
+# An attempt is overdue after twice its usual latency. Below this minimum, scheduling noise would count.
+MIN_OVERDUE_SECONDS = 0.2
+# A server that is known to be alive gets this long, which exceeds its queue and its wait for its own peers.
+LIVE_SERVER_OVERDUE_SECONDS = 3.0
+# A transfer counts as progress at this rate. A slower one earns only its share of the time.
+MIN_BYTES_PER_SECOND = 100e3
+# A node gives up a call that gets no sign of life for this long, and reports the reason for its delay.
+CALL_TIMEOUT_SECONDS = 5.0
+# The same, for a call whose servers are busy or whose transfer is slow. It covers a burst of the whole fleet.
+MAX_CALL_SECONDS = 60.0
+# After a quorum has replied, the others get its time again, plus this. One may hold the only proof of a fork.
+STRAGGLER_SECONDS = 0.5
+# The same for a new leader that may have lost entries. It is shorter, because releases wait for it.
+ROLLBACK_STRAGGLER_SECONDS = 0.1
+
+# A retry follows a failure after this delay, which doubles with each further failure.
+MIN_BACKOFF_SECONDS = 0.02
+# The end of a short outage is noticed within this time.
+MAX_BACKOFF_SECONDS = 0.5
+# After about 45 s of failures, a quick return matters less than the load of a whole fleet's retries.
+LONG_OUTAGE_FAILURE_COUNT = 120
+LONG_OUTAGE_BACKOFF_SECONDS = 5.0
+
+# A stall counts only after four consecutive timers of this length have fired on time.
+STALL_SAMPLE_SECONDS = 0.02
+# Event loops round timers to a millisecond. A later timer has waited for a CPU.
+MAX_TIMER_LATENESS_SECONDS = 0.003
+# On a machine that stays saturated, a stall is confirmed after this time regardless.
+MAX_CONFIRMATION_SECONDS = 2.0
+
+# The next address of a host is tried after this time, the default of RFC 8305, section 5.
+CONNECTION_ATTEMPT_DELAY_SECONDS = 0.25
+
+
+def draw_backoff_seconds(failure_count: int, random_source: random.Random) -> float:
+    """Return the delay after `failure_count` consecutive failures. Jitter spreads a fleet's retries."""
+    seconds = LONG_OUTAGE_BACKOFF_SECONDS
+    if failure_count < LONG_OUTAGE_FAILURE_COUNT:
+        seconds = min(MAX_BACKOFF_SECONDS, MIN_BACKOFF_SECONDS * 2.0 ** (failure_count - 1))
+    return seconds * random_source.uniform(0.5, 1.0)

@@ -1,0 +1,267 @@
+"""Properties of `run_call` and its schedule, over seeded faults and in virtual time."""
+
+import asyncio
+import random
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Any
+
+import pytest
+
+from egressgate.errors import UnavailableError
+from egressgate.transport.call_history import CallHistory, Candidate
+from egressgate.transport.call_schedule import MAX_BUSY_COUNT
+from egressgate.transport.calls import Answers, Attempt, run_call
+from egressgate.transport.error_body import RETRY_AFTER_MS_HEADER
+from egressgate.transport.interfaces import Progress, Request, Response, StaleConnectionError
+from egressgate.transport.stall import StallTimer
+from egressgate.transport.timing import LIVE_SERVER_OVERDUE_SECONDS, MAX_BACKOFF_SECONDS, MIN_OVERDUE_SECONDS
+from tests.simulation.runtime.loop import get_loop_seconds, run_simulation
+
+LATENCY_SECONDS = 0.01
+NEVER = 1e9
+SLACK_SECONDS = 0.005  # Timers are rounded up to a millisecond.
+
+
+@dataclass(frozen=True)
+class Behaviour:
+    delay_seconds: float = LATENCY_SECONDS
+    outcome: Response | Exception | None = None  # By default a reply.
+    handshake_seconds: float = 0.0
+    transfer_seconds: float = 0.0
+
+
+HEALTHY, DROPPED = Behaviour(), Behaviour(NEVER, handshake_seconds=NEVER)
+REFUSED = Behaviour(outcome=UnavailableError("connection refused"), handshake_seconds=NEVER)
+Script = Callable[[Candidate[str], Request], Behaviour]
+
+
+def reply_busy(milliseconds: int) -> Behaviour:
+    return Behaviour(outcome=Response(503, b"", {RETRY_AFTER_MS_HEADER: str(milliseconds)}))
+
+
+@dataclass
+class Path:
+    network: "Network"
+    via: int | None
+
+    async def send_request(self, base_url: str, request: Request, timeout_seconds: float) -> Response:
+        candidate, start_time = Candidate(base_url, self.via), get_loop_seconds()
+        self.network.requests.append((candidate, request.needs_new_connection))
+        behaviour = self.network.script(candidate, request)
+        send_time = start_time + (behaviour.handshake_seconds if request.needs_new_connection else 0)
+
+        def read_progress() -> Progress:
+            if (elapsed_seconds := get_loop_seconds() - send_time) < 0:
+                return Progress(None)
+            return Progress(send_time, min(elapsed_seconds, behaviour.transfer_seconds))
+
+        if request.monitor and self.via is None:
+            request.monitor.read_progress = read_progress
+        await asyncio.sleep(min(behaviour.delay_seconds, timeout_seconds))
+        if behaviour.delay_seconds > timeout_seconds:
+            raise UnavailableError("timeout")
+        if isinstance(behaviour.outcome, Exception):
+            raise behaviour.outcome
+        return behaviour.outcome or Response(200)
+
+
+class Network:
+    """Servers behind a direct path and two relays: a shard of three, or four witnesses."""
+
+    def __init__(self, script: Script, needed_count: int = 1, seed: int = 0) -> None:
+        self.script = script
+        self.needed_count = needed_count
+        self.targets = "abc" if needed_count == 1 else "abcd"
+        self.candidates = [Candidate(target, via) for via in (None, 1, 2) for target in self.targets]
+        self.history = CallHistory(random.Random(seed))
+        self.requests: list[tuple[Candidate[str], bool]] = []
+        self.answers: Answers[str, Response] = Answers()
+
+    async def measure_call_seconds(self, timeout_seconds: float = 60, **options: Any) -> float:
+        async def send(attempt: Attempt[str]) -> Response:
+            http = attempt.bind_client(Path(self, attempt.via))
+            return await http.send_request(attempt.target, Request("POST", "/"), attempt.timeout_seconds)
+
+        self.requests.clear()
+        start_time, task_count = get_loop_seconds(), len(asyncio.all_tasks())
+        self.answers = await run_call(
+            self.history,
+            self.candidates,
+            send,
+            timeout_seconds,
+            needed_count=self.needed_count,
+            fan_out="needed" if self.needed_count == 1 else "all",
+            **options,
+        )
+        await asyncio.sleep(0)
+        assert len(asyncio.all_tasks()) == task_count
+        return get_loop_seconds() - start_time
+
+    def run_call(self, timeout_seconds: float = 60, **options: Any) -> float:
+        return run_simulation(self.measure_call_seconds(timeout_seconds, **options))
+
+
+parametrize_groups = pytest.mark.parametrize("needed_count", [1, 3], ids=["shard", "witnesses"])
+
+
+def draw_network(seed: int, needed_count: int) -> tuple[Network, dict[Candidate[str], str]]:
+    """Give each candidate its own fault. A `forgotten` one works only on a connection that is new."""
+    generator = random.Random(seed)
+
+    def get_behaviour(candidate: Candidate[str], request: Request) -> Behaviour:
+        if faults[candidate] == "forgotten" and request.needs_new_connection:
+            faults[candidate] = "none"
+        return {"none": HEALTHY, "refused": REFUSED}.get(faults[candidate], DROPPED)
+
+    network = Network(get_behaviour, needed_count, seed)
+    kinds, weights = ["none", "forgotten", "refused", "dropped"], [generator.random() ** 2 for _ in range(4)]
+    faults = {each: generator.choices(kinds, weights)[0] for each in network.candidates}
+    return network, faults
+
+
+@parametrize_groups
+def test_call_succeeds_within_a_bound_exactly_if_enough_targets_have_a_working_path(
+    needed_count: int,
+) -> None:
+    outcomes = set()
+    for seed in range(400):
+        network, faults = draw_network(seed, needed_count)
+        reachable = {each.target for each, fault in faults.items() if fault in ("none", "forgotten")}
+        silent_count = sum(fault in ("dropped", "forgotten") for fault in faults.values())
+        seconds = network.run_call()
+        outcomes.add(is_possible := len(reachable) >= needed_count)
+        assert (len(network.answers.replies) >= needed_count) == is_possible, seed
+        if is_possible:
+            delays = [
+                min(MIN_OVERDUE_SECONDS * 2**n, LIVE_SERVER_OVERDUE_SECONDS) for n in range(2 * silent_count)
+            ]
+            assert seconds <= sum(delays) + MAX_BACKOFF_SECONDS, seed
+        else:
+            assert seconds == pytest.approx(60, abs=SLACK_SECONDS)
+            assert {*network.answers.errors, *network.answers.replies} == set(network.targets)
+            assert len(network.requests) < len(network.targets) * 2 * 60 / MAX_BACKOFF_SECONDS, seed
+    assert outcomes == {False, True}
+
+
+@parametrize_groups
+def test_same_seed_gives_the_same_attempts(needed_count: int) -> None:
+    for seed in range(20):
+        first, second = (draw_network(seed, needed_count)[0] for _ in range(2))
+        assert (first.run_call(), first.requests) == (second.run_call(), second.requests)
+
+
+@parametrize_groups
+def test_healthy_call_uses_neither_a_relay_nor_a_new_connection(needed_count: int) -> None:
+    network = Network(lambda *_: Behaviour(0.99 * MIN_OVERDUE_SECONDS), needed_count)
+    network.run_call()
+    assert sorted(network.requests) == [(Candidate(each), False) for each in ("a", "abcd")[needed_count > 1]]
+
+
+@parametrize_groups
+def test_forgotten_connections_cost_one_delay(needed_count: int) -> None:
+    network = Network(lambda _, request: HEALTHY if request.needs_new_connection else DROPPED, needed_count)
+    assert network.run_call() < MIN_OVERDUE_SECONDS + LATENCY_SECONDS + SLACK_SECONDS
+
+
+def test_connection_that_was_reset_while_idle_is_replaced_at_once() -> None:
+    reset = Behaviour(outcome=StaleConnectionError("reset"))
+    network = Network(lambda _, request: HEALTHY if request.needs_new_connection else reset)
+    network.run_call()
+    assert network.requests == [(Candidate("a"), False), (Candidate("a"), True)]
+
+
+@parametrize_groups
+def test_blocked_direct_path_delays_only_the_first_call(needed_count: int) -> None:
+    network = Network(lambda candidate, _: DROPPED if candidate.via is None else HEALTHY, needed_count)
+    assert network.run_call() < 3 * MIN_OVERDUE_SECONDS + LATENCY_SECONDS + SLACK_SECONDS
+    assert network.run_call() == pytest.approx(LATENCY_SECONDS)
+
+
+@pytest.mark.parametrize("fault", [DROPPED, REFUSED], ids=["dropped", "refused"])
+def test_one_failed_witness_causes_no_relayed_request(fault: Behaviour) -> None:
+    network = Network(lambda candidate, _: fault if candidate.target == "a" else Behaviour(0.1), 3)
+    for _ in range(5):
+        assert network.run_call() == pytest.approx(0.1)
+        assert [candidate.via for candidate, _ in network.requests] == [None] * 4
+
+
+@parametrize_groups
+def test_end_of_an_outage_is_noticed_within_the_backoff(needed_count: int) -> None:
+    for seed in range(100):
+        end_seconds = random.Random(seed).uniform(0, 20)
+
+        def get_behaviour(
+            candidate: Candidate[str], _: Request, end_seconds: float = end_seconds
+        ) -> Behaviour:
+            if candidate.target == "a":
+                return DROPPED
+            return REFUSED if get_loop_seconds() < end_seconds else HEALTHY
+
+        seconds = Network(get_behaviour, needed_count, seed).run_call()
+        assert seconds < end_seconds + MAX_BACKOFF_SECONDS + 4 * LATENCY_SECONDS, seed
+
+
+def test_busy_server_is_asked_again_when_it_said_and_no_other_is() -> None:
+    network = Network(lambda *_: reply_busy(9000) if get_loop_seconds() < 25 else Behaviour(1.0))
+    assert network.run_call(5, fails_fast=True, max_timeout_seconds=60) == pytest.approx(28.03, abs=0.01)
+    assert network.requests == [(Candidate("a"), False)] * 4
+
+
+@pytest.mark.parametrize("milliseconds", [0, 1000, 10**400])
+def test_server_that_is_always_busy_does_not_block_a_call(milliseconds: int) -> None:
+    network = Network(lambda candidate, _: reply_busy(milliseconds) if candidate.target == "a" else HEALTHY)
+    assert network.run_call() < MAX_BUSY_COUNT + 0.1
+    assert list(network.answers.replies) == ["b"]
+
+
+def test_retry_after_binds_every_path() -> None:
+    network = Network(lambda *_: Behaviour(outcome=Response(429, b"", {"retry-after": "100"})))
+    network.run_call()
+    assert [candidate.target for candidate, _ in network.requests] == ["a", "b", "c"]
+
+
+@pytest.mark.parametrize(("queue_seconds", "max_copy_count"), [(3, 2), (10, 4), (30, 6)])
+def test_silent_overloaded_group_gets_few_copies(queue_seconds: float, max_copy_count: int) -> None:
+    network = Network(lambda *_: Behaviour(queue_seconds, handshake_seconds=0.1))
+    assert network.run_call(5, fails_fast=True, max_timeout_seconds=60) == pytest.approx(queue_seconds)
+    assert len(network.requests) <= max_copy_count
+
+
+def test_slow_upload_is_sent_once_unless_it_used_to_be_fast() -> None:
+    slow = Behaviour(10.1, transfer_seconds=10)
+    network = Network(lambda *_: slow)
+    for _ in range(3):
+        network.run_call(5, operation="upload", max_timeout_seconds=60)
+        assert (len(network.requests), list(network.answers.replies)) == (1, ["a"])
+    network = Network(lambda *_: HEALTHY)
+    network.run_call(operation="upload")
+    network.script = lambda candidate, _: slow if candidate.target == "a" else HEALTHY
+    assert network.run_call(operation="upload") < MIN_OVERDUE_SECONDS + 4 * LATENCY_SECONDS
+
+
+def test_pending_handshake_is_not_repeated_soon() -> None:
+    network = Network(lambda *_: DROPPED)
+    network.candidates = [Candidate("a")]
+    network.run_call(LIVE_SERVER_OVERDUE_SECONDS)
+    assert network.requests == [(Candidate("a"), False), (Candidate("a"), True)]
+
+
+@pytest.mark.parametrize(("delay_seconds", "expected_count"), [(0.5, 4), (0.6, 3)])
+def test_straggler_adds_its_answer_only_in_time(delay_seconds: float, expected_count: int) -> None:
+    network = Network(
+        lambda candidate, _: Behaviour(delay_seconds) if candidate.target == "a" else HEALTHY, 3
+    )
+    assert network.run_call(straggler_seconds=0.5) < 0.53
+    assert len(network.answers.replies) == expected_count
+
+
+@pytest.mark.parametrize(("lateness_seconds", "expected_time"), [(0.0, 1.0), (0.01, 3.0)])
+def test_late_timers_extend_a_timeout_up_to_their_limit(
+    lateness_seconds: float, expected_time: float
+) -> None:
+    timer, now = StallTimer(max_extension_seconds=2), 0.0
+    while now < timer.get_confirmation_time(1):
+        wakeup_time = timer.get_wakeup_time(1, now)
+        timer.record_wakeup(wakeup_time, now := wakeup_time + lateness_seconds)
+    assert now == pytest.approx(expected_time, abs=0.011)
