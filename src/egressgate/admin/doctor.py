@@ -98,10 +98,19 @@ class _Findings:
     def complete_diagnosis(self) -> Diagnosis:
         """Probe every destination from this machine."""
         checks, proxy_url = self.checks, None
+        addresses = [check.subject for check in checks if check.kind == "peer"]
         if self._outbound is not None:
             is_standard_by_url = {url: target.is_standard for url, target in self._destinations.items()}
             checks = checks + asyncio.run(doctor_checks.check_outbound(self._outbound, is_standard_by_url))
             proxy_url = self._outbound.proxy_url
+            addresses += [
+                self._outbound.select_proxy(urlsplit(url).hostname or "") or url for url in self._destinations
+            ]
+        hosts = filter(
+            None, (urlsplit(each if "://" in each else f"//{each}").hostname for each in addresses)
+        )
+        # They come first, because a slow lookup explains the failures of other checks.
+        checks = asyncio.run(doctor_checks.check_host_names(hosts)) + checks
         return Diagnosis(
             ok=all(check.status != "failed" for check in checks),
             checks=checks,

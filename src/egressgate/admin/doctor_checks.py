@@ -1,12 +1,14 @@
-"""The single checks of `site doctor`: certificates, disks, peers, clocks and outbound connections."""
+"""The single checks of `site doctor`: certificates, disks, names, peers, clocks and outbound connections."""
 
 import asyncio
+import contextlib
 import datetime
 import email.utils
+import ipaddress
 import shutil
 import ssl
 import time
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 from typing import Literal
 
@@ -20,18 +22,20 @@ from egressgate.transport.config import NodeConfig, OutboundConfig, TlsConfig, p
 from egressgate.transport.error_body import decode_error
 from egressgate.transport.http_client import create_outbound_client
 from egressgate.transport.interfaces import HttpClient, Request, Response
+from egressgate.transport.resolver import Resolver
 from egressgate.transport.tls import create_client_context
 
 PROBE_TIMEOUT_SECONDS = 5.0
 EXPIRY_WARNING_DAYS = 30
 CLOCK_WARNING_SECONDS = 30
+LOOKUP_WARNING_SECONDS = 1.0  # The shortest timeout that resolv.conf can give a name server.
 MIN_FREE_BYTES = 2**30
 
 Status = Literal["ok", "warning", "failed"]
 
 
 class Check(msgspec.Struct, frozen=True):
-    kind: Literal["certificate", "disk", "peer", "gate", "outbound", "clock"]
+    kind: Literal["certificate", "disk", "name", "peer", "gate", "outbound", "clock"]
     subject: str
     status: Status
     detail: str
@@ -90,6 +94,30 @@ def check_disks(config: NodeConfig) -> Iterator[Check]:
         else:
             status: Status = "ok" if must_be_volatile or free_bytes >= MIN_FREE_BYTES else "warning"
             yield Check("disk", str(directory), status, f"{file_system}, {free_bytes / 2**30:.1f} GiB free")
+
+
+async def check_host_names(hosts: Iterable[str]) -> list[Check]:
+    """Time the lookup of each host that is not an IP address."""
+
+    async def check_host(host: str) -> Check | None:
+        with contextlib.suppress(ValueError):
+            ipaddress.ip_address(host)
+            return None
+        start_time = time.monotonic()
+        try:
+            await Resolver().resolve_host(host, 0)
+        except OSError as error:
+            return Check("name", host, "failed", str(error))
+        seconds = time.monotonic() - start_time
+        detail = f"the name lookup (DNS) took {seconds:.1f} s"
+        if seconds < LOOKUP_WARNING_SECONDS:
+            return Check("name", host, "ok", detail)
+        advice = (
+            "check that each name server in /etc/resolv.conf answers; other checks may time out meanwhile"
+        )
+        return Check("name", host, "warning", f"{detail}; {advice}")
+
+    return [check for check in await asyncio.gather(*map(check_host, dict.fromkeys(hosts))) if check]
 
 
 async def check_peer_port(address: str) -> Check:

@@ -60,6 +60,10 @@ class OutboundConfig(Config, frozen=True, kw_only=True):
                 "with any password percent-encoded"
             )
 
+    def select_proxy(self, host: str) -> str | None:
+        """Return the URL of the proxy through which the lowercase `host` is reached, if there is one."""
+        return None if host in map(str.lower, self.direct_hosts) else self.proxy_url
+
 
 class NodeConfig(Config, frozen=True, kw_only=True):
     """Settings of every server."""

@@ -112,14 +112,16 @@ class _Connection(MessageReader[HttpResponseParser]):
     def track_progress(self) -> Callable[[], Progress]:
         """Return a reader of the progress of the exchange that starts now."""
         loop, tcp_socket = asyncio.get_running_loop(), self.transport.get_extra_info("socket")
-        send_time, (start_bytes, _) = loop.time(), read_transfer_state(tcp_socket)
+        send_time, start = loop.time(), read_transfer_state(tcp_socket)
 
         def read_progress() -> Progress:
             if self._exchange is None or self.transport.is_closing():
                 return Progress(send_time)
-            total_bytes, idle_seconds = read_transfer_state(tcp_socket)
-            earned_seconds = (total_bytes - start_bytes) / MIN_BYTES_PER_SECOND
-            return Progress(send_time, max(0.0, min(loop.time() - idle_seconds - send_time, earned_seconds)))
+            state = read_transfer_state(tcp_socket)
+            moved_bytes = state.acknowledged_bytes - start.acknowledged_bytes
+            moved_bytes += state.received_bytes - start.received_bytes
+            active_seconds = max(0.0, loop.time() - state.idle_seconds - send_time)
+            return Progress(send_time, min(active_seconds, moved_bytes / MIN_BYTES_PER_SECOND))
 
         return read_progress
 
@@ -277,8 +279,7 @@ class PooledHttpClient:
         # Plain HTTP is for a local third-party witness. It never carries totals or leaves the machine.
         is_local = False
         if isinstance(self._config, OutboundConfig):
-            if server.host not in map(str.lower, self._config.direct_hosts):
-                server.proxy_url = self._config.proxy_url
+            server.proxy_url = self._config.select_proxy(server.host)
             is_local = server.proxy_url is None and server.host in LOOPBACK_HOSTS
         if not (server.is_https or is_local):
             raise InputError(f"URL {base_url!r} must have the form https://HOST[:PORT]")

@@ -21,7 +21,7 @@ class PeerReceiver(Protocol):
 
 
 class PeerNetwork(Protocol):
-    """Authenticated frames between the members of one replica group. Frames may be lost or reordered."""
+    """Authenticated frames within one replica group. Frames may be lost, repeated or reordered."""
 
     def set_receiver(self, receiver: PeerReceiver) -> None: ...
 

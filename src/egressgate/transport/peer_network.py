@@ -1,11 +1,13 @@
 """`PeerNetwork` on persistent mutual TLS connections.
 
 A member dials every peer to which it has no link, so a restarted member reconnects at once, whatever its
-peers' backoff. When both ends dial together the pair has two links; each end sends on its newest. The kernel
-detects dead links, so an idle link costs the process nothing.
+peers' backoff. When both ends dial together the pair has two links; each end sends on its newest.
+
+A firewall may forget a link. So a member also dials when the peer's kernel stops acknowledging, and repeats
+its latest frames on the new link. A slow or paused process still acknowledges, and causes no dial.
 
 Both ends offer two ALPN protocols: one derived from their group identity, then `OTHER_GROUP_PROTOCOL`.
-The handshake selects the second only if the identities differ. With release 0.1.0 it selects none.
+The handshake selects the second only if the identities differ.
 """
 
 import asyncio
@@ -25,8 +27,20 @@ from egressgate.transport.certificates import read_identity
 from egressgate.transport.config import ReplicaConfig, parse_address
 from egressgate.transport.frame_parser import FrameParser, encode_frame, encode_frame_header
 from egressgate.transport.interfaces import PeerIdentity, PeerReceiver
+from egressgate.transport.resolver import Resolver
 from egressgate.transport.sliced_write import write_message
-from egressgate.transport.sockets import create_listener, enable_keepalive
+from egressgate.transport.sockets import (
+    create_listener,
+    enable_keepalive,
+    race_addresses,
+    read_transfer_state,
+)
+from egressgate.transport.timing import (
+    LONG_OUTAGE_FAILURE_COUNT,
+    MIN_OVERDUE_SECONDS,
+    PEER_TIMEOUT_SECONDS,
+    draw_backoff_seconds,
+)
 from egressgate.transport.tls import (
     HANDSHAKE_TIMEOUT_SECONDS,
     ReloadableContext,
@@ -39,11 +53,6 @@ from egressgate.transport.tls import (
 HELLO_FRAME = b"egressgate-peer/v1"
 OTHER_GROUP_PROTOCOL = "egressgate-other-group"
 MAX_WRITE_BUFFER_BYTES = 32 << 20  # A frame of any valid size is accepted while less than this is queued.
-CONNECT_TIMEOUT_SECONDS = 1.0
-MIN_RECONNECT_DELAY_SECONDS = 0.05
-MAX_RECONNECT_DELAY_SECONDS = 1.0
-# TCP doubles its retransmission delay, so a link that outlived a longer partition would stay silent after it.
-UNACKNOWLEDGED_TIMEOUT_MILLISECONDS = 3000
 KEEPALIVE_INTERVAL_SECONDS = 5
 
 logger = logging.getLogger(__name__)
@@ -52,9 +61,12 @@ logger = logging.getLogger(__name__)
 @dataclass(slots=True)
 class _Peer:
     links: list["_Link"] = field(default_factory=list)  # Oldest first; at most one in each direction.
-    is_disconnected: asyncio.Event = field(default_factory=asyncio.Event)
+    link_failure: asyncio.Event = field(default_factory=asyncio.Event)  # Wakes the task that dials.
     minimum_serial: int = 0
     is_in_other_group: bool = False  # As of its last handshake.
+
+    def needs_link(self) -> bool:
+        return not self.links or self.links[-1].is_stalled()
 
 
 class _Link(asyncio.Protocol):
@@ -70,15 +82,54 @@ class _Link(asyncio.Protocol):
         self.is_setup_finished = asyncio.Event()
         self._network = network
         self._parser = FrameParser()
+        # The frames of the previous and of the current interval between checks. Empty if no check is due.
+        self._recent_frames: list[list[bytes]] = []
+        self._stall_position: int | None = None  # The acknowledged bytes, when a check last found no growth.
+
+    def send_frame(self, frame: bytes) -> bool:
+        """Return whether the link took `frame`."""
+        if self.transport.is_closing() or self.transport.get_write_buffer_size() > MAX_WRITE_BUFFER_BYTES:
+            return False
+        if not self._recent_frames:
+            self._schedule_check(read_transfer_state(self._socket).acknowledged_bytes)
+        self._recent_frames[-1].append(frame)
+        write_message(self.transport, encode_frame_header(frame), frame)
+        return True
+
+    def is_stalled(self) -> bool:
+        return self._stall_position == read_transfer_state(self._socket).acknowledged_bytes
+
+    def take_undelivered_frames(self) -> list[bytes]:
+        """Return the latest frames if some may not have arrived. Receivers tolerate duplicates."""
+        frames = [frame for interval in self._recent_frames for frame in interval]
+        for interval in self._recent_frames:
+            interval.clear()
+        return frames if read_transfer_state(self._socket).has_unacknowledged_data else []
+
+    def _schedule_check(self, acknowledged_bytes: int) -> None:
+        self._recent_frames.append([])
+        asyncio.get_running_loop().call_later(MIN_OVERDUE_SECONDS, self._check_delivery, acknowledged_bytes)
+
+    def _check_delivery(self, earlier_acknowledged_bytes: int) -> None:
+        state = read_transfer_state(self._socket) if self.is_established else None
+        if state is None or not state.has_unacknowledged_data:
+            self._recent_frames.clear()
+            return
+        if state.acknowledged_bytes == earlier_acknowledged_bytes:
+            self._stall_position = state.acknowledged_bytes
+            self._network.report_stall(self.member_id)
+        else:
+            del self._recent_frames[:-1]
+        self._schedule_check(state.acknowledged_bytes)
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
         try:
             self.member_id, self.serial = self._network.authorize_link(self, get_peer_identity(transport))
-            tcp_socket = transport.get_extra_info("socket")
+            tcp_socket = self._socket = transport.get_extra_info("socket")
             enable_keepalive(tcp_socket, KEEPALIVE_INTERVAL_SECONDS)
             tcp_socket.setsockopt(
-                socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_MILLISECONDS
+                socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(1000 * PEER_TIMEOUT_SECONDS)
             )
         except (AuthorizationError, OSError) as error:
             self._reject_link(error)
@@ -163,6 +214,7 @@ class TlsPeerNetwork:
         self._role = identity.role
         self._peers = {index: _Peer() for index in range(len(config.peer_names)) if index != config.member_id}
         self._receiver: PeerReceiver | None = None
+        self._resolver = Resolver()
         self._is_serving = False
         self._dropped_frame_count = 0
         self._failure: asyncio.Future[None] = asyncio.get_running_loop().create_future()
@@ -172,15 +224,8 @@ class TlsPeerNetwork:
 
     def send_frame(self, member_id: int, frame: bytes) -> None:
         links = self._peers[member_id].links
-        transport = links[-1].transport if links else None
-        if (
-            transport is None
-            or transport.is_closing()
-            or transport.get_write_buffer_size() > MAX_WRITE_BUFFER_BYTES
-        ):
+        if not (links and links[-1].send_frame(frame)):
             self._dropped_frame_count += 1
-        else:
-            write_message(transport, encode_frame_header(frame), frame)
 
     def get_link_serial(self, member_id: int) -> int | None:
         links = self._peers[member_id].links
@@ -239,7 +284,7 @@ class TlsPeerNetwork:
 
     def admit_group(self, member_id: int, protocol: str | None) -> bool:
         """Return whether the ALPN `protocol` admits a link. A refusal is logged once, not at each attempt."""
-        peer, is_in_other_group = self._peers[member_id], protocol == OTHER_GROUP_PROTOCOL
+        peer, is_in_other_group = self._peers[member_id], protocol in (None, OTHER_GROUP_PROTOCOL)
         if is_in_other_group and not peer.is_in_other_group:
             logger.error(
                 "refusing links with member %d, which is not configured as %s. Correct the configuration of "
@@ -258,16 +303,22 @@ class TlsPeerNetwork:
         superseded_links = [
             other for other in peer.links if other.dialled_member_id == link.dialled_member_id
         ]
+        # A frame may hold totals, for which its sender has checked the serial of the link.
+        for other in [other for other in peer.links if other.serial == link.serial]:
+            for frame in other.take_undelivered_frames():
+                link.send_frame(frame)
         peer.links.append(link)
-        peer.is_disconnected.clear()
         for other in superseded_links:
             other.close()
+
+    def report_stall(self, member_id: int) -> None:
+        self._peers[member_id].link_failure.set()
 
     def remove_link(self, link: _Link) -> None:
         peer = self._peers[link.member_id]
         peer.links.remove(link)
         if not peer.links:
-            peer.is_disconnected.set()
+            peer.link_failure.set()
             # Deferred, because the receiver may be the caller, through set_minimum_serial.
             asyncio.get_running_loop().call_soon(self._report_disconnect, link.member_id)
 
@@ -300,35 +351,31 @@ class TlsPeerNetwork:
 
     async def _maintain_link(self, member_id: int) -> None:
         peer = self._peers[member_id]
-        delay_seconds = MIN_RECONNECT_DELAY_SECONDS
-        last_error_text = ""
+        dial_count, last_error_text = 0, ""
         while True:
-            if not peer.links:
+            if peer.needs_link():
                 try:
                     await self._dial_member(member_id)
                 except OSError as error:
                     if repr(error) != last_error_text:
                         last_error_text = repr(error)
                         logger.info("cannot connect to member %d: %s", member_id, last_error_text)
-            if peer.links:
-                await peer.is_disconnected.wait()
-                delay_seconds, last_error_text = MIN_RECONNECT_DELAY_SECONDS, ""
-            await asyncio.sleep(delay_seconds * random.uniform(0.5, 1))
-            delay_seconds = min(delay_seconds * 2, MAX_RECONNECT_DELAY_SECONDS)
+            if not peer.needs_link():
+                peer.link_failure.clear()
+                await peer.link_failure.wait()
+                dial_count, last_error_text = 0, ""
+            # A group has few members, so even a long outage does not lengthen the backoff.
+            dial_count = min(dial_count + 1, LONG_OUTAGE_FAILURE_COUNT - 1)
+            await asyncio.sleep(draw_backoff_seconds(dial_count, random.SystemRandom()))
 
     async def _dial_member(self, member_id: int) -> None:
         loop = asyncio.get_running_loop()
-        host, port = parse_address(self._config.peer_addresses[member_id])
-        family, _, _, _, address = random.choice(await loop.getaddrinfo(host, port, type=socket.SOCK_STREAM))
-        tcp_socket = socket.socket(family, socket.SOCK_STREAM)
-        try:
-            tcp_socket.setblocking(False)
-            # Shorter than the handshake timeout, so that a healed partition is not found by SYN backoff.
-            async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
-                await loop.sock_connect(tcp_socket, address)
-        except BaseException:
+        addresses = await self._resolver.resolve_host(*parse_address(self._config.peer_addresses[member_id]))
+        async with asyncio.timeout(PEER_TIMEOUT_SECONDS / 3):
+            tcp_socket = await race_addresses(addresses)
+        if not self._peers[member_id].needs_link():  # The old link was only slow, or the peer has dialled.
             tcp_socket.close()
-            raise
+            return
         _, link = await loop.create_connection(
             partial(_Link, self, member_id),
             sock=tcp_socket,

@@ -9,7 +9,7 @@ import struct
 from asyncio.staggered import staggered_race
 from asyncio.trsock import TransportSocket
 from collections.abc import Callable
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 from egressgate.errors import InputError
 from egressgate.transport.config import parse_address
@@ -21,8 +21,9 @@ from egressgate.transport.tls import HANDSHAKE_TIMEOUT_SECONDS
 LISTEN_BACKLOG = 4096
 KEEPALIVE_PROBE_COUNT = 3
 HTTP_KEEPALIVE_INTERVAL_SECONDS = 60
-# Of Linux's `struct tcp_info`: last_data_sent, last_data_recv, last_ack_recv, bytes_acked and bytes_received.
-_TCP_INFO = struct.Struct("=44xI4xII60xQQ")
+# Of Linux's `struct tcp_info`: unacked, last_data_sent, last_data_recv, last_ack_recv, bytes_acked and
+# bytes_received.
+_TCP_INFO = struct.Struct("=24xI16xI4xII60xQQ")
 
 StreamProtocol = TypeVar("StreamProtocol", bound=asyncio.Protocol)
 
@@ -95,14 +96,25 @@ def enable_keepalive(tcp_socket: socket.socket | TransportSocket, interval_secon
     tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPCNT, KEEPALIVE_PROBE_COUNT)
 
 
-def read_transfer_state(tcp_socket: socket.socket | TransportSocket) -> tuple[int, float]:
-    """Return the bytes that were acknowledged or received so far, and the seconds since the last of them."""
+class TransferState(NamedTuple):
+    """The kernel's view of a connection."""
+
+    acknowledged_bytes: int
+    received_bytes: int
+    has_unacknowledged_data: bool
+    idle_seconds: float  # Since either count last grew.
+
+
+def read_transfer_state(tcp_socket: socket.socket | TransportSocket) -> TransferState:
     info = b""
     with contextlib.suppress(OSError, ValueError):  # The socket closes before its transport reports that.
         info = tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
-    sent_ms, received_ms, acknowledged_ms, *byte_counts = _TCP_INFO.unpack(info.ljust(_TCP_INFO.size, b"\0"))
+    segment_count, sent_ms, received_ms, acknowledged_ms, acknowledged_bytes, received_bytes = (
+        _TCP_INFO.unpack(info.ljust(_TCP_INFO.size, b"\0"))
+    )
     # Neither a retransmission nor the acknowledgement of a window probe is progress by itself.
-    return sum(byte_counts), min(max(sent_ms, acknowledged_ms), received_ms) / 1000
+    idle_seconds = min(max(sent_ms, acknowledged_ms), received_ms) / 1000
+    return TransferState(acknowledged_bytes, received_bytes, segment_count > 0, idle_seconds)
 
 
 def discard_unsent_data(tcp_socket: socket.socket | TransportSocket) -> None:

@@ -15,7 +15,7 @@ from egressgate.errors import FormatError, InputError
 from egressgate.transport.config import ReplicaConfig, parse_address
 from egressgate.transport.frame_parser import MAX_FRAME_BYTES, FrameParser, encode_frame
 from egressgate.transport.peer_network import HELLO_FRAME, MAX_WRITE_BUFFER_BYTES, TlsPeerNetwork
-from egressgate.transport.tls import create_client_context, create_server_context
+from egressgate.transport.tls import create_client_context
 from tests.unit.transport.support import GROUP, Organisation, wait_until
 
 
@@ -82,8 +82,9 @@ def configs(organisation, runtime_directory):
     return organisation.create_group(runtime_directory)
 
 
-async def open_link(config, tls, data):
+async def open_link(config, tls, data, states_group=True):
     context = create_client_context(tls, check_hostname=False)
+    context.set_alpn_protocols([f"egressgate-group/{GROUP.compute_digest()}"] * states_group)
     reader, writer = await asyncio.open_connection(*parse_address(config.peer_listen), ssl=context)
     writer.write(data)
     return reader, writer
@@ -124,33 +125,6 @@ def test_member_of_another_group_gets_no_link(configs: list[ReplicaConfig]) -> N
     uvloop.run(run())
 
 
-@pytest.mark.parametrize("is_released_dialling", [False, True])
-def test_member_links_with_a_peer_that_states_no_group(
-    configs: list[ReplicaConfig], is_released_dialling: bool
-) -> None:
-    """Release 0.1.0 offers no ALPN protocol, and requires exactly this first frame."""
-    hello = encode_frame(b"egressgate-peer/v1")
-
-    async def run() -> None:
-        links: asyncio.Queue[tuple[asyncio.StreamReader, asyncio.StreamWriter]] = asyncio.Queue()
-        async with Member(configs[0]) as member, AsyncExitStack() as stack:
-            if is_released_dialling:
-                links.put_nowait(await open_link(configs[0], configs[1].tls, b""))
-            else:
-                context = create_server_context(configs[1].tls, require_client_certificate=True)
-                server = await asyncio.start_server(
-                    lambda *link: links.put_nowait(link), *parse_address(configs[1].peer_listen), ssl=context
-                )
-                stack.callback(server.close)
-            reader, writer = await links.get()
-            stack.callback(writer.transport.abort)
-            writer.write(hello + encode_frame(b"vote"))
-            assert await reader.readexactly(len(hello)) == hello
-            await wait_until(lambda: member.frames == [(1, b"vote")])
-
-    uvloop.run(run())
-
-
 def test_disconnect_is_reported_and_restarted_member_reconnects(configs):
     async def run():
         async with Member(configs[0]) as first:
@@ -166,7 +140,9 @@ def test_disconnect_is_reported_and_restarted_member_reconnects(configs):
     uvloop.run(run())
 
 
-@pytest.mark.parametrize("fault", ["role", "name", "own-name", "serial", "authority", "version", "size"])
+@pytest.mark.parametrize(
+    "fault", ["role", "name", "own-name", "serial", "authority", "version", "size", "no-group"]
+)
 def test_invalid_link_delivers_nothing(configs, organisation, tmp_path, fault):
     foreign_tls = Organisation(tmp_path / "other").issue_server("gate-1")
     tls = {
@@ -182,7 +158,7 @@ def test_invalid_link_delivers_nothing(configs, organisation, tmp_path, fault):
         async with Member(configs[0]) as member:
             member.network.set_minimum_serial(1, 1)
             data = (hello or encode_frame(HELLO_FRAME)) + encode_frame(b"append")
-            await wait_for_close(*await open_link(configs[0], tls, data))
+            await wait_for_close(*await open_link(configs[0], tls, data, fault != "no-group"))
             assert (member.frames, member.disconnected_ids, member.count_peers()) == ([], [], 0)
 
     uvloop.run(run())
@@ -235,6 +211,41 @@ def test_silent_partition_is_reported_as_a_disconnect(configs):
             member.network.send_frame(1, b"heartbeat")
             await wait_until(lambda: member.disconnected_ids == [1])
             writer.transport.abort()
+
+    uvloop.run(run())
+
+
+def test_forgotten_link_is_replaced_without_a_disconnect_or_a_lost_frame(configs):
+    async def run():
+        async with Member(configs[0]) as first, Member(configs[1]) as second:
+            await wait_until(lambda: first.count_peers() and second.count_peers())
+            for frame in (b"first", b"second", b"third"):
+                for link in first.network._peers[1].links + second.network._peers[0].links:
+                    drop_incoming_packets(link.transport.get_extra_info("socket"))
+                first.network.send_frame(1, frame)
+                second.network.send_frame(0, frame)
+                await wait_until(
+                    lambda frame=frame: (0, frame) in second.frames and (1, frame) in first.frames
+                )
+            assert first.disconnected_ids == second.disconnected_ids == []
+
+    uvloop.run(run())
+
+
+def test_frames_are_not_repeated_to_another_certificate(configs, organisation):
+    async def run():
+        async with Member(configs[0]) as member:
+            hello = encode_frame(HELLO_FRAME)
+            _, writer = await open_link(configs[0], organisation.issue_server("gate-1", serial=1), hello)
+            await wait_until(member.count_peers)
+            drop_incoming_packets(writer.get_extra_info("socket"))
+            member.network.send_frame(1, b"totals")
+            reader, replaced_writer = await open_link(configs[0], configs[1].tls, hello)
+            await wait_until(lambda: member.network.get_link_serial(1) == 0)
+            member.network.send_frame(1, b"heartbeat")
+            assert await reader.readuntil(b"heartbeat") == hello + encode_frame(b"heartbeat")
+            writer.transport.abort()
+            replaced_writer.transport.abort()
 
     uvloop.run(run())
 

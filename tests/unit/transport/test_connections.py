@@ -1,0 +1,200 @@
+"""Name lookups, listeners, trust anchors, and what the HTTP client does with its connections for a call."""
+
+import asyncio
+import contextlib
+import socket
+import threading
+from collections.abc import AsyncIterator
+from pathlib import Path
+
+import pytest
+import uvloop
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+
+from egressgate.admin import doctor_checks
+from egressgate.errors import AuthorizationError, UnavailableError
+from egressgate.transport import resolver
+from egressgate.transport.certificates import create_authority
+from egressgate.transport.config import OutboundConfig
+from egressgate.transport.group_client import ShardClient
+from egressgate.transport.http_client import PooledHttpClient, create_internal_client, create_outbound_client
+from egressgate.transport.http_server import serve_http
+from egressgate.transport.interfaces import Request, RequestMonitor
+from egressgate.transport.router import Router
+from egressgate.transport.sockets import create_listener
+from egressgate.transport.timing import MIN_OVERDUE_SECONDS
+from egressgate.transport.tls import create_server_context
+from tests.unit.transport.support import ECHO, WAIT_TIMEOUT_SECONDS, Organisation, Text, echo_text, wait_until
+from tests.unit.transport.test_peer_network import drop_incoming_packets
+
+HOST = "gate.example.test"
+
+
+class NameServer:
+    """Replaces the system's lookups. Each one waits until `is_answering` is set."""
+
+    def __init__(self, monkeypatch: pytest.MonkeyPatch) -> None:
+        self.is_answering = threading.Event()
+        self.address: str | None = "127.0.0.1"
+        self.lookup_count = 0
+        monkeypatch.setattr(resolver, "look_up_host", self._look_up_host)
+
+    def _look_up_host(self, host: str, port: int, flags: int = 0) -> list[resolver.SocketAddress]:
+        if not flags:
+            self.lookup_count += 1
+            if self.is_answering.wait(WAIT_TIMEOUT_SECONDS) and self.address:
+                return [(socket.AF_INET, (self.address, port))]
+        raise socket.gaierror("unknown name")
+
+
+@contextlib.asynccontextmanager
+async def serve_echo(
+    organisation: Organisation, ca_text: bytes = b""
+) -> AsyncIterator[tuple[PooledHttpClient, str]]:
+    server_tls, client_tls, router = organisation.issue_server(), organisation.issue_client(), Router()
+    for tls in (server_tls, client_tls) if ca_text else ():
+        tls.ca_file.write_bytes(ca_text)
+    router.add_endpoint(ECHO, echo_text, ["releaser"])
+    context = create_server_context(server_tls, require_client_certificate=True)
+    async with (
+        serve_http("127.0.0.1:0", router, context) as server,
+        create_internal_client(client_tls, ["gate"]) as http,
+    ):
+        yield http, f"https://127.0.0.1:{server.port}"
+
+
+def test_timeouts_name_a_slow_lookup_and_do_not_repeat_it(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def run() -> None:
+        async with create_outbound_client(OutboundConfig()) as http:
+            for _ in range(3):
+                with pytest.raises(UnavailableError, match=rf"name lookup \(DNS\) of {HOST} did not finish"):
+                    await http.send_request(f"https://{HOST}", Request("GET", "/"), 0.01)
+            await wait_until(lambda: name_server.lookup_count)
+
+    name_server = NameServer(monkeypatch)
+    uvloop.run(run())
+    name_server.is_answering.set()
+    assert name_server.lookup_count == 1
+
+
+def test_last_address_applies_only_while_lookups_are_slow_or_fail(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def get_address() -> str:
+        return (await host_resolver.resolve_host(HOST, 443))[0][1][0]
+
+    async def run() -> None:
+        name_server.is_answering.set()
+        assert await get_address() == "127.0.0.1"
+        name_server.address = None
+        assert await get_address() == "127.0.0.1"
+        await wait_until(lambda: not host_resolver._lookups)
+        name_server.is_answering.clear()
+        name_server.address = "127.0.0.2"
+        assert await get_address() == "127.0.0.1"
+        name_server.is_answering.set()
+        await wait_until(lambda: not host_resolver._lookups)
+        assert await get_address() == "127.0.0.2"
+
+    name_server, host_resolver = NameServer(monkeypatch), resolver.Resolver()
+    uvloop.run(run())
+
+
+@pytest.mark.parametrize(
+    ("address", "warning_seconds", "expected_status"),
+    [("127.0.0.1", 3600, "ok"), ("127.0.0.1", 0, "warning"), (None, 3600, "failed")],
+)
+def test_doctor_reports_a_slow_or_failed_lookup(
+    monkeypatch: pytest.MonkeyPatch, address: str | None, warning_seconds: float, expected_status: str
+) -> None:
+    name_server = NameServer(monkeypatch)
+    name_server.address = address
+    name_server.is_answering.set()
+    monkeypatch.setattr(doctor_checks, "LOOKUP_WARNING_SECONDS", warning_seconds)
+    (check,) = asyncio.run(doctor_checks.check_host_names([HOST, "127.0.0.1", "::1", HOST]))
+    assert (check.subject, check.status) == (HOST, expected_status)
+    assert "name lookup (DNS)" in check.detail
+
+
+@pytest.mark.skipif(not socket.has_dualstack_ipv6(), reason="the machine has no IPv6")
+def test_listener_on_the_ipv6_wildcard_accepts_ipv4(monkeypatch: pytest.MonkeyPatch) -> None:
+    def bind_loopback(tcp_socket: socket.socket, address: tuple[str, int]) -> None:
+        bind_socket(tcp_socket, ("::ffff:127.0.0.1", address[1]))  # Keeps the test off other interfaces.
+
+    async def run() -> None:
+        async with await create_listener("[::]:0", asyncio.Protocol, None) as listener:
+            _, writer = await asyncio.open_connection("127.0.0.1", listener.sockets[0].getsockname()[1])
+            assert listener.sockets[0].family == socket.AF_INET6
+            writer.close()
+
+    bind_socket = socket.socket.bind
+    monkeypatch.setattr(socket.socket, "bind", bind_loopback)
+    asyncio.run(run())
+
+
+def test_intermediate_authority_is_trusted_without_its_root(
+    organisation: Organisation, tmp_path: Path
+) -> None:
+    root = create_authority("root")
+
+    def issue_intermediate(member: Organisation) -> bytes:
+        own = member.authority.certificate
+        builder = x509.CertificateBuilder(
+            root.certificate.subject,
+            own.subject,
+            own.public_key(),
+            own.serial_number,
+            extensions=list(own.extensions),
+        )
+        builder = builder.not_valid_before(own.not_valid_before_utc).not_valid_after(own.not_valid_after_utc)
+        return builder.sign(root.key, hashes.SHA256()).public_bytes(serialization.Encoding.PEM)
+
+    async def run() -> None:
+        sibling = Organisation(tmp_path / "sibling")
+        async with (
+            serve_echo(organisation, issue_intermediate(organisation)) as (http, url),
+            serve_echo(sibling, issue_intermediate(sibling)) as (_, sibling_url),
+        ):
+            assert await ShardClient(http, [url]).call(ECHO, Text("a"), WAIT_TIMEOUT_SECONDS) == Text("a")
+            with pytest.raises(AuthorizationError, match="was refused"):
+                await http.send_request(sibling_url, Request("GET", "/"), WAIT_TIMEOUT_SECONDS)
+
+    uvloop.run(run())
+
+
+def test_call_replaces_forgotten_connections_and_none_is_used_again(organisation: Organisation) -> None:
+    async def run() -> None:
+        async with serve_echo(organisation) as (http, url):
+            await asyncio.gather(
+                *(http.send_request(url, Request("GET", "/"), WAIT_TIMEOUT_SECONDS) for _ in range(3))
+            )
+            forgotten_connections = list(http._servers[url].connections)
+            for connection in forgotten_connections:
+                drop_incoming_packets(connection.transport.get_extra_info("socket"))
+            assert await ShardClient(http, [url]).call(ECHO, Text("a"), WAIT_TIMEOUT_SECONDS) == Text("a")
+            await wait_until(lambda: http._servers[url].connections.isdisjoint(forgotten_connections))
+
+    uvloop.run(run())
+
+
+def test_slow_reply_shows_progress() -> None:
+    async def send_slowly(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        await reader.readuntil(b"\r\n\r\n")
+        writer.write(b"HTTP/1.1 200 OK\r\n\r\n")
+        while monitor.read_progress().transfer_seconds < MIN_OVERDUE_SECONDS:
+            writer.write(bytes(5000))
+            await asyncio.sleep(0.01)
+        writer.close()
+
+    async def run() -> None:
+        async with (
+            await asyncio.start_server(send_slowly, "127.0.0.1", 0) as server,
+            create_outbound_client(OutboundConfig()) as http,
+        ):
+            url, request = (
+                f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}",
+                Request("GET", "/", monitor=monitor),
+            )
+            assert (await http.send_request(url, request, WAIT_TIMEOUT_SECONDS)).body
+
+    monitor = RequestMonitor()
+    uvloop.run(run())
