@@ -137,7 +137,11 @@ def verify_model(
 
 
 app.command(
-    "pull", epilog=format_example("egressgate model pull --output model.safetensors --config auditor.toml")
+    "pull",
+    epilog=format_example(
+        "egressgate model pull --output model.safetensors --config auditor.toml",
+        "egressgate model pull --version 7 --output model.safetensors --config operator.toml",
+    ),
 )(pull_model)
 
 

@@ -1,19 +1,29 @@
 """`egressgate model pull`: download a model, only with a proof from the witnessed model log."""
 
 import asyncio
+from collections.abc import Mapping
 from pathlib import Path
 from typing import Annotated
 
+import msgspec
 import typer
 
+from egressgate.aggregator.config import OperatorConfig
+from egressgate.aggregator.session import open_session
 from egressgate.audit.auditor import open_auditor
 from egressgate.audit.config import AuditorConfig
 from egressgate.audit.reports.formatting import format_size
 from egressgate.cli.audit_options import write_output_file
 from egressgate.cli.audit_timeout import AuditTimeoutOption, limit_duration
 from egressgate.cli.common import ConfigOption, JsonOption, print_progress, print_result
-from egressgate.lineage.manifest import Manifest, find_reverting_version
+from egressgate.lineage.manifest import Manifest, find_reverting_version, verify_model
 from egressgate.transport.config import load_config
+
+Download = tuple[Manifest, bytes, Mapping[int, Manifest]]  # A version, its model, and every version.
+
+
+class AuditorOrOperatorConfig(msgspec.Struct):
+    registry_directory: str | None = None  # Only operator.toml has it.
 
 
 def pull_model(
@@ -25,17 +35,14 @@ def pull_model(
     timeout_seconds: AuditTimeoutOption = None,
     is_json: JsonOption = False,
 ) -> None:
-    """Download a model version. Without a witnessed proof of its exact bytes, nothing is written."""
+    """Download a model version, with a site's auditor.toml or the vendor's operator.toml.
 
-    async def read_model() -> tuple[Manifest, bytes, int | None]:
-        async with (
-            open_auditor(load_config(config, AuditorConfig)) as auditor,
-            limit_duration(timeout_seconds) as request_timeout_seconds,
-        ):
-            manifest, model = await auditor.pull_model(version, request_timeout_seconds)
-            return manifest, model, find_reverting_version(auditor.list_manifests(), manifest.version)
-
-    manifest, model, reverted_by = asyncio.run(read_model())
+    Without a witnessed proof of its exact bytes, nothing is written.
+    """
+    is_operator = load_config(config, AuditorOrOperatorConfig).registry_directory is not None
+    pull = _pull_as_operator if is_operator else _pull_as_auditor
+    manifest, model, manifests = asyncio.run(pull(config, version, timeout_seconds))
+    reverted_by = find_reverting_version(manifests, manifest.version)
     if reverted_by is not None:
         print_progress(
             f"warning: the vendor reverted version {manifest.version} in version {reverted_by}; "
@@ -54,3 +61,26 @@ def pull_model(
     text = f"Verified version {manifest.version} ({manifest.label})"
     text += f"; wrote {format_size(len(model))} to {output_file}"
     print_result(result, text, is_json)
+
+
+async def _pull_as_auditor(config_file: Path, version: int | None, timeout_seconds: float | None) -> Download:
+    async with (
+        open_auditor(load_config(config_file, AuditorConfig)) as auditor,
+        limit_duration(timeout_seconds) as request_timeout_seconds,
+    ):
+        manifest, model = await auditor.pull_model(version, request_timeout_seconds)
+        return manifest, model, auditor.list_manifests()
+
+
+async def _pull_as_operator(
+    config_file: Path, version: int | None, timeout_seconds: float | None
+) -> Download:
+    async with (
+        open_session(load_config(config_file, OperatorConfig), timeout_seconds) as session,
+        session.limit_duration("reading the model"),
+    ):
+        history = await session.model_log_client.fetch_history()
+        logged = history.get_version(version)
+        model = (await session.model_log_client.fetch_payload(logged)).model
+    verify_model(logged.manifest, model)
+    return logged.manifest, model, history.manifests
