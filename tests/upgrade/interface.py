@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
+from egressgate.cluster.ports import allocate_ports
 from tests.support.cluster import START_TIME
 from tests.upgrade.fleet import OUTCOMES, PLAN, Fleet, Version
 
@@ -99,8 +100,8 @@ INPUT_FILES = {
 }
 
 
-def list_addresses(first_port: int, count: int) -> str:
-    return ",".join(f"127.0.0.1:{first_port + 3 * index}" for index in range(count))
+def list_addresses(count: int) -> str:
+    return ",".join(f"127.0.0.1:{port}" for port in allocate_ports(count))
 
 
 def run_script(fleet: Fleet, version: Version, name: str) -> Any:
@@ -115,10 +116,10 @@ def record_interface(fleet: Fleet, version: Version) -> dict[str, Any]:
     for name, text in INPUT_FILES.items():
         (fleet.directory / name).write_text(text)
     record = {"interface": run_script(fleet, version, "describe_interface.py")}
-    # No command connects to these addresses: they are only written into new directories.
+    # No node is started at these addresses, so `vendor enrol` finds a vendor that has never run.
     values = {
-        name: list_addresses(7400 + 20 * index, 4 if name == "witnesses" else 3)
-        for index, name in enumerate(("witnesses", "shard", "model_log", "replicas"))
+        name: list_addresses(4 if name == "witnesses" else 3)
+        for name in ("witnesses", "shard", "model_log", "replicas")
     }
     options = f"--dir . --sites 2 --plan plan.toml --clock {START_TIME.isoformat()}"
     try:

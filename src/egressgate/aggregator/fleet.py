@@ -3,16 +3,18 @@
 import asyncio
 import contextlib
 import datetime
+import math
 from collections.abc import Sequence
 from typing import Literal
 
 import msgspec
 from msgspec.structs import asdict, replace
 
+from egressgate.aggregator.inventory import publish_proposal
 from egressgate.aggregator.mirror_heads import HeadReader, SiteRead, batch_by_shard
 from egressgate.aggregator.session import Session
 from egressgate.api import vendor
-from egressgate.errors import InputError, UnavailableError
+from egressgate.errors import InputError, NotFoundError, UnavailableError
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.commands import PlanProposal
 from egressgate.ledger.entries import ReleaseEntry
@@ -22,12 +24,14 @@ from egressgate.privacy.plan import Plan, encode_plan
 from egressgate.tlog.keys import MessageSigner
 from egressgate.transport.group_client import ShardClient
 
+LATEST_SITE_COUNT = 5
+
 
 class FleetSite(msgspec.Struct, frozen=True, kw_only=True):
     site: str
     shard: str
     # "unknown" if the shard is unreachable, and "behind" if the witnesses hold more than the mirror.
-    state: vendor.SiteState | Literal["unknown", "behind"]
+    state: vendor.WindowState | Literal["unknown", "behind"]
     delivered_count: int = 0
     query_count: int = 0
     plan_sha256: str | None = None
@@ -37,6 +41,32 @@ class FleetSite(msgspec.Struct, frozen=True, kw_only=True):
     is_checked: bool = False  # False unless the model log and a member of each witness quorum replied.
     # The base versions in the site's newest run that the model log lacks. A merge excludes such updates.
     unknown_base_versions: list[int] = msgspec.field(default_factory=list)
+    arrival_time: int | None = None  # When the shard stored the window's last release.
+    missing_queries: list[str] = msgspec.field(default_factory=list)  # Neither released nor withdrawn.
+    last_window: datetime.date | None = None  # The newest that has a release.
+    undelivered_count: int = 0  # The witnessed entries of the newest generation that the mirror lacks.
+
+
+class ArrivalSummary(msgspec.Struct, frozen=True, kw_only=True):
+    """The arrival times of the sites that delivered a whole window."""
+
+    p50_time: int
+    p99_time: int
+    latest_sites: dict[str, int]  # The latest first.
+
+
+def summarize_arrivals(sites: Sequence[FleetSite]) -> ArrivalSummary | None:
+    """Return nearest-rank percentiles, or None if no site has an arrival time."""
+    arrivals = sorted(
+        (site.arrival_time, site.site)
+        for site in sites
+        if site.state == "delivered" and site.arrival_time is not None
+    )
+    if not arrivals:
+        return None
+    p50_time, p99_time = (arrivals[math.ceil(percent * len(arrivals) / 100) - 1][0] for percent in (50, 99))
+    latest_sites = {site: time for time, site in reversed(arrivals[-LATEST_SITE_COUNT:])}
+    return ArrivalSummary(p50_time=p50_time, p99_time=p99_time, latest_sites=latest_sites)
 
 
 async def fetch_fleet_status(session: Session, window: datetime.date) -> list[FleetSite]:
@@ -54,11 +84,20 @@ async def fetch_fleet_status(session: Session, window: datetime.date) -> list[Fl
         request = vendor.StatusRequest(origins=[read.enrolment.origin for read in reads], window=window)
         try:
             await HeadReader(group, witnesses, timeout_seconds).fetch_heads(reads)
-            statuses = (await group.call(vendor.READ_STATUS, request, timeout_seconds)).sites
+            statuses: Sequence[vendor.WindowStatus | vendor.SiteStatus]
+            try:
+                statuses = (await group.call(vendor.READ_WINDOW_STATUS, request, timeout_seconds)).sites
+            except NotFoundError:  # A replica of 0.2.0.
+                statuses = (await group.call(vendor.READ_STATUS, request, timeout_seconds)).sites
             sites = []
             for read, status in zip(reads, statuses, strict=True):
-                site = FleetSite(site=read.enrolment.site, shard=mirror.shard, **asdict(status))
-                if read.is_behind and status.state != "delivered":
+                site = FleetSite(
+                    site=read.enrolment.site,
+                    shard=mirror.shard,
+                    undelivered_count=read.undelivered_count,
+                    **asdict(status),
+                )
+                if read.is_behind and site.state != "delivered":
                     site = replace(site, state="behind")
                 if history is not None:
                     versions = await _fetch_base_versions(group, read, status.query_count, timeout_seconds)
@@ -111,8 +150,5 @@ async def propose_plan(
     plan_bytes = encode_plan(plan)
     proposal = PlanProposal(plan_sha256=compute_digest(plan_bytes), time=time_seconds)
     request = vendor.ProposalRequest(proposal=proposal.sign_note(vendor_key), plan=plan_bytes)
-    groups = [ShardClient(session.http, shard.urls) for shard in shards]
-    await asyncio.gather(
-        *(group.call(vendor.PUBLISH_PROPOSAL, request, session.timeout_seconds) for group in groups)
-    )
+    await publish_proposal(session, shards, request)
     return proposal

@@ -9,6 +9,7 @@ from msgspec.structs import asdict, replace
 
 from egressgate.aggregator.mirror_heads import SiteRead
 from egressgate.aggregator.model_log_client import History
+from egressgate.aggregator.registry import REBUILD_ADVICE
 from egressgate.aggregator.release_reader import open_release_store, read_releases
 from egressgate.aggregator.results import (
     ListedRelease,
@@ -156,7 +157,7 @@ async def _read_listed_ranges(
         cursors.append(cursor)
         if usage.frontiers != cursor.frontiers:
             if usage.slot not in enrolments:
-                raise InputError(f"the registry has no enrolment for {usage.site}, so its shard is unknown")
+                raise InputError(f"the registry has no enrolment for {usage.site}; {REBUILD_ADVICE}")
             heads = [(item.end, bytes.fromhex(item.root)) for item in usage.ranges]
             reads.append(SiteRead(usage.slot, enrolments[usage.slot], list(cursor.frontiers), heads))
     completed, plans = await read_releases(session, reads, store)

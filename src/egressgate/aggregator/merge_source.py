@@ -6,6 +6,7 @@ from collections.abc import Iterable, Mapping
 from msgspec.structs import replace
 
 from egressgate.aggregator.mirror_heads import SiteRead
+from egressgate.aggregator.registry import REBUILD_ADVICE
 from egressgate.aggregator.release_reader import open_release_store, read_releases
 from egressgate.aggregator.session import Session
 from egressgate.aggregator.version_attempt import Attempt
@@ -25,9 +26,13 @@ async def read_new_releases(
     errors = [read.error for read in reads.values() if isinstance(read.error, UnavailableError | InputError)]
     if errors and not any(read.releases and read.releases.release_count for read in reads.values()):
         raise errors[0]  # An empty version would only use up the label.
+    enrolled_sites = {enrolment.site for enrolment in attempt.enrolments.values()}
     for cursor in attempt.cursors:
-        if (read := reads.get(cursor.slot)) is None or read.releases is None:
-            attempt.deferred_sites[cursor.site] = str(read.error) if read else "the registry has no enrolment"
+        if (read := reads.get(cursor.slot)) is None:
+            if cursor.site not in enrolled_sites:  # Otherwise it has enrolled again, with another slot.
+                attempt.deferred_sites[cursor.site] = f"the registry has no enrolment; {REBUILD_ADVICE}"
+        elif read.releases is None:
+            attempt.deferred_sites[cursor.site] = str(read.error)
         elif not read.witnessed.is_conclusive:
             attempt.unchecked_sites.append(cursor.site)
     return _build_input(attempt, reads, reads, store, plans)

@@ -43,6 +43,13 @@ class SiteRead:
         return self.mirrored < self.proven_position
 
     @property
+    def undelivered_count(self) -> int:
+        """The number of entries up to `proven_position`, in its generation, that the mirror lacks."""
+        generation, size = self.proven_position
+        mirrored_size = self.mirrored.size if self.mirrored.generation == generation else 0
+        return size - mirrored_size if self.is_behind else 0
+
+    @property
     def proven_position(self) -> LogPosition:
         """The greatest position that the witnesses or an earlier version show the log to have reached."""
         merged = LogPosition(len(self.cursors) - 1, self.cursors[-1].size) if self.cursors else LogPosition()
@@ -116,7 +123,7 @@ def _select_behind(reads: Sequence[SiteRead]) -> list[SiteRead]:
 
 def _describe_lag(read: SiteRead) -> str:
     generation, size = read.proven_position
-    mirrored_size = read.mirrored.size if read.mirrored.generation == generation else 0
+    mirrored_size = size - read.undelivered_count
     source = (
         "the witnesses show" if read.witnessed.position == read.proven_position else "an earlier version read"
     )

@@ -100,6 +100,14 @@ class ModelLogClient:
             raise VerificationError("payload-digest", f"the payload is not that of version {request.version}")
         return decode_version_payload(reply.payload)
 
+    async def reserve_slot(self, origin: str, min_slot: int) -> int:
+        """Return a slot from `min_slot` on that the model log has reserved for `origin` alone."""
+        request = vendor.SlotReservation(origin=origin, slot=min_slot)
+        try:
+            return (await self._group.call(vendor.RESERVE_SLOT, request, self._timeout_seconds)).slot
+        except NotFoundError:  # A leader of 0.2.0 reserves nothing.
+            return min_slot
+
     async def submit_version(self, payload: VersionPayload) -> None:
         """Return once a version with the payload's label is witnessed. `fetch_history` then proves it."""
         request = encode_version(payload)

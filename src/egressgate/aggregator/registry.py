@@ -12,6 +12,7 @@ from egressgate.lineage.model_ledger import MAX_SLOT_COUNT
 from egressgate.storage.files import read_bounded_text
 
 ENROLMENT_SUFFIX = ".enrolment"
+REBUILD_ADVICE = "run `egressgate vendor rebuild-registry`"
 _THREAD_COUNT = 4  # Signatures are verified without the interpreter lock. More threads gain nothing.
 
 
@@ -25,15 +26,17 @@ def load_enrolments(registry_directory: Path, vendor_key: str) -> dict[int, Enro
     if not registry_directory.is_dir():
         raise InputError(f"registry_directory {registry_directory} is not a directory")
     enrolments: dict[int, Enrolment] = {}
-    for path, enrolment in _read_verified_files(registry_directory, vendor_key).items():
+    for path, enrolment in read_verified_files(registry_directory, vendor_key).items():
         if enrolment.slot is None or enrolment.slot >= MAX_SLOT_COUNT or enrolment.mirror is None:
             raise InputError(f"enrolment {path} needs a mirror and a slot below {MAX_SLOT_COUNT}")
         if (other := enrolments.setdefault(enrolment.slot, enrolment)) is not enrolment:
-            raise InputError(f"sites {other.site} and {enrolment.site} both have slot {enrolment.slot}")
+            raise InputError(
+                f"sites {other.site} and {enrolment.site} both have slot {enrolment.slot}; {REBUILD_ADVICE}"
+            )
     return dict(sorted(enrolments.items()))
 
 
-def _read_verified_files(registry_directory: Path, vendor_key: str) -> dict[Path, Enrolment]:
+def read_verified_files(registry_directory: Path, vendor_key: str) -> dict[Path, Enrolment]:
     statements = []
     for path in sorted(registry_directory.glob(f"*{ENROLMENT_SUFFIX}"), key=str):
         with _explain_invalid_file(path):

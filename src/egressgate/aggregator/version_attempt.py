@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 from msgspec.structs import asdict
 
 from egressgate.aggregator.model_log_client import History
+from egressgate.aggregator.registry import REBUILD_ADVICE
 from egressgate.aggregator.results import VersionResult, summarize_version
 from egressgate.aggregator.session import Session
 from egressgate.errors import ConflictError, InputError, UnavailableError
@@ -87,7 +88,8 @@ async def start_attempt(session: Session, history: History) -> Attempt:
         cursor = cursors.setdefault(slot, SiteUsage(slot=slot, site=enrolment.site, origin=enrolment.origin))
         if cursor.origin != enrolment.origin:
             raise InputError(
-                f"the registry gives slot {slot} to {enrolment.site}; it belongs to {cursor.origin}"
+                f"the registry gives slot {slot} to {enrolment.site}; it belongs to {cursor.origin}; "
+                f"{REBUILD_ADVICE}"
             )
     return Attempt(
         history,

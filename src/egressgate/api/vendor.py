@@ -1,7 +1,7 @@
 """The endpoints inside the vendor. They need a client certificate with the role operator.
 
-Except for `READ_VERSION` and `READ_FEATURES`, a reply reflects every earlier acknowledgement. Any replica of
-a shard answers, and the leader of the model log.
+Except for `READ_VERSION`, `READ_FEATURES` and `READ_INVENTORY`, a reply reflects every earlier
+acknowledgement. Any replica of a shard answers, and the leader of the model log.
 """
 
 import datetime
@@ -30,6 +30,7 @@ MODEL_MIRROR_FEATURE = "model-mirror"
 
 Origins = Annotated[list[str], msgspec.Meta(max_length=MAX_BATCH_SITE_COUNT)]  # Each is `Enrolment.origin`.
 SiteState = Literal["delivered", "partial", "missing", "paused", "out-of-budget", "closed", "not-joined"]
+WindowState = SiteState | Literal["withdrawn"]
 
 
 class SitesRequest(Message, frozen=True, kw_only=True):
@@ -83,14 +84,28 @@ class MirrorConflict(Message, frozen=True, kw_only=True):
     mirror_checkpoint: str
 
 
-class SiteStatus(Message, frozen=True, kw_only=True):
-    state: SiteState
+class _StatusFields(Message, frozen=True, kw_only=True):
     delivered_count: int = 0  # Releases of the window.
-    query_count: int = 0  # In the approved plan.
-    plan_sha256: str | None = None
+    query_count: int = 0  # In the window's plan.
+    plan_sha256: str | None = None  # Of the plan that is approved now.
     rho_remaining: int | None = None
     last_delivery_time: int | None = None
     conflicts: list[MirrorConflict] = msgspec.field(default_factory=list)
+
+
+class SiteStatus(_StatusFields, frozen=True, kw_only=True):
+    state: SiteState
+
+
+class WindowStatus(_StatusFields, frozen=True, kw_only=True):
+    state: WindowState
+    arrival_time: int | None = None  # Of the receipt for the window's last release.
+    missing_queries: list[str] = msgspec.field(default_factory=list)  # Neither released nor withdrawn.
+    last_window: datetime.date | None = None  # The newest that has a release.
+
+
+class WindowStatuses(Message, frozen=True, kw_only=True):
+    sites: list[WindowStatus]  # In the order of `origins`.
 
 
 class StatusReply(Message, frozen=True, kw_only=True):
@@ -100,6 +115,17 @@ class StatusReply(Message, frozen=True, kw_only=True):
 class ProposalRequest(Message, frozen=True, kw_only=True):
     proposal: str  # A vendor-signed `PlanProposal`.
     plan: bytes
+
+
+class Inventory(Message, frozen=True, kw_only=True):
+    # For each site that this replica mirrors, its newest roster's signed enrolment, with that roster's epoch.
+    enrolments: dict[str, Count]
+    proposal: ProposalRequest | None
+
+
+class SlotReservation(Message, frozen=True, kw_only=True):
+    origin: str  # Of the new site. A repeated request gets the same slot.
+    slot: Count  # In a request, the lowest one that the operator knows to be free.
 
 
 class Features(Message, frozen=True, kw_only=True):
@@ -134,13 +160,17 @@ class EncodedVersion(Message, frozen=True, kw_only=True):
 READ_MIRRORED_LOGS = Endpoint("/v1/mirrored-logs", SitesRequest, MirroredLogs)
 READ_RANGES = Endpoint("/v1/ranges", RangesRequest, RangesPage, 2**20)
 READ_PLAN = Endpoint("/v1/stored-plan", PlanRequest, StoredPlan)
+READ_WINDOW_STATUS = Endpoint("/v2/site-status", StatusRequest, WindowStatuses)
+# Between operators and shards of which one has release 0.2.0.
 READ_STATUS = Endpoint("/v1/site-status", StatusRequest, StatusReply)
+READ_INVENTORY = Endpoint("/v1/inventory", Empty, Inventory)
 READ_FEATURES = Endpoint("/v1/features", Empty, Features)
 # Idempotent. ConflictError if the shard holds a proposal with a later time.
 PUBLISH_PROPOSAL = Endpoint("/v1/publish-proposal", ProposalRequest, Empty, 2 * MAX_PLAN_SIZE_BYTES)
 
 # The model log.
 LIST_VERSIONS = Endpoint("/v1/versions", Empty, VersionList)
+RESERVE_SLOT = Endpoint("/v1/reserve-slot", SlotReservation, SlotReservation)
 READ_VERSION = Endpoint("/v1/version", VersionRequest, EncodedVersion)
 # Idempotent. RefusedError if the log is still halted after it has adopted all that the mirror holds.
 RECOVER_MODEL_LOG = Endpoint("/v1/recover", RecoveryRequest, RecoveryResult, MAX_ROSTER_CHAIN_BYTES)

@@ -1,5 +1,6 @@
 """`egressgate fleet`."""
 
+import asyncio
 import datetime
 from collections import Counter
 from typing import Annotated
@@ -7,7 +8,9 @@ from typing import Annotated
 import typer
 
 from egressgate.aggregator.config import OperatorConfig
-from egressgate.aggregator.fleet import FleetSite, fetch_fleet_status
+from egressgate.aggregator.fleet import ArrivalSummary, FleetSite, fetch_fleet_status, summarize_arrivals
+from egressgate.aggregator.inventory import find_unregistered_sites
+from egressgate.aggregator.registry import REBUILD_ADVICE
 from egressgate.aggregator.session import run_operation
 from egressgate.cli.common import (
     DEFAULT_TIMEOUT_SECONDS,
@@ -28,6 +31,8 @@ from egressgate.transport.site_config import read_time_seconds
 
 app = create_app("Show the vendor which sites have delivered.")
 
+_INCOMPLETE_STATES = ("missing", "partial", "behind")
+
 
 @app.command(
     "status", epilog=format_example("egressgate fleet status --window 2027-02-10 --config operator.toml")
@@ -43,24 +48,40 @@ def show_status(
     timeout_seconds: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
     is_json: JsonOption = False,
 ) -> None:
-    """Show which sites delivered a window, and which are missing, paused or out of budget.
+    """Show which sites delivered a window and when, and what is known of the others.
 
     Exits with 1 if a site sent a witnessed checkpoint that conflicts with its mirror, and with 75 if a shard
     is unreachable or a mirror is behind the witnesses.
     """
-    today = convert_to_date(int(read_time_seconds(load_config(config, OperatorConfig).clock_file)))
+    operator_config = load_config(config, OperatorConfig)
+    today = convert_to_date(int(read_time_seconds(operator_config.clock_file)))
     window = window_time.date() if window_time else today - datetime.timedelta(days=1)
     if (today - window).days > MAX_LOOKBACK_DAYS:
         raise InputError(f"--window must be at most {MAX_LOOKBACK_DAYS} days old")
-    sites = run_operation(config, lambda session: fetch_fleet_status(session, window), timeout_seconds)
+    sites, unregistered_sites = run_operation(
+        config,
+        lambda session: asyncio.gather(
+            fetch_fleet_status(session, window), find_unregistered_sites(session, operator_config)
+        ),
+        timeout_seconds,
+    )
     counts = Counter(site.state for site in sites)
     summary = ", ".join(f"{count} {state}" for state, count in counts.most_common()) or "no site is enrolled"
-    table = format_table(
-        ("SITE", "SHARD", "STATE", "RELEASES", "LAST DELIVERY (UTC)"), map(_format_row, sites)
-    )
-    print_result(
-        {"window": window, "counts": counts, "sites": sites}, f"{table}\n\n{window}: {summary}", is_json
-    )
+    header = ("SITE", "SHARD", "STATE", "RELEASES", "ARRIVAL (UTC)", "LAST DELIVERY (UTC)")
+    arrivals = summarize_arrivals(sites)
+    parts = [
+        format_table(header, map(_format_row, sites)),
+        "\n".join(_describe_incomplete_site(site) for site in sites if site.state in _INCOMPLETE_STATES),
+        _describe_arrivals(arrivals) if arrivals else "",
+        f"{window}: {summary}",
+    ]
+    result = {"window": window, "counts": counts, "arrivals": arrivals, "sites": sites}
+    print_result(result, "\n\n".join(filter(None, parts)), is_json)
+    if unregistered_sites:
+        print_progress(
+            f"warning: the registry lacks {', '.join(unregistered_sites)}, which a shard mirrors; "
+            f"{REBUILD_ADVICE}"
+        )
     warn_unchecked_sites([site.site for site in sites if not site.is_checked and site.state != "unknown"])
     for site in sites:
         for version in site.unknown_base_versions:
@@ -89,9 +110,36 @@ def warn_unchecked_sites(sites: list[str]) -> None:
 
 
 def _format_row(site: FleetSite) -> tuple[object, ...]:
-    last_delivery = None
-    if site.last_delivery_time is not None:
-        last_delivery = (
-            f"{datetime.datetime.fromtimestamp(site.last_delivery_time, datetime.UTC):%Y-%m-%d %H:%M}"
+    times = map(_format_time, (site.arrival_time, site.last_delivery_time))
+    return site.site, site.shard, site.state, f"{site.delivered_count}/{site.query_count}", *times
+
+
+def _describe_arrivals(arrivals: ArrivalSummary) -> str:
+    latest = ", ".join(f"{site} at {_format_time(time)}" for site, time in arrivals.latest_sites.items())
+    return (
+        f"Arrivals (UTC): p50 {_format_time(arrivals.p50_time)}, p99 {_format_time(arrivals.p99_time)}\n"
+        f"Latest: {latest}"
+    )
+
+
+def _describe_incomplete_site(site: FleetSite) -> str:
+    facts = [f"its newest delivered window is {site.last_window}"] if site.last_window else []
+    if site.state == "partial" and site.missing_queries:
+        facts.append(f"it lacks {', '.join(site.missing_queries)}")
+    if site.state == "behind":
+        facts.append(
+            f"its gate has logged {site.undelivered_count} entries that have not reached {site.shard}"
         )
-    return site.site, site.shard, site.state, f"{site.delivered_count}/{site.query_count}", last_delivery
+    elif site.is_checked:
+        facts.append(
+            "the witnesses hold nothing more, so check its releaser, its gate and their outbound path"
+        )
+    else:
+        facts.append("whether its gate has logged more is unknown")
+    return f"{site.site} is {site.state}: {'; '.join(facts)}."
+
+
+def _format_time(time_seconds: int | None) -> str | None:
+    if time_seconds is None:
+        return None
+    return f"{datetime.datetime.fromtimestamp(time_seconds, datetime.UTC):%Y-%m-%d %H:%M:%S}"

@@ -6,8 +6,18 @@ from typing import Annotated
 import typer
 
 from egressgate.admin import renewal
+from egressgate.aggregator.registry_repair import RegistryRepair
 from egressgate.cli import node_options as options
-from egressgate.cli.common import ConfigOption, JsonOption, create_app, format_example, print_result
+from egressgate.cli.common import (
+    DEFAULT_TIMEOUT_SECONDS,
+    ConfigOption,
+    JsonOption,
+    TimeoutOption,
+    create_app,
+    format_example,
+    print_progress,
+    print_result,
+)
 from egressgate.cli.option_groups import expand_option_groups
 from egressgate.owner.files import read_json_file
 from egressgate.owner.token_key import load_token_key
@@ -22,6 +32,7 @@ app = create_app(
 )
 
 _CONFIG = "--config vendor/operator.toml"
+_UNCHECKED_SLOT_TEXT = "the model log has never answered, so the registry alone chose the slot"
 _ADDRESSES = "HOST:PORT,..."
 
 
@@ -30,7 +41,7 @@ _ADDRESSES = "HOST:PORT,..."
     epilog=format_example(
         "egressgate vendor init --dir vendor --name vendor.example \\",
         "  --witnesses w0:7400,w1:7400,w2:7400,w3:7400 \\",
-        "  --shard a0:7410,a1:7410,a2:7410 --model-log a0:7420,a1:7420,a2:7420",
+        "  --shard a0:7410,a1:7410,a2:7410 --model-log m0:7420,m1:7420,m2:7420",
     ),
 )
 @expand_option_groups
@@ -79,6 +90,7 @@ def initialize_vendor(
         enrolment_token_key=load_token_key(vendor_key_file) if vendor_key_file else None,
         owner_token_key=load_token_key(owner_key_file) if owner_key_file else None,
     ).vendor_key
+    write_file(directory / vendor.UNSTARTED_FILE_NAME, b"")
     nodes = {node.name: directory / node.directory_name for node in layout.list_nodes()}
     text = f"Created {len(nodes)} node directories in {directory}.\nPublish the vendor key: {vendor_key}"
     print_result({"vendor_key": vendor_key, "nodes": nodes}, text, is_json)
@@ -92,16 +104,47 @@ def enrol_site(
     output_file: Annotated[Path, typer.Option("--output", metavar="FILE", help="The response for the site.")],
     config: ConfigOption,
     shard: Annotated[str | None, typer.Option(help="[default: the shard with the fewest sites]")] = None,
+    timeout_seconds: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
     is_json: JsonOption = False,
 ) -> None:
-    """Assign a site its slot, shard and witnesses. The same request always gets the same enrolment."""
+    """Assign a site its slot, shard and witnesses. The same request always gets the same enrolment.
+
+    It first checks the registry against the model log and the shards, and exits with 75 without them.
+    """
     request = read_json_file(request_file, EnrolmentRequest)
-    (response,) = vendor.enrol_sites(config, [request], shard)
+    response, repair = vendor.enrol_site(config, request, shard, timeout_seconds)
+    for line in _describe_repair(repair) if repair else [_UNCHECKED_SLOT_TEXT]:
+        print_progress(f"warning: {line}")
     write_file(output_file, response.encode())
     text = f"Enrolled {request.site} with the owner key {request.owner_key}.\nSend {output_file} to the site."
     print_result(
         {"site": request.site, "owner_key": request.owner_key, "response": output_file}, text, is_json
     )
+
+
+@app.command("rebuild-registry", epilog=format_example(f"egressgate vendor rebuild-registry {_CONFIG}"))
+def rebuild_registry(
+    config: ConfigOption,
+    timeout_seconds: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
+    is_json: JsonOption = False,
+) -> None:
+    """Restore the enrolments that the registry lacks, from the shards and the model log.
+
+    It also sets aside an enrolment whose slot is another site's, and gives every shard the plan proposal.
+    """
+    repair = vendor.repair_registry(config, timeout_seconds)
+    print_result(
+        repair, "\n".join(_describe_repair(repair)) or "The registry agrees with the services.", is_json
+    )
+
+
+def _describe_repair(repair: RegistryRepair) -> list[str]:
+    findings = (
+        ("Restored to the registry, which the machine that merges needs too", repair.restored_sites),
+        ("Another site has their slot, so they must enrol again from `site init`", repair.rejected_sites),
+        ("No shard mirrors them; rebuild the registry once they have delivered", repair.unrecovered_sites),
+    )
+    return [f"{description}: {', '.join(sites)}" for description, sites in findings if sites]
 
 
 @app.command(

@@ -23,6 +23,7 @@ from egressgate.lineage.model_ledger import (
 )
 from egressgate.lineage.site_lineage import LineageItem
 from egressgate.modellog.mirror import GENERATION, ModelMirror
+from egressgate.modellog.slots import reserve_slot
 from egressgate.node.environment import Environment
 from egressgate.signedlog.log import SignedLog, refuse_invalid_entry
 from egressgate.signedlog.records import StoreCheckpoint
@@ -55,7 +56,7 @@ class ModelLogService:
         self._routes = self._build_routes(self._first_chain.roster.log_key)
         self._forwarder = self.log.create_forwarder(
             lambda request: self._get_router().handle_request(request),
-            (vendor.SUBMIT_VERSION, vendor.RECOVER_MODEL_LOG, CHANGE_ROSTER),
+            (vendor.SUBMIT_VERSION, vendor.RESERVE_SLOT, vendor.RECOVER_MODEL_LOG, CHANGE_ROSTER),
             vendor.SUBMIT_VERSION,  # It holds the usage records of all sites.
         )
         self._usage_trees: dict[str, UsageTree] = {}  # By manifest digest, least recently used first.
@@ -98,6 +99,7 @@ class ModelLogService:
         router.add_endpoint(vendor.LIST_VERSIONS, self._list_versions, roles)
         router.add_endpoint(vendor.READ_VERSION, self._read_version, roles)
         router.add_endpoint(vendor.SUBMIT_VERSION, self._submit_version, roles)
+        router.add_endpoint(vendor.RESERVE_SLOT, lambda message, _: reserve_slot(self.log, message), roles)
         router.add_endpoint(vendor.RECOVER_MODEL_LOG, self._recover_log, roles)
         router.add_endpoint(
             CHANGE_ROSTER, lambda message, _: self._mirror.change_roster(message.roster), roles

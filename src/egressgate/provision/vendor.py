@@ -2,7 +2,7 @@
 
 import collections
 import secrets
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Literal
 
@@ -10,8 +10,10 @@ import msgspec
 
 from egressgate.aggregator.config import OperatorConfig
 from egressgate.aggregator.registry import get_enrolment_path, load_enrolments
+from egressgate.aggregator.registry_repair import UNSTARTED_TIMEOUT_SECONDS, RegistryRepair, rebuild_registry
+from egressgate.aggregator.session import run_operation
 from egressgate.api.log import Bootstrap
-from egressgate.errors import ConflictError, InputError, NotFoundError
+from egressgate.errors import ConflictError, InputError, NotFoundError, UnavailableError
 from egressgate.ledger.chain import TrustAnchor
 from egressgate.ledger.roster import Enrolment, Mirror, Witness
 from egressgate.lineage.model_ledger import MAX_SLOT_COUNT
@@ -29,7 +31,11 @@ from egressgate.transport.config import load_config, write_config
 
 VENDOR_FILE_NAME = "vendor.json"
 OPERATOR_CONFIG_FILE_NAME = "operator.toml"
+# An empty file from `vendor init`, which the first enrolment that reaches the model log removes.
+UNSTARTED_FILE_NAME = "services-not-started"
 ORIGIN_SUFFIX_BYTES = 16
+
+ReserveSlot = Callable[[str, int], int]  # Takes a new origin and the lowest slot that may be free.
 
 
 class VendorRecord(msgspec.Struct, frozen=True, kw_only=True):
@@ -116,10 +122,66 @@ def add_shard(config_file: Path, addresses: Sequence[Address]) -> Mirror:
     return mirror
 
 
+def enrol_site(
+    config_file: Path, request: EnrolmentRequest, shard: str | None, timeout_seconds: float
+) -> tuple[str, RegistryRepair | None]:
+    """Enrol a site in a slot that the services confirm to be free. Return its response, and the repairs.
+
+    The directory may have been restored from a backup, so its registry alone does not decide. The repairs
+    are None for a new vendor whose services have never answered, and still do not.
+    """
+    load_vendor_record(config_file.parent)  # Names the cause if this is not the vendor's directory.
+    if not _have_services_started(config_file, timeout_seconds):
+        return enrol_sites(config_file, [request], shard)[0], None
+    repair = repair_registry(config_file, timeout_seconds, requires_unused_shards=False)
+
+    def reserve_slot(origin: str, min_slot: int) -> int:
+        return run_operation(
+            config_file,
+            lambda session: session.model_log_client.reserve_slot(origin, max(min_slot, repair.next_slot)),
+            timeout_seconds,
+        )
+
+    return enrol_sites(config_file, [request], shard, reserve_slot)[0], repair
+
+
+def repair_registry(
+    config_file: Path, timeout_seconds: float, *, requires_unused_shards: bool = True
+) -> RegistryRepair:
+    """Run `rebuild_registry` while no other command enrols a site."""
+    config = load_config(config_file, OperatorConfig)
+    with hold_lock(config_file.parent / "lock"):
+        return run_operation(
+            config_file,
+            lambda session: rebuild_registry(session, config, requires_unused_shards=requires_unused_shards),
+            timeout_seconds,
+        )
+
+
+def _have_services_started(config_file: Path, timeout_seconds: float) -> bool:
+    if (marker_file := config_file.parent / UNSTARTED_FILE_NAME).exists():
+        try:
+            run_operation(
+                config_file,
+                lambda session: session.model_log_client.fetch_history(),
+                min(timeout_seconds, UNSTARTED_TIMEOUT_SECONDS),
+            )
+        except UnavailableError:
+            return False
+        marker_file.unlink(missing_ok=True)
+    return True
+
+
 def enrol_sites(
-    config_file: Path, requests: Sequence[EnrolmentRequest], shard: str | None = None
+    config_file: Path,
+    requests: Sequence[EnrolmentRequest],
+    shard: str | None = None,
+    reserve_slot: ReserveSlot = lambda _, min_slot: min_slot,
 ) -> list[str]:
-    """Add each site to the registry and return its signed response. A repeated request gets the same one."""
+    """Add each site to the registry and return its signed response. A repeated request gets the same one.
+
+    The default `reserve_slot` is only for a vendor whose services have never run.
+    """
     config = load_config(config_file, OperatorConfig)
     record = load_vendor_record(config_file.parent)
     key = load_vendor_key(config)
@@ -127,7 +189,7 @@ def enrol_sites(
     with hold_lock(config_file.parent / "lock"):
         registry = _Registry(config, record.layout.name, shard)
         for request in requests:
-            enrolment = registry.assign_enrolment(request)
+            enrolment = registry.assign_enrolment(request, reserve_slot)
             note = enrolment.sign_note(key)
             write_file(get_enrolment_path(config.registry_directory, request.site), note.encode())
             response = EnrolmentResponse(
@@ -155,26 +217,27 @@ class _Registry:
         if not self._mirrors:
             raise NotFoundError(f"the vendor has no shard named {shard}")
 
-    def assign_enrolment(self, request: EnrolmentRequest) -> Enrolment:
+    def assign_enrolment(self, request: EnrolmentRequest, reserve_slot: ReserveSlot) -> Enrolment:
         if (enrolment := self._enrolments.get(request.site)) is not None:
             if enrolment.owner_key != request.owner_key:
                 raise ConflictError(f"site {request.site} is already enrolled with another owner key")
             if enrolment.mirror not in self._mirrors:
                 raise ConflictError(f"site {request.site} is already enrolled on another shard")
             return enrolment
-        if self._next_slot >= MAX_SLOT_COUNT:
+        origin = _generate_origin(self._vendor_name, request.site)
+        if (slot := reserve_slot(origin, self._next_slot)) >= MAX_SLOT_COUNT:
             raise InputError(f"all {MAX_SLOT_COUNT} slots are assigned")
         mirror = min(self._mirrors, key=lambda mirror: self._site_counts[mirror])
         self._enrolments[request.site] = enrolment = Enrolment(
             site=request.site,
-            origin=_generate_origin(self._vendor_name, request.site),
+            origin=origin,
             owner_key=request.owner_key,
             vendor_key=self._vendor_key,
-            slot=self._next_slot,
+            slot=slot,
             mirror=mirror,
         )
         self._site_counts[mirror] += 1
-        self._next_slot += 1
+        self._next_slot = slot + 1
         return enrolment
 
 

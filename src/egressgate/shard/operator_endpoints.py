@@ -1,7 +1,8 @@
 """The endpoints that a shard offers to the vendor's operator."""
 
 import asyncio
-import datetime
+
+from msgspec.structs import replace
 
 from egressgate.api import vendor
 from egressgate.api.log import PAGE_SIZE_BYTES, Empty
@@ -9,22 +10,15 @@ from egressgate.errors import ConflictError, UnavailableError, VerificationError
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.commands import PlanProposal
 from egressgate.ledger.log_state import Leaf
-from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.ledger.statement import parse_statement
 from egressgate.privacy.plan import decode_plan
 from egressgate.shard.quorum import DivergedError
 from egressgate.shard.records import StoreProposal
 from egressgate.shard.replica import ShardReplica
+from egressgate.shard.site_status import build_window_status
 from egressgate.shard.snapshot import MAX_PROPOSAL_SEQUENCE, PROPOSAL_KEY, Snapshot
 from egressgate.transport.interfaces import Request
 from egressgate.transport.router import Router
-
-_STATES_BY_REFUSAL: dict[str, vendor.SiteState] = {
-    "closed": "closed",
-    "paused": "paused",
-    "budget": "out-of-budget",
-    "payload-cap": "out-of-budget",
-}
 
 
 class OperatorEndpoints:
@@ -36,9 +30,26 @@ class OperatorEndpoints:
         router.add_endpoint(vendor.READ_MIRRORED_LOGS, self._read_logs, vendor.OPERATOR_ROLES)
         router.add_endpoint(vendor.READ_RANGES, self._read_ranges, vendor.OPERATOR_ROLES)
         router.add_endpoint(vendor.READ_PLAN, self._read_plan, vendor.OPERATOR_ROLES)
+        router.add_endpoint(vendor.READ_WINDOW_STATUS, self._read_window_status, vendor.OPERATOR_ROLES)
         router.add_endpoint(vendor.READ_STATUS, self._read_status, vendor.OPERATOR_ROLES)
         router.add_endpoint(vendor.PUBLISH_PROPOSAL, self._publish_proposal, vendor.OPERATOR_ROLES)
         router.add_endpoint(vendor.READ_FEATURES, self._read_features, vendor.OPERATOR_ROLES)
+        router.add_endpoint(vendor.READ_INVENTORY, self._read_inventory, vendor.OPERATOR_ROLES)
+
+    async def _read_inventory(self, request: Empty, _: Request) -> vendor.Inventory:
+        stored = (await self._replica.confirm_state(PROPOSAL_KEY)).proposal
+        self._replica.log.require_loaded()
+        if not self._replica.verification.is_caught_up():
+            raise UnavailableError("this replica is catching up, so it may lack sites")
+        rosters = [
+            mirror.ledger.chain.roster
+            for snapshot in self._store.list_changed_snapshots(0)
+            for mirror in snapshot.list_site_mirrors()[-1:]
+        ]
+        return vendor.Inventory(
+            enrolments={roster.enrolment: roster.epoch for roster in rosters},
+            proposal=vendor.ProposalRequest(proposal=stored.proposal, plan=stored.plan) if stored else None,
+        )
 
     async def _read_features(self, request: Empty, _: Request) -> vendor.Features:
         return vendor.Features(names=(vendor.MODEL_MIRROR_FEATURE,))
@@ -80,14 +91,23 @@ class OperatorEndpoints:
             raise UnavailableError(f"no mirror of this replica holds the plan {request.plan_sha256}")
         return vendor.StoredPlan(plan=plan)
 
-    async def _read_status(self, request: vendor.StatusRequest, _: Request) -> vendor.StatusReply:
-        snapshots = await self._confirm_sites(request.origins)
-        return vendor.StatusReply(
-            sites=[
-                self._build_status(snapshots.get(origin) or self._store.get_snapshot(origin), request.window)
-                for origin in request.origins
-            ]
-        )
+    async def _read_window_status(self, request: vendor.StatusRequest, _: Request) -> vendor.WindowStatuses:
+        snapshots, sites = await self._confirm_sites(request.origins), []
+        for origin in request.origins:
+            mirrors = (snapshots.get(origin) or self._store.get_snapshot(origin)).list_site_mirrors()
+            status = await build_window_status(self._replica, mirrors, request.window)
+            conflicts = [conflict for mirror in mirrors for conflict in self._list_conflicts(mirror.origin)]
+            sites.append(replace(status, conflicts=conflicts))
+        return vendor.WindowStatuses(sites=sites)
+
+    async def _read_status(self, message: vendor.StatusRequest, request: Request) -> vendor.StatusReply:
+        """Version 1 lacks the state `withdrawn`, and reports `paused`, which is also the owner's choice."""
+        sites = []
+        for status in (await self._read_window_status(message, request)).sites:
+            fields = {name: getattr(status, name) for name in vendor.SiteStatus.__struct_fields__}
+            fields["state"] = "paused" if status.state == "withdrawn" else status.state
+            sites.append(vendor.SiteStatus(**fields))
+        return vendor.StatusReply(sites=sites)
 
     async def _confirm_sites(self, origins: list[str]) -> dict[str, Snapshot]:
         """Return the majority's state of each site. One whose replicas have diverged is left out."""
@@ -102,34 +122,6 @@ class OperatorEndpoints:
         if not self._replica.log.is_loaded or self._replica.log.derived.rebuild_count != rebuild_count:
             raise UnavailableError("this replica has rebuilt its state during the request")
         return snapshots
-
-    def _build_status(self, snapshot: Snapshot, window: datetime.date) -> vendor.SiteStatus:
-        if not (mirrors := snapshot.list_site_mirrors()):
-            return vendor.SiteStatus(state="not-joined")
-        ledger = mirrors[-1].ledger
-        delivered = {
-            query
-            for mirror in mirrors
-            for query in mirror.ledger.query_bits
-            if mirror.ledger.is_released(window, query)
-        }
-        queries = list(decode_plan(ledger.plan).queries_by_name) if ledger.plan else []
-        missing = [query for query in queries if query not in delivered]
-        state: vendor.SiteState = "delivered"
-        if missing or not delivered:
-            time_seconds = max(self._replica.get_time_seconds(), ledger.time)
-            state = _find_refusal(ledger, window, missing, time_seconds) or (
-                "partial" if delivered else "missing"
-            )
-        return vendor.SiteStatus(
-            state=state,
-            delivered_count=len(delivered),
-            query_count=len(queries),
-            plan_sha256=compute_digest(ledger.plan) if ledger.plan else None,
-            rho_remaining=ledger.period.rho_cap - ledger.period.rho_spent if ledger.period else None,
-            last_delivery_time=max(mirror.receipt_time for mirror in mirrors),
-            conflicts=[conflict for mirror in mirrors for conflict in self._list_conflicts(mirror.origin)],
-        )
 
     def _list_conflicts(self, origin: str) -> list[vendor.MirrorConflict]:
         """Use this replica's newest state, which has the evidence from the answers of its peers."""
@@ -160,16 +152,3 @@ class OperatorEndpoints:
         if stored is not None and stored.proposal != request.proposal:
             raise ConflictError(f"the shard holds a later proposal, with the time {stored.time}")
         return Empty()
-
-
-def _find_refusal(
-    ledger: SiteLedger, window: datetime.date, queries: list[str], time_seconds: int
-) -> vendor.SiteState | None:
-    """Return the state for which the site's own ledger would refuse one of `queries`."""
-    for query in queries:
-        try:
-            ledger.verify_admission(window, query, time_seconds)
-        except VerificationError as error:
-            if error.check in _STATES_BY_REFUSAL:
-                return _STATES_BY_REFUSAL[error.check]
-    return None

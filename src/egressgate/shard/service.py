@@ -3,6 +3,8 @@
 from collections.abc import Mapping
 
 from egressgate.node.environment import Environment
+from egressgate.node.waiting import open_task_scope
+from egressgate.shard.missing_sites import MissingSiteCounter
 from egressgate.shard.operator_endpoints import OperatorEndpoints
 from egressgate.shard.replica import ShardReplica, ShardSettings
 from egressgate.shard.site_endpoints import SiteEndpoints
@@ -16,10 +18,13 @@ class ShardService:
         self._router = Router()
         self._sites = SiteEndpoints(self.replica)
         self._sites.add_routes(self._router)
+        self._missing_sites = MissingSiteCounter(self.replica)
         OperatorEndpoints(self.replica).add_routes(self._router)
 
     async def run(self) -> None:
-        await self.replica.run()
+        with open_task_scope() as spawn:
+            spawn(self._missing_sites.count_forever())
+            await self.replica.run()
 
     def get_max_request_bytes(self, request: Request) -> int:
         return self._router.get_max_request_bytes(request)
@@ -34,4 +39,7 @@ class ShardService:
         return self.replica.is_ready()
 
     def collect_metrics(self) -> Mapping[str, float]:
-        return self.replica.collect_metrics() | {"shard_deliveries_total": self._sites.delivery_count}
+        return self.replica.collect_metrics() | {
+            "shard_deliveries_total": self._sites.delivery_count,
+            "shard_missing_sites": self._missing_sites.site_count,
+        }

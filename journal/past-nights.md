@@ -1,0 +1,18 @@
+# Judging a past night
+
+`fleet status` asked the mirror's present ledger. So a new query made every earlier night `partial`, a pause made every earlier gap `paused`, and
+withdrawn days and days before the site joined were `missing`.
+
+| Option | Cost |
+| --- | --- |
+| An index of policy changes in the shard's derived state | Work in every delivery, and a replay of each replica's whole log at the upgrade |
+| Let the operator read the leaves | Payloads cross the network, and receipt times are not in the leaves |
+| Replay each site's log up to that night | Exact, but the time grows with the history of every site |
+| Look at the first entry after the night | Chosen |
+
+If there is no such entry, the present ledger is that night's, which covers every morning check. If it is a release, the site was not paused, closed
+or out of budget, and the release names the plan. Only another kind of entry needs a replay, and only for a site that did not deliver. The entry is
+found by an exponential search from the log's end, and the shard serves other requests between any two records.
+
+The alert cannot use a fixed hour, because each site sets its own send time. It counts from the site's previous delivery, and reads leaves only for
+a site that is overdue or lacks two windows, so midnight does not start a scan of the whole fleet.

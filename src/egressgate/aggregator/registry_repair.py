@@ -1,0 +1,132 @@
+"""Brings a registry that is old, empty or contradictory in line with the model log and the shards."""
+
+import asyncio
+from collections.abc import Collection, Mapping, Sequence
+
+import msgspec
+
+from egressgate.aggregator.config import OperatorConfig
+from egressgate.aggregator.inventory import fetch_inventory, find_newest_proposal, publish_proposal
+from egressgate.aggregator.registry import get_enrolment_path, read_verified_files
+from egressgate.aggregator.session import Session
+from egressgate.api import vendor
+from egressgate.errors import UnavailableError
+from egressgate.ledger.chain import verify_chain
+from egressgate.ledger.roster import Enrolment, Mirror
+from egressgate.ledger.statement import parse_statement
+from egressgate.lineage.model_ledger import SiteUsage
+from egressgate.storage.files import write_file
+from egressgate.transport.group_client import ShardClient
+
+UNSTARTED_TIMEOUT_SECONDS = 5.0  # For a service that may never have been started.
+
+_NO_REPLY = vendor.Inventory(enrolments={}, proposal=None)
+
+
+class RegistryRepair(msgspec.Struct, frozen=True, kw_only=True):
+    restored_sites: list[str] = []
+    rejected_sites: list[str] = []  # Another site has their slot, so they must enrol again.
+    # A version lists them, and neither the registry nor a mirror has their enrolment.
+    unrecovered_sites: list[str] = []
+    next_slot: int = 0  # Above every slot that the registry or the services know.
+
+
+async def rebuild_registry(
+    session: Session, config: OperatorConfig, *, requires_unused_shards: bool = True
+) -> RegistryRepair:
+    """Write the enrolments that the registry lacks, and give every shard the newest plan proposal.
+
+    Without `requires_unused_shards`, an added shard on which the registry has no site need not reply.
+    """
+    config.registry_directory.mkdir(exist_ok=True)
+    files = read_verified_files(config.registry_directory, config.vendor_key)
+    registered = {enrolment.origin: enrolment for enrolment in files.values()}
+    used_shards = {enrolment.mirror.shard for enrolment in files.values() if enrolment.mirror}
+    unused_shards = [shard for shard in config.shards[1:] if shard.shard not in used_shards]
+
+    versions = (await session.model_log_client.fetch_history()).versions
+    usages = (await session.model_log_client.fetch_payload(versions[-1])).sites if versions else ()
+    inventories = await _fetch_inventories(
+        session, config.shards, () if requires_unused_shards else unused_shards
+    )
+    epochs = {note: epoch for inventory in inventories for note, epoch in inventory.enrolments.items()}
+    # A shard of 0.2.0 has no inventory, but answers for an origin that a version names.
+    lost_origins = [usage.origin for usage in usages if usage.origin not in registered]
+    for shard, inventory in zip(config.shards, inventories, strict=True):
+        if inventory is not _NO_REPLY:
+            epochs |= await _fetch_enrolments(session, shard, lost_origins)
+
+    # A site that has moved is on two shards, and its later roster has the current enrolment.
+    notes = {
+        parse_statement(note, Enrolment).body.origin: note for note in sorted(epochs, key=epochs.__getitem__)
+    }
+    lost = [
+        parse_statement(note, Enrolment).verify_signer(config.vendor_key)
+        for origin, note in notes.items()
+        if origin not in registered
+    ]
+    candidates = [*registered.values(), *lost]
+    selected = select_enrolments(candidates, notes.keys(), usages)
+    for path, enrolment in files.items():
+        if selected.get(enrolment.site) is not enrolment:
+            path.rename(path.with_suffix(f".slot-{enrolment.slot}.rejected"))
+    restored = [enrolment for enrolment in lost if selected.get(enrolment.site) is enrolment]
+    for enrolment in restored:
+        write_file(
+            get_enrolment_path(config.registry_directory, enrolment.site), notes[enrolment.origin].encode()
+        )
+
+    if (proposal := find_newest_proposal(inventories)) is not None:
+        pairs = zip(config.shards, inventories, strict=True)
+        await publish_proposal(
+            session, [shard for shard, item in pairs if item.proposal != proposal], proposal
+        )
+    slots = [*(enrolment.slot or 0 for enrolment in candidates), *(usage.slot for usage in usages)]
+    return RegistryRepair(
+        restored_sites=sorted(enrolment.site for enrolment in restored),
+        rejected_sites=sorted({enrolment.site for enrolment in candidates} - selected.keys()),
+        unrecovered_sites=sorted({usage.site for usage in usages} - selected.keys()),
+        next_slot=max(slots, default=-1) + 1,
+    )
+
+
+def select_enrolments(
+    candidates: Sequence[Enrolment], joined_origins: Collection[str], usages: Sequence[SiteUsage]
+) -> Mapping[str, Enrolment]:
+    """Return, by site, `candidates` that share no slot and no name.
+
+    A slot in a version's `usages` is permanent. Otherwise a site that has joined wins, and then the first.
+    """
+    origins: dict[int | None, str] = {usage.slot: usage.origin for usage in usages}
+    selected: dict[str, Enrolment] = {}
+    for item in sorted(candidates, key=lambda item: item.origin not in joined_origins):
+        if item.site not in selected and origins.setdefault(item.slot, item.origin) == item.origin:
+            selected[item.site] = item
+    return selected
+
+
+async def _fetch_inventories(
+    session: Session, shards: Sequence[Mirror], optional_shards: Collection[Mirror]
+) -> list[vendor.Inventory]:
+    async def fetch_from_shard(shard: Mirror) -> vendor.Inventory:
+        if shard not in optional_shards:
+            return await fetch_inventory(session, shard, session.timeout_seconds)
+        try:
+            return await fetch_inventory(
+                session, shard, min(session.timeout_seconds, UNSTARTED_TIMEOUT_SECONDS)
+            )
+        except UnavailableError:
+            return _NO_REPLY
+
+    return await asyncio.gather(*map(fetch_from_shard, shards))
+
+
+async def _fetch_enrolments(session: Session, shard: Mirror, origins: list[str]) -> dict[str, int]:
+    """Return the same as `Inventory.enrolments`, for those of `origins` that `shard` mirrors."""
+    group, epochs = ShardClient(session.http, shard.urls), {}
+    for start in range(0, len(origins), vendor.MAX_BATCH_SITE_COUNT):
+        request = vendor.SitesRequest(origins=origins[start : start + vendor.MAX_BATCH_SITE_COUNT])
+        for log in (await group.call(vendor.READ_MIRRORED_LOGS, request, session.timeout_seconds)).logs:
+            roster = verify_chain(log.roster_notes).roster
+            epochs[roster.enrolment] = roster.epoch
+    return epochs

@@ -1,0 +1,49 @@
+"""Counts the sites whose nightly delivery is overdue, for the alert `EgressgateSitesMissing`."""
+
+import asyncio
+import contextlib
+import datetime
+
+from egressgate.errors import UnavailableError
+from egressgate.ledger.period import convert_to_date
+from egressgate.shard.replica import ShardReplica
+from egressgate.shard.site_status import build_window_status
+
+COUNT_INTERVAL_SECONDS = 300
+# Each site chooses its own send time, so its delivery is due a day after its previous one.
+OVERDUE_SECONDS = 26 * 3600
+
+
+class MissingSiteCounter:
+    """Uses this replica's own state. A site that is paused, closed or out of budget is not missing."""
+
+    def __init__(self, replica: ShardReplica) -> None:
+        self.site_count = 0
+        self._replica = replica
+
+    async def count_forever(self) -> None:
+        while True:
+            await asyncio.sleep(COUNT_INTERVAL_SECONDS)
+            with contextlib.suppress(UnavailableError):
+                keys = [snapshot.key for snapshot in self._replica.store.list_changed_snapshots(0)]
+                self.site_count = sum([await self._is_overdue(key) for key in keys])
+
+    async def _is_overdue(self, key: str) -> bool:
+        replica, now_seconds = self._replica, self._replica.get_time_seconds()
+        replica.log.require_loaded()
+        mirrors = replica.store.get_snapshot(key).list_site_mirrors()
+        window, previous_window = (convert_to_date(now_seconds) - datetime.timedelta(days) for days in (1, 2))
+
+        def has_release(window: datetime.date) -> bool:
+            return any(window.toordinal() in mirror.ledger.released_queries for mirror in mirrors)
+
+        async def is_missing(window: datetime.date) -> bool:
+            return (await build_window_status(replica, mirrors, window)).state == "missing"
+
+        if has_release(window):
+            return False
+        if has_release(previous_window):
+            is_due = now_seconds - max(mirror.receipt_time for mirror in mirrors) > OVERDUE_SECONDS
+        else:
+            is_due = await is_missing(previous_window)
+        return is_due and await is_missing(window)

@@ -1,0 +1,216 @@
+"""Judges one site's window from its mirrors, by the policy of that window's night.
+
+The night is the UTC day after the window, on which `releaser serve` sends it. A ledger keeps only the present
+policy, so the rest comes from the leaves.
+"""
+
+import asyncio
+import bisect
+import datetime
+from collections.abc import AsyncIterator, Iterator, Sequence
+from typing import NamedTuple
+
+from egressgate.api import vendor
+from egressgate.errors import UnavailableError, VerificationError
+from egressgate.ledger.canonical import compute_digest
+from egressgate.ledger.commands import Withdraw
+from egressgate.ledger.entries import ReleaseEntry
+from egressgate.ledger.log_state import Leaf
+from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
+from egressgate.ledger.site_ledger import SiteLedger
+from egressgate.lineage.usage import find_withdrawal
+from egressgate.privacy.plan import decode_plan
+from egressgate.shard.records import MirrorLeaves
+from egressgate.shard.replica import ShardReplica
+from egressgate.shard.segments import Segment
+from egressgate.shard.snapshot import MirrorState
+
+_STATES_BY_REFUSAL: dict[str, vendor.WindowState] = {
+    "closed": "closed",
+    "paused": "paused",
+    "budget": "out-of-budget",
+    "payload-cap": "out-of-budget",
+    "closed-window": "out-of-budget",  # A recovery forfeited it.
+}
+
+SiteMirror = MirrorState[SiteLedger]
+
+
+class _Arrival(NamedTuple):
+    time: int  # Of the receipt.
+    plan_sha256: str
+
+
+async def build_window_status(
+    replica: ShardReplica, mirrors: Sequence[SiteMirror], window: datetime.date
+) -> vendor.WindowStatus:
+    """Return the status, without conflicts. `mirrors` are those of one site, by generation."""
+    if not mirrors:
+        return vendor.WindowStatus(state="not-joined")
+    history, ledger = _SiteHistory(replica, mirrors, window), mirrors[-1].ledger
+    arrivals = await history.find_arrivals()
+
+    def list_missing(plan: bytes | None) -> list[str]:
+        return [query for query in _list_queries(plan) if query not in arrivals]
+
+    # 1. The plan is that of the releases, or else that of the night. An open window has the present one.
+    if window >= convert_to_date(history.now_seconds):
+        plan = ledger.plan
+    elif arrivals:
+        digests = dict.fromkeys(arrival.plan_sha256 for arrival in reversed(arrivals.values()))
+        plan = min(map(replica.store.find_plan, digests), key=lambda plan: len(list_missing(plan)))
+    else:
+        plan = (await history.find_policy()).plan
+
+    # 2. The reason for each query that has no release.
+    state: vendor.WindowState = "delivered"
+    if (missing := list_missing(plan)) or not arrivals:
+        withdrawals = await history.list_withdrawals() if missing else []
+        missing = [
+            name for name in missing if not any(each.matches_release(window, name) for each in withdrawals)
+        ]
+        if withdrawals and not missing:
+            state = "withdrawn"
+        elif refusal := await history.find_refusal(missing):
+            state = refusal
+        elif arrivals:
+            state = "partial"
+        else:
+            state = "missing" if await history.has_joined() else "not-joined"
+    ordinals = [max(mirror.ledger.released_queries) for mirror in mirrors if mirror.ledger.released_queries]
+    return vendor.WindowStatus(
+        state=state,
+        delivered_count=len(arrivals.keys() & _list_queries(plan)),
+        query_count=len(_list_queries(plan)),
+        plan_sha256=compute_digest(ledger.plan) if ledger.plan else None,
+        rho_remaining=ledger.period.rho_cap - ledger.period.rho_spent if ledger.period else None,
+        last_delivery_time=max(mirror.receipt_time for mirror in mirrors),
+        arrival_time=max((arrival.time for arrival in arrivals.values()), default=None),
+        missing_queries=[] if state == "not-joined" else missing,
+        last_window=datetime.date.fromordinal(max(ordinals)) if ordinals else None,
+    )
+
+
+def _list_queries(plan: bytes | None) -> list[str]:
+    return list(decode_plan(plan).queries_by_name) if plan else []
+
+
+class _Policy(NamedTuple):
+    plan: bytes | None
+    ledger: SiteLedger | None  # None if the next entry is a release, which shows that nothing forbade one.
+
+
+class _SiteHistory:
+    """Reads what one site has logged about one window. Other tasks run between any two records."""
+
+    def __init__(self, replica: ShardReplica, mirrors: Sequence[SiteMirror], window: datetime.date) -> None:
+        self.now_seconds = max(replica.get_time_seconds(), mirrors[-1].ledger.time)
+        self._replica = replica
+        self._rebuild_count = replica.log.derived.rebuild_count
+        self._mirrors = mirrors
+        self._window = window
+        self._start_seconds = (window - convert_to_date(0)).days * SECONDS_PER_DAY
+        self._night_end_seconds = self._start_seconds + 2 * SECONDS_PER_DAY
+        self._policy: _Policy | None = None
+
+    async def find_arrivals(self) -> dict[str, _Arrival]:
+        """Return an item for each of the window's releases, by query name and in log order."""
+        arrivals: dict[str, _Arrival] = {}
+        for mirror in self._mirrors:
+            pending = {
+                name for name in mirror.ledger.query_bits if mirror.ledger.is_released(self._window, name)
+            }
+            index = await self._find_index(mirror, self._start_seconds) if pending else 0
+            while pending:
+                record = await self._read_record(mirror, index)
+                for leaf in record.leaves[index - record.start :]:
+                    entry = SiteLedger.decode_entry(leaf.entry)
+                    if isinstance(entry, ReleaseEntry) and entry.window == self._window:
+                        arrivals[entry.query] = _Arrival(record.time, entry.plan_sha256)
+                        pending.discard(entry.query)
+                index = record.start + len(record.leaves)
+        return arrivals
+
+    async def list_withdrawals(self) -> list[Withdraw]:
+        """Return those since the window began. An earlier withdrawal does not cover it."""
+        withdrawals = []
+        for mirror in self._mirrors:
+            # The commands that a successor repeats have no time, and cover only the windows that it closed.
+            is_closed = self._window <= (mirror.ledger.closed_through or datetime.date.min)
+            start = 0 if is_closed else await self._find_index(mirror, self._start_seconds)
+            async for leaves in self._iterate_leaves(mirror, start, mirror.ledger.size):
+                entries = [SiteLedger.decode_entry(leaf.entry) for leaf in leaves if not leaf.payload]
+                withdrawals += [each for each in map(find_withdrawal, entries) if each is not None]
+        return withdrawals
+
+    async def has_joined(self) -> bool:
+        """Return whether the log had more than its genesis entry, which has no time, by the window's end."""
+        return await self._find_index(self._mirrors[0], self._start_seconds + SECONDS_PER_DAY) > 1
+
+    async def find_refusal(self, queries: Sequence[str]) -> vendor.WindowState | None:
+        """Return the state for which the site's own ledger refused one of `queries` at the night's end."""
+        if (ledger := (await self.find_policy()).ledger) is None:
+            return None
+        for query in queries:
+            try:
+                ledger.verify_admission(
+                    self._window, query, min(self.now_seconds, self._night_end_seconds - 1)
+                )
+            except VerificationError as error:
+                if error.check in _STATES_BY_REFUSAL:
+                    return _STATES_BY_REFUSAL[error.check]
+        return None
+
+    async def find_policy(self) -> _Policy:
+        """Return the policy at the night's end, or the present one until then."""
+        self._policy = self._policy or await self._read_policy()
+        return self._policy
+
+    async def _read_policy(self) -> _Policy:
+        mirror = self._mirrors[0]
+        for successor in self._mirrors[1:]:
+            start_date = successor.ledger.closed_through or convert_to_date(successor.receipt_time)
+            mirror = successor if (start_date - self._window).days <= 1 else mirror
+        if (size := await self._find_index(mirror, self._night_end_seconds)) == mirror.ledger.size:
+            return _Policy(mirror.ledger.plan, mirror.ledger)
+        record = await self._read_record(mirror, size)
+        entry = SiteLedger.decode_entry(record.leaves[size - record.start].entry)
+        if isinstance(entry, ReleaseEntry):
+            return _Policy(self._replica.store.find_plan(entry.plan_sha256), None)
+        # The next entry may have changed the policy, and only a replay shows what it replaced.
+        ledger = SiteLedger()
+        async for leaves in self._iterate_leaves(mirror, 0, size):
+            ledger.apply_leaves(leaves)
+        return _Policy(ledger.plan, ledger)
+
+    async def _find_index(self, mirror: SiteMirror, time_seconds: int) -> int:
+        """Return the number of entries before `time_seconds`, by an exponential search from the log's end."""
+        size = high = mirror.ledger.size
+        low = size if mirror.ledger.time < time_seconds else 0
+        while low < high:
+            record = await self._read_record(mirror, max(2 * high - size - 1, (low + high) // 2))
+            earlier_count = bisect.bisect_left(
+                record.leaves, time_seconds, key=lambda leaf: SiteLedger.decode_entry(leaf.entry).time
+            )
+            if earlier_count > 0:
+                low = record.start + earlier_count
+            if earlier_count < len(record.leaves):
+                high = record.start + earlier_count
+        return high
+
+    async def _iterate_leaves(self, mirror: SiteMirror, start: int, end: int) -> AsyncIterator[list[Leaf]]:
+        segments = self._replica.store.segments.iterate_segments(mirror, start)
+        while start < end:
+            record = await self._read_next_record(segments)
+            yield record.leaves[start - record.start : end - record.start]
+            start = record.start + len(record.leaves)
+
+    async def _read_record(self, mirror: SiteMirror, index: int) -> MirrorLeaves:
+        return await self._read_next_record(self._replica.store.segments.iterate_segments(mirror, index))
+
+    async def _read_next_record(self, segments: Iterator[Segment]) -> MirrorLeaves:
+        await asyncio.sleep(0)
+        log = self._replica.log
+        if not log.is_loaded or log.derived.rebuild_count != self._rebuild_count:
+            raise UnavailableError("this replica has rebuilt its state during the request")
+        return self._replica.store.segments.read_segment(next(segments))

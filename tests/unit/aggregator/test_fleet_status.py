@@ -1,0 +1,154 @@
+"""The fleet's status judges each window by the policy of its own night."""
+
+import asyncio
+import datetime
+import random
+
+import pytest
+
+from egressgate.aggregator.fleet import FleetSite, fetch_fleet_status, summarize_arrivals
+from egressgate.api.vendor import READ_STATUS, StatusRequest
+from egressgate.ledger.commands import Pause, Resume, SetBudget, Withdraw
+from egressgate.ledger.period import SECONDS_PER_DAY
+from egressgate.shard.missing_sites import COUNT_INTERVAL_SECONDS
+from egressgate.transport.rpc import call_endpoint
+from tests.support.site_log import PLAN_TOML, START_DATE, START_TIME_SECONDS, SiteLogBuilder
+from tests.unit.aggregator.vendor import SimulatedVendor, run_scenario, simulate_vendor
+
+WIDER_PLAN_TOML = PLAN_TOML + b'[[query]]\nname = "extra"\nkind = "count"\nclip_norm = 2.0\n'
+
+
+def get_window(day: int) -> datetime.date:
+    return START_DATE + datetime.timedelta(days=day)
+
+
+def set_day(vendor: SimulatedVendor, day: float) -> None:
+    """Set every clock to `day` days after the start, which is at 03:00."""
+    time_seconds = START_TIME_SECONDS + round(day * SECONDS_PER_DAY)
+    vendor.world.time_offset_seconds += time_seconds - vendor.shards[0][0].program.replica.get_time_seconds()
+    for site in vendor.sites:
+        site.time_seconds = time_seconds
+
+
+async def fetch_states(vendor: SimulatedVendor, days: range) -> list[str]:
+    return [(await fetch_fleet_status(vendor.session, get_window(day)))[0].state for day in days]
+
+
+def run_random_night(
+    site: SiteLogBuilder, window: datetime.date, generator: random.Random
+) -> tuple[str, int]:
+    """Change the policy or not, release `window` or not, and return its state and its number of queries."""
+    if site.ledger.needs_period(site.time_seconds):
+        site.open_period()
+    if generator.random() < 0.3:
+        site.approve_plan(generator.choice([PLAN_TOML, WIDER_PLAN_TOML]))
+    if generator.random() < (0.5 if site.ledger.is_paused else 0.1):
+        site.append_command(Resume() if site.ledger.is_paused else Pause())
+    state = (
+        "paused"
+        if site.ledger.is_paused
+        else generator.choice(["delivered", "partial", "missing", "withdrawn"])
+    )
+    if state == "delivered":
+        site.append_night(window)
+    elif state == "partial":
+        site.append_leaf(site.build_release("tasks", window))
+    elif state == "withdrawn":
+        site.append_command(Withdraw(first_window=window, last_window=window))
+    return state, len(site.ledger.get_schedule().charges)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_later_plans_pauses_and_periods_do_not_change_a_past_night(seed: int) -> None:
+    async def check_history(vendor: SimulatedVendor) -> None:
+        generator, (site,), expected = random.Random(seed), vendor.sites, []
+        for day in range(60):
+            set_day(vendor, day + 1)
+            expected.append(run_random_night(site, get_window(day), generator))
+            if generator.random() < 0.6:
+                await vendor.deliver_log(site)
+        await vendor.deliver_log(site)
+        statuses = [(await fetch_fleet_status(vendor.session, get_window(day)))[0] for day in range(60)]
+        assert [(status.state, status.query_count) for status in statuses] == expected
+        assert await fetch_states(vendor, range(-3, 0)) == ["not-joined"] * 3
+
+    run_scenario(check_history, site_count=1)
+
+
+@simulate_vendor(site_count=1)
+async def test_withdrawal_covers_only_its_queries_and_the_windows_up_to_its_date(
+    vendor: SimulatedVendor,
+) -> None:
+    (site,) = vendor.sites
+    set_day(vendor, 3)
+    site.append_command(Withdraw(first_window=get_window(1)))
+    site.append_command(Withdraw(queries=("update",)))
+    await vendor.deliver_log(site)
+    set_day(vendor, 9)
+    assert await fetch_states(vendor, range(5)) == ["missing", *["withdrawn"] * 3, "missing"]
+    assert (await fetch_fleet_status(vendor.session, START_DATE))[0].missing_queries == ["tasks"]
+    request = StatusRequest(origins=[site.ledger.chain.enrolment.origin], window=get_window(1))
+    reply = await call_endpoint(vendor.session.http, vendor.shards[0][0].url, READ_STATUS, request, 5)
+    assert reply.sites[0].state == "paused"
+
+
+@simulate_vendor(site_count=1)
+async def test_night_without_budget_keeps_its_state_after_a_new_period_and_a_recovery(
+    vendor: SimulatedVendor,
+) -> None:
+    (site,) = vendor.sites
+    site.append_command(SetBudget(epsilon="8", delta="1e-6", runs_per_period=2))
+    for day in (0, 2, 50):  # The next quarter starts on day 50.
+        set_day(vendor, day + 1)
+        site.append_night(get_window(day))
+        await vendor.deliver_log(site)
+    set_day(vendor, 54)
+    site.start_successor()
+    await vendor.deliver_log(site.enable_releases())
+    assert await fetch_states(vendor, range(4)) == ["delivered", "missing", "delivered", "out-of-budget"]
+    assert await fetch_states(vendor, range(50, 54)) == ["delivered", "missing", "missing", "out-of-budget"]
+
+
+@simulate_vendor()
+async def test_arrival_is_that_of_the_window_and_a_missing_site_shows_what_is_known(
+    vendor: SimulatedVendor,
+) -> None:
+    for day in range(3):
+        set_day(vendor, day + 1)
+        for site in vendor.sites:
+            site.append_night(get_window(day))
+            await vendor.witness_log(site)
+        await asyncio.gather(*map(vendor.deliver_log, vendor.sites[: 1 if day else 2]))
+    delivered, behind = await fetch_fleet_status(vendor.session, get_window(1))
+    assert delivered.arrival_time == pytest.approx(START_TIME_SECONDS + 2 * SECONDS_PER_DAY, abs=5)
+    assert (behind.state, behind.undelivered_count, behind.last_window) == ("behind", 4, START_DATE)
+
+
+def test_arrival_percentiles_cover_only_complete_nights() -> None:
+    sites = [
+        FleetSite(site=f"s{time}", shard="a", state="delivered", arrival_time=time) for time in range(1, 201)
+    ]
+    partial = FleetSite(site="partial", shard="a", state="partial", arrival_time=999)
+    summary = summarize_arrivals([partial, *sites])
+    assert (summary.p50_time, summary.p99_time) == (100, 198)
+    assert list(summary.latest_sites) == ["s200", "s199", "s198", "s197", "s196"]
+    assert summarize_arrivals([partial]) is None
+
+
+@simulate_vendor(site_count=5)
+async def test_metric_counts_sites_that_are_overdue_without_a_reason(vendor: SimulatedVendor) -> None:
+    async def count_missing_sites(day: float) -> int:
+        await asyncio.gather(*map(vendor.deliver_log, vendor.sites))
+        set_day(vendor, day)
+        await asyncio.sleep(COUNT_INTERVAL_SECONDS + 1)
+        return vendor.shards[0][0].program.collect_metrics()["shard_missing_sites"]
+
+    punctual, _stopped, paused, withdrawing, _never_releasing = vendor.sites
+    assert await count_missing_sites(1) == 0
+    for site in vendor.sites[:4]:
+        site.append_night(get_window(0))
+    paused.append_command(Pause())
+    withdrawing.append_command(Withdraw())
+    assert await count_missing_sites(2) == 1
+    punctual.append_night(get_window(1))
+    assert await count_missing_sites(2.1) == 2
