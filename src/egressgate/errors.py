@@ -89,6 +89,10 @@ class ConflictError(InputError):
     http_status = 409
 
 
+class FileChangedError(ConflictError):
+    """An outcome file was replaced, modified or removed between its listing and the end of its reading."""
+
+
 class RefusedError(EgressGateError):
     """The budget or the owner's policy forbids the operation."""
 
