@@ -1,15 +1,19 @@
-"""A read-only S3 mock on the loopback interface, which serves the files under a local directory."""
+"""An S3 mock on the loopback interface, which keeps its objects as files under a local directory."""
 
 import contextlib
+import hashlib
+import os
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
-from urllib.parse import parse_qs, unquote, urlsplit
+from typing import NamedTuple
+from unittest import mock
+from urllib.parse import parse_qsl, unquote, urlsplit
 from xml.sax.saxutils import escape
 
 SECRET_KEY = "DUMMYSECRET"
-# Without these, the AWS library would look for credentials and a region at the instance metadata address.
+# Without these, a client would look for credentials and a region at the instance metadata address.
 ENVIRONMENT = {
     "AWS_EC2_METADATA_DISABLED": "true",
     "AWS_ACCESS_KEY_ID": "dummy",
@@ -18,36 +22,77 @@ ENVIRONMENT = {
     "NO_PROXY": "127.0.0.1",
     "no_proxy": "127.0.0.1",
 }
+_PAGE_KEY_COUNT = 1000
+
+
+class StoreRequest(NamedTuple):
+    method: str
+    path: str  # BUCKET/KEY
+    query: dict[str, str]
+    headers: dict[str, str]  # By lower-case name.
+    body: bytes
+
+    @property
+    def byte_slice(self) -> slice:
+        if "range" not in self.headers:
+            return slice(None)
+        first, last = map(int, self.headers["range"].removeprefix("bytes=").split("-"))
+        return slice(first, last + 1)
+
+
+class StoreResponse(NamedTuple):
+    status: int
+    body: bytes = b""
+    headers: tuple[tuple[str, str], ...] = ()
+
+
+Interceptor = Callable[[StoreRequest], StoreResponse | None]
+
+
+def confine_clients(port: int) -> contextlib.AbstractContextManager[object]:
+    """Set dummy credentials, and replace each cloud's metadata service with the test's server at `port`."""
+    host = f"127.0.0.1:{port}"
+    hosts = dict.fromkeys(("GCE_METADATA_HOST", "GCE_METADATA_IP"), host)
+    urls = dict.fromkeys(
+        ("AWS_METADATA_ENDPOINT", "IDENTITY_ENDPOINT", "AZURE_AUTHORITY_HOST"), f"http://{host}"
+    )
+    return mock.patch.dict(os.environ, ENVIRONMENT | hosts | urls)
 
 
 @contextlib.contextmanager
-def serve_object_store(root: Path) -> Iterator[str]:
-    """Yield a URL template, in which `{}` stands for BUCKET/KEY. Each directory in `root` is a bucket."""
+def serve_object_store(root: Path, intercept: Interceptor = lambda _: None) -> Iterator[str]:
+    """Yield a URL template, in which `{}` stands for BUCKET/KEY. Each directory in `root` is a bucket.
+
+    `intercept` sees each request first, and may delay or answer it.
+    """
+    lock = threading.Lock()  # Makes each request atomic.
 
     class Handler(BaseHTTPRequestHandler):
-        def send_object(self) -> None:
-            url = urlsplit(self.path)
-            path = root / unquote(url.path).lstrip("/")
-            status, body = 404, b""
-            if "list-type" in (query := parse_qs(url.query)):
-                status, body = 200, _list_objects(path, query.get("prefix", [""])[0])
-            elif path.is_file():
-                status, body = 200, path.read_bytes()
-                if byte_range := self.headers["Range"]:
-                    first, last = map(int, byte_range.removeprefix("bytes=").split("-"))
-                    status, body = 206, body[first : last + 1]
-            self.send_response(status)
-            self.send_header("Content-Length", str(len(body)))
-            self.end_headers()
-            if self.command == "GET":
-                self.wfile.write(body)
+        def serve_request(self) -> None:
+            url, headers = urlsplit(self.path), {name.lower(): value for name, value in self.headers.items()}
+            body = self.rfile.read(int(headers.get("content-length", 0)))
+            request = StoreRequest(
+                self.command, unquote(url.path)[1:], dict(parse_qsl(url.query)), headers, body
+            )
+            if (response := intercept(request)) is None:
+                with lock:
+                    response = _answer_request(root / request.path, request)
+            self.send_response(response.status)
+            for header in (*response.headers, ("Content-Length", str(len(response.body)))):
+                self.send_header(*header)
+            with contextlib.suppress(ConnectionError):  # The client cancels the slower of two attempts.
+                self.end_headers()
+                self.wfile.write(b"" if self.command == "HEAD" else response.body)
 
-        do_GET = do_HEAD = send_object  # noqa: N815
+        do_GET = do_HEAD = do_PUT = do_DELETE = serve_request  # noqa: N815
 
         def log_message(self, *_: object) -> None:
             pass
 
-    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+    class Server(ThreadingHTTPServer):
+        request_queue_size = 256
+
+    with Server(("127.0.0.1", 0), Handler) as server, confine_clients(server.server_port):
         threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
         try:
             query = f"endpoint_override=127.0.0.1:{server.server_port}&scheme=http&region=us-east-1"
@@ -56,11 +101,54 @@ def serve_object_store(root: Path) -> Iterator[str]:
             server.shutdown()
 
 
-def _list_objects(bucket: Path, prefix: str) -> bytes:
-    keys = {str(path.relative_to(bucket)): path for path in bucket.rglob("*") if path.is_file()}
-    items = [
-        f"<Contents><Key>{escape(key)}</Key><Size>{path.stat().st_size}</Size></Contents>"
-        for key, path in sorted(keys.items())
-        if key.startswith(prefix)
-    ]
-    return f"<ListBucketResult><KeyCount>{len(items)}</KeyCount>{''.join(items)}</ListBucketResult>".encode()
+def _answer_request(path: Path, request: StoreRequest) -> StoreResponse:
+    if "list-type" in request.query:
+        return StoreResponse(200, _list_objects(path, request.query))
+    if request.method == "PUT":
+        if request.headers.keys() & {"if-none-match", "x-goog-if-generation-match"} and path.exists():
+            return StoreResponse(412)
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_bytes(request.body)
+        return StoreResponse(200, headers=(("ETag", _compute_entity_tag(request.body)),))
+    if request.method == "DELETE":
+        path.unlink(missing_ok=True)
+        return StoreResponse(204)
+    if not path.is_file():
+        return StoreResponse(404)
+    entity_tag = _compute_entity_tag(data := path.read_bytes())
+    if request.headers.get("if-match", entity_tag) != entity_tag:
+        return StoreResponse(412)
+    if "range" not in request.headers:
+        return StoreResponse(200, data, (("ETag", entity_tag),))
+    span = range(len(data))[request.byte_slice]
+    headers = ("ETag", entity_tag), ("Content-Range", f"bytes {span.start}-{span.stop - 1}/{len(data)}")
+    return StoreResponse(206, data[request.byte_slice], headers)
+
+
+def _compute_entity_tag(data: bytes) -> str:
+    return f'"{hashlib.sha256(data).hexdigest()[:32]}"'
+
+
+def _list_objects(bucket: Path, query: dict[str, str]) -> bytes:
+    prefix, last_key = query.get("prefix", ""), query.get("continuation-token", query.get("start-after", ""))
+    keys = set()
+    for key in (str(path.relative_to(bucket)) for path in (bucket / prefix).rglob("*") if path.is_file()):
+        name, separator, _ = key.removeprefix(prefix).partition("/")
+        keys.add(prefix + name + separator if "delimiter" in query else key)
+    remaining_keys, items = sorted(key for key in keys if key > last_key), []
+    for key in remaining_keys[:_PAGE_KEY_COUNT]:
+        if key.endswith("/"):
+            items.append(f"<CommonPrefixes><Prefix>{escape(key)}</Prefix></CommonPrefixes>")
+        else:
+            items.append(describe_object(key, (bucket / key).read_bytes()))
+    if len(remaining_keys) > _PAGE_KEY_COUNT:
+        items.append(f"<NextContinuationToken>{escape(key)}</NextContinuationToken>")
+    return f"<ListBucketResult>{''.join(items)}</ListBucketResult>".encode()
+
+
+def describe_object(key: str, data: bytes) -> str:
+    """Return the element of one object in a listing."""
+    return (
+        f"<Contents><Key>{escape(key)}</Key><Size>{len(data)}</Size><ETag>{_compute_entity_tag(data)}</ETag>"
+        "<LastModified>2027-01-01T00:00:00Z</LastModified></Contents>"
+    )

@@ -2,7 +2,7 @@
 
 #include <fcntl.h>
 #include <math.h>
-#include <sys/uio.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 enum { MAX_VECTOR_LENGTH = 1 << 20 }; /* As in part_format.py. */
@@ -76,16 +76,28 @@ PyObject *pack_vectors(PyObject *Py_UNUSED(module), PyObject *const *arguments, 
     return copy;
 }
 
-/* Return whether one read gave exactly `size_bytes`. It asks for one more, to detect a file that has grown. */
-static bool read_file(const char *path, char *output, size_t size_bytes) {
+#ifdef __APPLE__
+#define st_mtim st_mtimespec
+#else
+#include <sys/sysmacros.h>
+#endif
+
+/* Return whether one read gave the whole file, and it then had `expected_version` (see local_store.py). */
+static bool read_file(const char *path, const char *expected_version, char *output, size_t size_bytes) {
     int descriptor = open(path, O_RDONLY | O_CLOEXEC);
     if (descriptor < 0) return false;
-    char excess;
-    ssize_t read_size_bytes = readv(descriptor, (struct iovec[]){{output, size_bytes}, {&excess, 1}}, 2);
+    struct stat status;
+    bool is_read = read(descriptor, output, size_bytes) == (ssize_t)size_bytes && fstat(descriptor, &status) == 0;
     close(descriptor);
-    return read_size_bytes >= 0 && (size_t)read_size_bytes == size_bytes;
+    if (!is_read || (size_t)status.st_size != size_bytes) return false;
+    char version[48];
+    uint64_t nanoseconds = (uint64_t)status.st_mtim.tv_sec * 1000000000 + (uint64_t)status.st_mtim.tv_nsec;
+    unsigned long long inode = major(status.st_dev) ? status.st_ino : 0;
+    snprintf(version, sizeof version, "%lld/%llu", (long long)nanoseconds, inode);
+    return strcmp(version, expected_version) == 0;
 }
 
+/* `paths` has the path and then the version of each file, all separated by NUL. */
 PyObject *read_files(PyObject *Py_UNUSED(module), PyObject *arguments) {
     PyObject *paths;
     const UnalignedInt64 *sizes;
@@ -98,9 +110,10 @@ PyObject *read_files(PyObject *Py_UNUSED(module), PyObject *arguments) {
     Py_BEGIN_ALLOW_THREADS
     for (Py_ssize_t index = 0; is_read && index < sizes_size_bytes / 8; index++) {
         size_t size_bytes = (size_t)sizes[index];
-        is_read = path < paths_end && size_bytes <= (size_t)output.len - offset &&
-                  read_file(path, (char *)output.buf + offset, size_bytes);
-        if (is_read) path += strlen(path) + 1, offset += size_bytes;
+        const char *version = path < paths_end ? path + strlen(path) + 1 : paths_end;
+        is_read = version < paths_end && size_bytes <= (size_t)output.len - offset &&
+                  read_file(path, version, (char *)output.buf + offset, size_bytes);
+        if (is_read) path = version + strlen(version) + 1, offset += size_bytes;
     }
     Py_END_ALLOW_THREADS
     is_read = is_read && offset == (size_t)output.len;

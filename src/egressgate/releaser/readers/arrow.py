@@ -3,7 +3,6 @@
 import mmap
 from collections.abc import Iterator
 from functools import partial
-from pathlib import Path
 
 import pyarrow as pa
 
@@ -20,6 +19,7 @@ from egressgate.releaser.readers.base import (
 from egressgate.releaser.readers.dictionary_deltas import hoist_dictionary_deltas
 from egressgate.releaser.readers.validation import validate_structure
 from egressgate.releaser.readers.workers import Workers
+from egressgate.releaser.sources.local_store import open_listed_file
 from egressgate.releaser.sources.outcome_file import OutcomeFile
 from egressgate.releaser.sums.batches import EncodedBatch, encode_batch
 from egressgate.releaser.sums.layout import Layout
@@ -59,15 +59,15 @@ def _read_file(file: OutcomeFile, layout: Layout) -> Iterator[pa.RecordBatch]:
 
 def _read_mapped_file(file: OutcomeFile, layout: Layout) -> Iterator[pa.RecordBatch]:
     """Map the file, so that its plain columns take bounded memory even if the table is one record batch."""
-    with Path(file.path).open("rb") as source:
-        mapping = mmap.mmap(source.fileno(), 0, access=mmap.ACCESS_READ)  # It lives as long as any batch.
-    resident_size_bytes = 0
-    for batch in read_batches(pa.BufferReader(mapping), file, layout):
-        yield batch
-        resident_size_bytes += sum(_get_row_data(column).nbytes for column in batch.columns)
-        if resident_size_bytes > _MAX_RESIDENT_SIZE_BYTES:
-            mapping.madvise(mmap.MADV_DONTNEED)  # A page that is still needed is mapped again from the cache.
-            resident_size_bytes = 0
+    with open_listed_file(file.entry) as descriptor:
+        mapping = mmap.mmap(descriptor, 0, access=mmap.ACCESS_READ)  # It lives as long as any batch.
+        resident_size_bytes = 0
+        for batch in read_batches(pa.BufferReader(mapping), file, layout):
+            yield batch
+            resident_size_bytes += sum(_get_row_data(column).nbytes for column in batch.columns)
+            if resident_size_bytes > _MAX_RESIDENT_SIZE_BYTES:
+                mapping.madvise(mmap.MADV_DONTNEED)  # A page that is still needed is mapped again.
+                resident_size_bytes = 0
 
 
 def read_batches(source: pa.NativeFile, file: OutcomeFile, layout: Layout) -> Iterator[pa.RecordBatch]:

@@ -73,7 +73,7 @@ def _concatenate_files(files: list[OutcomeFile]) -> pa.Buffer:
     sizes = array("q", [file.size_bytes for file in files])
     buffer = pa.allocate_buffer(sum(sizes))
     if all(file.is_local and file.codec is None for file in files):
-        paths = os.fsencode("\0".join([file.path for file in files]))
+        paths = os.fsencode("\0".join([text for file in files for text in (file.path, file.version)]))
         if read_files(paths, sizes.tobytes(), memoryview(buffer)):
             return buffer
     output = pa.FixedSizeBufferWriter(buffer)

@@ -8,7 +8,7 @@ from itertools import groupby
 
 import pyarrow as pa
 
-from egressgate.errors import InputError
+from egressgate.errors import FileChangedError, InputError
 from egressgate.releaser.causes import Anomaly
 from egressgate.releaser.readers import arrow, delimited, json_lines, parquet, row_parts, table_parts
 from egressgate.releaser.readers.base import (
@@ -140,6 +140,8 @@ def _attribute_errors(file: OutcomeFile) -> Iterator[None]:
     """Turn a failure to read `file` into an InputError that names it and quotes no cell."""
     try:
         yield
+    except FileChangedError:
+        raise
     except InputError as error:
         raise InputError(f"{file.path}: {error}") from None
     except UnicodeError:

@@ -87,7 +87,7 @@ def _get_original_stem(file: OutcomeFile) -> str:
 def _hash_sample(file: OutcomeFile) -> bytes:
     """Hash the start, the middle and the end of `file`, which tell most files of one size apart."""
     last_offset = max(0, file.size_bytes - _SAMPLE_SIZE_BYTES)
-    with file.filesystem.open_input_file(file.path) as source:
+    with file.open_raw() as source:
         samples = [
             source.read_at(_SAMPLE_SIZE_BYTES, offset) for offset in (0, last_offset // 2, last_offset)
         ]
@@ -95,7 +95,7 @@ def _hash_sample(file: OutcomeFile) -> bytes:
 
 
 def _hash_content(file: OutcomeFile) -> bytes:
-    with file.filesystem.open_input_file(file.path) as source:
+    with file.open_raw() as source:
         return hashlib.file_digest(source, "sha256").digest()
 
 

@@ -5,23 +5,31 @@ Every file in a directory is read exactly once, listed as ignored, or refused.
 
 import os
 import posixpath
-from collections.abc import Hashable, Iterable, Iterator
-from contextlib import contextmanager
+from collections import defaultdict
+from collections.abc import Callable, Hashable, Iterable
+from dataclasses import dataclass, field
+from functools import partial
 from os import PathLike
-
-import pyarrow as pa
-from pyarrow.fs import FileSystem, FileType
 
 from egressgate.errors import InputError, NotFoundError
 from egressgate.releaser.sources import file_names, table_formats
+from egressgate.releaser.sources.concurrency import map_requests
 from egressgate.releaser.sources.copies import check_copy_names
-from egressgate.releaser.sources.directories import DirectoryEntry, describe_entry, list_entries
 from egressgate.releaser.sources.file_names import FileFormat
 from egressgate.releaser.sources.locations import Location, is_url, resolve_location
 from egressgate.releaser.sources.outcome_file import OutcomeFile
+from egressgate.releaser.sources.store import FileEntry, Store, convert_file_errors
 from egressgate.transport.redaction import redact_url
 
-__all__ = ["FileFormat", "FileListing", "Location", "OutcomeFile", "find_outcome_files", "list_outcome_files"]
+__all__ = [
+    "FileFormat",
+    "FileListing",
+    "Location",
+    "OutcomeFile",
+    "convert_file_errors",
+    "find_outcome_files",
+    "list_outcome_files",
+]
 
 _FORMATS_BY_MAGIC: dict[bytes, FileFormat] = {b"PAR1": "parquet", b"ARRO": "arrow"}
 
@@ -31,74 +39,99 @@ class FileListing(list[OutcomeFile]):
 
     def __init__(self) -> None:
         self.ignored_paths: list[str] = []
+        self.entries: list[FileEntry] = []  # Everything that was found, read or ignored.
 
 
 def find_outcome_files(locations: Location | Iterable[Location]) -> FileListing:
     """List the named files and the files under the named directories. A file named twice is listed once."""
-    builder = _ListingBuilder()
+    open_stores: dict[Hashable, Store] = {}
+    lookups = []
     for location in [locations] if isinstance(locations, str | PathLike) else locations:
-        name = redact_url(os.fspath(location)) if is_url(location) else os.fspath(location)
-        with convert_file_errors(name):
-            filesystem, path = resolve_location(location)
-            info = filesystem.get_file_info(path)
-            if info.type == FileType.NotFound:
-                raise NotFoundError(f"{name}: no such file or directory")
-            if info.type != FileType.Directory:
-                # The name of a symbolic link gives the format and the partitions, not that of its target.
-                named_path = path if is_url(location) else os.path.abspath(location)  # noqa: PTH100
-                builder.add_file(filesystem, describe_entry(filesystem, path, info.size), named_path)
-            elif builder.add_directory(filesystem, path) == 0:
-                raise InputError(f"{name}: the directory holds no outcome files")
-    if not builder.listing:
+        (store, path), text = resolve_location(location, open_stores), os.fspath(location)
+        # The name of a symbolic link gives the format and the partitions, not that of its target.
+        name, named_path = (redact_url(text), path) if is_url(text) else (text, os.path.abspath(text))  # noqa: PTH100
+        lookups.append(_Lookup(store, path, name, named_path))
+    if not lookups:
         raise InputError("no outcome files were named")
+    _run_lookups(lookups, [request for each in lookups for request in (each.list_files, each.find_file)])
+    builder = _ListingBuilder(lookups)
+    for lookup in lookups:
+        # In a hierarchical namespace, Azure answers for a directory as for an empty file.
+        if lookup.file is not None and (lookup.file.size_bytes or not lookup.entries):
+            builder.add_file(lookup.store, lookup.file, lookup.named_path)
+        elif builder.add_directory(lookup) == 0:
+            with convert_file_errors(lookup.name):
+                if lookup.store.is_directory(lookup.path):
+                    raise InputError(f"{lookup.name}: the directory holds no outcome files")
+            raise NotFoundError(f"{lookup.name}: no such file or directory")
     return builder.finish_listing()
 
 
-def list_outcome_files(filesystem: FileSystem, directory: str) -> FileListing:
+def list_outcome_files(store: Store, directory: str) -> FileListing:
     """List the outcome files under `directory`, recursively and sorted by path. There may be none."""
-    builder = _ListingBuilder()
-    with convert_file_errors(directory):
-        builder.add_directory(filesystem, directory)
+    lookup = _Lookup(store, directory, directory, directory)
+    _run_lookups([lookup], [lookup.list_files])
+    builder = _ListingBuilder([lookup])
+    builder.add_directory(lookup)
     return builder.finish_listing()
 
 
-@contextmanager
-def convert_file_errors(name: str) -> Iterator[None]:
-    """Turn an error of a file system into an InputError that starts with `name`."""
-    try:
-        yield
-    except (OSError, ValueError, pa.ArrowException) as error:
-        raise InputError(f"{name}: {error}") from None
+@dataclass
+class _Lookup:
+    """What a store has at one location."""
+
+    store: Store
+    path: str
+    name: str  # For messages.
+    named_path: str
+    file: FileEntry | None = None
+    entries: list[FileEntry] = field(default_factory=list)
+
+    def find_file(self) -> None:
+        with convert_file_errors(self.name):
+            self.file = self.store.find_file(self.path)
+
+    def list_files(self) -> None:
+        with convert_file_errors(self.name):
+            self.entries = self.store.list_files(self.path)
+
+
+def _run_lookups(lookups: list[_Lookup], requests: list[Callable[[], None]]) -> None:
+    """Make `requests` and check the directories around `lookups`, all in one round trip."""
+    parents = defaultdict(list)
+    for lookup in lookups:
+        parents[lookup.store].append(lookup.path)
+    checks = [partial(table_formats.check_enclosing_directories, *item) for item in parents.items()]
+    map_requests(lambda request: request(), requests + checks, all(store.is_local for store in parents))
 
 
 class _ListingBuilder:
-    def __init__(self) -> None:
+    def __init__(self, lookups: list[_Lookup]) -> None:
         self.listing = FileListing()
         self._files_by_identity: dict[Hashable, OutcomeFile] = {}
-        self._checked_directories: set[str] = set()
+        self._magic_formats = _read_magic_formats(lookups)
 
-    def add_file(self, filesystem: FileSystem, entry: DirectoryEntry, named_path: str) -> None:
-        directory = posixpath.dirname(entry.path)
-        table_formats.check_enclosing_directories(filesystem, directory, self._checked_directories)
+    def add_file(self, store: Store, entry: FileEntry, named_path: str) -> None:
+        self.listing.entries.append(entry)
         try:
-            self._add_entry(filesystem, entry, named_path)
+            self._add_entry(store, entry, named_path)
         except InputError as error:
             raise InputError(f"{entry.path}: {error}") from None
 
-    def add_directory(self, filesystem: FileSystem, directory: str) -> int:
-        """Return the number of outcome files under `directory`, including those that were added before."""
-        table_formats.check_enclosing_directories(filesystem, directory, self._checked_directories)
-        entries = {entry.path: entry for entry in list_entries(filesystem, directory)}
+    def add_directory(self, lookup: _Lookup) -> int:
+        """Return the number of outcome files in the directory, including those that were added before."""
+        self.listing.entries += lookup.entries
+        entries = {entry.path: entry for entry in lookup.entries}
         table_formats.check_table_paths(entries)
         ignored_paths = [path for path in entries if file_names.is_ignored_name(path.rpartition("/")[2])]
-        for path in ignored_paths:
-            del entries[path]
-        table_formats.check_commit_markers(filesystem, entries, ignored_paths)
+        ignored_entries = [entries.pop(path) for path in ignored_paths]
+        with convert_file_errors(lookup.name):
+            table_formats.check_commit_markers(lookup.store, entries, ignored_entries)
         self.listing.ignored_paths += ignored_paths
         for path, entry in entries.items():
             try:
-                file_names.check_published_path(path.removeprefix(directory).strip("/"))
-                self._add_entry(filesystem, entry, path)
+                file_names.check_published_path(path.removeprefix(lookup.path).strip("/"))
+                self._add_entry(lookup.store, entry, path)
             except InputError as error:
                 raise InputError(f"{path}: {error}") from None
         return len(entries)
@@ -109,14 +142,15 @@ class _ListingBuilder:
         check_copy_names(self.listing)
         return self.listing
 
-    def _add_entry(self, filesystem: FileSystem, entry: DirectoryEntry, named_path: str) -> None:
+    def _add_entry(self, store: Store, entry: FileEntry, named_path: str) -> None:
         directory, _, name = named_path.rpartition("/")
         _, suffix, codec = file_names.split_file_name(name)
-        file_format = None if suffix or codec else _read_magic_format(filesystem, entry)
+        file_format = None if suffix or codec else self._magic_formats.get(entry)
         file = OutcomeFile(
-            filesystem,
+            store,
             entry.path,
             entry.size_bytes,
+            entry.version,
             file_format or file_names.get_suffix_format(suffix),
             codec,
             file_names.parse_partition_values(directory),
@@ -132,7 +166,18 @@ class _ListingBuilder:
             raise InputError(f"it is the same file as {original.path}, but in another Hive partition")
 
 
-def _read_magic_format(filesystem: FileSystem, entry: DirectoryEntry) -> FileFormat | None:
+def _read_magic_formats(lookups: list[_Lookup]) -> dict[FileEntry, FileFormat | None]:
     """Athena, Trino and Hive write Parquet files without a suffix."""
-    with filesystem.open_input_file(entry.path) as source:
-        return _FORMATS_BY_MAGIC.get(source.read(4))
+
+    def read_format(entry: FileEntry) -> tuple[FileEntry, FileFormat | None]:
+        with convert_file_errors(entry.path):
+            return entry, _FORMATS_BY_MAGIC.get(stores[entry].read_file(entry, end=4))
+
+    stores = {}
+    for lookup in lookups:
+        if lookup.file is not None and not posixpath.splitext(lookup.named_path)[1]:
+            stores[lookup.file] = lookup.store
+        for entry in lookup.entries:
+            if "." not in (name := entry.path.rpartition("/")[2]) and not file_names.is_ignored_name(name):
+                stores[entry] = lookup.store
+    return dict(map_requests(read_format, list(stores), all(each.store.is_local for each in lookups)))

@@ -2,16 +2,17 @@
 
 import os
 import re
+from collections.abc import Hashable
 from os import PathLike
-
-from pyarrow.fs import FileSystem, LocalFileSystem
+from urllib.parse import unquote, urlsplit
 
 from egressgate.errors import InputError
+from egressgate.releaser.sources.local_store import LOCAL_STORE
+from egressgate.releaser.sources.store import Store
 from egressgate.transport.redaction import URL_PREFIX, redact_url
 
 Location = str | PathLike[str]
 
-_LOCAL_FILESYSTEM = LocalFileSystem()
 # A parser takes the start of such a password for a port, and the rest for a path, which messages quote.
 _UNESCAPED_PASSWORD = re.compile(r"[^/?#:]*:[^/?#@]*[/?#].*@", re.DOTALL)
 
@@ -20,25 +21,34 @@ def is_url(location: Location) -> bool:
     return URL_PREFIX.match(os.fspath(location)) is not None
 
 
-def resolve_location(location: Location) -> tuple[FileSystem, str]:
-    """Split a local path, or a URL such as s3://bucket/prefix, into a file system and a path inside it."""
+def resolve_location(
+    location: Location, open_stores: dict[Hashable, Store] | None = None
+) -> tuple[Store, str]:
+    """Split a local path, or a URL such as s3://bucket/prefix, into a store and a path inside it.
+
+    Calls with the same `open_stores` share one client, and its connections, for each bucket.
+    """
     text = os.fspath(location)
     if (prefix := URL_PREFIX.match(text)) is None:
-        return _LOCAL_FILESYSTEM, os.path.realpath(text)
+        return LOCAL_STORE, os.path.realpath(text)
     try:
         if prefix[0].count("/") < 3 and _UNESCAPED_PASSWORD.match(text, prefix.end()):
             raise ValueError("percent-encode each /, ? and # in the password, and each @ after the host")
-        filesystem, path = FileSystem.from_uri(text)
-    except (OSError, ValueError, RuntimeError) as error:
-        name = redact_url(text)
-        cause = "pyarrow cannot open it" if _contains_credentials(str(error), text) else error
-        raise InputError(f"invalid outcome location {name}: {cause}") from None
-    return filesystem, path.rstrip("/") or path
+        if prefix[0].rstrip("/") != "file:":
+            return _resolve_store_url(text, {} if open_stores is None else open_stores)
+        if prefix[0] == "file://":
+            raise ValueError("a file URL must start with file:///")
+        return LOCAL_STORE, unquote(urlsplit(text).path).rstrip("/") or "/"
+    except (OSError, ValueError) as error:
+        raise InputError(f"invalid outcome location {redact_url(text)}: {error}") from None
 
 
-def _contains_credentials(message: str, url: str) -> bool:
-    """Return whether `message` has a word of `url` that `redact_url` removes."""
-    public_words, words, message_words = (
-        set(re.findall(r"\w+", text)) for text in (redact_url(url), url, message)
-    )
-    return not message_words.isdisjoint(words - public_words)
+def _resolve_store_url(text: str, open_stores: dict[Hashable, Store]) -> tuple[Store, str]:
+    # Only a URL pays for the import of the client.
+    from egressgate.releaser.sources.object_store import ObjectStore
+    from egressgate.releaser.sources.store_urls import parse_url
+
+    url, path = parse_url(text)
+    if url not in open_stores:
+        open_stores[url] = ObjectStore(url)
+    return open_stores[url], path

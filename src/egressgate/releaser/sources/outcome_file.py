@@ -1,22 +1,30 @@
 """One file of outcome rows, as the readers receive it."""
 
 import io
-from collections.abc import Mapping
+import os
+from collections.abc import Iterator, Mapping
+from contextlib import AbstractContextManager, contextmanager
 from dataclasses import dataclass, field
-from typing import BinaryIO, cast
+from functools import partial
+from typing import BinaryIO
 
 import pyarrow as pa
-from pyarrow.fs import FileSystem, LocalFileSystem
 
 from egressgate.errors import InputError
 from egressgate.releaser.sources.file_names import FileFormat
+from egressgate.releaser.sources.local_store import open_listed_file
+from egressgate.releaser.sources.range_file import RangeFile
+from egressgate.releaser.sources.store import FileEntry, Store
 
 
 @dataclass(frozen=True, slots=True)
 class OutcomeFile:
-    filesystem: FileSystem
+    """Each way to open it raises FileChangedError, at the latest on closing, unless it read `version`."""
+
+    store: Store
     path: str
     size_bytes: int
+    version: str
     format: FileFormat
     codec: str | None
     # The Hive partition columns in `path`. They supply the columns that the file lacks.
@@ -27,20 +35,32 @@ class OutcomeFile:
 
     @property
     def is_local(self) -> bool:
-        return isinstance(self.filesystem, LocalFileSystem)
+        return self.store.is_local
 
-    def open_stream(self) -> pa.NativeFile:
+    @property
+    def entry(self) -> FileEntry:
+        return FileEntry(self.path, self.size_bytes, self.version)
+
+    @contextmanager
+    def open_raw(self) -> Iterator[pa.NativeFile]:
+        """Open the stored bytes, without decompression, for random access."""
+        if self.is_local:
+            with open_listed_file(self.entry) as descriptor, pa.OSFile(os.dup(descriptor)) as source:
+                yield source
+        else:
+            yield pa.PythonFile(RangeFile(self.size_bytes, partial(self.store.read_file, self.entry)), "r")
+
+    @contextmanager
+    def open_stream(self) -> Iterator[pa.NativeFile]:
         """Open the decompressed content for sequential reading."""
-        return self.filesystem.open_input_stream(self.path, compression=self.codec)
+        with self.open_raw() as source:
+            yield source if self.codec is None else pa.CompressedInputStream(source, self.codec)
 
-    def open_small_stream(self) -> BinaryIO:
-        """Like `open_stream`, but a plain local file is read at once, with fewer waits for the GIL."""
-        if self.codec is not None or not self.is_local:
-            return cast(BinaryIO, self.open_stream())
-        with open(self.path, "rb", buffering=0) as source:  # noqa: PTH123
-            return io.BytesIO(source.read())
+    def open_small_stream(self) -> AbstractContextManager[BinaryIO]:
+        """Like `open_stream`, but a plain file is read at once, with fewer waits for the GIL."""
+        return io.BytesIO(self.store.read_file(self.entry)) if self.codec is None else self.open_stream()
 
-    def open_random_access(self) -> pa.NativeFile:
+    def open_random_access(self) -> AbstractContextManager[pa.NativeFile]:
         if self.codec is not None:
             raise InputError(f"{self.format} files compress their own columns; remove the {self.codec} layer")
-        return self.filesystem.open_input_file(self.path)
+        return self.open_raw()

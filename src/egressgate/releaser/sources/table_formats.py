@@ -9,9 +9,10 @@ from collections.abc import Collection, Iterable
 from contextlib import suppress
 
 import msgspec
-from pyarrow.fs import FileSelector, FileSystem, FileType
 
 from egressgate.errors import InputError
+from egressgate.releaser.sources.concurrency import map_requests
+from egressgate.releaser.sources.store import FileEntry, Store
 
 _FORMATS_BY_LOG_DIRECTORY = {
     "_delta_log": "a Delta Lake table",
@@ -49,39 +50,43 @@ def check_table_paths(paths: Iterable[str]) -> None:
             )
 
 
-def check_enclosing_directories(filesystem: FileSystem, directory: str, checked: set[str]) -> None:
-    """Raise InputError if `directory` is inside a table. `checked` collects the directories that passed."""
-    while directory.strip("/") and directory not in checked:
-        checked.add(directory)
-        parent, name = posixpath.split(directory)
+def check_enclosing_directories(store: Store, directories: Iterable[str]) -> None:
+    """Raise InputError if one of `directories` is a table or is inside one."""
+    metadata_paths = set()
+    for directory in set(directories):
+        while directory.strip("/"):
+            metadata_paths |= {f"{directory}/{name}" for name in _FORMATS_BY_LOG_DIRECTORY}
+            directory, name = posixpath.split(directory)
+            if name == "data" and directory:
+                metadata_paths.add(f"{directory.rstrip('/')}/metadata")
+
+    def check_metadata_path(path: str) -> None:
         with suppress(OSError):  # Credentials may be limited to one prefix of a bucket.
-            infos = filesystem.get_file_info([f"{directory}/{log}" for log in _FORMATS_BY_LOG_DIRECTORY])
-            check_table_paths(f"{info.path}/" for info in infos if info.type == FileType.Directory)
-            if name == "data" and parent:
-                selector = FileSelector(f"{parent.rstrip('/')}/metadata", allow_not_found=True)
-                check_table_paths(info.path for info in filesystem.get_file_info(selector))
-        directory = parent
+            if path.endswith("/metadata"):
+                check_table_paths(entry.path for entry in store.list_files(path))
+            elif store.is_directory(path):
+                check_table_paths([f"{path}/"])
+
+    map_requests(check_metadata_path, sorted(metadata_paths), store.is_local)
 
 
 def check_commit_markers(
-    filesystem: FileSystem, data_paths: Collection[str], other_paths: Iterable[str]
+    store: Store, data_paths: Collection[str], other_entries: Iterable[FileEntry]
 ) -> None:
     """Raise InputError unless the files that Databricks wrote are those that its commit markers list."""
     added: set[str] = set()
     removed: set[str] = set()
     directories = set()
-    for path in other_paths:
-        directory, name = posixpath.split(path)
+    for entry in other_entries:
+        directory, name = posixpath.split(entry.path)
         if name.startswith(("_started_", "_committed_")):
             directories.add(directory)
         if _COMMIT_MARKER_NAME.fullmatch(name):
-            with filesystem.open_input_stream(path) as stream:
-                try:
-                    marker = msgspec.json.decode(
-                        stream.read(_MAX_COMMIT_MARKER_SIZE_BYTES), type=_CommitMarker
-                    )
-                except (ValueError, RecursionError):
-                    raise InputError(f"{path} is not a valid Databricks commit marker") from None
+            data = store.read_file(entry, end=_MAX_COMMIT_MARKER_SIZE_BYTES)
+            try:
+                marker = msgspec.json.decode(data, type=_CommitMarker)
+            except (ValueError, RecursionError):
+                raise InputError(f"{entry.path} is not a valid Databricks commit marker") from None
             added.update(f"{directory}/{name}" for name in marker.added)
             removed.update(f"{directory}/{name}" for name in marker.removed)
     if not directories:

@@ -1,0 +1,41 @@
+"""Repeats a read whose answer is overdue, because a store's slowest requests take 100 times the median."""
+
+import asyncio
+import time
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
+
+Result = TypeVar("Result")
+
+_INITIAL_LATENCY_SECONDS, _MIN_DELAY_SECONDS = 0.05, 0.05
+_DELAY_FACTOR, _SMOOTHING_FACTOR = 3, 1 / 16
+_MAX_ATTEMPT_COUNT = 3
+_MAX_CONCURRENT_HEDGE_COUNT = 16  # Bounds the load that is added to a store that is throttling or down.
+
+
+class Hedger:
+    """Keeps the mean latency of one kind of request. It belongs to one event loop."""
+
+    def __init__(self) -> None:
+        self._latency_seconds = _INITIAL_LATENCY_SECONDS
+        self._hedge_count = 0
+
+    async def run_request(self, start_attempt: Callable[[], Awaitable[Result]]) -> Result:
+        """Return or raise the outcome of the attempt that ends first. An overdue attempt keeps running."""
+        start_seconds, attempts = time.monotonic(), [asyncio.ensure_future(start_attempt())]
+        delay_seconds = max(_MIN_DELAY_SECONDS, _DELAY_FACTOR * self._latency_seconds)
+        try:
+            while True:  # The client's own timeouts end each attempt.
+                done, _ = await asyncio.wait(attempts, timeout=delay_seconds, return_when="FIRST_COMPLETED")
+                if done:
+                    elapsed_seconds = time.monotonic() - start_seconds
+                    self._latency_seconds += _SMOOTHING_FACTOR * (elapsed_seconds - self._latency_seconds)
+                    return done.pop().result()
+                if len(attempts) < _MAX_ATTEMPT_COUNT and self._hedge_count < _MAX_CONCURRENT_HEDGE_COUNT:
+                    attempts.append(asyncio.ensure_future(start_attempt()))
+                    self._hedge_count += 1
+                    delay_seconds *= 2
+        finally:
+            self._hedge_count -= len(attempts) - 1
+            for attempt in attempts:
+                attempt.cancel()

@@ -1,0 +1,59 @@
+"""Lists the objects under a prefix, page by page."""
+
+from typing import TYPE_CHECKING
+
+import obstore
+
+from egressgate.releaser.sources.hedging import Hedger
+from egressgate.releaser.sources.store import check_file_count
+from egressgate.releaser.sources.store_urls import Client
+
+if TYPE_CHECKING:
+    from collections.abc import AsyncIterator, Sequence
+
+    from obstore import ObjectMeta
+
+    Page = Sequence[ObjectMeta]
+
+PAGE_KEY_COUNT = 1000
+
+
+class _Cursor:
+    """A position in the listing of `prefix`: after `last_key`, or at the start."""
+
+    def __init__(self, client: Client, hedger: Hedger, prefix: str, last_key: str | None = None) -> None:
+        self._client, self._hedger, self._prefix, self._last_key = client, hedger, prefix, last_key
+        self._stream: AsyncIterator[Page] | None = None
+
+    async def fetch_page(self) -> "Page":
+        """Only the last page has fewer than PAGE_KEY_COUNT objects."""
+        self._stream, page = await self._hedger.run_request(self._attempt_page)
+        self._last_key = page[-1]["path"] if page else self._last_key
+        return page
+
+    async def _attempt_page(self) -> "tuple[AsyncIterator[Page], Page]":
+        """The first attempt takes the stream, with its continuation token. A hedge starts another."""
+        stream, self._stream = self._stream, None
+        if stream is None:
+            stream = obstore.list(
+                self._client, self._prefix, offset=self._last_key, chunk_size=PAGE_KEY_COUNT
+            )
+        async for page in stream:
+            return stream, page
+        return stream, ()
+
+
+async def fetch_first_page(client: Client, hedger: Hedger, prefix: str) -> "Page":
+    return await _Cursor(client, hedger, prefix).fetch_page()
+
+
+async def list_objects(client: Client, hedger: Hedger, prefix: str) -> "list[ObjectMeta]":
+    # A server that ignores the offset repeats objects. The size tells NAME from a directory marker NAME/.
+    objects: dict[tuple[str, bool], ObjectMeta] = {}
+    cursor = _Cursor(client, hedger, prefix)
+    while True:
+        page = await cursor.fetch_page()
+        objects |= {(each["path"], each["size"] == 0): each for each in page}
+        check_file_count(prefix, len(objects))
+        if len(page) < PAGE_KEY_COUNT:
+            return list(objects.values())

@@ -1,0 +1,168 @@
+"""One bucket or container of S3, Google Cloud Storage or Azure Blob Storage, through the obstore client."""
+
+import asyncio
+import os
+import re
+from collections.abc import Coroutine, Iterator, Sequence
+from contextlib import contextmanager, suppress
+from functools import cache
+from typing import TYPE_CHECKING, TypeVar
+
+import obstore
+from obstore.exceptions import AlreadyExistsError, BaseError, PreconditionError
+
+from egressgate.releaser.sources.concurrency import map_requests, start_request
+from egressgate.releaser.sources.hedging import Hedger
+from egressgate.releaser.sources.marker import MARKER_FILE_NAME
+from egressgate.releaser.sources.object_listing import fetch_first_page, list_objects
+from egressgate.releaser.sources.store import FileEntry, build_change_error
+from egressgate.releaser.sources.store_urls import BucketUrl, build_client
+
+if TYPE_CHECKING:
+    from obstore import GetOptions, ObjectMeta
+
+Result = TypeVar("Result")
+
+# At 25 ms for each request, this stays just below the 5,500 reads a second that S3 allows for one prefix.
+CONNECTION_COUNT = 128
+_URL_PATTERN = re.compile(r"https?://[^\s)]+")
+
+
+class ObjectStore:
+    """Implements `store.Store`, and can also write. A path is BUCKET/KEY."""
+
+    is_local = False
+
+    def __init__(self, url: BucketUrl) -> None:
+        self._url = url
+        with self._convert_errors():
+            self._client = build_client(url)
+        self._connections = asyncio.Semaphore(CONNECTION_COUNT)
+        self._reads, self._listings = Hedger(), Hedger()
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, ObjectStore) and self._url == other._url
+
+    def __hash__(self) -> int:
+        return hash(self._url)
+
+    def find_file(self, path: str) -> FileEntry | None:
+        if key := _get_key(path):
+            with suppress(FileNotFoundError):
+                request = self._reads.run_request(lambda: obstore.head_async(self._client, key))
+                return self._describe_object(self._run_request(request))
+        return None
+
+    def is_directory(self, path: str) -> bool:
+        objects = self._run_request(fetch_first_page(self._client, self._listings, _get_key(path)))
+        return bool(objects) or not _get_key(path)
+
+    def list_files(self, directory: str) -> list[FileEntry]:
+        objects = self._run_request(list_objects(self._client, self._listings, _get_key(directory)))
+        entries = sorted(map(self._describe_object, objects), key=lambda entry: entry.path)
+        markers = self._find_directory_markers(directory, entries)
+        return [entry for entry in entries if entry.size_bytes or entry.path not in markers]
+
+    def list_directory_names(self, directory: str) -> list[str]:
+        key = _get_key(directory)
+        request = self._listings.run_request(lambda: obstore.list_with_delimiter_async(self._client, key))
+        return sorted(prefix.rpartition("/")[2] for prefix in self._run_request(request)["common_prefixes"])
+
+    def read_file(self, entry: FileEntry, start: int = 0, end: int | None = None) -> bytes:
+        if span := range(entry.size_bytes)[start:end]:
+            return bytes(self._run_request(self.fetch_range(entry, span.start, span.stop)))
+        if (current := self.find_file(entry.path)) is None or current.version != entry.version:
+            raise build_change_error(entry.path)
+        return b""
+
+    async def fetch_range(self, entry: FileEntry, start: int, end: int) -> memoryview:
+        options: GetOptions = {"if_match": f'"{entry.version}"'}
+        if end - start < entry.size_bytes:
+            options["range"] = (start, end)
+        async with self._connections:
+            with self._convert_errors(), suppress(FileNotFoundError, PreconditionError):
+                try:
+                    response = await self._reads.run_request(
+                        lambda: obstore.get_async(self._client, _get_key(entry.path), options=options)
+                    )
+                except BaseError as error:
+                    if "416 Range Not Satisfiable" in str(error):
+                        raise build_change_error(entry.path) from None
+                    raise
+                metadata = response.meta  # Some servers ignore If-Match.
+                if (metadata["size"], _get_version(metadata["e_tag"])) == (entry.size_bytes, entry.version):
+                    return memoryview(await response.bytes_async())
+        raise build_change_error(entry.path)
+
+    def has_latency(self, entries: Sequence[FileEntry]) -> bool:
+        return True
+
+    def write_file(self, path: str, data: bytes, *, overwrite: bool) -> FileEntry:
+        """Publish `data` atomically. Unless `overwrite`, raise FileExistsError if `path` exists.
+
+        The client repeats a request whose reply was lost, so the existing object can be from this call.
+        """
+
+        async def put_object() -> str | None:
+            mode: obstore.PutMode = "overwrite" if overwrite else "create"
+            key = _get_key(path)
+            return (await obstore.put_async(self._client, key, data, mode=mode, use_multipart=False))["e_tag"]
+
+        return self._build_entry(path, len(data), self._run_request(put_object()))
+
+    def delete_file(self, path: str) -> None:
+        """Remove `path` if it exists."""
+        with suppress(FileNotFoundError):
+            self._run_request(self._client.delete_async(_get_key(path)))
+
+    def _find_directory_markers(self, directory: str, entries: list[FileEntry]) -> set[str]:
+        """Consoles and Hadoop write an empty object `NAME/` for a directory. The client lists it as NAME."""
+        paths = {entry.path for entry in entries if entry.size_bytes == 0}
+        paths.discard(f"{directory}/{MARKER_FILE_NAME}")
+        parents = {directory, *(entry.path.rpartition("/")[0] for entry in entries)} if paths else set()
+        unknown_paths = list(paths - parents)
+        files = map_requests(self.find_file, unknown_paths, is_local=False)
+        return paths - {file.path for file in files if file is not None and file.size_bytes == 0}
+
+    def _describe_object(self, metadata: "ObjectMeta") -> FileEntry:
+        return self._build_entry(
+            f"{self._url.bucket}/{metadata['path']}", metadata["size"], metadata["e_tag"]
+        )
+
+    def _build_entry(self, path: str, size_bytes: int, entity_tag: str | None) -> FileEntry:
+        version = _get_version(entity_tag)
+        return FileEntry(path, size_bytes, version, (path, version))
+
+    def _run_request(self, request: Coroutine[object, object, Result]) -> Result:
+        if _get_runtime_process_id() != os.getpid():
+            request.close()
+            raise OSError('the object store client does not survive a fork; use the "spawn" start method')
+        with self._convert_errors():
+            return start_request(request).result()
+
+    @contextmanager
+    def _convert_errors(self) -> Iterator[None]:
+        try:
+            yield
+        except (BaseError, OSError) as error:
+            summary = _URL_PATTERN.sub("URL", str(error).partition("\n\nDebug source:")[0])
+            message = self._url.redact_secrets(" ".join(summary.split()))
+            if isinstance(error, AlreadyExistsError):
+                raise FileExistsError(message) from None
+            raise (FileNotFoundError if isinstance(error, FileNotFoundError) else OSError)(message) from None
+
+
+@cache
+def _get_runtime_process_id() -> int:
+    """Return the process that made the first request, which started the client's threads."""
+    return os.getpid()
+
+
+def _get_key(path: str) -> str:
+    return path.partition("/")[2]
+
+
+def _get_version(entity_tag: str | None) -> str:
+    if not entity_tag:
+        raise OSError("the store gives no ETag, so a changed object could not be detected")
+    return entity_tag.strip('"')  # Azure quotes it in a header, but not in a listing.
