@@ -1,6 +1,8 @@
 """The programs that `reference_site` compares with. Usage: PEER OUTCOME_FILE PLAN_FILE; prints JSON.
 
-Each imports only its own library. Polars and DuckDB compute the same clipped sums, with one aggregation per
+OUTCOME_FILE may be a glob, also under s3:// with the AWS variables set. Each imports only its own library.
+
+Polars and DuckDB read only the plan's columns, and compute the same clipped sums, with one aggregation per
 distinct filter and without noise, validation or a gate. PipelineDP has no L2 clipping for counts and sums, so
 it bounds contributions in its own way, and its answers are not comparable.
 """
@@ -53,6 +55,15 @@ def group_by_filter(plan: dict[str, Any]) -> list[list[Query]]:
     return list(groups.values())
 
 
+def list_column_types(plan: dict[str, Any]) -> dict[str, int | None]:
+    """Return the plan's columns: None for text, 0 for a number, and the dimension for a vector."""
+    columns: dict[str, int | None] = {plan["privacy_unit"]: None}
+    for query in plan["query"]:
+        columns |= dict.fromkeys(query["where"])
+        columns[query["column"]] = None if query["kind"] == "histogram" else query.get("dimension", 0)
+    return columns
+
+
 def compute_with_polars(path: str, plan: dict[str, Any]) -> Values:
     import polars as pl
 
@@ -66,7 +77,14 @@ def compute_with_polars(path: str, plan: dict[str, Any]) -> Values:
             else [column]
         )
 
-    table, values = pl.read_parquet(path), {}
+    columns, values = list_column_types(plan), {}
+    if path.endswith(".parquet"):
+        table = pl.scan_parquet(path).select(list(columns)).collect()
+    else:
+        types = {None: pl.String, 0: pl.Float64}
+        schema = {name: types.get(size, pl.List(pl.Float64)) for name, size in columns.items()}
+        arrays = [pl.col(name).list.to_array(size) for name, size in columns.items() if size]
+        table = pl.scan_ndjson(path, schema=schema).with_columns(arrays).collect()
     for queries in group_by_filter(plan):
         rows = table.filter(pl.col(column).is_in(labels) for column, labels in queries[0]["where"].items())
         terms = {
@@ -98,8 +116,21 @@ def compute_with_duckdb(path: str, plan: dict[str, Any]) -> Values:
 
     connection = duckdb.connect(config={"threads": len(os.sched_getaffinity(0))})
     connection.execute("SET enable_progress_bar = false")
-    connection.execute("CREATE TABLE outcomes AS FROM read_parquet(?)", [path])
-    values = {}
+    connection.execute("SET autoinstall_known_extensions = false")
+    if path.startswith("s3://"):
+        (extension,) = Path(duckdb.__file__).parents[1].glob("duckdb_extension_httpfs/**/*.duckdb_extension")
+        connection.execute(f"LOAD '{extension}'")  # DuckDB verifies its makers' signature.
+        scheme, _, host = os.environ["AWS_ENDPOINT_URL"].partition("://")
+        connection.execute(
+            "CREATE SECRET (TYPE s3, KEY_ID ?, SECRET ?, ENDPOINT ?, USE_SSL ?, URL_STYLE 'path')",
+            [os.environ["AWS_ACCESS_KEY_ID"], os.environ["AWS_SECRET_ACCESS_KEY"], host, scheme == "https"],
+        )
+    columns, values, source = list_column_types(plan), {}, "read_parquet(?)"
+    if not path.endswith(".parquet"):
+        types = {name: {None: "TEXT", 0: "DOUBLE"}.get(size, "DOUBLE[]") for name, size in columns.items()}
+        source = f"read_ndjson(?, columns = {types})"
+    names = ", ".join(f'"{name}"' for name in columns)
+    connection.execute(f"CREATE TABLE outcomes AS SELECT {names} FROM {source}", [path])
     for queries in group_by_filter(plan):
         sums, scales, totals = [], [], []
         for number, query in enumerate(queries):

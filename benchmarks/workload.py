@@ -124,6 +124,19 @@ def _build_keys(unit_count: int, key_kind: KeyKind) -> pa.Array:
     return pa.array([f"{prefix}{number:016x}" for number in numbers.tolist()])
 
 
+def append_contract_text(table: pa.Table, mean_size_bytes: int, seed: int) -> pa.Table:
+    """Add a column that no query reads: clauses of log-normal length, from 4,096 words with Zipf's law."""
+    generator, word_size_bytes = np.random.default_rng(seed), 6
+    vocabulary = np.random.default_rng(0).integers(ord("a"), ord("z") + 1, (4096, word_size_bytes), np.uint8)
+    vocabulary[:, -1] = ord(" ")
+    word_counts = np.ceil(generator.lognormal(-0.32, 0.8, len(table)) * mean_size_bytes / word_size_bytes)
+    offsets = np.concatenate(([0], word_counts.cumsum())).astype(np.int64)
+    ranks = (len(vocabulary) ** generator.random(offsets[-1], np.float32)).astype(np.int16) - 1
+    buffers = [None, pa.py_buffer(offsets * word_size_bytes), pa.py_buffer(vocabulary.take(ranks, axis=0))]
+    texts = pa.Array.from_buffers(pa.large_string(), len(table), buffers)
+    return table.add_column(len(LABELS) + 1, "clause_text", texts)
+
+
 def write_outcomes(table: pa.Table, path: Path) -> None:
     """Write `table` with default settings, in the format that the suffix of `path` names."""
     if path.suffix == ".parquet":
@@ -135,10 +148,10 @@ def write_outcomes(table: pa.Table, path: Path) -> None:
         shares = (table.take(rows) for rows in np.array_split(np.arange(len(table)), 8))
         with ProcessPoolExecutor(8, multiprocessing.get_context("spawn")) as executor:
             list(executor.map(partial(_write_parts, directory=path), shares))
-    elif path.suffix == ".jsonl":
-        with path.open("w") as output:
+    elif ".jsonl" in path.suffixes:
+        with pa.output_stream(path) as output:  # It compresses if the last suffix names a codec.
             for batch in table.to_batches(10_000):
-                output.writelines(json.dumps(row) + "\n" for row in batch.to_pylist())
+                output.write("".join(json.dumps(row) + "\n" for row in batch.to_pylist()).encode())
     else:
         with path.open("wb") as output:
             for index, batch in enumerate(table.to_batches(10_000)):

@@ -1,0 +1,3 @@
+module s3mock
+
+go 1.24
