@@ -1,6 +1,7 @@
 """A shard under seeded faults, with and without mutations, and the time that one faulty member may cost."""
 
 import asyncio
+import dataclasses
 import functools
 from collections.abc import Callable
 
@@ -8,6 +9,7 @@ import pytest
 
 from egressgate.api import vendor
 from egressgate.errors import UnavailableError, VerificationError
+from egressgate.ledger.commands import Withdraw
 from egressgate.shard.peer_messages import ChangesRequest, Restart
 from tests.simulation.outcome import ViolationError
 from tests.simulation.runtime.disk import EMPTY_BACKUP
@@ -16,7 +18,7 @@ from tests.simulation.shard import scripted_schedules as scripts
 from tests.simulation.shard.fleet import SimulatedShard, build_branches
 from tests.simulation.shard.mutations import MUTATIONS
 from tests.simulation.shard.schedule import run_shard_seed
-from tests.support.site_log import START_DATE
+from tests.support.site_log import START_DATE, SiteLogBuilder
 
 SEED_COUNT = 100
 SCRIPTED_MUTATIONS = {
@@ -25,6 +27,8 @@ SCRIPTED_MUTATIONS = {
     "shard-catch-up-from-one-peer": scripts.run_empty_disk_beside_lagging_member,
     "shard-authorises-by-stale-roster": scripts.run_revoked_key_at_lagging_member,
     "shard-drops-branch-without-majority": scripts.run_receipted_branch_beside_minority_branch,
+    "shard-reads-like-a-delivery": scripts.run_read_beside_unverified_member,
+    "shard-unverified-replica-drops-branch": scripts.run_second_branch_beside_unverified_member,
 }
 
 
@@ -84,6 +88,67 @@ def test_one_faulty_member_costs_a_delivery_no_time(
                 await shard.deliver_range(member_ids[index % len(member_ids)], branch, start, end)
             ).size == end
             assert get_loop_seconds() - start_seconds < 0.02
+
+    run_simulation(run_scenario())
+
+
+async def stop_one_and_reboot_another(shard: SimulatedShard) -> None:
+    await shard.start_hosts()
+    await wait_until(lambda: all(host.drive.marker for host in shard.hosts))
+    shard.hosts[0].kill_process()
+    shard.hosts[1].cut_power()
+    shard.hosts[1].start_process()
+    await asyncio.sleep(0.2)
+
+
+def test_deliveries_take_no_longer_with_one_member_down_and_another_rebooted() -> None:
+    async def run_scenario() -> None:
+        shard, branch = SimulatedShard(0, 3), build_branches(0)[0]
+        await stop_one_and_reboot_another(shard)
+        for index, (start, end) in enumerate(zip([0, *branch.sizes], branch.sizes, strict=False)):
+            start_seconds = get_loop_seconds()
+            assert (await shard.deliver_range(1 + index % 2, branch, start, end)).size == end
+            assert get_loop_seconds() - start_seconds < 0.02
+        shard.hosts[2].cut_power()
+        shard.hosts[2].start_process()
+        await asyncio.sleep(1)
+        with pytest.raises(UnavailableError):  # No verified member is left.
+            await shard.deliver_range(1, branch, 0, branch.sizes[0])
+
+    run_simulation(run_scenario())
+
+
+def test_merge_sees_a_withdrawal_that_a_rebooted_member_receipted() -> None:
+    async def run_scenario() -> None:
+        shard, log = SimulatedShard(0, 3), SiteLogBuilder().enable_releases()
+        log.append_night()
+        log.append_command(Withdraw(first_window=START_DATE, last_window=START_DATE))
+        size = log.ledger.size
+        checkpoints = {size: (log.sign_checkpoint(), log.ledger.roster_notes)}
+        branch = dataclasses.replace(build_branches(0)[0], leaves=log.leaves, checkpoints=checkpoints)
+        await stop_one_and_reboot_another(shard)
+        assert (await shard.deliver_range(2, branch, 0, size)).size == size
+        request = vendor.SitesRequest(origins=[branch.origin])
+        with pytest.raises(UnavailableError):
+            await shard.call_as_operator(2, vendor.READ_MIRRORED_LOGS, request)
+        # The only verified holder loses its disk, so the leaves must come from the rebooted member.
+        shard.hosts[2].restore_backup(EMPTY_BACKUP)
+        await shard.start_hosts()
+        for member_id in range(3):
+            (mirrored,) = (await shard.call_as_operator(member_id, vendor.READ_MIRRORED_LOGS, request)).logs
+            assert branch.has_checkpoint(size, mirrored.checkpoint)
+
+    run_simulation(run_scenario())
+
+
+def test_gate_refills_an_emptied_member_and_a_lagging_one_while_the_third_is_down() -> None:
+    async def run_scenario() -> None:
+        shard, branch = SimulatedShard(0, 3), build_branches(0)[0]
+        await scripts.lose_both_holders(shard, branch)
+        start, end = branch.sizes[-2:]
+        assert (await shard.deliver_range(2, branch, start, end)).size == 0
+        assert (await shard.deliver_range(2, branch, 0, end)).size == end
+        assert [shard.get_stored_size(member_id, branch) for member_id in (1, 2)] == [end, end]
 
     run_simulation(run_scenario())
 

@@ -2,6 +2,10 @@
 
 Each member of that majority held the state at some moment after the call began, and held nothing beyond it.
 Any two majorities share a member. So the state includes all that was ever confirmed, and it cannot disappear.
+
+That needs verified members. A receipt claims only that the state cannot disappear, as is true of whatever a
+majority has synced. So a site's delivery needs only one verified member in its majority, and its answer may
+lack leaves that were confirmed earlier. The gate then sends those again (journal/rebooted-shard-replica.md).
 """
 
 import asyncio
@@ -51,12 +55,14 @@ class Quorum:
             for each in self.rounds:
                 each.changes.notify_waiters()
 
-    async def confirm_state(self, key: str, new_record: bytes | None = None) -> Snapshot:
-        """Return the current state of `key`. `new_record` is one that this replica has just appended."""
+    async def confirm_state(
+        self, key: str, new_record: bytes | None = None, *, is_delivery: bool = False
+    ) -> Snapshot:
+        """Return a majority's state of `key`. `new_record` is one that this replica has just appended."""
         deadline = asyncio.get_running_loop().time() + CONFIRM_TIMEOUT_SECONDS
         records = [new_record] if new_record else []
         while True:
-            attempt = _Round(self, key)
+            attempt = _Round(self, key, is_delivery)
             if (snapshot := await attempt.collect_outcomes(records, deadline)) is not None:
                 return snapshot
             can_progress = attempt.drop_minority_branches() or attempt.is_outdated()
@@ -68,10 +74,11 @@ class Quorum:
 class _Round:
     """One exchange with each peer, all at the same time."""
 
-    def __init__(self, quorum: Quorum, key: str) -> None:
+    def __init__(self, quorum: Quorum, key: str, is_delivery: bool) -> None:
         self.changes = ChangeSignal()
         self._quorum = quorum
         self._key = key
+        self._is_delivery = is_delivery
         self._incarnation = quorum.get_incarnation()
         self._rebuild_count = quorum.log.derived.rebuild_count
         self._outcomes: dict[Peer, Outcome] = {}
@@ -95,12 +102,15 @@ class _Round:
     def is_outdated(self) -> bool:
         """Return whether enough members answered, but on successive states. Another round then succeeds."""
         agreements = self._list_agreements()
-        own_count = any(outcome.is_verified for outcome in agreements)
-        return len(agreements) + own_count >= self._quorum.group.majority and not self._find_majority(None)
+        members = [outcome.is_peer_verified for outcome in agreements]
+        members.append(any(outcome.is_verified for outcome in agreements))
+        return self._is_majority(members) and not self._find_majority(None)
 
     def drop_minority_branches(self) -> bool:
-        """Drop each own branch that contradicts a majority's. It cannot have been confirmed, nor ever be."""
-        diverged = [outcome for outcome in self._list_valid_outcomes() if outcome.diverged_origins]
+        """Drop each own branch that contradicts a verified majority's. No read has returned it, or will."""
+        diverged = [
+            each for each in self._list_valid_outcomes() if each.diverged_origins and each.is_peer_verified
+        ]
         heads_counts = Counter(outcome.peer_heads for outcome in diverged)
         is_dropped = False
         for outcome in diverged:
@@ -138,11 +148,17 @@ class _Round:
         agreements = self._list_agreements()
         for outcome in agreements:
             snapshot = outcome.snapshot
-            peer_count = sum(other.snapshot.heads == snapshot.heads for other in agreements)
-            is_synced = synced_index is None or snapshot.record_index <= synced_index
-            if peer_count + (outcome.is_verified and is_synced) >= self._quorum.group.majority:
+            members = [each.is_peer_verified for each in agreements if each.snapshot.heads == snapshot.heads]
+            if synced_index is None or snapshot.record_index <= synced_index:
+                members.append(outcome.is_verified)
+            if self._is_majority(members):
                 return snapshot
         return None
+
+    def _is_majority(self, members: list[bool]) -> bool:
+        """`members` holds whether each is verified."""
+        majority = self._quorum.group.majority
+        return len(members) >= majority and sum(members) >= (1 if self._is_delivery else majority)
 
     def _list_agreements(self) -> list[Outcome]:
         return [outcome for outcome in self._list_valid_outcomes() if not outcome.diverged_origins]
@@ -158,5 +174,5 @@ class _Round:
         return [
             outcome
             for peer, outcome in self._outcomes.items()
-            if outcome.is_peer_verified and outcome.peer_restart_count == peer.restart_count
+            if outcome.peer_restart_count == peer.restart_count
         ]

@@ -2,6 +2,8 @@
 
 import asyncio
 
+from msgspec.structs import replace
+
 from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
 from egressgate.shard import quorum, repair
 from egressgate.shard.exchange import Exchanger
@@ -19,21 +21,42 @@ MUTATIONS = MutationRegistry()
 _confirm_state = ShardReplica.confirm_state
 _answer_offer = Exchanger.answer_offer
 _find_majority = quorum._Round._find_majority
+_drop_minority_branches = quorum._Round.drop_minority_branches
 _confirm_site = SiteEndpoints._confirm_site
 _record_listing = Verification.record_listing
 
 
-async def write_alone(replica: ShardReplica, key: str, new_record: bytes | None = None) -> Snapshot:
-    if new_record is None:
-        return await _confirm_state(replica, key)
+async def write_alone(
+    replica: ShardReplica, key: str, record: bytes | None = None, **options: bool
+) -> Snapshot:
+    if record is None:
+        return await _confirm_state(replica, key, **options)
     snapshot = replica.store.get_snapshot(key)
     await replica.log.wait_until_synced()
     return snapshot
 
 
-async def read_alone(replica: ShardReplica, key: str, new_record: bytes | None = None) -> Snapshot:
-    replica.require_verified(key)
-    return await _confirm_state(replica, key, new_record) if new_record else replica.store.get_snapshot(key)
+async def read_alone(
+    replica: ShardReplica, key: str, record: bytes | None = None, **options: bool
+) -> Snapshot:
+    replica.require_service(key, **options)
+    return (
+        await _confirm_state(replica, key, record, **options) if record else replica.store.get_snapshot(key)
+    )
+
+
+async def read_like_delivery(
+    replica: ShardReplica, key: str, record: bytes | None = None, **_: bool
+) -> Snapshot:
+    return await _confirm_state(replica, key, record, is_delivery=True)
+
+
+def count_unverified_peers_for_drop(attempt: quorum._Round) -> bool:
+    attempt._outcomes = {
+        peer: replace(outcome, is_peer_verified=True) if outcome.diverged_origins else outcome
+        for peer, outcome in attempt._outcomes.items()
+    }
+    return _drop_minority_branches(attempt)
 
 
 def answer_at_once(exchanger: Exchanger, peer: Peer, call_id: int, offer: Offer) -> Answer:
@@ -53,12 +76,12 @@ def drop_any_diverged_branch(attempt: quorum._Round) -> bool:
 
 
 async def confirm_with_stale_chain(
-    endpoints: SiteEndpoints, notes: RosterNotes, record: bytes | None
+    endpoints: SiteEndpoints, notes: RosterNotes, record: bytes | None, **options: bool
 ) -> tuple[Snapshot, RosterChain]:
     chain = endpoints._select_chain(
         notes, endpoints._store.get_snapshot(verify_chain(notes).enrolment.origin)
     )
-    return (await _confirm_site(endpoints, notes, record))[0], chain
+    return (await _confirm_site(endpoints, notes, record, **options))[0], chain
 
 
 def trust_first_listing(verification: Verification, peer_id: int, keys: list[str]) -> None:
@@ -79,6 +102,11 @@ MUTATIONS.add_mutation(
     (quorum._Round, "_find_majority", lambda attempt, _: _find_majority(attempt, None)),
 )
 MUTATIONS.add_mutation("shard-unverified-replica-counts", (Verification, "is_verified", lambda *_: True))
+MUTATIONS.add_mutation("shard-reads-like-a-delivery", (ShardReplica, "confirm_state", read_like_delivery))
+MUTATIONS.add_mutation(
+    "shard-unverified-replica-drops-branch",
+    (quorum._Round, "drop_minority_branches", count_unverified_peers_for_drop),
+)
 MUTATIONS.add_mutation("shard-without-marker", (RecordLog, "_contains_marker", lambda _: True))
 MUTATIONS.add_mutation("shard-damage-keeps-verification", (ShardReplica, "_handle_loss", lambda _: None))
 MUTATIONS.add_mutation("shard-catch-up-from-one-peer", (Verification, "record_listing", trust_first_listing))

@@ -1,6 +1,7 @@
 """One seed of a shard alone: deliveries and reads at any replica, under faults, with no refill at the end.
 
 One site in some seeds sends two witnessed branches, as a gate does that was restored with its witnesses.
+Every answer must be current, except that to a delivery while a member has lost data and has not recovered.
 """
 
 import asyncio
@@ -54,7 +55,9 @@ class ShardSchedule:
         self._random = self.shard.world.create_generator()
         branches = [list(build_branches(slot)[: 1 + (slot == 0 and seed % 2)]) for slot in range(SITE_COUNT)]
         self._sites = [SiteHistory(each, each) for each in branches]
-        self._nemesis = Nemesis(self.shard.world, [create_shard_domain(self.shard.hosts)], 1000.0)
+        self._domain = create_shard_domain(self.shard.hosts)
+        self._nemesis = Nemesis(self.shard.world, [self._domain], 1000.0)
+        self._has_double_faults = seed % 5 < 2
         self._proposal_count = self._confirmed_proposal_time = 0
         self._counts: Counter[str] = Counter()
 
@@ -70,6 +73,8 @@ class ShardSchedule:
             await asyncio.sleep(self._random.uniform(0, 0.004))
             if self._random.random() < 0.6:
                 self._nemesis.inject_fault()
+            if self._has_double_faults and self._random.random() < 0.2:
+                self._stop_one_and_reboot_another()
             await asyncio.sleep(self._random.choice((0.002, 0.1, 2.0)) * self._random.random())
             self._check_every_majority()
         await asyncio.gather(*clients)
@@ -82,6 +87,18 @@ class ShardSchedule:
         return RunSummary(
             self.shard.world.compute_run_digest(), self._counts + Counter(faults=self._nemesis.fault_count)
         )
+
+    def _stop_one_and_reboot_another(self) -> None:
+        stopped, rebooted = self._random.sample(self.shard.hosts, 2)
+        stopped.kill_process()
+        context = self.shard.world.network.context
+        asyncio.get_running_loop().call_later(3, self._nemesis._start_if_stopped, stopped, context=context)
+        self._random.choice((self._nemesis._cut_power, self._nemesis._restore_backup))(self._domain, rebooted)
+        self._nemesis._start_if_stopped(rebooted)
+
+    def _has_lost_member(self) -> bool:
+        lost_hosts = [host for host in self.shard.hosts if host.name in self._domain.lost_hosts]
+        return not all(host.is_running and self._domain.has_recovered(host) for host in lost_hosts)
 
     async def _run_client(self, operation, member_id: int) -> None:
         with contextlib.suppress(UnavailableError):
@@ -96,15 +113,30 @@ class ShardSchedule:
         branch, start = self._random.choice(site.sent_branches), site.confirmed_size
         if not (ends := [size for size in branch.sizes if size > start]):
             return
-        try:
-            head = await self.shard.deliver_range(member_id, branch, start, self._random.choice(ends[:2]))
-        except (VerificationError, AuthorizationError) as error:
-            require(len(site.sent_branches) > 1, "P7-refused", f"an honest delivery was refused: {error}")
-        else:
-            self._record_head(site, start, head)
-            require(
-                len(site.sent_branches) > 1 or head.size > start, "P7-not-stored", f"the size stayed {start}"
-            )
+        end = self._random.choice(ends[:2])
+        while True:
+            had_lost_member, confirmed_size = self._has_lost_member(), site.confirmed_size
+            try:
+                head = await self.shard.deliver_range(member_id, branch, start, end)
+            except (VerificationError, AuthorizationError) as error:
+                require(len(site.sent_branches) > 1, "P7-refused", f"an honest delivery was refused: {error}")
+                return
+            if not (had_lost_member or self._has_lost_member()):
+                self._record_head(site, confirmed_size, head)
+                require(
+                    len(site.sent_branches) > 1 or head.size > start,
+                    "P7-not-stored",
+                    f"the size stayed {start}",
+                )
+            elif any(each.has_checkpoint(head.size, head.checkpoint) for each in site.possible_branches):
+                self._record_head(site, 0, head)
+            else:  # No read may ever return this branch.
+                require(len(site.sent_branches) > 1, "P3-fork", f"size {head.size} is of an unknown branch")
+                self._counts["receipts for a second branch"] += 1
+            if head.size >= start:
+                return
+            start = head.size  # As a gate does.
+            self._counts["refills"] += 1
 
     async def _read_head(self, member_id: int, site: SiteHistory) -> None:
         self._record_head(
@@ -133,14 +165,18 @@ class ShardSchedule:
 
     async def _use_replaced_key(self, member_id: int, site: SiteHistory) -> None:
         branch = site.sent_branches[0]
-        is_revoked = site.confirmed_size >= max(each.replacement_size for each in site.sent_branches)
+        revocation_size = max(each.replacement_size for each in site.sent_branches)
+        is_revoked = site.confirmed_size >= revocation_size
         calls = [
             (shard.READ_MIRROR_HEAD, branch.build_request()),
             (shard.DELIVER, branch.build_delivery(0, branch.sizes[0])),
         ]
+        (endpoint, message), had_lost_member = self._random.choice(calls), self._has_lost_member()
         with contextlib.suppress(AuthorizationError):
-            await self.shard.call_signed(member_id, *self._random.choice(calls), branch.replaced_key)
-            require(not is_revoked, "revoked-key", "a replaced key got an answer")
+            head = await self.shard.call_signed(member_id, endpoint, message, branch.replaced_key)
+            may_be_stale = endpoint is shard.DELIVER and (had_lost_member or self._has_lost_member())
+            require(not is_revoked or may_be_stale, "revoked-key", "a replaced key got an answer")
+            require(head.size < revocation_size, "revoked-key", "a replaced key saw a later head")
 
     async def _change_proposal(self, member_id: int, site: SiteHistory) -> None:
         branch, time_at_start = site.sent_branches[0], self._confirmed_proposal_time

@@ -155,3 +155,36 @@ async def run_restore_after_acknowledging_a_recovered_tail() -> None:
     with contextlib.suppress(UnavailableError):
         size = (await shard.read_head(2, branch)).size
         require(size >= receipted_size, "P3-rollback", f"size {size} was read after a larger receipt")
+
+
+async def lose_both_holders(shard: SimulatedShard, branch: Branch) -> None:
+    """Of the two members that hold `branch`, stop member 0 and empty member 1. Member 2 is verified."""
+    await _leave_member_behind(shard, branch)
+    shard.hosts[0].kill_process()
+    shard.hosts[1].restore_backup(EMPTY_BACKUP)
+    shard.world.network.heal_links()
+    shard.hosts[1].start_process()
+    await asyncio.sleep(1)
+
+
+async def run_read_beside_unverified_member() -> None:
+    shard, branch = SimulatedShard(0, 3), build_branches(0)[0]
+    await lose_both_holders(shard, branch)
+    for member_id in (1, 2):
+        with contextlib.suppress(UnavailableError):
+            size = (await shard.read_head(member_id, branch)).size
+            raise ViolationError("P3-rollback", f"size {size} was read after a larger receipt")
+
+
+async def run_second_branch_beside_unverified_member() -> None:
+    """Members 1 and 2 cannot know of the first branch, and receipt a second. Member 0 must keep the first."""
+    shard, (branch, fork) = SimulatedShard(0, 3), build_branches(0)
+    await lose_both_holders(shard, branch)
+    await shard.deliver_range(2, fork, 0, fork.sizes[3])
+    shard.hosts[0].start_process()
+    await asyncio.sleep(10)
+    for member_id in range(3):
+        with contextlib.suppress(UnavailableError):
+            head = await shard.read_head(member_id, branch)
+            require(branch.has_checkpoint(head.size, head.checkpoint), "P3-fork", "a second branch was read")
+    require(shard.get_stored_size(0, branch) == branch.sizes[-1], "P3-lost", "the first branch was dropped")
