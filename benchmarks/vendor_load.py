@@ -171,13 +171,14 @@ def observe_nodes(arguments: argparse.Namespace, nodes: Sequence[NodeStatus]) ->
 
 
 def limit_cores(nodes: Sequence[NodeStatus], core_counts: dict[str, int]) -> None:
-    """Make all nodes of a role share that many cores. 0 is no limit."""
+    """Make all nodes of a role share that many cores, which no other role or client uses. 0 is no limit."""
     free_cores = sorted(os.sched_getaffinity(0))
-    for role, core_count in core_counts.items():
-        cores = [free_cores.pop() for _ in range(core_count)]
-        for pid in (node.pid for node in nodes if cores and node.role == role):
-            for thread in Path(f"/proc/{pid}/task").iterdir():
-                os.sched_setaffinity(int(thread.name), cores)
+    cores = {role: [free_cores.pop() for _ in range(count)] for role, count in core_counts.items()}
+    processes = [(node.pid, cores.get(node.role) or free_cores) for node in nodes]
+    processes += [(client.pid, free_cores) for client in multiprocessing.active_children()]
+    for pid, own_cores in processes:
+        for thread in Path(f"/proc/{pid}/task").iterdir():
+            os.sched_setaffinity(int(thread.name), own_cores)
 
 
 def provision_vendor(arguments: argparse.Namespace) -> None:
