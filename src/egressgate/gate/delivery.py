@@ -1,6 +1,7 @@
 """Step 5 of a release: replicates the witnessed log to the shard's mirror, with no client to prompt it."""
 
 import logging
+from functools import partial
 
 from egressgate.api.log import MAX_BATCH_BYTES
 from egressgate.api.shard import MirrorHead
@@ -28,10 +29,15 @@ class Deliverer:
     def __init__(self, log: GateLog) -> None:
         self._log = log
         self._is_running = False  # Only a leader delivers.
-        self._backoff = Backoff(log.environment.random)  # Kept across terms, to last through a long outage.
+        # Kept across terms, to last through a long outage.
+        self._backoff = Backoff(log.environment.random, sleep=partial(log.wait_as_leader, self._has_new_backlog))
         self._abandoned_generations: set[int] = set()  # Ended logs whose mirror holds another history.
-        self._mirror_sizes: dict[int, int] = {}  # By generation, since the last recheck or failure.
-        self._max_range_bytes = MAX_RANGE_BYTES  # Halved by each failure, until the backlog is delivered.
+        # By generation. A leader keeps them for its term, because a shard that cannot answer a read may still
+        # take a delivery, and the reply to a delivery corrects them.
+        self._mirror_sizes: dict[int, int] = {}
+        self._is_recheck = False  # The current attempt started with no backlog.
+        self._is_unreachable = False  # The last delivery got no reply, so a small request precedes the next.
+        self._max_range_bytes = MAX_RANGE_BYTES  # Halved by each lost range, until the backlog is delivered.
 
     @property
     def delay_reason(self) -> str | None:
@@ -46,21 +52,29 @@ class Deliverer:
                 is_delivered = await self._backoff.run_attempt(
                     self._attempt_delivery, EgressGateError, "delivery is delayed: "
                 )
-                if not is_delivered or not await self._log.wait_until_recheck(self._has_backlog):
-                    self._mirror_sizes.clear()
+                if is_delivered:
+                    await self._log.wait_until_recheck(self._has_backlog)
         finally:
             self._is_running = False
 
     async def _attempt_delivery(self) -> None:
         mirror = self._log.get_mirror()
+        self._is_recheck = not self._has_backlog()
         try:
             await self._complete_mirrors()
         except NotLeaderError:
             raise
         except EgressGateError as error:
+            self._is_unreachable = isinstance(error, UnreachableError) and not self._is_recheck
+            if mirror.has_mismatch or not isinstance(error, UnavailableError):
+                self._mirror_sizes.clear()
             mirror.record_attempt(is_reached=not isinstance(error, UnreachableError))
             raise
+        self._is_unreachable = False
         mirror.record_attempt(is_reached=True)
+
+    def _has_new_backlog(self) -> bool:
+        return self._is_recheck and self._has_backlog()
 
     def _has_backlog(self) -> bool:
         return any(
@@ -91,13 +105,15 @@ class Deliverer:
         log = self._log
         if (mirror_size := self._mirror_sizes.get(generation)) is None:
             mirror_size = await self._accept_head(generation, await log.get_mirror().read_head(generation))
+        elif self._is_recheck or self._is_unreachable:
+            head = await log.get_mirror().recheck_head(generation, self._has_new_backlog)
+            mirror_size = mirror_size if head is None else await self._accept_head(generation, head)
         while self._may_send(generation, mirror_size):
             if (reply := await self._send_range(generation, mirror_size)) is None:
                 continue
             previous_size, mirror_size = mirror_size, await self._accept_head(generation, reply)
             if mirror_size == previous_size:
                 raise UnavailableError(f"the shard stored nothing beyond size {mirror_size}")
-        self._mirror_sizes[generation] = mirror_size
 
     async def _send_range(self, generation: int, start: int) -> MirrorHead | None:
         """Return None if the range was too large for a proxy, and a smaller one can be sent."""
@@ -107,9 +123,9 @@ class Deliverer:
         except (NotLeaderError, CorruptStateError):
             raise
         except UnavailableError as error:
-            # Any failure counts, because a proxy may close the connection before its 413 can be read.
             is_divisible = self._list_checkpoints(generation, start)[0].size < checkpoint.size
-            if is_divisible:
+            # A proxy may close the connection before its 413 can be read.
+            if is_divisible and isinstance(error, RequestTooLargeError | UnreachableError):
                 self._max_range_bytes = _count_bytes(leaves) // 2
             if not isinstance(error, RequestTooLargeError):
                 raise
@@ -156,7 +172,8 @@ class Deliverer:
                     "mirror-size", f"this log has no checkpoint of size {mirror.size} yet"
                 )
             raise VerificationError("receipt", f"the shard reported size {mirror.size} without a receipt")
-        return min(mirror.size, head.delivered_size)
+        self._mirror_sizes[generation] = min(mirror.size, head.delivered_size)
+        return self._mirror_sizes[generation]
 
 
 def _count_bytes(leaves: list[Leaf]) -> int:

@@ -12,9 +12,10 @@ logger = logging.getLogger(__name__)
 
 
 class Backoff:
-    def __init__(self, random_source: random.Random, failure_count: int = 0) -> None:
+    def __init__(self, random_source: random.Random, failure_count: int = 0, sleep: Callable[[float], Awaitable[object]] = asyncio.sleep) -> None:
         self.delay_reason: str | None = None  # Why the last attempt failed.
         self._random = random_source
+        self._sleep = sleep
         self._failure_count = failure_count
 
     def reset_delay(self) -> None:
@@ -22,7 +23,7 @@ class Backoff:
 
     async def wait_after_failure(self) -> None:
         self._failure_count += 1
-        await asyncio.sleep(draw_backoff_seconds(self._failure_count, self._random))
+        await self._sleep(draw_backoff_seconds(self._failure_count, self._random))
 
     async def run_attempt(
         self,

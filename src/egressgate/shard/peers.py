@@ -96,6 +96,9 @@ class PeerGroup:
         self.rejected_frame_count = 0
         self._network = network
 
+    def count_restarts(self) -> int:
+        return sum([peer.restart_count for peer in self.peers.values()])
+
     def start_receiving(self, handle_request: RequestHandler) -> None:
         self._handle_request = handle_request
         self._network.set_receiver(self)

@@ -52,8 +52,11 @@ class Quorum:
         """Wake the rounds that lack only this replica's own sync."""
         while True:
             await self.log.wait_for_sync()
-            for each in self.rounds:
-                each.changes.notify_waiters()
+            self.notify_rounds()
+
+    def notify_rounds(self) -> None:
+        for each in self.rounds:
+            each.changes.notify_waiters()
 
     async def confirm_state(
         self, key: str, new_record: bytes | None = None, *, is_delivery: bool = False
@@ -81,6 +84,7 @@ class _Round:
         self._is_delivery = is_delivery
         self._incarnation = quorum.get_incarnation()
         self._rebuild_count = quorum.log.derived.rebuild_count
+        self._restart_count = quorum.group.count_restarts()
         self._outcomes: dict[Peer, Outcome] = {}
         self._errors: list[EgressGateError] = []
 
@@ -100,7 +104,9 @@ class _Round:
         return self._find_majority(log.synced_index)
 
     def is_outdated(self) -> bool:
-        """Return whether enough members answered, but on successive states. Another round then succeeds."""
+        """Return whether another round may succeed: a peer has started, or answers were of successive states."""
+        if self._restart_count != self._quorum.group.count_restarts():
+            return True
         agreements = self._list_agreements()
         members = [outcome.is_peer_verified for outcome in agreements]
         members.append(any(outcome.is_verified for outcome in agreements))

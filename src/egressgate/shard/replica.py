@@ -156,6 +156,7 @@ class ShardReplica:
             return self._list_changes(request)
         peer.handle_restart(request.incarnation)
         self._changes.notify_waiters()
+        self._quorum.notify_rounds()
         return Done()
 
     def _list_changes(self, cursor: ChangesRequest) -> Changes:

@@ -3,7 +3,9 @@
 The mirror holds all that has left. A log that goes on from an older state would noise those releases again.
 """
 
+import asyncio
 import contextlib
+from collections.abc import Callable
 from typing import Any
 
 import msgspec
@@ -38,6 +40,7 @@ class MirrorCheck:
     """Lives for one term of leadership."""
 
     def __init__(self, replica: LogReplica[Any], publisher: Publisher[Any]) -> None:
+        self.has_mismatch = False  # The shard has shown something other than a prefix of the log.
         self._replica = replica
         self._publisher = publisher
         self._proven_notes: set[bytes] = set()
@@ -53,7 +56,21 @@ class MirrorCheck:
 
     async def read_head(self, generation: int) -> MirrorHead:
         """Return the mirror's current head, which has passed `verify_head`."""
-        shown_generation, head = await self._fetch_head(generation, self._replica.store.state.chain)
+        fetched = await self._fetch_head(generation, self._replica.store.state.chain)
+        return await self._verify_fetched_head(generation, *fetched)
+
+    async def recheck_head(self, generation: int, is_superseded: Callable[[], bool]) -> MirrorHead | None:
+        """Like `read_head`, but return None if `is_superseded()` holds before the shard has answered."""
+        replica = self._replica
+        task = asyncio.create_task(self._fetch_head(generation, replica.store.state.chain))
+        task.add_done_callback(lambda _: replica.changes.notify_waiters())
+        try:
+            await replica.wait_as_leader(lambda: task.done() or (is_superseded() and not self.has_mismatch))
+        finally:
+            is_cancelled = task.cancel()
+        return None if is_cancelled else await self._verify_fetched_head(generation, *task.result())
+
+    async def _verify_fetched_head(self, generation: int, shown_generation: int, head: MirrorHead) -> MirrorHead:
         await self.verify_head(shown_generation, head)
         if shown_generation != generation:
             raise UnavailableError(f"the shard reported that generation {generation} has ended")
@@ -90,6 +107,7 @@ class MirrorCheck:
         try:
             return generation, await outbound.fetch_mirror_head(generation, chain)
         except ConflictError:
+            self.has_mismatch = True
             successor = chain.roster.generation + 1
             head = await outbound.fetch_mirror_head(successor, chain)
         # A successor can end before its first delivery. Audits accept no request for a later head.
@@ -107,6 +125,7 @@ class MirrorCheck:
         replica = self._replica
         if _is_prefix(replica.store, generation, head):
             return True
+        self.has_mismatch = True
         # A deposed leader is behind the mirror too. Only the current leader's lag is a rollback.
         await replica.node.confirm_leadership()
         if _is_prefix(replica.store, generation, head):

@@ -1,5 +1,6 @@
 """The leader's operations on the log's mirror. Each head that they return is a prefix of the log."""
 
+from collections.abc import Callable
 from typing import Any
 
 from egressgate.api.shard import MirrorHead, Proposal
@@ -24,8 +25,15 @@ class MirrorLink:
         self._publisher = publisher
         self._check = MirrorCheck(replica, publisher)
 
+    @property
+    def has_mismatch(self) -> bool:
+        return self._check.has_mismatch
+
     async def read_head(self, generation: int) -> MirrorHead:
         return await self._check.read_head(generation)
+
+    async def recheck_head(self, generation: int, is_superseded: Callable[[], bool]) -> MirrorHead | None:
+        return await self._check.recheck_head(generation, is_superseded)
 
     async def inspect_mirror(self, chain: RosterChain, *, accepts_revoked_keys: bool = False) -> bool:
         """See `MirrorCheck.inspect_mirror`."""
