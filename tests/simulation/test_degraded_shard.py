@@ -13,7 +13,7 @@ MAX_ADDED_SECONDS = 0.5
 
 async def measure_release_seconds(site: SimulatedSite, age_days: int) -> float:
     start_seconds = get_loop_seconds()
-    assert set(list_statuses(await site.release_window(age_days))) == {"delivered"}
+    assert set(list_statuses(await site.release_window(age_days, wait_seconds=10))) == {"delivered"}
     return get_loop_seconds() - start_seconds
 
 

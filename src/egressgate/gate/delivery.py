@@ -30,7 +30,9 @@ class Deliverer:
         self._log = log
         self._is_running = False  # Only a leader delivers.
         # Kept across terms, to last through a long outage.
-        self._backoff = Backoff(log.environment.random, sleep=partial(log.wait_as_leader, self._has_new_backlog))
+        self._backoff = Backoff(
+            log.environment.random, sleep=partial(log.wait_as_leader, self._has_new_backlog)
+        )
         self._abandoned_generations: set[int] = set()  # Ended logs whose mirror holds another history.
         # By generation. A leader keeps them for its term, because a shard that cannot answer a read may still
         # take a delivery, and the reply to a delivery corrects them.

@@ -12,7 +12,12 @@ logger = logging.getLogger(__name__)
 
 
 class Backoff:
-    def __init__(self, random_source: random.Random, failure_count: int = 0, sleep: Callable[[float], Awaitable[object]] = asyncio.sleep) -> None:
+    def __init__(
+        self,
+        random_source: random.Random,
+        failure_count: int = 0,
+        sleep: Callable[[float], Awaitable[object]] = asyncio.sleep,
+    ) -> None:
         self.delay_reason: str | None = None  # Why the last attempt failed.
         self._random = random_source
         self._sleep = sleep

@@ -104,7 +104,7 @@ class _Round:
         return self._find_majority(log.synced_index)
 
     def is_outdated(self) -> bool:
-        """Return whether another round may succeed: a peer has started, or answers were of successive states."""
+        """Return whether another round may succeed: a peer has started, or the state changed meanwhile."""
         if self._restart_count != self._quorum.group.count_restarts():
             return True
         agreements = self._list_agreements()

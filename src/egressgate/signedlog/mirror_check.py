@@ -70,7 +70,9 @@ class MirrorCheck:
             is_cancelled = task.cancel()
         return None if is_cancelled else await self._verify_fetched_head(generation, *task.result())
 
-    async def _verify_fetched_head(self, generation: int, shown_generation: int, head: MirrorHead) -> MirrorHead:
+    async def _verify_fetched_head(
+        self, generation: int, shown_generation: int, head: MirrorHead
+    ) -> MirrorHead:
         await self.verify_head(shown_generation, head)
         if shown_generation != generation:
             raise UnavailableError(f"the shard reported that generation {generation} has ended")
