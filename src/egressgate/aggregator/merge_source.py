@@ -9,7 +9,7 @@ from egressgate.aggregator.mirror_heads import SiteRead
 from egressgate.aggregator.registry import REBUILD_ADVICE
 from egressgate.aggregator.release_reader import open_release_store, read_releases
 from egressgate.aggregator.session import Session
-from egressgate.aggregator.version_attempt import Attempt
+from egressgate.aggregator.version_attempt import VersionAttempt
 from egressgate.errors import InputError, RefusedError, UnavailableError
 from egressgate.ledger.roster import TreeHead
 from egressgate.lineage.release_table import Definitions, ReleaseStore
@@ -18,7 +18,7 @@ from egressgate.privacy.plan import Plan
 
 
 async def read_new_releases(
-    session: Session, attempt: Attempt, store: ReleaseStore, max_input_bytes: int | None
+    session: Session, attempt: VersionAttempt, store: ReleaseStore, max_input_bytes: int | None
 ) -> MergeInput:
     """Read every mirror up to its head, and record in `attempt` the sites that are deferred or unchecked."""
     reads, plans = await read_releases(session, _create_reads(attempt), store, attempt.history)
@@ -40,7 +40,7 @@ async def read_new_releases(
 
 async def read_pinned_releases(
     session: Session,
-    attempt: Attempt,
+    attempt: VersionAttempt,
     store: ReleaseStore,
     heads: Mapping[int, tuple[TreeHead, ...]],
     max_input_bytes: int | None,
@@ -86,7 +86,7 @@ def refuse_later_withdrawals(used: Definitions, later_reads: Mapping[int, SiteRe
             )
 
 
-def _create_reads(attempt: Attempt) -> list[SiteRead]:
+def _create_reads(attempt: VersionAttempt) -> list[SiteRead]:
     return [
         SiteRead(cursor.slot, enrolment, list(cursor.frontiers), roster_head=cursor.roster_head)
         for cursor in attempt.cursors
@@ -112,7 +112,7 @@ def _apply_input_limit(reads: Iterable[SiteRead], max_input_bytes: int | None) -
 
 
 def _build_input(
-    attempt: Attempt,
+    attempt: VersionAttempt,
     reads: Mapping[int, SiteRead],
     head_reads: Mapping[int, SiteRead],
     store: ReleaseStore,

@@ -24,7 +24,7 @@ MAX_ATTEMPT_COUNT = 16
 
 
 @dataclass(frozen=True, slots=True)
-class Attempt:
+class VersionAttempt:
     history: History
     enrolments: Mapping[int, Enrolment]
     cursors: list[SiteUsage]
@@ -41,13 +41,13 @@ class Attempt:
 async def add_version(
     session: Session,
     label: str,
-    build_version: Callable[[Attempt], Awaitable[VersionPayload]],
+    build_version: Callable[[VersionAttempt], Awaitable[VersionPayload]],
     is_same_request: Callable[[Manifest, VersionPayload], bool],
 ) -> VersionResult:
     check_label(label)
     client = session.model_log_client
     own_payload: VersionPayload | None = None
-    attempt: Attempt | None = None
+    attempt: VersionAttempt | None = None
     async with session.limit_duration(f"adding the version {label!r}"):
         for _ in range(MAX_ATTEMPT_COUNT):
             history = await client.fetch_history()
@@ -78,7 +78,7 @@ async def add_version(
     )
 
 
-async def start_attempt(session: Session, history: History) -> Attempt:
+async def start_attempt(session: Session, history: History) -> VersionAttempt:
     previous = (
         await session.model_log_client.fetch_payload(history.versions[-1]) if history.versions else None
     )
@@ -91,7 +91,7 @@ async def start_attempt(session: Session, history: History) -> Attempt:
                 f"the registry gives slot {slot} to {enrolment.site}; it belongs to {cursor.origin}; "
                 f"{REBUILD_ADVICE}"
             )
-    return Attempt(
+    return VersionAttempt(
         history,
         enrolments,
         [cursors[slot] for slot in sorted(cursors)],

@@ -15,7 +15,7 @@ from egressgate.aggregator.release_reader import open_release_store
 from egressgate.aggregator.results import MergePreview, SiteShare, UpdatePreview, VersionResult
 from egressgate.aggregator.session import Session
 from egressgate.aggregator.version_attempt import (
-    Attempt,
+    VersionAttempt,
     add_version,
     check_label,
     count_exclusions,
@@ -54,7 +54,7 @@ async def merge_releases(
     """
     recipe, excluded = recipe and _validate_recipe(recipe), tuple(sorted(set(excluded_sites)))
 
-    async def build_version(attempt: Attempt) -> VersionPayload:
+    async def build_version(attempt: VersionAttempt) -> VersionPayload:
         with open_release_store() as store:
             source = await read_new_releases(session, attempt, store, max_input_bytes)
             return _compute_bounded_merge(
@@ -128,7 +128,7 @@ async def merge_preview(
     if pin.model_log_origin != session.model_log.origin:
         raise InputError(f"the dry run is one of another model log, {pin.model_log_origin!r}")
 
-    async def build_version(attempt: Attempt) -> VersionPayload:
+    async def build_version(attempt: VersionAttempt) -> VersionPayload:
         if attempt.version != pin.version:
             raise ConflictError(
                 f"the dry run previewed version {pin.version}, and the next version is {attempt.version}; "
@@ -168,7 +168,7 @@ async def publish_model(
         parent = await session.model_log_client.fetch_payload(history.get_version(parent_version))
     published_model = build_published_model(plan, model, parent.model)
 
-    async def build_version(attempt: Attempt) -> VersionPayload:
+    async def build_version(attempt: VersionAttempt) -> VersionPayload:
         if parent_version != attempt.version - 1:
             raise ConflictError(
                 f"the parent must be the newest version, {attempt.version - 1}, not {parent_version}; "
@@ -197,7 +197,7 @@ async def initialize_model(
         refuse_preview(model)
     initial_model = build_initial_model(plan, model)
 
-    async def build_version(attempt: Attempt) -> VersionPayload:
+    async def build_version(attempt: VersionAttempt) -> VersionPayload:
         header = VersionHeader(attempt.version, label, "init", 0, attempt.salt_seed)
         return build_payload(header, MergeInput(attempt.cursors, {}, {}), initial_model)
 
@@ -210,7 +210,7 @@ async def initialize_model(
 async def revert_model(session: Session, label: str, version: int) -> VersionResult:
     """Add a version with the model of `version`. The releases merged since then are never used again."""
 
-    async def build_version(attempt: Attempt) -> VersionPayload:
+    async def build_version(attempt: VersionAttempt) -> VersionPayload:
         target = await session.model_log_client.fetch_payload(attempt.history.get_version(version))
         header = VersionHeader(attempt.version, label, "revert", version, attempt.salt_seed)
         return build_payload(header, MergeInput(attempt.cursors, {}, {}), target.model)
@@ -225,7 +225,7 @@ async def revert_model(session: Session, label: str, version: int) -> VersionRes
 
 
 def _compute_bounded_merge(
-    attempt: Attempt, label: str, recipe: Recipe, excluded_sites: tuple[str, ...], source: MergeInput
+    attempt: VersionAttempt, label: str, recipe: Recipe, excluded_sites: tuple[str, ...], source: MergeInput
 ) -> MergeOutput:
     """Defer the sites whose exclusions do not fit the version's record, and record them in `attempt`."""
     # Omitting sites changes the medians, and so the other sites' exclusions. Each pass omits at least one.
@@ -241,7 +241,7 @@ def _compute_bounded_merge(
 
 
 def _compute_merge(
-    attempt: Attempt, label: str, recipe: Recipe, excluded_sites: tuple[str, ...], source: MergeInput
+    attempt: VersionAttempt, label: str, recipe: Recipe, excluded_sites: tuple[str, ...], source: MergeInput
 ) -> MergeOutput:
     if unknown_sites := set(excluded_sites) - {cursor.site for cursor in attempt.cursors}:
         raise InputError(f"cannot exclude {min(unknown_sites)!r}: no site with that name is enrolled")

@@ -19,7 +19,7 @@ from typing import Generic, Literal
 
 from egressgate.errors import AuthorizationError, EgressGateError, NotLeaderError, UnreachableError
 from egressgate.transport.call_history import PATH_FAILURE_COUNT, CallHistory, Candidate, Target
-from egressgate.transport.interfaces import Progress
+from egressgate.transport.interfaces import RequestProgress
 from egressgate.transport.throttling import ServerBusyError
 from egressgate.transport.timing import LIVE_SERVER_OVERDUE_SECONDS, MIN_OVERDUE_SECONDS, draw_backoff_seconds
 
@@ -41,7 +41,7 @@ class ScheduledAttempt(Generic[Target]):
     needs_new_connection: bool  # Its path was silent, or another was, so its old connections may be dead.
     is_overdue: bool = False
     has_connected: bool = False
-    progress: Progress | None = None
+    progress: RequestProgress | None = None
 
 
 @dataclass(slots=True)
@@ -123,7 +123,7 @@ class CallSchedule(Generic[Target]):
             not (state.is_answered or (state.has_refused and each.is_overdue)) for state, each in states
         )
 
-    def record_progress(self, attempt: ScheduledAttempt[Target], progress: Progress | None) -> None:
+    def record_progress(self, attempt: ScheduledAttempt[Target], progress: RequestProgress | None) -> None:
         attempt.progress = progress
         if progress is None or progress.send_time is None:
             return

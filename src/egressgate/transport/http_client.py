@@ -21,9 +21,9 @@ from egressgate.transport.config import OutboundConfig, TlsConfig
 from egressgate.transport.http_message import PROGRESS_HEADER, MessageReader, encode_head
 from egressgate.transport.interfaces import (
     CheckServer,
-    Progress,
     Request,
     RequestMonitor,
+    RequestProgress,
     Response,
     StaleConnectionError,
 )
@@ -109,19 +109,19 @@ class _Connection(MessageReader[HttpResponseParser]):
                 discard_unsent_data(self.transport.get_extra_info("socket"))
             self.transport.abort()
 
-    def track_progress(self) -> Callable[[], Progress]:
+    def track_progress(self) -> Callable[[], RequestProgress]:
         """Return a reader of the progress of the exchange that starts now."""
         loop, tcp_socket = asyncio.get_running_loop(), self.transport.get_extra_info("socket")
         send_time, start = loop.time(), read_transfer_state(tcp_socket)
 
-        def read_progress() -> Progress:
+        def read_progress() -> RequestProgress:
             if self._exchange is None or self.transport.is_closing():
-                return Progress(send_time)
+                return RequestProgress(send_time)
             state = read_transfer_state(tcp_socket)
             moved_bytes = state.acknowledged_bytes - start.acknowledged_bytes
             moved_bytes += state.received_bytes - start.received_bytes
             active_seconds = max(0.0, loop.time() - state.idle_seconds - send_time)
-            return Progress(send_time, min(active_seconds, moved_bytes / MIN_BYTES_PER_SECOND))
+            return RequestProgress(send_time, min(active_seconds, moved_bytes / MIN_BYTES_PER_SECOND))
 
         return read_progress
 
@@ -292,7 +292,7 @@ class PooledHttpClient:
         """Open a connection. One handshake outlives a cancelled caller, for a later request to use."""
         next_hop = server if server.proxy_url is None else _parse_server(server.proxy_url)
         step = f"the name lookup (DNS) of {next_hop.host} did not finish"
-        monitor.read_progress = lambda: Progress(None, pending_step=step)
+        monitor.read_progress = lambda: RequestProgress(None, pending_step=step)
         async with asyncio.timeout_at(deadline):
             addresses = await self._resolver.resolve_host(next_hop.host, next_hop.port)
         step = "no connection was established"

@@ -47,7 +47,7 @@ class PeerIdentity:
 CheckServer = Callable[[PeerIdentity | None], None]
 
 
-class Progress(NamedTuple):
+class RequestProgress(NamedTuple):
     """How far a request has come."""
 
     send_time: float | None  # When it was written to a connection, in loop time; None until then.
@@ -59,7 +59,7 @@ class Progress(NamedTuple):
 class RequestMonitor:
     """Connects a caller with the `HttpClient` that sends its request. A client may ignore it."""
 
-    read_progress: Callable[[], Progress | None] = lambda: None  # Set by the client.
+    read_progress: Callable[[], RequestProgress | None] = lambda: None  # Set by the client.
     closes_on_cancel: bool = False  # Set by the caller. Otherwise the connection is kept for a later request.
 
 

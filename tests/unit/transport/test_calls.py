@@ -13,7 +13,7 @@ from egressgate.transport.call_history import CallHistory, Candidate
 from egressgate.transport.call_schedule import MAX_BUSY_COUNT
 from egressgate.transport.calls import Answers, Attempt, run_call
 from egressgate.transport.error_body import RETRY_AFTER_MS_HEADER
-from egressgate.transport.interfaces import Progress, Request, Response, StaleConnectionError
+from egressgate.transport.interfaces import Request, RequestProgress, Response, StaleConnectionError
 from egressgate.transport.stall import StallTimer
 from egressgate.transport.timing import LIVE_SERVER_OVERDUE_SECONDS, MAX_BACKOFF_SECONDS, MIN_OVERDUE_SECONDS
 from tests.simulation.runtime.loop import get_loop_seconds, run_simulation
@@ -51,10 +51,10 @@ class Path:
         behaviour = self.network.script(candidate, request)
         send_time = start_time + (behaviour.handshake_seconds if request.needs_new_connection else 0)
 
-        def read_progress() -> Progress:
+        def read_progress() -> RequestProgress:
             if (elapsed_seconds := get_loop_seconds() - send_time) < 0:
-                return Progress(None)
-            return Progress(send_time, min(elapsed_seconds, behaviour.transfer_seconds))
+                return RequestProgress(None)
+            return RequestProgress(send_time, min(elapsed_seconds, behaviour.transfer_seconds))
 
         if request.monitor and self.via is None:
             request.monitor.read_progress = read_progress
