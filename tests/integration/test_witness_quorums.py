@@ -1,0 +1,40 @@
+"""A merge checks a mirror under the witness quorum of that site's own roster."""
+
+import shutil
+
+from msgspec.structs import replace
+
+from egressgate.admin.roster_changes import RosterEditor
+from egressgate.aggregator.config import OperatorConfig
+from egressgate.transport.config import load_config, write_config
+from tests.integration import test_deployment_changes as deployment
+
+cluster, directory = deployment.cluster, deployment.directory
+
+
+def test_withdrawal_under_four_of_six_witnesses_binds_after_the_shard_is_restored(cluster, tmp_path):
+    # The operator no longer knows the spare witnesses, so two of them stand for the site's own.
+    config = load_config(cluster.operator_config, OperatorConfig)
+    write_config(cluster.operator_config, replace(config, other_witness_urls=None))
+    editor = RosterEditor(cluster.get_config("owner"))
+    witnesses = [witness for witness in editor.get_chain().roster.witnesses if not witness.is_mandatory]
+    editor.set_witnesses((*witnesses, *deployment.get_spare_witnesses(cluster)[:2]), 4)
+    cluster.run_release(0, "--query", "count-0")
+    shard, gate = cluster.list_members("shard-0"), cluster.list_members("site-0000-gate")
+    cluster.kill_nodes(*shard, "witness-2", "witness-3")
+    for name in shard:
+        shutil.copytree(cluster.get_node(name).data_dir, tmp_path / name)
+    cluster.start_nodes(shard)
+    cluster.run_as("owner", "policy", "withdraw", "--query", "count-0")
+
+    cluster.kill_nodes(*gate, "witness-0")  # The gate would refill the mirror.
+    cluster.erase_disks(*shard)
+    for name in shard:
+        shutil.copytree(tmp_path / name, cluster.get_node(name).data_dir)
+    cluster.start_nodes([*shard, "witness-2", "witness-3"])
+    failure = cluster.run_as("operator", "model", "merge", "--label", "first", expected_exit_code=75)
+    assert "the mirror of site-0000 is behind" in failure["error"]["message"]
+    cluster.start_nodes(gate)
+    cluster.run_release(1, "--query", "count-1")
+    merge = cluster.run_as("operator", "model", "merge", "--label", "first")
+    assert (merge["release_count"], merge["exclusion_counts"]) == (1, {"withdrawn": 1})
