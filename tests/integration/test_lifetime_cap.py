@@ -61,6 +61,7 @@ def test_cap_holds_across_periods_and_audits_show_it(create_cluster: CreateClust
     assert "Lifetime     epsilon 11" in shown and "releasing" not in shown
     assert "State        exhausted: the lifetime cap has no room for a full run, and never renews" in shown
     assert "periods add up to epsilon 11." in explained and "leaves 0 full runs" in explained
+    assert cluster.read_metrics(cluster.wait_for_leader(f"{SITE}-gate").name)["is_lifetime_cap_spent"] == 1
 
     run_policy(cluster, "set-budget", "--lifetime-epsilon", 13, expected_exit_code=2)
     run_policy(cluster, "set-budget", "--lifetime-epsilon", 13, "--yes")

@@ -13,8 +13,9 @@ from egressgate.audit.watch import CACHED_ENTRY_COUNT, Watcher
 from egressgate.cli.audit_options import ReportOutput
 from egressgate.cli.audit_text import format_verdict
 from egressgate.cli.audit_timeout import compute_request_timeout
-from egressgate.cli.common import print_progress
+from egressgate.cli.common import escape_lines
 from egressgate.errors import InputError
+from egressgate.node.logs import get_log_stream
 from egressgate.transport.config import parse_address
 from egressgate.transport.tls import ReloadableContext
 
@@ -48,7 +49,7 @@ class Watch:
             if self._events is not None:
                 self._events.write_new_events(auditor.records, summary)
             now = format_time(datetime.datetime.now(datetime.UTC))
-            print_progress(f"{now} [{summary.state}] {format_verdict(summary)}")
+            _log_text(f"{now} [{summary.state}] {format_verdict(summary)}")
             if self._output.has_files:
                 self._output.write_audit_files(auditor, auditor.build_report())
 
@@ -81,7 +82,7 @@ class Watch:
             raise InputError(f"--metrics-listen: {error}") from error
         router = create_monitoring_router(watcher.is_ready, collect_metrics)
         server = await stack.enter_async_context(serve_http(address, router, None))
-        print_progress(f"serving /metrics on {host} port {server.port}")
+        _log_text(f"serving /metrics on {host} port {server.port}")
 
     def _reload_certificates(self) -> None:
         try:
@@ -90,13 +91,18 @@ class Watch:
             self._expiry_time_seconds = self._read_expiry_time_seconds()
         except InputError as error:
             self._has_reload_failed = True
-            print_progress(f"certificate reload failed: {error}")
+            _log_text(f"certificate reload failed: {error}")
         else:
             self._has_reload_failed = False
-            print_progress("reloaded certificates")
+            _log_text("reloaded certificates")
 
     def _read_expiry_time_seconds(self) -> float:
         # Imported on use, like the server.
         from egressgate.transport.certificates import load_certificates
 
         return load_certificates(self._config.tls.certificate_file)[0].not_valid_after_utc.timestamp()
+
+
+def _log_text(text: str) -> None:
+    """Write to stderr without blocking, so that the watch continues while nothing reads it."""
+    get_log_stream().write(escape_lines(text) + "\n")

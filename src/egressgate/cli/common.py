@@ -94,11 +94,11 @@ def format_table(header: Sequence[str], rows: Iterable[Sequence[object]]) -> str
 
 
 def print_text(text: str) -> None:
-    print(_escape_lines(text), flush=True)
+    print(escape_lines(text), flush=True)
 
 
 def print_progress(text: str) -> None:
-    print(_escape_lines(text), file=sys.stderr, flush=True)
+    print(escape_lines(text), file=sys.stderr, flush=True)
 
 
 def print_json(result: object) -> None:
@@ -117,5 +117,5 @@ def print_result(result: object, text: str, is_json: bool) -> None:
         print_text(text)
 
 
-def _escape_lines(text: str) -> str:
+def escape_lines(text: str) -> str:
     return "\n".join(map(escape_text, text.split("\n")))

@@ -30,6 +30,7 @@ from egressgate.gate.release import run_release
 from egressgate.gate.sequencer import Sequencer
 from egressgate.gate.stop import STOP_FEATURE, get_stop, read_stop_state, stop_releases
 from egressgate.gate.withdrawals import list_withdrawals, predict_refusals
+from egressgate.ledger.remaining_runs import count_remaining_runs
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.node.environment import Environment
 from egressgate.privacy.noise import SAMPLERS, DrawNoise
@@ -137,6 +138,8 @@ class GateService:
             "is_stop_enabled": float(self.log.features.is_enabled(STOP_FEATURE)),
             "rho_spent": ledger.period.rho_spent if ledger.period else 0,
             "rho_cap": ledger.period.rho_cap if ledger.period else 0,
+            "is_lifetime_cap_spent": count_remaining_runs(ledger).get("lifetime") == 0
+            and not ledger.is_closed,
         }
 
     def _is_paused(self) -> bool:
