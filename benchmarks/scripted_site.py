@@ -20,6 +20,7 @@ from egressgate.audit.sources.peers import Peers
 from egressgate.audit.sources.witness_reader import read_witnesses
 from egressgate.errors import UnavailableError
 from egressgate.ledger.commands import Receipt
+from egressgate.ledger.period import SECONDS_PER_DAY
 from egressgate.ledger.statement import parse_statement
 from egressgate.node.backoff import Backoff
 from egressgate.node.environment import Environment
@@ -39,13 +40,14 @@ from egressgate.transport.interfaces import Request, Response
 from egressgate.transport.rpc import Call
 from egressgate.transport.signed import Credentials
 from egressgate.transport.throttling import parse_retry_after
+from egressgate.transport.timing import draw_recheck_seconds
 from egressgate.transport.tls import ReloadableContext, create_outbound_context
 from egressgate.witness.config import WitnessConfig
 from tests.support.site_log import START_DATE, SiteLogBuilder
 from tests.unit.aggregator.vendor import change_enrolment
 from tests.unit.witness.fleet import MemoryDisk
 
-CROSS_CHECK_INTERVAL_SECONDS = 60.0  # The auditor's default.
+CROSS_CHECK_INTERVAL_SECONDS = 250.0  # The auditor's default.
 BASELINE_TIMEOUT_SECONDS = 3600.0
 
 Round = Callable[[], Awaitable[None]]  # The timed part, after the site's own work.
@@ -195,10 +197,13 @@ class ScriptedSite:
             await backoff.wait_after_failure()
 
     async def _recheck_forever(self) -> None:
-        fraction = self._random.random()  # The fleet's first rechecks are spread over one interval.
+        """Follow a gate's timer from a random time of its day, because each night restarts that timer."""
+        start_seconds, idle_seconds = self._random.uniform(0, SECONDS_PER_DAY), 0.0
         while True:
-            await asyncio.sleep(DEFAULT_RECHECK_INTERVAL_SECONDS * fraction)
-            fraction = self._random.uniform(0.5, 1)
+            delay_seconds = draw_recheck_seconds(idle_seconds, DEFAULT_RECHECK_INTERVAL_SECONDS, self._random)
+            if (idle_seconds := idle_seconds + delay_seconds) < start_seconds:
+                continue
+            await asyncio.sleep(min(delay_seconds, idle_seconds - start_seconds))
             with contextlib.suppress(UnavailableError):
                 async with self._gate_lock:
                     await self._recheck()
@@ -208,7 +213,7 @@ class ScriptedSite:
         fraction = self._random.random()
         while True:
             await asyncio.sleep(CROSS_CHECK_INTERVAL_SECONDS * fraction)
-            fraction = self._random.uniform(0.5, 1.5)
+            fraction = 1
             await self._cross_check()
 
     async def _cross_check(self) -> None:

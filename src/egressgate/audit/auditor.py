@@ -48,6 +48,9 @@ from egressgate.transport.tls import ReloadableContext
 QUORUM_TIMEOUT_SECONDS = 10.0
 # A poll waits this long for the cross-check that it starts, which then continues beside later polls.
 CROSS_CHECK_WAIT_SECONDS = 0.2
+_JITTER_RATIO = 0.04
+# The first and the second incomplete cross-check in a row are repeated after these shares of the interval.
+_RETRY_RATIOS = {1: 0.25, 2: 0.5}
 # Five years of 40 releases a night, about 50 MiB. Older entries and receipts are read again on demand.
 DEFAULT_CACHED_ENTRY_COUNT = 80 * 1024
 _ENTRIES_PER_CACHED_RECEIPT = 16
@@ -100,6 +103,7 @@ class Auditor:
         detail = "the audit has not finished comparing the gate, the witnesses, the shard and the model log"
         self._cross_check_findings = Assessment(lags=[Finding("unfinished", detail)])
         self._cross_check_time: float | None = None  # The loop time at which the next one is due.
+        self._incomplete_count = 0  # Consecutive cross-checks that lacked a view.
         self._status: AuditStatus | None = None
         try:
             self._load_stored()
@@ -141,7 +145,7 @@ class Auditor:
         if await self._site.poll_head(timeout_seconds):
             self._status = None
         if now >= self._cross_check_time and self._cross_check_task is None:
-            self._cross_check_task = asyncio.create_task(self.cross_check(timeout_seconds))
+            self._cross_check_task = asyncio.create_task(self._run_periodic_check(timeout_seconds))
             await asyncio.wait(
                 (self._cross_check_task,),
                 timeout=now + CROSS_CHECK_WAIT_SECONDS - asyncio.get_running_loop().time(),
@@ -234,17 +238,22 @@ class Auditor:
         if self._records.site.copies:
             self._model.follower.load_stored()
 
-    async def _cross_check(self, timeout_seconds: float) -> None:
+    async def _run_periodic_check(self, timeout_seconds: float) -> None:
+        async with self._lock:
+            await self._cross_check(timeout_seconds, is_periodic=True)
+
+    async def _cross_check(self, timeout_seconds: float, *, is_periodic: bool = False) -> None:
+        start_time = asyncio.get_running_loop().time()
         site, model = self._records.site, self._records.model
         # 1. The gate's view comes first, because its roster names everyone else.
         await self._site.refresh_view(timeout_seconds)
         if site.chain is None:
             # Nothing was compared, so each poll repeats the cross-check until the gate has a checkpoint.
             self._cross_check_findings, self._status = Assessment(), None
-            self._cross_check_time = asyncio.get_running_loop().time()
+            self._cross_check_time = start_time
             return
         # 2. The views from outside.
-        reports, findings = await self._read_outside_views(timeout_seconds)
+        reports, findings = await self._read_outside_views(timeout_seconds, is_periodic)
         if violations := self._site.assess_view().violations:
             # The mirror may have extended the copy far enough to turn the gate's view into evidence.
             findings.violations += violations
@@ -258,13 +267,23 @@ class Auditor:
         findings.merge(await self._journals.reconcile_journals(timeout_seconds))
         findings.merge(self._model.assess_view())
         self._cross_check_findings, self._status = findings, None
-        delay_seconds = self._interval_seconds * self._peers.random.uniform(0.5, 1.5)
-        self._cross_check_time = asyncio.get_running_loop().time() + delay_seconds
+        self._incomplete_count = self._incomplete_count + 1 if self._collect_findings().lags else 0
+        self._cross_check_time = start_time + self._draw_delay_seconds(is_periodic)
 
-    async def _read_outside_views(self, timeout_seconds: float) -> tuple[WitnessReports | None, Assessment]:
+    def _draw_delay_seconds(self, is_periodic: bool) -> float:
+        # Auditors that start together spread their first periodic cross-checks over one interval.
+        ratio = self._peers.random.uniform(1 - _JITTER_RATIO if is_periodic else 0, 1 + _JITTER_RATIO)
+        return self._interval_seconds * ratio * _RETRY_RATIOS.get(self._incomplete_count, 1)
+
+    async def _read_outside_views(
+        self, timeout_seconds: float, is_periodic: bool
+    ) -> tuple[WitnessReports | None, Assessment]:
         # The witnesses come first: they may know a later roster, without which the others would refuse.
         reports = await read_witnesses(self._peers, self._site.follower, timeout_seconds)
-        model_check = asyncio.create_task(self._model.cross_check(timeout_seconds))
+        # The whole fleet shares the model log's witnesses, so a periodic check accepts recent cosignatures.
+        # An explicit audit must cover everything before its start, and asks them itself.
+        time_seconds = reports.find_median_time() if reports and is_periodic else None
+        model_check = asyncio.create_task(self._model.cross_check(timeout_seconds, time_seconds))
         try:
             findings = await self._site.read_mirror(timeout_seconds)
             await model_check

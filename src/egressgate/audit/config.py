@@ -17,4 +17,5 @@ class AuditorConfig(SiteClientConfig, frozen=True, kw_only=True):
     model_log_urls: Annotated[tuple[str, ...], msgspec.Meta(min_length=1, max_length=5)]  # By member ID.
     outbound: OutboundConfig = OutboundConfig()
     # The mean time between two comparisons with the witnesses, the shard, the model log and the journals.
-    cross_check_interval_seconds: Annotated[float, msgspec.Meta(ge=0.1, le=86_400)] = 60.0
+    # With the jitter, the age of a cosignature and the timeouts, the default finds a fork within 5 minutes.
+    cross_check_interval_seconds: Annotated[float, msgspec.Meta(ge=0.1, le=86_400)] = 250.0

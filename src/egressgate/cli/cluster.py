@@ -46,7 +46,7 @@ def start_cluster(
     ] = None,
     recheck_interval_seconds: Annotated[
         float | None,
-        typer.Option("--recheck-interval", metavar="S", help="Of idle gates' outbound checks. [default: 60]"),
+        typer.Option("--recheck-interval", metavar="S", help="Of idle gates, at most. [default: 3600]"),
     ] = None,
     host: HostOption = None,
     timeout_seconds: TimeoutOption = DEFAULT_START_TIMEOUT_SECONDS,

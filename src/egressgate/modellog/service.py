@@ -1,8 +1,8 @@
 """A replica of the model log as a service. A site is served only the records at its own slot."""
 
 import asyncio
+import dataclasses
 from collections.abc import Mapping
-from dataclasses import dataclass
 
 from msgspec.structs import replace
 
@@ -31,12 +31,13 @@ from egressgate.signedlog.replica import ReplicaSettings
 from egressgate.tlog.keys import VerifierKey
 from egressgate.transport.interfaces import PeerNetwork, Request, Response
 from egressgate.transport.router import Router
+from egressgate.transport.timing import FIRST_RECHECK_SECONDS
 
 _LINEAGE_PAGE_COUNT = 16
 _CACHED_TREE_COUNT = 32
 
 
-@dataclass(frozen=True, slots=True)
+@dataclasses.dataclass(frozen=True, slots=True)
 class _Routes:
     log_key: str | None  # Signs the replies to sites. None until `key_directory` has its private half.
     router: Router
@@ -44,6 +45,9 @@ class _Routes:
 
 class ModelLogService:
     def __init__(self, settings: ReplicaSettings, environment: Environment, peers: PeerNetwork) -> None:
+        # A vendor has one model log, so frequent rechecks cost nothing, and they keep its mirror complete.
+        interval_seconds = min(settings.recheck_interval_seconds, FIRST_RECHECK_SECONDS)
+        settings = dataclasses.replace(settings, recheck_interval_seconds=interval_seconds)
         self.log = SignedLog(settings, ModelLedger, environment, peers)
         self._mirror = ModelMirror(self.log)
         self._first_chain = verify_chain(settings.bootstrap.roster_notes)
@@ -63,7 +67,8 @@ class ModelLogService:
         self._tree_build_lock = asyncio.Lock()
 
     async def run(self) -> None:
-        await self.log.run([self._mirror.refill_mirror_forever], self._mirror.prepare_witnessing)
+        leader_tasks = [self._mirror.refill_mirror_forever, self.log.fresh_cosignatures.refresh_forever]
+        await self.log.run(leader_tasks, self._mirror.prepare_witnessing)
 
     def get_max_request_bytes(self, request: Request) -> int:
         return self._get_router().get_max_request_bytes(request)
@@ -161,7 +166,8 @@ class ModelLogService:
         checkpoint = self._get_checkpoint()
         link_count = 0 if checkpoint.size == request.known_size else checkpoint.epoch + 1
         return model_log.ModelHead(
-            checkpoint=checkpoint.note, roster_notes=self.log.store.state.roster_notes[:link_count]
+            checkpoint=self.log.fresh_cosignatures.get_note(checkpoint.note),
+            roster_notes=self.log.store.state.roster_notes[:link_count],
         )
 
     async def _read_lineage(

@@ -7,7 +7,7 @@ import msgspec
 
 from egressgate.transport.config import ReplicaConfig
 
-DEFAULT_RECHECK_INTERVAL_SECONDS = 60.0
+DEFAULT_RECHECK_INTERVAL_SECONDS = 3600.0
 
 
 class SignedLogConfig(ReplicaConfig, frozen=True, kw_only=True):
@@ -15,7 +15,7 @@ class SignedLogConfig(ReplicaConfig, frozen=True, kw_only=True):
     # names a key that is not loaded, so rotation needs no restart.
     key_directory: Path
     bootstrap_file: Path  # A JSON `Bootstrap`; the same on every replica, and never changed.
-    # How often an idle leader asks the witnesses for the time and checks the mirror.
+    # The longest time between two rechecks of the witnesses and the mirror by an idle leader.
     recheck_interval_seconds: Annotated[float, msgspec.Meta(ge=0.1, le=3600)] = (
         DEFAULT_RECHECK_INTERVAL_SECONDS
     )

@@ -29,6 +29,7 @@ from egressgate.raft.node import LeaderTask
 from egressgate.signedlog.draft import Draft, State
 from egressgate.signedlog.features import FeatureNegotiator
 from egressgate.signedlog.forwarding import Forwarder
+from egressgate.signedlog.fresh_cosignatures import FreshCosignatures
 from egressgate.signedlog.mirror_link import MirrorLink
 from egressgate.signedlog.publisher import PrepareWitnessing, Publisher, Round
 from egressgate.signedlog.records import StoreSetting
@@ -67,6 +68,7 @@ class SignedLog(Generic[State]):
         self.store: LogView[State] = replica.store
         self.features = FeatureNegotiator(replica, feature_names)
         self.refiller = Refiller(replica, self._get_publisher, self.get_mirror)
+        self.fresh_cosignatures = FreshCosignatures(replica, self._get_publisher)
         self.create_forwarder = functools.partial(Forwarder, replica)
         self._bootstrap = settings.bootstrap
         self._publisher: Publisher[State] | None = None

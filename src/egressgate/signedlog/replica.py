@@ -25,6 +25,7 @@ from egressgate.storage.files import MAX_SETTINGS_FILE_SIZE_BYTES, read_bounded_
 from egressgate.tlog.keys import SigningKey
 from egressgate.transport.config import load_signing_keys
 from egressgate.transport.interfaces import PeerNetwork
+from egressgate.transport.timing import draw_recheck_seconds
 
 
 @dataclass(frozen=True, slots=True)
@@ -79,6 +80,7 @@ class LogReplica(Generic[State]):
         self.calls.add_handler(ReachRequest, self.isolation.handle_probe)
         self.node.set_call_handler(self.calls.handle_call)
         self._was_verified, self._witnessed_size = False, 0  # At the previous change.
+        self._checkpoint_time_seconds = environment.get_time_seconds()  # When the witnessed size changed.
         self._weak_quorum_count: int | None = None  # When this process last saw a new checkpoint commit.
         self.leader_term: int | None = None  # The term whose leader tasks are running.
         # Ended runs of the leader tasks. A term has several if a transfer of leadership fails.
@@ -131,10 +133,13 @@ class LogReplica(Generic[State]):
         return schedule_rebuild(self.node, detail)
 
     def draw_recheck_delay_seconds(self) -> float:
-        return self.recheck_interval_seconds * self.environment.random.uniform(0.5, 1.0)
+        idle_seconds = self.environment.get_time_seconds() - self._checkpoint_time_seconds
+        return draw_recheck_seconds(idle_seconds, self.recheck_interval_seconds, self.environment.random)
 
     def _handle_change(self) -> None:
         state, witnessed_size = self.store.state, self.store.head.witnessed_size
+        if witnessed_size != self._witnessed_size:
+            self._checkpoint_time_seconds = self.environment.get_time_seconds()
         if not self.node.is_verified:
             self._weak_quorum_count = None
         elif self._was_verified and witnessed_size > self._witnessed_size:

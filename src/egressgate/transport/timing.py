@@ -38,6 +38,18 @@ CONNECTION_ATTEMPT_DELAY_SECONDS = 0.25
 # after it. A peer link is closed after this time without an acknowledgement, and a dial after a third of it.
 PEER_TIMEOUT_SECONDS = 3.0
 
+# A leader's first recheck after a change. It tells the witnesses of their quorum, and updates an absent one.
+FIRST_RECHECK_SECONDS = 60.0
+# The model log renews its cosignatures this often. A watch accepts one up to the maximum age, and otherwise
+# asks that witness itself. The age adds to the time in which it finds a fork of the model log.
+COSIGNATURE_REFRESH_SECONDS = 10.0
+MAX_COSIGNATURE_AGE_SECONDS = 20
+
+
+def draw_recheck_seconds(idle_seconds: float, max_seconds: float, random_source: random.Random) -> float:
+    """Return the delay until the next recheck of a log that has not changed for `idle_seconds`."""
+    return min(max_seconds, max(FIRST_RECHECK_SECONDS, idle_seconds)) * random_source.uniform(0.5, 1.0)
+
 
 def draw_backoff_seconds(failure_count: int, random_source: random.Random) -> float:
     """Return the delay after `failure_count` consecutive failures. Jitter spreads a fleet's retries."""

@@ -71,7 +71,7 @@ async def test_idle_rechecks_repeat_one_request(site):
     site.world.network.request_observers.append(
         lambda _source, _host, request: bodies.extend([request.body] * (request.path == "/add-checkpoint"))
     )
-    await asyncio.sleep(300)
+    await asyncio.sleep(1000)
     assert len(bodies) >= 20 and len(set(bodies)) == 1
 
 

@@ -20,7 +20,7 @@ from egressgate.ledger.log_state import Leaf
 from egressgate.tlog.checkpoint import Checkpoint
 from egressgate.tlog.keys import VerifierKey
 from egressgate.tlog.merkle import MemoryTree, hash_leaf
-from egressgate.tlog.note import Note, parse_note, verify_signatures
+from egressgate.tlog.note import Note, parse_note, select_signatures, verify_signatures
 
 # Each failed attempt means that another process stored a larger size, which is still below the target.
 MAX_COMMIT_ATTEMPT_COUNT = 64
@@ -128,17 +128,20 @@ class LogFollower(Generic[Copy]):
                 raise
         raise StoreUnavailableError(f"other audits kept extending the state in {self._store.directory}")
 
-    def add_cosignature(self, generation: int, note: bytes, key: VerifierKey) -> None:
-        """Keep a witness's newer cosignature on the copy's own checkpoint. It dates reports and bundles."""
+    def add_cosignature(self, generation: int, note: bytes, key: VerifierKey) -> int | None:
+        """Keep a witness's newer cosignature on the copy's own checkpoint, and return its timestamp.
+
+        It dates reports and bundles.
+        """
         log, reported = self.history.copies.get(generation), parse_note(note)
         if log is None or reported.text != (own := parse_note(log.checkpoint)).text:
-            return
-        lines = tuple(
-            line for line in reported.signatures if (line.name, line.key_id) == (key.name, key.key_id)
-        )[:1]
-        timestamps = verify_signatures(Note(own.text, lines), [key])
-        if timestamps.get(key, 0) > verify_signatures(own, [key]).get(key, 0):
-            log.checkpoint = own.add_signatures(lines).encode()
+            return None
+        lines = select_signatures(reported.signatures, [key])
+        timestamp = verify_signatures(Note(own.text, lines), [key]).get(key, 0)
+        if timestamp <= verify_signatures(own, [key]).get(key, 0):
+            return None
+        log.checkpoint = own.add_signatures(lines).encode()
+        return timestamp
 
     async def _append_leaves(self, generation: int, size: int, note: bytes, read_page: PageReader) -> bool:
         name = self.history.name

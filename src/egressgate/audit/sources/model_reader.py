@@ -1,8 +1,10 @@
 """Reads the model log: every entry and manifest, this site's usage records, and model files."""
 
 from collections.abc import Sequence
+from contextlib import suppress
 
 from egressgate.api import model_log
+from egressgate.api.witness import LogReport
 from egressgate.audit.checks.log_copy import SiteHistory
 from egressgate.audit.checks.usage import ModelCopy, convert_to_leaf, create_model_history
 from egressgate.audit.findings import Assessment
@@ -10,11 +12,14 @@ from egressgate.audit.sources.log_reader import LogReader
 from egressgate.audit.sources.peers import Peers, await_reply
 from egressgate.audit.sources.witness_reader import read_witnesses
 from egressgate.audit.store import AuditStore
-from egressgate.errors import UnavailableError
+from egressgate.errors import UnavailableError, VerificationError
 from egressgate.ledger.chain import RosterNotes, TrustAnchor, verify_chain
 from egressgate.ledger.log_state import Leaf
+from egressgate.ledger.roster import Witness
 from egressgate.lineage.manifest import Manifest, verify_model
+from egressgate.tlog.keys import parse_verifier_key
 from egressgate.transport.group_client import GroupClient
+from egressgate.transport.timing import MAX_COSIGNATURE_AGE_SECONDS
 
 
 class ModelReader(LogReader[ModelCopy, model_log.ModelHead]):
@@ -26,11 +31,20 @@ class ModelReader(LogReader[ModelCopy, model_log.ModelHead]):
         super().__init__(create_model_history(anchor, site), store, peers)
         self._site = site
         self._urls = urls
+        # The new cosignatures that came with a head: each one's timestamp, and the report that it amounts to.
+        self._relayed_reports: dict[Witness, tuple[int, LogReport]] = {}
         self._client = GroupClient(peers.outbound_http, urls, history=peers.history)
 
-    async def cross_check(self, timeout_seconds: float) -> None:
+    async def cross_check(self, timeout_seconds: float, time_seconds: int | None = None) -> None:
+        """With `time_seconds`, skip each witness whose cosignature in the head is new, and of that time."""
         await self.refresh_view(timeout_seconds)
-        reports = await read_witnesses(self._peers, self.follower, timeout_seconds)
+        relayed_reports, self._relayed_reports = self._relayed_reports, {}
+        known_reports = {
+            witness: report
+            for witness, (timestamp, report) in relayed_reports.items()
+            if time_seconds is not None and abs(time_seconds - timestamp) <= MAX_COSIGNATURE_AGE_SECONDS
+        }
+        reports = await read_witnesses(self._peers, self.follower, timeout_seconds, known_reports)
         await self.reconcile_witnesses(reports, timeout_seconds)
 
     async def read_model(self, manifest: Manifest, timeout_seconds: float) -> bytes:
@@ -61,6 +75,12 @@ class ModelReader(LogReader[ModelCopy, model_log.ModelHead]):
         if head.roster_notes:
             self.history.add_chain(verify_chain(head.roster_notes))
         self._served = (0, await self.follower.follow_checkpoint(0, head.checkpoint, read_page))
+        report = LogReport(roster_notes=(), checkpoint=head.checkpoint)
+        for witness in self.history.chain.roster.witnesses if self.history.chain else ():
+            with suppress(VerificationError):  # That witness is then asked directly.
+                key = parse_verifier_key(witness.key)
+                if timestamp := self.follower.add_cosignature(0, head.checkpoint, key):
+                    self._relayed_reports[witness] = (timestamp, report)
 
     def _get_signed_client(self) -> tuple[GroupClient, RosterNotes]:
         """Return the client for signed requests, and the site's chain, which authorizes them."""

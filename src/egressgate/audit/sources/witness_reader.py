@@ -1,5 +1,8 @@
 """Asks a log's witnesses what they have cosigned, which exposes forks and entries that the copy lacks."""
 
+import statistics
+from collections.abc import Mapping
+from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any
 
@@ -11,10 +14,11 @@ from egressgate.audit.sources.peers import NODE_TIMEOUT_SECONDS, Peers, record_f
 from egressgate.audit.store import AuditStore
 from egressgate.errors import UpgradeNeededError, VerificationError
 from egressgate.ledger.chain import verify_chain
-from egressgate.ledger.roster import Roster
+from egressgate.ledger.roster import Roster, Witness
 from egressgate.tlog.keys import VerifierKey, parse_verifier_key
+from egressgate.tlog.note import parse_note, verify_signatures
 from egressgate.transport.call_history import Candidate
-from egressgate.transport.calls import Attempt, run_call
+from egressgate.transport.calls import Answers, Attempt, run_call
 from egressgate.transport.rpc import call_endpoint
 from egressgate.transport.timing import STRAGGLER_SECONDS
 
@@ -26,16 +30,29 @@ class WitnessReports:
     roster: Roster
     replies: list[LogReport | str]
 
+    def find_median_time(self) -> int | None:
+        """Return the median time of the reports' valid cosignatures, which one faulty witness cannot set."""
+        times: list[int] = []
+        for witness, reply in zip(self.roster.witnesses, self.replies, strict=True):
+            if isinstance(reply, LogReport) and reply.checkpoint:
+                with suppress(VerificationError):
+                    keys = [parse_verifier_key(witness.key)]
+                    times += verify_signatures(parse_note(reply.checkpoint), keys).values()
+        return statistics.median_high(times) if times else None
+
 
 async def read_witnesses(
-    peers: Peers, follower: LogFollower[Any], timeout_seconds: float
+    peers: Peers,
+    follower: LogFollower[Any],
+    timeout_seconds: float,
+    known_reports: Mapping[Witness, LogReport] | None = None,
 ) -> WitnessReports | None:
-    """Ask the newest roster's witnesses, and ask again if they know a newer roster."""
+    """Ask the newest roster's witnesses that have no known report. Ask again if they know a newer roster."""
     history, reports = follower.history, None
     # A chain is bounded, and each further iteration has a longer one.
     while history.chain is not None and (reports is None or reports.roster != history.chain.roster):
         roster = history.chain.roster
-        replies = await _fetch_reports(peers, roster, timeout_seconds)
+        replies = await _fetch_reports(peers, roster, known_reports or {}, timeout_seconds)
         reports = WitnessReports(roster, replies)
         for index, reply in enumerate(replies):
             if isinstance(reply, LogReport) and reply.roster_notes:
@@ -46,8 +63,14 @@ async def read_witnesses(
     return reports
 
 
-async def _fetch_reports(peers: Peers, roster: Roster, timeout_seconds: float) -> list[LogReport | str]:
-    keys = {witness.url: witness.key for witness in roster.witnesses if not witness.is_standard}
+async def _fetch_reports(
+    peers: Peers, roster: Roster, known: Mapping[Witness, LogReport], timeout_seconds: float
+) -> list[LogReport | str]:
+    keys = {
+        witness.url: witness.key
+        for witness in roster.witnesses
+        if not witness.is_standard and witness not in known
+    }
 
     async def fetch_report(attempt: Attempt[str]) -> LogReport:
         http, key = attempt.bind_client(peers.outbound_http), keys[attempt.target]
@@ -57,13 +80,19 @@ async def _fetch_reports(peers: Peers, roster: Roster, timeout_seconds: float) -
             http, attempt.target, REPORT_LOG, query, attempt.timeout_seconds, credentials
         )
 
+    def is_enough(answers: Answers[str, LogReport]) -> bool:
+        settled = (each for each in roster.witnesses if each.url in answers.replies or each.url not in keys)
+        has_quorum = roster.has_witness_quorum([parse_verifier_key(each.key) for each in settled])
+        return has_quorum and bool(answers.replies)  # A known quorum spares no other witness its request.
+
     answers = await run_call(
         peers.history,
         [Candidate(url) for url in keys],
         fetch_report,
         min(timeout_seconds, NODE_TIMEOUT_SECONDS),
         max_timeout_seconds=timeout_seconds,
-        needed_count=roster.witness_threshold,
+        needed_count=max(1, roster.witness_threshold - len(known)),
+        is_enough=is_enough,
         fan_out="all",
         fails_fast=True,
         straggler_seconds=STRAGGLER_SECONDS,
@@ -71,7 +100,9 @@ async def _fetch_reports(peers: Peers, roster: Roster, timeout_seconds: float) -
     return [
         "a standard witness has no endpoint for signed reports"
         if witness.is_standard
-        else answers.replies.get(witness.url) or str(answers.errors.get(witness.url, "no reply"))
+        else known.get(witness)
+        or answers.replies.get(witness.url)
+        or str(answers.errors.get(witness.url, "no reply"))
         for witness in roster.witnesses
     ]
 
