@@ -218,3 +218,8 @@ groups:
         labels: {severity: info}
         annotations:
           summary: "More than 99% of the period's privacy budget is spent."
+      - alert: EgressgateLifetimeCapSpent
+        expr: egressgate_is_lifetime_cap_spent == 1 or egressgate_audit_lifetime_cap_spent == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "The lifetime cap has no room for a full run, and never renews. Only the owner can raise it."

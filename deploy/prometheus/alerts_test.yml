@@ -218,3 +218,15 @@ tests:
         exp_samples:
           - {labels: '{alertname="EgressgateCertificateExpiring",instance="auditor"}', value: 1}
           - {labels: '{alertname="EgressgateCertificateReloadFailed",instance="auditor"}', value: 1}
+  - name: a spent lifetime cap alerts from a gate and from an auditor
+    interval: 1m
+    input_series:
+      - {series: 'egressgate_is_lifetime_cap_spent{instance="gate"}', values: "1x2"}
+      - {series: 'egressgate_is_lifetime_cap_spent{instance="releasing"}', values: "0x2"}
+      - {series: 'egressgate_audit_lifetime_cap_spent{instance="auditor"}', values: "1x2"}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples:
+          - {labels: '{alertname="EgressgateLifetimeCapSpent",instance="gate"}', value: 1}
+          - {labels: '{alertname="EgressgateLifetimeCapSpent",instance="auditor"}', value: 1}
