@@ -68,15 +68,17 @@ DAYS = {
     "float units": Day({"a.csv": CSV, "b.csv": CSV.replace(",accepted", ".0,accepted")}, (10, 40)),
     "units that differ in case": Day(CASE_VARIANTS, (10, 20), "ambiguous_unit"),
     # Rows must not be misread.
-    "stray quotes": Day({"a.csv": STRAY_QUOTES}, (10, 20), "stray_quote"),
+    "stray quotes": Day({"a.csv": STRAY_QUOTES}, "line 2: a field starts with a stray quote"),
     "null markers": Day({"a.csv": CSV + "\\N,accepted,2,\nNULL,accepted,2,\n"}, (10, 20), "null_marker_unit"),
     "column-oriented JSON": Day(
         {"a.json": json.dumps({name: dict(enumerate(cells)) for name, cells in TABLE.to_pydict().items()})},
-        (0, 0),
-        "nested_unit",
+        "one JSON document",
     ),
     "unreadable column": Day({"a.csv": CSV.replace(",2,", ",two,")}, (10, 0), "no_readable_value"),
-    "backslash quotes": Day({"a.csv": CSV + 'x,rejected,0,"a \\"b\\", c"\n'}, (10, 20), "backslash_quote"),
+    "backslash quotes": Day(
+        {"a.csv": CSV + 'x,rejected,0,"a \\"b\\", c"\n'}, 'set field_quoting to "backslash"'
+    ),
+    "trailing delimiter": Day({"a.csv": CSV.replace("none", "none,")}, "differ in field count"),
     # Ordinary exports must be read whole.
     "delta encoding": Day({"a.parquet": encode_parquet(TABLE, **DELTA_ENCODING)}, (10, 20)),
     "no suffix": Day({"000000_0": encode_parquet(TABLE)}, (10, 20)),
@@ -89,9 +91,9 @@ DAYS = {
     ),
     "text suffix": Day({"outcomes.txt": CSV, ".outcomes.txt.crc": "0"}, (10, 20)),
     "underscore partition": Day({"_batch=1/a.csv": CSV}, (10, 20)),
-    "empty JSON Lines part": Day({"a.jsonl": JSONL, "b.jsonl": ""}, (10, 20)),
+    "empty parts": Day({"a.jsonl": JSONL, "b.jsonl": "", "c.csv": "\n"}, (10, 20)),
     "no files": Day({}, (0, 0)),
-    # Only names, headers, schemas and containers hold a day back.
+    # Names, headers, schemas and containers hold a day back.
     "temporary name": Day({"0.part": CSV}, "0.part: '0.part' is a hidden or temporary name"),
     "empty gzip part": Day({"a.jsonl": JSONL, "b.jsonl.gz": b""}, "b.jsonl.gz: the file has 0 bytes"),
     "truncated Parquet": Day({"a.parquet": encode_parquet(TABLE)[:-9]}, "a.parquet: unreadable parquet file"),

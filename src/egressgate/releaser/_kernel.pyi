@@ -10,6 +10,9 @@ from egressgate.releaser.sums.rows import Labels, Rows
 # Kind, column index, size, clip norm, category codes.
 _Query = tuple[str, int, int, float, tuple[int, ...]]
 
+# Delimiter, quoting, whether a lone carriage return ends a row, field count.
+_Dialect = tuple[bytes, int, bool, int]
+
 def hash_keys(keys: Rows, /) -> bytes:
     """Return a 64-bit hash of each row, under a key that is random for each process."""
 
@@ -19,8 +22,11 @@ def build_hash_set(hashes: bytes, /) -> bytes:
 def mark_absent_rows(hash_set: bytes, hashes: bytes, statuses: bytes, absent_status: int, /) -> bytes:
     """Return `statuses`, with `absent_status` for each used row whose hash is not in `hash_set`."""
 
-def has_json_types(row: object, /) -> bool:
-    """Return whether `row` is a dict whose values are exactly str, int, float, bool, list or None."""
+def is_plain_json(value: object, /) -> bool:
+    """Return true only if `value` holds nothing but exact dict, list, tuple, str, int, float, bool and None.
+
+    A float that is not an element of a list must also be finite.
+    """
 
 def pack_vectors(
     row: dict[str, object], body: bytearray, min_length: int, wrap_text: Callable[[bytes], object], /
@@ -47,14 +53,22 @@ def fold_labels(
 def find_irregular_row(
     data: bytes,
     offset: int,
-    delimiter: bytes,
-    field_count: int,
-    header: bytes,
-    quoting: int,
+    dialect: _Dialect,
     max_row_size_bytes: int,
+    key_index: int,
+    names: tuple[bytes, ...],
+    has_backslash_quote: bool,
     /,
-) -> tuple[int, int, int, int, bytes]:
-    """Return the status, start, end, line count and prefix of the ScannedRow of row_scan.h."""
+) -> tuple[int, int, int, bytes, bool]:
+    """Scan with the RowScanner of row_scan.h.
+
+    Return the row's status, start and end, a short text with its parser state, and `has_backslash_quote`.
+    """
+
+def split_delimited_rows(
+    text: bytes, dialect: _Dialect, fields: tuple[tuple[int, bool], ...], /
+) -> tuple[int, list[tuple[bytes, bytes, bytes]]]:
+    """Return the row count, and the validity, offsets and cells of each DelimitedColumn of row_scan.h."""
 
 def parse_plain_vectors(cells: Rows, /) -> tuple[bytes, bytes] | None:
     """Return the float64 elements and int64 offsets, or None unless every cell is like `[1.5, -2e-3]`."""
@@ -64,6 +78,7 @@ def split_json_lines(
     default_cells: tuple[bytes, ...],
     quoted_names: tuple[bytes, ...],
     find_column: Callable[[bytes], int],
+    max_line_size_bytes: int = ...,
     /,
 ) -> tuple[bytes, list[tuple[bytes, bytes, int, int]]]:
     """Return each line's LineStatus, and for each column the offsets, cells and counts of json_scan.h.

@@ -1,13 +1,13 @@
-"""The ways in which the content of rows can make an input ambiguous.
+"""The ways in which the content of a file can be wrong.
 
-One unit can produce any of these, so none may delay an unattended release. Readers therefore report an
-Anomaly and continue, and only `CauseCounter` decides what follows. A fault that no well-formed row can
-produce, such as a missing header or a truncated file, is an InputError on both paths.
+A correct exporter can write a `Cause` for one unit, so none may delay an unattended release. Readers
+therefore report an Anomaly and continue, and only `CauseCounter` decides what follows. No correct exporter
+writes a `FramingFault`, which is an InputError on both paths, like a missing column or a damaged file.
 """
 
 from collections import Counter
 from collections.abc import Iterable
-from enum import Enum
+from enum import Enum, StrEnum
 from typing import NamedTuple
 
 from egressgate.errors import InputError
@@ -44,29 +44,44 @@ class Cause(Enum):
     NO_READABLE_VALUE = "no value is usable, and some are text that is not a number; save numbers as -1234.5"
     MISSING_KEY = "no row of a JSON Lines file has a key that the plan reads; write null if it has no value"
     DUPLICATE_KEY = "a row has more than one key with the same name, ignoring letter case and spaces"
-    MALFORMED_JSON = "a line is not one JSON object, or is nested more than 512 levels deep"
-    WRONG_FIELD_COUNT = (
-        "a row and the header differ in field count; quote each field that holds the delimiter"
-    )
-    STRAY_QUOTE = (
-        "a field starts with a stray quote that is not closed at its end; quote the whole field and double "
-        "the quotes inside it"
-    )
-    UNDECLARED_QUOTING = (
-        "the header does not show whether a quote can enclose delimiters and line breaks; in releaser.toml, "
-        'set field_quoting to "rfc4180" if the writer quotes such fields, as pandas and Spark do, or to '
-        '"none" if it never quotes'
-    )
-    BACKSLASH_QUOTE = (
-        'a quote is escaped with a backslash; double it instead, which in Spark is option("escape", \'"\')'
-    )
+    HEADER_ROW = "a row has column names as its cells, so it may be another header; remove that row"
     INVALID_ENCODING = "some text is not UTF-8, or has a NUL or replacement character; save it as UTF-8"
     EQUAL_FILES = (
         "files have the same content, so their rows would count twice; remove the copy, or join the files "
         "if each row does count"
     )
     OVERSIZED_ROW = (
-        f"a row is longer than the limit of {MAX_ROW_SIZE_BYTES // 2**20} MiB, or a quote is not closed"
+        f"a row is longer than the limit of {MAX_ROW_SIZE_BYTES // 2**20} MiB or more than 512 levels deep, "
+        "or a quote is not closed"
+    )
+
+
+class FramingFault(StrEnum):
+    """Each value describes why a text file has no defined rows, and the remedy."""
+
+    TRUNCATED = "the file ends inside a row, so it is truncated"
+    MALFORMED_JSON = "a line is not one JSON object; end each object with a line break"
+    JSON_DOCUMENT = (
+        "the file is one JSON document, not JSON Lines; write one JSON object per row and end each with a "
+        'line break, as DataFrame.to_json(orient="records", lines=True) does'
+    )
+    WRONG_FIELD_COUNT = (
+        "a row and the header differ in field count; quote each field that holds the delimiter, and end a "
+        "row with a delimiter only if the header ends with one"
+    )
+    OTHER_HEADER = "a second header differs from the first; put each export in its own file"
+    STRAY_QUOTE = (
+        "a field starts with a stray quote that is not closed at its end; quote the whole field and escape "
+        "the quotes inside it, or set field_quoting in releaser.toml to the writer's dialect"
+    )
+    BACKSLASH_QUOTE = (
+        "a row has a stray quote or a wrong field count, after a quote that follows a backslash; if the "
+        'writer escapes quotes in that way, as Spark does, set field_quoting to "backslash" in releaser.toml'
+    )
+    UNDECLARED_QUOTING = (
+        "the header does not show how the writer quotes fields; in releaser.toml, set field_quoting to "
+        '"rfc4180" if it doubles a quote, as pandas does, to "backslash" if it escapes one, as Spark does, '
+        'or to "none" if it never quotes'
     )
 
 

@@ -9,6 +9,7 @@ from msgspec import Meta
 from egressgate.releaser.options import (
     DEFAULT_MEMORY_LIMIT_MIB,
     MIN_MEMORY_LIMIT_MIB,
+    DecimalMark,
     FieldQuoting,
     ReadOptions,
     UnitMatching,
@@ -45,6 +46,7 @@ class ScheduleConfig(Config, frozen=True, kw_only=True):
 class ReleaserConfig(SiteClientConfig, frozen=True, kw_only=True):
     unit_matching: UnitMatching | None = None
     field_quoting: FieldQuoting | None = None
+    decimal_mark: DecimalMark | None = None
     unit_register: Path | None = None
     memory_limit_mib: Annotated[int, Meta(ge=MIN_MEMORY_LIMIT_MIB, le=2**30)] = DEFAULT_MEMORY_LIMIT_MIB
     schedule: ScheduleConfig | None = None
@@ -53,6 +55,7 @@ class ReleaserConfig(SiteClientConfig, frozen=True, kw_only=True):
         return ReadOptions(
             unit_matching=self.unit_matching,
             field_quoting=self.field_quoting,
+            decimal_mark=self.decimal_mark,
             unit_register=self.unit_register,
             memory_limit_mib=self.memory_limit_mib,
         )

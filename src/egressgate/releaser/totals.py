@@ -15,6 +15,7 @@ from egressgate.releaser.causes import Anomaly, Cause, CauseCounter
 from egressgate.releaser.options import (
     DEFAULT_MEMORY_LIMIT_MIB,
     DEFAULT_READ_OPTIONS,
+    DecimalMark,
     FieldQuoting,
     ReadOptions,
     UnitMatching,
@@ -44,6 +45,7 @@ def compute_totals(
     *,
     unit_matching: UnitMatching | None = None,
     field_quoting: FieldQuoting | None = None,
+    decimal_mark: DecimalMark | None = None,
     unit_register: Location | None = None,
     memory_limit_mib: int = DEFAULT_MEMORY_LIMIT_MIB,
     is_unattended: bool = False,
@@ -57,6 +59,7 @@ def compute_totals(
         is_unattended=is_unattended,
         unit_matching=unit_matching,
         field_quoting=field_quoting,
+        decimal_mark=decimal_mark,
         unit_register=unit_register,
         memory_limit_mib=memory_limit_mib,
     )
@@ -99,6 +102,17 @@ def compute_file_totals(
         thread_count = choose_thread_count(files, len(segments), options.memory_limit_mib)
     budget = divide_memory(options.memory_limit_mib, thread_count, len(register.hash_set) if register else 0)
 
+    def count_units(file: OutcomeFile, limit: int) -> int:
+        hashes: set[int] = set()
+        with closing(read_segments(list_segments([file], layout), 1, budget)) as batches:
+            for batch, _ in batches:
+                hashes.update(
+                    (register.skip_other_units(batch) if register else batch).units.list_key_hashes()
+                )
+                if len(hashes) >= limit:
+                    break
+        return len(hashes)
+
     # Batches arrive in file order, so each unit's rows are added in the same order in every run.
     counts = _RowCounts()
     with closing(Accumulator(layout, max(1, thread_count), budget.sums_bytes)) as accumulator:
@@ -117,7 +131,7 @@ def compute_file_totals(
             pa.default_memory_pool().release_unused()  # The next pass has new threads, with new buffers.
     results = accumulator.get_results()
     with convert_file_errors("cannot compare the outcome files"):
-        causes.add_anomalies(find_equal_files(counts.by_file, counts.boundary_unit_hashes))
+        causes.add_anomalies(find_equal_files(counts.by_file, counts.boundary_unit_hashes, count_units))
     query_diagnostics = {query.name: results[query.name][1] for query in layout.queries}
     causes.add_anomalies(_list_table_anomalies(layout, accumulator.ambiguous_unit_count, query_diagnostics))
     return Totals(

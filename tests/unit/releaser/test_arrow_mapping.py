@@ -38,7 +38,7 @@ def test_overwriting_the_file_leaves_a_validated_batch_unchanged(
     path = tmp_path / "outcomes.arrow"
     table = write_table(path, key_type, vector_type)
     layout = compile_layout(encode_plan(PLAN), frozenset())
-    _, batch = arrow._read_mapped_file(find_outcome_files(path)[0], layout)
+    [batch] = arrow._read_mapped_file(find_outcome_files(path)[0], layout)
     with path.open("r+b") as file:
         file.write(bytes(path.stat().st_size))
     assert batch.to_pydict() == table.to_pydict()
@@ -68,7 +68,7 @@ def test_batches_share_one_copy_of_their_dictionary(
     with create_writer(tmp_path / "a.arrow", table.schema) as writer:
         writer.write_table(table, max_chunksize=5)
     layout = compile_layout(encode_plan(PLAN), frozenset())
-    _, *batches = arrow._read_mapped_file(find_outcome_files(tmp_path)[0], layout)
+    batches = list(arrow._read_mapped_file(find_outcome_files(tmp_path)[0], layout))
     assert pa.Table.from_batches(batches).to_pydict() == table.to_pydict()
     assert len({batch["unit"].dictionary.buffers()[2].address for batch in batches}) == 1
 
@@ -99,6 +99,6 @@ def test_dictionary_deltas_are_concatenated_once_beside_a_replaced_dictionary(tm
     with pa.ipc.new_stream(tmp_path / "a.arrows", batches[0].schema, options=options) as writer:
         writer.write_table(pa.Table.from_batches(batches))
     layout = compile_layout(encode_plan(PLAN), frozenset())
-    _, *read_batches = arrow._read_mapped_file(find_outcome_files(tmp_path)[0], layout)
+    read_batches = list(arrow._read_mapped_file(find_outcome_files(tmp_path)[0], layout))
     assert [batch["unit"][0].as_py() for batch in read_batches] == list("abcdevwxyz")
     assert len({batch["unit"].dictionary.buffers()[2].address for batch in read_batches}) == 2

@@ -10,9 +10,7 @@ import pytest
 from egressgate.errors import InputError
 from egressgate.privacy.payload import decode_values
 from egressgate.privacy.plan import Query
-from egressgate.releaser._kernel import find_irregular_row
 from egressgate.releaser.causes import MAX_ROW_SIZE_BYTES, Cause
-from egressgate.releaser.readers.row_splitter import Quoting, _Status
 from egressgate.releaser.totals import compute_totals
 from tests.unit.releaser.outcomes import FORMATS, build_plan, compute_values, write_table
 
@@ -42,20 +40,20 @@ CASES = [
     (Cause.NULL_MARKER_UNIT, "csv", build_csv("\\N,4,\nNA,8,\n NULL,16,"), 3),
     (Cause.ROUNDED_UNIT, "csv", build_csv("1.23457E+11,4,\n1.2345678901234568e+17,8,"), 3),
     (Cause.ROUNDED_UNIT, "jsonl", build_jsonl('{"unit": 9007199254740993.0, "x": 4}'), 3),
-    (Cause.NESTED_UNIT, "json", json.dumps({"unit": {"0": SECRET}, "x": {"0": 1}}).encode(), 0),
+    (
+        Cause.NESTED_UNIT,
+        "json",
+        json.dumps({"unit": {"0": SECRET, "1": "b"}, "x": {"0": 1, "1": 2}}).encode() + b"\n",
+        0,
+    ),
     *((Cause.DISPLAY_FORMAT, "csv", build_csv(f"c,{x},"), 3) for x in ("5%", "(5)", "10-20", "1.2.3")),
     (Cause.SUMMARY_ROW, "csv", build_csv("Grand Total,4,\ntotals,8,"), 3),
     (Cause.SIMILAR_LABEL, "csv", build_csv("c,4,z.\nd,8,\uff5a\ne,16,z+"), 31),
     (Cause.NO_READABLE_VALUE, "csv", f"unit,x\na,{SECRET}\nb,\n".encode(), 0),
     (Cause.MISSING_KEY, "jsonl", b'{"unit": "a"}\n', 0),
     (Cause.DUPLICATE_KEY, "jsonl", build_jsonl('{"unit": "c", "x": 4, "X": 8}'), 3),
-    (Cause.MALFORMED_JSON, "jsonl", build_jsonl(f'{{"unit": "{SECRET}'), 3),
-    (Cause.MALFORMED_JSON, "jsonl", build_jsonl("") + b'{"a": %s}' % (b"[" * 9999 + b"]" * 9999), 3),
-    (Cause.WRONG_FIELD_COUNT, "csv", build_csv(f"c,4,{SECRET},"), 3),
-    (Cause.STRAY_QUOTE, "csv", build_csv(f'c,4,"{SECRET}\nd,8,\ne,16,a 5" margin'), 31),
-    (Cause.STRAY_QUOTE, "tsv", build_tsv(f'c,4,"{SECRET}\nd,8,\ne,16,a 5" margin'), 31),
-    (Cause.BACKSLASH_QUOTE, "csv", build_csv(f'c,4,"the \\"{SECRET}\\", as agreed"'), 7),
-    (Cause.BACKSLASH_QUOTE, "csv", build_csv('c,4,"5\\", wide"\nd,8,"5\\""'), 15),
+    (Cause.OVERSIZED_ROW, "jsonl", build_jsonl("") + b'{"a": %s}' % (b"[" * 9999 + b"]" * 9999), 3),
+    (Cause.HEADER_ROW, "csv", build_csv(f"Unit,4,{SECRET}"), 3),
     (Cause.INVALID_ENCODING, "csv", build_csv(f"c,4,{SECRET}\udcc3\nd\udce9,8,\ne,16,\0"), 23),
     (Cause.INVALID_ENCODING, "jsonl", build_jsonl('{"unit": "c\\ud83d", "x": 4}'), 3),
     (Cause.OVERSIZED_ROW, "csv", build_csv(f'c,4,"{LONG_TEXT * 2}""\nd,8,\n"'), 3),
@@ -66,8 +64,8 @@ CASES = [
 
 
 def test_every_cause_has_a_case() -> None:
-    """test_discovery.py and test_field_quoting.py have the other two."""
-    assert {case[0] for case in CASES} == set(Cause) - {Cause.EQUAL_FILES, Cause.UNDECLARED_QUOTING}
+    """test_discovery.py has the other."""
+    assert {case[0] for case in CASES} == set(Cause) - {Cause.EQUAL_FILES}
 
 
 @pytest.mark.parametrize(
@@ -104,14 +102,6 @@ def test_header_of_a_concatenated_file_is_not_a_row(tmp_path: Path) -> None:
     assert compute_totals(PLAN, tmp_path).diagnostics.row_count == 3
 
 
-def test_scan_of_lines_that_quotes_chain_together_stops_at_the_first_excess_field() -> None:
-    """Scanning to the end of the chain from each line would take quadratic time."""
-    status, *_ = find_irregular_row(
-        b'x\ta"\t"b\n' * 100, 0, b"\t", 3, b"", Quoting.UNKNOWN, MAX_ROW_SIZE_BYTES
-    )
-    assert status == _Status.WRONG_FIELD_COUNT
-
-
 def test_row_of_five_megabytes_is_read(tmp_path: Path) -> None:
     for file_format in FORMATS:
         write_table(
@@ -141,11 +131,33 @@ def test_fault_of_the_container_or_header_is_an_error_even_if_unattended(
         compute_totals(PLAN, tmp_path, is_unattended=True)
 
 
-@pytest.mark.parametrize("file_format", ["parquet", "arrow"])
-def test_unusable_column_type_is_an_error_without_rows_too(tmp_path: Path, file_format: str) -> None:
-    columns = {"unit": pa.nulls(0, pa.string()), "x": pa.nulls(0, pa.date32())}
-    with pytest.raises(InputError, match="cannot be summed"):
-        compute_totals(PLAN, write_table(tmp_path / f"a.{file_format}", columns), is_unattended=True)
+@pytest.mark.parametrize("file_format", ["parquet", "arrow", "egtable", "egrows"])
+@pytest.mark.parametrize("columns", [{}, {"index": pa.nulls(0)}, {"unit": [], "x": pa.nulls(0, pa.date32())}])
+def test_part_without_rows_adds_nothing_whatever_its_schema(
+    tmp_path: Path, file_format: str, columns: dict[str, pa.Array]
+) -> None:
+    write_table(tmp_path / f"a.{file_format}", {"unit": ["a"], "x": [3]})
+    path = write_table(tmp_path / f"b.{file_format}", columns)
+    assert compute_values(PLAN, tmp_path) == {"q": [3]}
+    assert compute_values(PLAN, path) == {"q": [0]}
+
+
+@pytest.mark.parametrize(
+    ("name", "text"),
+    [
+        ("b.csv", ""),
+        ("b.csv", "\n"),
+        ("b.csv", '""\r\n'),
+        ("b.tsv", "\ufeff\n"),
+        ("b.json", ""),
+        ("b.json", "\n"),
+    ],
+)
+def test_text_part_without_a_header_or_rows_adds_nothing(tmp_path: Path, name: str, text: str) -> None:
+    (tmp_path / "a.csv").write_bytes(build_csv(""))
+    (tmp_path / name).write_text(text, "utf-8")
+    assert compute_values(PLAN, tmp_path) == {"q": [3]}
+    assert compute_totals(PLAN, tmp_path, is_unattended=True) == compute_totals(PLAN, tmp_path)
 
 
 def test_message_of_a_library_is_not_repeated(tmp_path: Path) -> None:

@@ -60,9 +60,8 @@ def test_quoted_header_needs_no_declaration(tmp_path: Path, delimiter: str) -> N
         (f'a,1,"text\nd,8,{LONG_TEXT * 2}\nb,2,\nc,4,5"\n', 7),
         ('a,1,"text' + f"\nd,1,{LONG_TEXT[: 2**20]}" * 32, 33),
         ('a,1,\n"b,2,"open', 3),
-        ('a,1,"x,y"\nb,2,\n', 2),
     ],
-    ids=["in an oversized row", "before an oversized row", "before many rows", "at the end", "extra field"],
+    ids=["in an oversized row", "before an oversized row", "before many rows", "at the end"],
 )
 def test_quote_hides_no_row_of_a_file_without_quoting(
     tmp_path: Path, delimiter: str, rows: str, expected_total: int

@@ -10,13 +10,15 @@ from pathlib import Path
 from typing import Any
 from unittest import mock
 
+import msgspec
 import pyarrow as pa
 import pytest
 
+from egressgate.errors import InputError
 from egressgate.privacy.accounting import GRID_BOUND
 from egressgate.privacy.payload import decode_grid_values
 from egressgate.privacy.plan import Query
-from egressgate.releaser.options import UnitMatching
+from egressgate.releaser.options import FieldQuoting, UnitMatching
 from egressgate.releaser.totals import compute_totals
 from tests.unit.releaser.outcomes import build_plan, write_row_part, write_table
 
@@ -35,6 +37,11 @@ FRAGMENTS = [
     *('"', '"', '\\"', "\\", ",", ";", "\t", "|", " ", "\n", "\r", "\r\n", "\0", "\ufeff", "é", "\ud83d"),
     *("\nu0,u0,a,1,1 2\n", '{"unit": "u0"}', "np.float64(1)", "y" * 150, '""' * 120),
     *("\t\t\t\t\nu0\tu0\ta\t1\t1 2\n", "\nu0\tu0\tu0\tu0\tu0\n"),
+    *("\ru0\ru1\r", '",,,,\nu0,u0,a,1,\n', "unit", "note", "\nlabel,note,unit,value,vector\n"),
+]
+RAW_CELLS = [
+    *map(msgspec.Raw, ('1}\n{"unit":"u0"', '1}\r{"unit":"u0"', '1,"unit":"u0"', "[1,\n2]", "", "{", "1\0")),
+    *([msgspec.Raw('1]}\n{"unit":"u0","a":[1')], {"a": (msgspec.Raw('1]}}\n{"unit":"u0","a":{"b":[1'),)}),
 ]
 JSON_CELLS = [None, True, 1, 0.5, 10**400, float("nan"), -float("inf"), [], [1, 2], [None, "1"], {"a": [1]}]
 FLOAT_CELLS = [[0.5], [0.1, -0.7], [0.5, 1.5, 2.5], [0.5, float("nan")], [1e308, 5e-324], [0.5, 1], "[\t2]"]
@@ -61,7 +68,9 @@ def generate_rows(generator: random.Random, units: list[str], file_format: str) 
             if file_format == "jsonl" and generator.random() < 0.5:
                 row[generator.choice((name, name.upper()))] = generator.choice(JSON_CELLS)
             elif file_format == "egrows" and generator.random() < 0.7:
-                row[generator.choice((name, name, name.upper()))] = generator.choice(JSON_CELLS + FLOAT_CELLS)
+                row[generator.choice((name, name, name.upper()))] = generator.choice(
+                    [*JSON_CELLS, *FLOAT_CELLS, *RAW_CELLS]
+                )
         if file_format == "egrows" and row["vector"] == "[1, 2]":
             row["vector"] = [generator.random(), -2.5]
         rows.append(row | {"unit": generator.choice(units)})
@@ -95,6 +104,20 @@ def write_quoted_rows(path: Path, rows: list[Row], columns: list[str], delimiter
     path.write_bytes(encode_text(text.getvalue()))
 
 
+def write_minimally_quoted_rows(
+    path: Path, rows: list[Row], columns: list[str], quoted_characters: str, escapes: dict[str, str]
+) -> None:
+    """Write as Spark does, or as pandas does, which leaves a carriage return unquoted."""
+
+    def format_field(text: str | None) -> str:
+        if text is None or (text and not set(text) & set(quoted_characters)):
+            return text or ""
+        return f'"{text.translate(str.maketrans(escapes))}"'
+
+    lines = [columns, *([format_field(row[name]) for name in columns] for row in rows)]
+    path.write_bytes(encode_text("".join(",".join(line) + "\n" for line in lines)))
+
+
 def write_unquoted_rows(path: Path, rows: list[Row], columns: list[str]) -> None:
     """Write tab-separated values as the IANA media type defines them: a field has no tab or line break."""
     spaces = str.maketrans("\t\r\n", "   ")
@@ -112,10 +135,17 @@ WRITERS: dict[str, Callable[[Path, list[Row], list[str]], None]] = {
     "semicolon.csv": partial(write_quoted_rows, delimiter=";"),
     "quoted.tsv": partial(write_quoted_rows, delimiter="\t"),
     "unquoted.tsv": write_unquoted_rows,
+    "pandas.csv": partial(write_minimally_quoted_rows, quoted_characters=',"\n', escapes={'"': '""'}),
+    "spark.csv": partial(
+        write_minimally_quoted_rows, quoted_characters=',"\r\n', escapes={'"': '\\"', "\\": "\\\\"}
+    ),
 }
+QUOTING_BY_FORMAT: dict[str, FieldQuoting] = {"unquoted.tsv": "none", "spark.csv": "backslash"}
 
 
-def check_neighbours(directory: Path, file_format: str, seed: int) -> bool:
+def check_neighbours(
+    directory: Path, file_format: str, seed: int, field_quoting: FieldQuoting | None = None
+) -> bool:
     """Return whether the added unit contributed anything."""
     generator = random.Random(seed)
     columns = generator.sample(COLUMNS, len(COLUMNS))
@@ -131,7 +161,7 @@ def check_neighbours(directory: Path, file_format: str, seed: int) -> bool:
             (),
             thread_count,
             unit_matching=unit_matching,
-            field_quoting="none" if file_format == "unquoted.tsv" else "rfc4180",
+            field_quoting=field_quoting or QUOTING_BY_FORMAT.get(file_format, "rfc4180"),
             is_unattended=True,
         )
         values = [list(decode_grid_values(payload)) for payload in totals.payloads.values()]
@@ -165,3 +195,14 @@ def test_neighbouring_tables_differ_by_exactly_the_units_own_contribution(
         )
         contribution_count += check_neighbours(tmp_path, file_format, seed)
     assert contribution_count > 20
+
+
+def test_backslash_file_that_is_read_as_rfc_4180_has_the_right_rows_or_is_refused(tmp_path: Path) -> None:
+    messages = []
+    for seed in range(300):
+        try:
+            check_neighbours(tmp_path, "spark.csv", seed, "rfc4180")
+        except InputError as error:
+            messages.append(str(error))
+    assert 30 < len(messages) < 270
+    assert any('set field_quoting to "backslash"' in message for message in messages)

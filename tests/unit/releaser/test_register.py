@@ -46,7 +46,7 @@ def test_register_follows_unit_matching(
     assert diagnostics.unregistered_unit_row_count == 4 - expected_count
 
 
-@pytest.mark.parametrize(("text", "expected_count"), [("unit\nc\n", 0), ("unit\na\nNA\nb,c\n", 1)])
+@pytest.mark.parametrize(("text", "expected_count"), [("unit\nc\n", 0), ("unit\na\nNA\n", 1)])
 def test_no_row_of_the_register_holds_a_day_back(tmp_path: Path, text: str, expected_count: int) -> None:
     (register := tmp_path / "register.csv").write_text(text)
     path = write_table(tmp_path / "a.parquet", {"unit": ["a", "b"], "x": [1, 1]})

@@ -12,7 +12,14 @@ from egressgate.releaser.readers import segments
 from egressgate.releaser.results import Totals
 from egressgate.releaser.totals import compute_totals
 from tests.unit.releaser.outcomes import FORMATS, build_vector_plan, write_table
-from tests.unit.releaser.test_neighbours import COLUMNS, PLAN, UNIT_SPELLINGS, WRITERS, generate_rows
+from tests.unit.releaser.test_neighbours import (
+    COLUMNS,
+    PLAN,
+    QUOTING_BY_FORMAT,
+    UNIT_SPELLINGS,
+    WRITERS,
+    generate_rows,
+)
 
 VECTOR_PLAN = build_vector_plan(2)
 
@@ -30,7 +37,7 @@ def test_arbitrary_rows_give_the_result_of_separate_reads(tmp_path: Path, file_f
         WRITERS[file_format](tmp_path / f"{index:02}.{file_format}", rows, COLUMNS[:: 1 if index % 9 else -1])
 
     def compute_result(thread_count: int) -> Totals:
-        quoting = "none" if file_format == "unquoted.tsv" else "rfc4180"
+        quoting = QUOTING_BY_FORMAT.get(file_format, "rfc4180")
         return compute_totals(PLAN, tmp_path, (), thread_count, field_quoting=quoting, is_unattended=True)
 
     with mock.patch.object(segments, "_MAX_SMALL_FILE_SIZE_BYTES", -1):

@@ -1,31 +1,12 @@
 /* Each `skip_` function returns the end of what starts at `text`, or NULL if that is malformed. */
 #include "json_scan.h"
 
-#include <stdlib.h>
-#include <string.h>
-
 typedef struct {
     bool is_known;
     long column_index;
 } KnownKey;
 
 static const char *skip_value(JsonScanner *scanner, const char *text, size_t depth);
-
-static void append_bytes(JsonScanner *scanner, ByteVector *vector, const void *data, size_t size_bytes) {
-    if (vector->size_bytes + size_bytes > vector->capacity_bytes) {
-        size_t capacity_bytes = 2 * (vector->size_bytes + size_bytes);
-        char *larger = realloc(vector->data, capacity_bytes);
-        scanner->has_failed |= larger == NULL;
-        if (larger == NULL) return;
-        *vector = (ByteVector){larger, vector->size_bytes, capacity_bytes};
-    }
-    if (size_bytes > 0) memcpy(vector->data + vector->size_bytes, data, size_bytes);
-    vector->size_bytes += size_bytes;
-}
-
-static bool is_digit(char character) {
-    return character >= '0' && character <= '9';
-}
 
 static bool is_line_end(char character) {
     return character == '\n' || character == '\r' || character == '\0';
@@ -130,29 +111,26 @@ static const char *skip_value(JsonScanner *scanner, const char *text, size_t dep
     }
 }
 
-static void append_offset(JsonScanner *scanner, JsonColumn *column) {
-    int64_t offset = (int64_t)column->cells.size_bytes;
-    append_bytes(scanner, &column->offsets, &offset, sizeof offset);
-}
-
 static void append_row(JsonScanner *scanner) {
     for (JsonColumn *column = scanner->columns; column < scanner->columns + scanner->column_count; column++) {
         Span cell = column->key_count == 0 ? column->default_cell : column->cell;
         if (column->key_count > 1) cell = (Span){"null", 4};
-        append_bytes(scanner, &column->cells, cell.start, cell.size_bytes);
-        append_offset(scanner, column);
+        append_bytes(&column->text.cells, cell.start, cell.size_bytes);
+        append_offset(&column->text);
         column->present_row_count += column->key_count > 0;
         column->duplicate_row_count += column->key_count > 1;
     }
 }
 
-static LineStatus scan_line(JsonScanner *scanner, const char *text) {
+static LineStatus scan_line(JsonScanner *scanner, const char *text, bool is_too_long) {
     if (is_line_end(*(text = skip_spaces(text)))) return LINE_BLANK;
     if (*text != '{') return LINE_MALFORMED;
     scanner->member_index = 0;
     for (size_t index = 0; index < scanner->column_count; index++) scanner->columns[index].key_count = 0;
-    if ((text = skip_container(scanner, text, 1)) == NULL || !is_line_end(*skip_spaces(text)))
-        return scanner->is_too_deep ? LINE_TOO_DEEP : LINE_MALFORMED;
+    if ((text = skip_container(scanner, text, 1)) == NULL)
+        return scanner->is_too_deep || is_too_long ? LINE_OVERSIZED : LINE_MALFORMED;
+    if (!is_line_end(*skip_spaces(text))) return LINE_MALFORMED;
+    if (is_too_long) return LINE_OVERSIZED;
     append_row(scanner);
     return LINE_ROW;
 }
@@ -160,11 +138,12 @@ static LineStatus scan_line(JsonScanner *scanner, const char *text) {
 bool scan_json_lines(JsonScanner *scanner, const char *text, const char *end) {
     scanner->has_failed = !key_table_initialize(&scanner->known_keys, round_up_to_8(sizeof(KnownKey)));
     for (size_t index = 0; index < scanner->column_count; index++)
-        append_offset(scanner, &scanner->columns[index]);
+        append_offset(&scanner->columns[index].text);
     while (text < end && !scanner->has_failed) {
-        uint8_t status = (uint8_t)scan_line(scanner, text);
-        append_bytes(scanner, &scanner->line_statuses, &status, 1);
-        text += strcspn(text, "\r\n");
+        size_t size_bytes = strcspn(text, "\r\n");
+        uint8_t status = (uint8_t)scan_line(scanner, text, size_bytes > scanner->max_line_size_bytes);
+        append_bytes(&scanner->line_statuses, &status, 1);
+        text += size_bytes;
         if (text < end) text += 1 + (text[0] == '\r' && text[1] == '\n');
     }
     return !scanner->has_failed;
@@ -172,8 +151,8 @@ bool scan_json_lines(JsonScanner *scanner, const char *text, const char *end) {
 
 void free_json_scanner(JsonScanner *scanner) {
     for (size_t index = 0; index < scanner->column_count; index++) {
-        free(scanner->columns[index].cells.data);
-        free(scanner->columns[index].offsets.data);
+        free(scanner->columns[index].text.cells.data);
+        free(scanner->columns[index].text.offsets.data);
     }
     free(scanner->line_statuses.data);
     key_table_free(&scanner->known_keys);

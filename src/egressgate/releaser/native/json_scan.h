@@ -5,29 +5,22 @@
  */
 #pragma once
 
+#include "byte_vector.h"
 #include "key_table.h"
 
 enum { MAX_JSON_DEPTH = 512, UNUSED_KEY = -1, KEY_ERROR = -2 };
 
 /* As in readers/json_lines.py. */
-typedef enum { LINE_ROW, LINE_BLANK, LINE_MALFORMED, LINE_TOO_DEEP } LineStatus;
-
-/* Bytes that grow. A zeroed one is empty. */
-typedef struct {
-    char *data;
-    size_t size_bytes;
-    size_t capacity_bytes;
-} ByteVector;
-
-typedef struct {
-    const char *start;
-    size_t size_bytes;
-} Span;
+typedef enum {
+    LINE_ROW,
+    LINE_BLANK,
+    LINE_MALFORMED,
+    LINE_OVERSIZED, /* It starts as one object, but is too deep or too long. Its end may be cut off. */
+} LineStatus;
 
 typedef struct {
     Span default_cell; /* For a row that lacks the key. A row that repeats it gets null. */
-    ByteVector cells;
-    ByteVector offsets; /* int64_t, one more than the rows. */
+    TextColumn text;
     size_t present_row_count;
     size_t duplicate_row_count;
     Span cell; /* With `key_count`, of the line that is being scanned. */
@@ -44,6 +37,7 @@ typedef struct {
 typedef struct {
     JsonColumn *columns;
     size_t column_count;
+    size_t max_line_size_bytes;
     ByteVector line_statuses;
     /* Return the index of the column that a quoted key names, UNUSED_KEY or KEY_ERROR. */
     long (*find_column)(void *context, Span key);

@@ -7,16 +7,30 @@
 
 enum { MAX_VECTOR_LENGTH = 1 << 20 }; /* As in part_format.py. */
 
-PyObject *has_json_types(PyObject *Py_UNUSED(module), PyObject *row) {
-    if (!PyDict_CheckExact(row)) Py_RETURN_FALSE;
-    PyObject *cell;
-    for (Py_ssize_t position = 0; PyDict_Next(row, &position, NULL, &cell);) {
-        if (!PyUnicode_CheckExact(cell) && !PyFloat_CheckExact(cell) && !PyLong_CheckExact(cell) &&
-            !PyList_CheckExact(cell) && !PyBool_Check(cell) && cell != Py_None) {
-            Py_RETURN_FALSE;
+enum { MAX_PLAIN_DEPTH = 8 }; /* It ends the search in a container that holds itself. */
+
+static bool is_plain_value(PyObject *value, int depth) {
+    if (PyFloat_CheckExact(value)) return isfinite(PyFloat_AS_DOUBLE(value));
+    if (PyUnicode_CheckExact(value) || PyLong_CheckExact(value) || PyBool_Check(value) || value == Py_None)
+        return true;
+    if (depth == MAX_PLAIN_DEPTH) return false;
+    if (PyList_CheckExact(value) || PyTuple_CheckExact(value)) {
+        for (Py_ssize_t index = 0; index < PySequence_Fast_GET_SIZE(value); index++) {
+            PyObject *item = PySequence_Fast_GET_ITEM(value, index);
+            if (!PyFloat_CheckExact(item) && !is_plain_value(item, depth + 1)) return false;
         }
+        return true;
     }
-    Py_RETURN_TRUE;
+    if (!PyDict_CheckExact(value)) return false;
+    PyObject *item;
+    for (Py_ssize_t position = 0; PyDict_Next(value, &position, NULL, &item);) {
+        if (!is_plain_value(item, depth + 1)) return false;
+    }
+    return true;
+}
+
+PyObject *is_plain_json(PyObject *Py_UNUSED(module), PyObject *value) {
+    return PyBool_FromLong(is_plain_value(value, 0));
 }
 
 static bool is_packable_vector(PyObject *cell, Py_ssize_t min_length) {

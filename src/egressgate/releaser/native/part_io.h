@@ -3,6 +3,6 @@
 
 #include "batch.h"
 
-PyObject *has_json_types(PyObject *module, PyObject *row);
+PyObject *is_plain_json(PyObject *module, PyObject *value);
 PyObject *pack_vectors(PyObject *module, PyObject *const *arguments, Py_ssize_t argument_count);
 PyObject *read_files(PyObject *module, PyObject *arguments);

@@ -1,99 +1,180 @@
 #include "row_scan.h"
 
-#include <string.h>
-
 /* Return the first of `characters` at or after `text`, or `end`. */
 static const char *find_any(const char *text, const char *end, const char *characters) {
     while ((text += strcspn(text, characters)) < end && *text == '\0') text++;
     return text;
 }
 
-static bool is_line_ending(char character) {
-    return character == '\n' || character == '\r';
+/* Return 0 unless a line ending starts at `text`. */
+static size_t get_line_ending_size(const Dialect *dialect, const char *text) {
+    if (*text != '\r') return *text == '\n';
+    return text[1] == '\n' ? 2 : dialect->ends_row_at_carriage_return;
 }
 
-static const char *skip_line_ending(const char *text) {
-    return text + 1 + (text[0] == '\r' && text[1] == '\n');
+static bool is_quoted(const Dialect *dialect, const char *field) {
+    return *field == '"' && dialect->quoting != QUOTING_NONE;
+}
+
+/* Return whether the character at `text`, inside quotes, only escapes the next one. */
+static bool is_escape(const Dialect *dialect, const char *text) {
+    if (dialect->quoting != QUOTING_BACKSLASH) return text[0] == '"' && text[1] == '"';
+    return text[0] == '\\' && (text[1] == '"' || text[1] == '\\');
+}
+
+/* Return the end of the field whose opening quote is at `text`. */
+static const char *skip_quoted_field(RowScanner *scanner, const char *text, const char *end,
+                                     const char **suffix) {
+    bool has_backslash_escapes = scanner->dialect.quoting == QUOTING_BACKSLASH;
+    const char *escape_end = NULL;
+    for (text++; (text = find_any(text, end, has_backslash_escapes ? "\"\\" : "\"")) < end;) {
+        scanner->has_backslash_quote |= !has_backslash_escapes && text[-1] == '\\';
+        if (is_escape(&scanner->dialect, text)) {
+            escape_end = text += 2;
+        } else if (*text++ == '"') {
+            *suffix = text == end ? "\"x\"" : "\"x\" ";
+            return text;
+        }
+    }
+    *suffix = end[-1] == '\\' && escape_end != end ? "\"x\\" : "\"x";
+    return end;
+}
+
+/* Return the end of the field at `text`, or its first stray quote. */
+static const char *skip_plain_field(const RowScanner *scanner, const char *text, const char *end) {
+    const char endings[] = {scanner->dialect.delimiter, '\r', '\n', scanner->has_backslash_quote ? '"' : 0, 0};
+    while (*(text = find_any(text, end, endings)) == '\r' && !get_line_ending_size(&scanner->dialect, text))
+        text++;
+    return text;
 }
 
 /* Return whether each line that is not empty has the header's field count, if quotes are plain characters. */
 static bool has_complete_lines(const Dialect *dialect, const char *text, const char *end) {
-    size_t field_count = 1;
+    size_t field_count = 1, line_count = 0;
     for (const char *line = text; text < end; text++) {
         field_count += *text == dialect->delimiter;
-        if (!is_line_ending(*text)) continue;
+        if (!get_line_ending_size(dialect, text)) continue;
         if (text > line && field_count != dialect->field_count) return false;
+        line_count += text > line;
         field_count = 1;
         line = text + 1;
     }
-    return true;
+    return line_count > 1;
 }
 
-/* Return the quote that closes the field that `text` is inside, or `end`. */
-static const char *find_closing_quote(const char *text, const char *end, size_t *line_count) {
-    while ((text = find_any(text, end, "\"\r\n")) < end) {
-        if (*text != '"') {
-            text = skip_line_ending(text);
-            ++*line_count;
-        } else if (text[1] == '"') {
-            text += 2;
-        } else {
-            break;
-        }
+/* Remove a byte-order mark, spaces and quotes. */
+static Span trim_name(Span name) {
+    const char *start = name.start, *end = start + name.size_bytes;
+    if (name.size_bytes >= 3 && memcmp(start, "\xef\xbb\xbf", 3) == 0) start += 3;
+    while (start < end && (*start == ' ' || *start == '"')) start++;
+    while (start < end && (end[-1] == ' ' || end[-1] == '"')) end--;
+    return make_span(start, end);
+}
+
+static bool has_column_name(const RowScanner *scanner) {
+    Span key = trim_name(scanner->fields[scanner->key_index]);
+    for (size_t index = 0; index < scanner->name_count; index++) {
+        if (equals_ignoring_case(key, scanner->names[index])) return true;
     }
-    return text;
+    return false;
 }
 
-static bool is_header(const Dialect *dialect, const char *text, size_t size_bytes) {
-    size_t mark_size_bytes = strncmp(text, "\xef\xbb\xbf", 3) == 0 ? 3 : 0; /* A byte-order mark. */
-    return size_bytes - mark_size_bytes == dialect->header_size_bytes &&
-           memcmp(text + mark_size_bytes, dialect->header, dialect->header_size_bytes) == 0;
-}
-
-static ScanStatus classify_row(const Dialect *dialect, ScannedRow row, size_t size_bytes,
-                               size_t field_count) {
-    if (size_bytes > dialect->max_row_size_bytes) return SCAN_OVERSIZED;
-    if (field_count != dialect->field_count) return SCAN_WRONG_FIELD_COUNT;
-    if (is_header(dialect, row.start, size_bytes)) return SCAN_HEADER;
-    if (row.line_count > 1 && dialect->quoting == QUOTING_UNKNOWN &&
-        has_complete_lines(dialect, row.start, row.end))
+/* `size_bytes` excludes the line ending. */
+static ScanStatus classify_row(const RowScanner *scanner, ScannedRow row, size_t size_bytes, bool has_quotes) {
+    const Dialect *dialect = &scanner->dialect;
+    if (size_bytes == 0) return SCAN_BLANK;
+    if (row.delimiter_count + 1 != dialect->field_count) {
+        for (size_t index = 0; index < size_bytes; index++) {
+            if (memchr(",;\t| \"\r", row.start[index], 7) == NULL) return SCAN_WRONG_FIELD_COUNT;
+        }
+        return SCAN_BLANK;
+    }
+    if (size_bytes > scanner->max_row_size_bytes) return SCAN_OVERSIZED;
+    if (has_quotes && dialect->quoting == QUOTING_UNKNOWN && has_complete_lines(dialect, row.start, row.end))
         return SCAN_COMPLETE_LINES;
-    return SCAN_WELL_FORMED;
+    return has_column_name(scanner) ? SCAN_COLUMN_NAME : SCAN_WELL_FORMED;
 }
 
-static ScannedRow scan_row(const Dialect *dialect, const char *start, const char *end) {
-    const char field_endings[] = {dialect->delimiter, '\r', '\n', '\0'};
-    ScannedRow row = {.status = SCAN_INCOMPLETE, .start = start, .end = end, .prefix = "", .line_count = 1};
-    const char *text = start;
-    for (size_t field_count = 1;; field_count++, text++) {
-        if (*text == '"' && dialect->quoting != QUOTING_NONE) {
-            const char *quote = find_closing_quote(text + 1, end, &row.line_count);
-            for (text = quote + (quote < end); *text == ' ';) text++;
-            row.prefix = quote == end ? "\"" : quote + 1 == end ? "\"\"" : "\"\" ";
+static ScannedRow scan_row(RowScanner *scanner, const char *start, const char *end) {
+    const Dialect *dialect = &scanner->dialect;
+    ScannedRow row = {.status = SCAN_INCOMPLETE, .start = start, .end = end};
+    bool has_quotes = false;
+    for (const char *text = start;; row.delimiter_count++, text++) {
+        const char *field = text, *field_end;
+        if (is_quoted(dialect, field)) {
+            has_quotes = true;
+            for (text = field_end = skip_quoted_field(scanner, field, end, &row.suffix); *text == ' ';) text++;
         } else {
-            row.prefix = text == end ? "" : "x";
-            text = find_any(text, end, field_endings);
+            text = field_end = skip_plain_field(scanner, field, end);
+            row.suffix = field == end ? "" : "x";
         }
         if (text == end) return row;
-        /* Stop at the first excess field: stray quotes can chain all lines, and each would be scanned again.
-         */
-        if (*text == dialect->delimiter && field_count < dialect->field_count) continue;
-        row.status = *text == dialect->delimiter ? SCAN_WRONG_FIELD_COUNT : SCAN_STRAY_QUOTE;
-        if (is_line_ending(*text)) {
-            row.end = skip_line_ending(text);
-            row.status = classify_row(dialect, row, (size_t)(text - start), field_count);
-        }
+        if (row.delimiter_count < dialect->field_count)
+            scanner->fields[row.delimiter_count] = make_span(field, field_end);
+        if (*text == dialect->delimiter) continue;
+        row.end = text + get_line_ending_size(dialect, text);
+        row.status =
+            row.end == text ? SCAN_STRAY_QUOTE : classify_row(scanner, row, (size_t)(text - start), has_quotes);
         return row;
     }
 }
 
-ScannedRow find_irregular_row(const Dialect *dialect, const char *start, const char *end) {
-    size_t line_count = 0;
-    ScannedRow row;
-    while ((row = scan_row(dialect, start, end)).status == SCAN_WELL_FORMED) {
-        line_count += row.line_count;
+ScannedRow find_irregular_row(RowScanner *scanner, const char *start, const char *end) {
+    for (;;) {
+        bool had_backslash_quote = scanner->has_backslash_quote;
+        ScannedRow row = scan_row(scanner, start, end);
+        /* The caller scans such a row again from its start, when it has more text. */
+        if (row.status == SCAN_INCOMPLETE && (size_t)(end - start) <= scanner->max_row_size_bytes)
+            scanner->has_backslash_quote = had_backslash_quote;
+        if (row.status > SCAN_BLANK) return row;
         start = row.end;
     }
-    row.line_count = line_count;
-    return row;
+}
+
+static void append_quoted_text(const Dialect *dialect, Span field, ByteVector *cells) {
+    const char *start = field.start + 1, *end = field.start + field.size_bytes - 1, *text = start;
+    char escape = dialect->quoting == QUOTING_BACKSLASH ? '\\' : '"';
+    for (; (text = memchr(text, escape, (size_t)(end - text))) != NULL; text++) {
+        if (!is_escape(dialect, text)) continue;
+        append_bytes(cells, start, (size_t)(text - start));
+        start = ++text;
+    }
+    append_bytes(cells, start, (size_t)(end - start));
+}
+
+static void replace_comma_of_integer(char *text, const char *end) {
+    const char *digits = text += *text == '-';
+    while (text < end && is_digit(*text)) text++;
+    if (text == digits || end - text < 2 || *text != ',') return;
+    while (end[-1] == '0') end--;
+    if (end == text + 1) *text = '.';
+}
+
+static void append_cell(const Dialect *dialect, Span field, size_t row_index, DelimitedColumn *column) {
+    ByteVector *cells = &column->text.cells;
+    size_t offset = cells->size_bytes;
+    if (is_quoted(dialect, field.start)) {
+        append_quoted_text(dialect, field, cells);
+    } else {
+        append_bytes(cells, field.start, field.size_bytes);
+    }
+    if (column->has_decimal_comma && cells->size_bytes > offset)
+        replace_comma_of_integer(cells->data + offset, cells->data + cells->size_bytes);
+    append_offset(&column->text);
+    if (row_index % 8 == 0) append_bytes(&column->validity, "", 1);
+    if (!column->validity.has_failed)
+        column->validity.data[row_index / 8] |= (char)((field.size_bytes > 0) << row_index % 8);
+}
+
+size_t copy_cells(RowScanner *scanner, const char *start, const char *end, DelimitedColumn *columns,
+                  size_t column_count) {
+    size_t row_count = 0;
+    for (size_t index = 0; index < column_count; index++) append_offset(&columns[index].text);
+    for (ScannedRow row; (row = scan_row(scanner, start, end)).status <= SCAN_BLANK; start = row.end) {
+        if (row.status == SCAN_BLANK) continue;
+        for (DelimitedColumn *column = columns; column < columns + column_count; column++)
+            append_cell(&scanner->dialect, scanner->fields[column->field_index], row_count, column);
+        row_count++;
+    }
+    return row_count;
 }

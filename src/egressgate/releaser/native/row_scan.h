@@ -1,41 +1,65 @@
-/* Finds where the well-formed rows of delimited text end, so that pyarrow receives only those.
+/* The grammar of delimited text. One function finds where well-formed rows end, and one copies their cells.
  *
- * pyarrow has no strict mode: after a stray quote it reads on to the next quote, across any number of rows.
+ * pyarrow's parser has no strict mode, ends a row at every carriage return, and applies its escape character
+ * outside quotes too. In all text that is passed here, `*end` must be NUL.
  */
 #pragma once
 
-#include <stdbool.h>
-#include <stddef.h>
+#include "byte_vector.h"
 
-/* As in readers/row_splitter.py. */
+/* These enumerations are as in readers/row_splitter.py. */
 typedef enum {
     SCAN_WELL_FORMED,
-    SCAN_INCOMPLETE,  /* The text ends inside the row. */
-    SCAN_STRAY_QUOTE, /* A field continues after its closing quote. */
-    SCAN_WRONG_FIELD_COUNT,
+    SCAN_BLANK,      /* An empty line, or only delimiters and spaces with another field count. */
+    SCAN_INCOMPLETE, /* The text ends inside the row. */
     SCAN_OVERSIZED,
-    SCAN_HEADER,
+    SCAN_COLUMN_NAME, /* The key field is one of the header's names, so the row may be another header. */
+    SCAN_STRAY_QUOTE,
+    SCAN_WRONG_FIELD_COUNT,
     SCAN_COMPLETE_LINES, /* With QUOTING_UNKNOWN: it spans lines that each have the header's field count. */
 } ScanStatus;
 
-typedef enum { QUOTING_RFC_4180, QUOTING_NONE, QUOTING_UNKNOWN } Quoting;
+typedef enum { QUOTING_RFC_4180, QUOTING_BACKSLASH, QUOTING_NONE, QUOTING_UNKNOWN } Quoting;
 
 typedef struct {
     char delimiter;
-    size_t field_count;
-    size_t max_row_size_bytes;
-    const char *header; /* Without its line ending. */
-    size_t header_size_bytes;
     Quoting quoting;
+    bool ends_row_at_carriage_return; /* Otherwise only LF and CR LF end a row. */
+    size_t field_count;
 } Dialect;
+
+typedef struct {
+    Dialect dialect;
+    size_t max_row_size_bytes;
+    size_t key_index;
+    Span *names; /* Of the header, with `name_count` items. */
+    size_t name_count;
+    /* Whether an RFC 4180 field has held a backslash before a quote. If the file is really in the backslash
+     * dialect, that field may have ended early, and its real closing quote is then in an unquoted field. So
+     * such a quote, which is otherwise text, is stray from then on. */
+    bool has_backslash_quote;
+    Span *fields; /* Receives the `field_count` fields of each row, with their quotes. */
+} RowScanner;
 
 typedef struct {
     ScanStatus status;
     const char *start;
-    const char *end;    /* After the line ending. Unknown for a stray quote or too many fields. */
-    const char *prefix; /* For SCAN_INCOMPLETE: short text that ends in the same parser state. */
-    size_t line_count;
+    const char *end; /* After the line ending. Unknown for a malformed row. */
+    /* For SCAN_INCOMPLETE: this many delimiters and `suffix` end in the same parser state as the row. */
+    size_t delimiter_count;
+    const char *suffix;
 } ScannedRow;
 
-/* Return the first row that is not well-formed, with the count of lines before it. `*end` must be NUL. */
-ScannedRow find_irregular_row(const Dialect *dialect, const char *start, const char *end);
+typedef struct {
+    size_t field_index;
+    bool has_decimal_comma; /* If so, an integer such as 7,0 is copied as 7.0. */
+    TextColumn text;
+    ByteVector validity; /* An Arrow bitmap. An empty field without quotes is null. */
+} DelimitedColumn;
+
+/* Return the first row that is neither well-formed nor blank. At `end`, that is an empty, incomplete one. */
+ScannedRow find_irregular_row(RowScanner *scanner, const char *start, const char *end);
+
+/* Copy the cells of the rows before the first irregular one, and return the number of those rows. */
+size_t copy_cells(RowScanner *scanner, const char *start, const char *end, DelimitedColumn *columns,
+                  size_t column_count);

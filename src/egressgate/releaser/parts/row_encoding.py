@@ -2,6 +2,7 @@
 
 import datetime
 import json
+import math
 from collections.abc import Iterable, Iterator, Mapping
 from decimal import Decimal
 from typing import Any
@@ -9,13 +10,13 @@ from typing import Any
 import msgspec
 
 from egressgate.errors import InputError
-from egressgate.releaser._kernel import has_json_types, pack_vectors
+from egressgate.releaser._kernel import is_plain_json, pack_vectors, split_json_lines
 from egressgate.releaser.causes import MAX_ROW_SIZE_BYTES
 from egressgate.releaser.parts import part_format
 from egressgate.releaser.parts.part_format import FrameContent
 from egressgate.releaser.sums.unit_text import format_cell, format_timestamp_count, spell_bytes
 
-_JSON_TYPES = frozenset((str, int, float, bool, list, type(None)))
+_SPACES_BY_WHITESPACE = bytes.maketrans(b"\t\r\n", b"   ")  # Only a vector reference has a tab.
 _MIN_PACKED_LENGTH = 8  # The text of a shorter vector costs the agent no more than a reference.
 _MAX_TEXT_EXPANSION = 4  # The text of a float64 has fewer than 4 times its 8 bytes.
 _MAX_REPAIR_DEPTH = 64
@@ -33,13 +34,13 @@ def encode_row_frames(rows: Iterable[Mapping[str, Any]]) -> Iterator[tuple[Frame
     lines: list[bytes] = []
     body, text_size_bytes, frame_size_bytes = bytearray(), 0, part_format.FRAME_SIZE_BYTES
     for row in rows:
-        cells: Any = row if has_json_types(row) else _convert_cells(row)
+        cells: Any = row if type(row) is dict and is_plain_json(row) else _convert_cells(row)
         start = len(body)
-        line = _encode_cells(pack_vectors(cells, body, _MIN_PACKED_LENGTH, msgspec.Raw))
+        line = _encode_value(pack_vectors(cells, body, _MIN_PACKED_LENGTH, msgspec.Raw))
         if len(line) + _MAX_TEXT_EXPANSION * (len(body) - start) > MAX_ROW_SIZE_BYTES:
             # The limit applies to a row's full text. An oversized one remains so, but its frame is bounded.
             del body[start:]
-            line = _encode_cells(cells)[: MAX_ROW_SIZE_BYTES + 1]
+            line = _encode_value(cells)[: MAX_ROW_SIZE_BYTES + 1]
         lines.append(line)
         text_size_bytes += len(line)
         if text_size_bytes + len(body) >= frame_size_bytes:
@@ -50,18 +51,18 @@ def encode_row_frames(rows: Iterable[Mapping[str, Any]]) -> Iterator[tuple[Frame
 
 def encode_row(row: Mapping[str, Any]) -> bytes:
     """Raise InputError for a value whose type JSON cannot represent."""
-    return _encode_cells(_convert_cells(row))
+    return _encode_value(_convert_cells(row))
 
 
 def _convert_cells(row: Mapping[str, Any]) -> dict[str, Any]:
-    return {key: cell if type(cell) in _JSON_TYPES else _convert_cell(cell) for key, cell in row.items()}
+    return {key: cell if is_plain_json(cell) else _convert_cell(cell) for key, cell in row.items()}
 
 
-def _encode_cells(row: dict[str, Any]) -> bytes:
+def _encode_value(value: Any) -> bytes:
     try:
-        return _ENCODER.encode(row)
+        return _ENCODER.encode(value)
     except (ValueError, RecursionError):
-        return _encode_irregular_value(row, set())
+        return _encode_irregular_value(value, set())
 
 
 def _encode_irregular_value(value: Any, ancestor_ids: set[int]) -> bytes:
@@ -97,17 +98,27 @@ def _convert_cell(cell: Any) -> Any:
             scale := _NANOSECONDS_BY_NUMPY_TYPE.get(str(getattr(original, "dtype", "")))
         ):
             return spell_bytes(format_timestamp_count(cell * scale, has_time_zone=False))
-    if isinstance(cell, msgspec.Raw):
-        return msgspec.Raw(bytes(cell).replace(b"\t", b" "))  # Only a vector reference has a tab.
+    if isinstance(cell, float) and not math.isfinite(cell):
+        return msgspec.Raw(json.dumps(cell))  # msgspec would write null, on which nothing alerts.
     if isinstance(cell, bytes | bytearray | memoryview):
         return spell_bytes(bytes(cell))
     if isinstance(cell, Decimal) and (cell.is_nan() or abs(cell.adjusted()) > _MAX_DECIMAL_EXPONENT):
-        return None if cell.is_nan() else str(cell)
+        return msgspec.Raw("NaN") if cell.is_nan() else str(cell)
     if isinstance(cell, Decimal | datetime.date | datetime.time | datetime.timedelta):
         # pandas.NaT is a datetime that differs from itself.
         text = format_cell(cell) if cell == cell else None
         return text and spell_bytes(text)
-    return cell
+    return cell if is_plain_json(cell) else _confine_cell(cell)
+
+
+def _confine_cell(cell: Any) -> msgspec.Raw | str:
+    """Encode a cell that may hold a `msgspec.Raw` at any depth, whose bytes msgspec copies unchecked.
+
+    If the result is not exactly one JSON value, it could add keys or rows, so it becomes a string.
+    """
+    text = _encode_irregular_value(cell, set()).translate(_SPACES_BY_WHITESPACE).strip(b" ")
+    _, [(_, scanned_text, _, _)] = split_json_lines(b'{"":%s}' % text, (b"",), (b'""',), lambda _: -1)
+    return msgspec.Raw(text) if text and scanned_text == text else text.decode(errors="replace")
 
 
 def _convert_value(value: Any) -> Any:

@@ -79,14 +79,12 @@ def read_batches(source: pa.NativeFile, file: OutcomeFile, layout: Layout) -> It
     if not is_file_format and any("dictionary<" in str(data_type) for data_type in reader.schema.types):
         stream, end_offset = hoist_dictionary_deltas(source), source.tell()
         reader = pa.ipc.open_stream(pa.PythonFile(stream, "r"))
-    indexes = find_column_indexes(reader.schema.names, file, layout)
-    # A column's type is judged with or without rows, so that the first row cannot fail the file.
-    yield pa.record_batch(
-        build_partition_columns(file, layout, 0)
-        | {name: pa.nulls(0, reader.schema.field(index).type) for name, index in indexes.items()}
-    )
-    copiers, slice_row_count = {name: _ColumnCopier() for name in indexes}, get_batch_row_count(layout)
-    for batch in map(reader.get_batch, range(reader.num_record_batches)) if is_file_format else reader:
+    batches = map(reader.get_batch, range(reader.num_record_batches)) if is_file_format else reader
+    copiers, slice_row_count, indexes = {}, get_batch_row_count(layout), None
+    for batch in filter(len, batches):
+        if indexes is None:  # A part without rows needs no columns.
+            indexes = find_column_indexes(reader.schema.names, file, layout)
+            copiers = {name: _ColumnCopier() for name in indexes}
         for name, index in indexes.items():
             copiers[name].set_column(batch.column(index))
         for offset in range(0, batch.num_rows, slice_row_count):

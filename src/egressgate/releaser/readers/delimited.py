@@ -1,8 +1,8 @@
 """CSV with a header row, separated by commas, semicolons, tabs or vertical bars.
 
-Only the header and `field_quoting` decide the dialect. Every column is read as text, so no cell can change
-how another is read: `007` and `7` stay distinct. An empty cell is null, and a quoted empty cell is the empty
-string.
+Only the file's name, its header and the options decide the dialect. Every column is read as text, so no cell
+can change how another is read: `007` and `7` stay distinct. An empty cell is null, and a quoted empty cell is
+the empty string.
 """
 
 import csv
@@ -12,11 +12,10 @@ from functools import partial
 from itertools import dropwhile, islice
 
 import pyarrow as pa
-from pyarrow import csv as arrow_csv
 
 from egressgate.errors import InputError
 from egressgate.privacy.plan import normalize_label
-from egressgate.releaser.causes import MAX_ROW_SIZE_BYTES, Anomaly, Cause
+from egressgate.releaser.causes import MAX_ROW_SIZE_BYTES, Anomaly, FramingFault
 from egressgate.releaser.options import ReadOptions
 from egressgate.releaser.readers.base import (
     Batches,
@@ -25,14 +24,7 @@ from egressgate.releaser.readers.base import (
     find_column_indexes,
     get_columns,
 )
-from egressgate.releaser.readers.row_splitter import (
-    DELIMITERS,
-    Block,
-    Dialect,
-    Quoting,
-    RowSplitter,
-    is_blank,
-)
+from egressgate.releaser.readers.row_splitter import Block, Dialect, Quoting, RowSplitter, split_columns
 from egressgate.releaser.readers.text import read_chunks, repair_encoding
 from egressgate.releaser.readers.workers import Workers
 from egressgate.releaser.sources.outcome_file import OutcomeFile
@@ -40,7 +32,9 @@ from egressgate.releaser.sums.batches import EncodedBatch, encode_batch
 from egressgate.releaser.sums.layout import Layout
 
 _MAX_HEADER_LINE_COUNT = 1000
-_ROW_CHARACTER_PATTERN = re.compile(rb"[^\r\n]")
+_DELIMITERS = ",;\t|"
+_BLANK_LINE_CHARACTERS = _DELIMITERS.encode() + b' "\r\n'
+_SPARK_PART_PATTERN = re.compile(r"part-[0-9]{5,}-(.*[-.])?c[0-9]{3,}\.")
 
 _BlockParser = Callable[[Block], pa.Table]
 
@@ -75,35 +69,41 @@ def _read_batches(file: OutcomeFile, layout: Layout, workers: Workers) -> Batche
 def _split_file(file: OutcomeFile, layout: Layout) -> Iterator[tuple[Block, _BlockParser]]:
     with file.open_stream() as stream:
         splitter = RowSplitter(read_chunks(stream))
-        header = _read_header(splitter.read_lines())
+        header_line = _read_header(splitter.read_lines())
+        if not (header := header_line.rstrip(b"\r\n")):
+            return  # pandas and Spark write no header for a part without rows.
         delimiter, names = _choose_delimiter(header.decode(), file, layout)
         try:
             indexes = find_column_indexes(names, file, layout)
         except InputError as error:
             raise InputError(f"{error}; the first row must be the header, with no title above it") from None
-        quoting = _choose_quoting(header, delimiter.encode(), layout.options)
-        dialect = Dialect(delimiter.encode(), len(names), header, quoting)
+        quoting = _choose_quoting(header, delimiter.encode(), file, layout.options)
+        dialect = Dialect(delimiter.encode(), quoting, header_line.endswith(b"\r"), len(names))
         parse_block = partial(_parse_block, dialect=dialect, indexes=indexes)
-        yield from ((block, parse_block) for block in splitter.read_blocks(dialect))
+        blocks = splitter.read_blocks(dialect, names, indexes.get(layout.unit_column))
+        yield from ((block, parse_block) for block in blocks)
 
 
 def _read_header(lines: Iterator[bytes]) -> bytes:
-    """Return the first row that is not blank, without its line ending."""
+    """Return the first row that is not blank, with its line ending, or nothing if there is none."""
     header = b""
-    for line in dropwhile(is_blank, islice(lines, _MAX_HEADER_LINE_COUNT)):
+    text_lines = dropwhile(lambda line: not line.strip(_BLANK_LINE_CHARACTERS), lines)
+    for line in islice(text_lines, _MAX_HEADER_LINE_COUNT):
         header += line
         if header.count(b'"') % 2 == 0:
-            return header.rstrip(b"\r\n")
+            return header
         if len(header) > MAX_ROW_SIZE_BYTES:
             break
-    raise InputError("the header has a quote that is not closed" if header else "the file has no header row")
+    if header:
+        raise InputError("the header has a quote that is not closed")
+    return header
 
 
 def _choose_delimiter(header: str, file: OutcomeFile, layout: Layout) -> tuple[str, list[str]]:
     """Split `header` at the delimiter that yields the most of the plan's columns."""
     default_delimiter = "\t" if ".tsv" in file.path.rpartition("/")[2].lower() else ","
     return max(
-        ((delimiter, _split_header(header, delimiter)) for delimiter in DELIMITERS),
+        ((delimiter, _split_header(header, delimiter)) for delimiter in _DELIMITERS),
         key=lambda split: (
             len(set(map(normalize_label, split[1])) & set(layout.column_names)),
             len(split[1]),
@@ -112,19 +112,21 @@ def _choose_delimiter(header: str, file: OutcomeFile, layout: Layout) -> tuple[s
     )
 
 
-def _choose_quoting(header: bytes, delimiter: bytes, options: ReadOptions) -> Quoting:
-    """Tabs and vertical bars are written with and without quoting.
+def _choose_quoting(header: bytes, delimiter: bytes, file: OutcomeFile, options: ReadOptions) -> Quoting:
+    """Tabs and vertical bars are written with and without quoting, and Spark's parts with either escape.
 
-    Under the wrong dialect, one unit's cell can pose as the rows of other units, or hide them. No reading is
-    safe under both, so an unattended pass needs a declaration (journal/field-quoting.md).
+    Under the wrong dialect, one unit's cell can hold the day back or hide other rows. So an unattended pass
+    needs a declaration for these files, whatever their rows are (journal/field-quoting.md).
     """
-    if delimiter in b",;" or delimiter + b'"' in delimiter + header or options.field_quoting == "rfc4180":
-        return Quoting.RFC_4180
-    if options.field_quoting == "none":
-        return Quoting.NONE
-    if options.is_unattended:
-        raise InputError(Cause.UNDECLARED_QUOTING.value)
-    return Quoting.UNKNOWN
+    has_quoted_name = delimiter + b'"' in delimiter + header
+    if options.field_quoting is not None:
+        quoting = Quoting[options.field_quoting.upper()]
+        return Quoting.RFC4180 if quoting == Quoting.NONE and has_quoted_name else quoting
+    has_quoting = delimiter in b",;" or has_quoted_name
+    is_spark_part = _SPARK_PART_PATTERN.match(file.path.rpartition("/")[2])
+    if options.is_unattended and (is_spark_part or not has_quoting):
+        raise InputError(FramingFault.UNDECLARED_QUOTING)
+    return Quoting.RFC4180 if has_quoting else Quoting.UNKNOWN
 
 
 def _split_header(header: str, delimiter: str) -> list[str]:
@@ -136,30 +138,6 @@ def _split_header(header: str, delimiter: str) -> list[str]:
 
 def _parse_block(block: Block, dialect: Dialect, indexes: dict[str, int]) -> pa.Table:
     """Return the columns of `indexes`. If there are none, a column without a name gives the row count."""
-    # The leading newline stops pyarrow from taking a cell's U+FEFF for a byte-order mark.
-    text = repair_encoding(b"".join([b"\n", *block.pieces]), block.first_line_number - 1, block.anomalies)
-    if not _ROW_CHARACTER_PATTERN.search(text):
-        return pa.table(dict.fromkeys(indexes or [""], pa.nulls(0, pa.string())))
-    selected_names = [str(index) for index in indexes.values() or [0]]
-    table = arrow_csv.read_csv(
-        pa.BufferReader(text),
-        arrow_csv.ReadOptions(
-            use_threads=False,
-            block_size=len(text) + 1,
-            column_names=[str(index) for index in range(dialect.field_count)],
-        ),
-        arrow_csv.ParseOptions(
-            delimiter=dialect.delimiter.decode(),
-            quote_char=dialect.quoting != Quoting.NONE and '"',
-            newlines_in_values=True,
-        ),
-        arrow_csv.ConvertOptions(
-            check_utf8=False,
-            include_columns=selected_names,
-            column_types=dict.fromkeys(selected_names, pa.string()),
-            null_values=[""],
-            strings_can_be_null=True,
-            quoted_strings_can_be_null=False,
-        ),
-    )
-    return table.rename_columns(list(indexes or [""]))
+    text = repair_encoding(b"".join(block.pieces), block.first_line_number, block.anomalies)
+    fields = {name: (index, False) for name, index in indexes.items()} or {"": (0, False)}
+    return pa.Table.from_arrays(split_columns(text, dialect, fields.values()), list(fields))

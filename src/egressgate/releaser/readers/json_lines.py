@@ -14,18 +14,18 @@ import pyarrow as pa
 from egressgate.errors import InputError
 from egressgate.privacy.plan import normalize_label
 from egressgate.releaser._kernel import count_byte, split_json_lines
-from egressgate.releaser.causes import MAX_ROW_SIZE_BYTES, Anomaly, Cause
+from egressgate.releaser.causes import MAX_ROW_SIZE_BYTES, Anomaly, Cause, FramingFault
 from egressgate.releaser.readers.base import Batches, Segment, get_columns, get_partition_values
-from egressgate.releaser.readers.text import TRUNCATED_MESSAGE, count_lines, read_chunks, repair_encoding
+from egressgate.releaser.readers.text import LINE_ENDING_PATTERN, count_lines, read_chunks, repair_encoding
 from egressgate.releaser.readers.workers import Workers
+from egressgate.releaser.sources.file_names import split_file_name
 from egressgate.releaser.sources.outcome_file import OutcomeFile
 from egressgate.releaser.sums.batches import EncodedBatch, encode_anomalies, encode_batch
 from egressgate.releaser.sums.layout import Layout
 from egressgate.releaser.sums.rows import view_texts
 from egressgate.releaser.sums.unit_text import format_cell, format_unit
 
-_LINE_ROW, _LINE_BLANK, _LINE_MALFORMED, _LINE_TOO_DEEP = range(4)  # As in native/json_scan.h.
-_UNUSABLE_STATUS_PATTERN = re.compile(b"[%c%c]" % (_LINE_MALFORMED, _LINE_TOO_DEEP))
+_LINE_ROW, _LINE_BLANK, _LINE_MALFORMED, _LINE_OVERSIZED = range(4)  # As in native/json_scan.h.
 _SCALAR_DECODER = json.JSONDecoder(parse_int=str, strict=False)
 _SURROGATE_PATTERN = re.compile("[\ud800-\udfff]")
 # How a JSON document starts if it is an array of rows, or is indented.
@@ -42,7 +42,8 @@ def list_segments(file: OutcomeFile, layout: Layout) -> list[Segment]:
 def read_small_file(file: OutcomeFile, layout: Layout, anomalies: list[Anomaly]) -> Iterator[pa.Table]:
     scanner = FileScanner(file, layout)
     with file.open_small_stream() as stream:
-        yield from (scanner.scan_block(block, anomalies) for block in _number_blocks(read_chunks(stream)))
+        blocks = _number_blocks(read_chunks(stream), file, layout)
+        yield from (scanner.scan_block(block, anomalies) for block in blocks)
     anomalies += scanner.list_missing_keys()
 
 
@@ -62,29 +63,38 @@ def _read_batches(file: OutcomeFile, layout: Layout, workers: Workers) -> Batche
 
     scanner = FileScanner(file, layout)
     with file.open_stream() as stream:
-        yield from workers.map_items(encode_block, _number_blocks(read_chunks(stream)))
+        yield from workers.map_items(encode_block, _number_blocks(read_chunks(stream), file, layout))
     if anomalies := scanner.list_missing_keys():
         yield encode_anomalies(anomalies, layout)
 
 
-def _number_blocks(chunks: Iterator[bytes]) -> Iterator[tuple[int, bytes]]:
+def _number_blocks(chunks: Iterator[bytes], file: OutcomeFile, layout: Layout) -> Iterator[tuple[int, bytes]]:
     line_number = 1
     for text in _join_lines(chunks):
-        if line_number == 1 and _DOCUMENT_PATTERN.match(text):
-            raise InputError("the file is one JSON document, not JSON Lines; write one object per line")
+        line_count = count_lines(text)
+        if line_number == 1 and (
+            _DOCUMENT_PATTERN.match(text)
+            or (not line_count and text.strip() and split_file_name(file.path)[1] == ".json")
+        ):
+            raise InputError(f"no rows with {layout.unit_column!r}: {FramingFault.JSON_DOCUMENT}")
         yield line_number, text
-        line_number += count_lines(text)
+        line_number += line_count
 
 
 def _join_lines(chunks: Iterator[bytes]) -> Iterator[bytes]:
-    """Yield whole lines. The middle of an oversized line is dropped, but it remains oversized."""
+    """Yield whole lines. An oversized line loses its end, but it remains oversized."""
     rest = b""
     for chunk in chunks:
+        start = 0
+        if len(rest) > MAX_ROW_SIZE_BYTES:
+            if (ending := LINE_ENDING_PATTERN.search(chunk)) is None:
+                continue
+            start = ending.start()
         line_feed_end = chunk.rfind(b"\n") + 1
         if end := max(line_feed_end, chunk.rfind(b"\r", line_feed_end) + 1):
-            yield b"".join((rest, memoryview(chunk)[:end]))
+            yield b"".join((rest, memoryview(chunk)[start:end]))
             rest = chunk[end:]
-        elif len(rest) <= MAX_ROW_SIZE_BYTES:
+        else:
             rest += chunk
     if rest:
         yield rest
@@ -107,22 +117,23 @@ class FileScanner:
 
     def scan_block(self, block: tuple[int, bytes], anomalies: list[Anomaly]) -> pa.Table:
         first_line_number, text = block
-        text = repair_encoding(
-            _blank_oversized_lines(text, first_line_number, anomalies), first_line_number, anomalies
-        )
         statuses, scanned_columns = split_json_lines(
-            text, self._default_cells, _quote_names(self._names), partial(_find_column, self._names)
+            repair_encoding(text, first_line_number, anomalies),
+            self._default_cells,
+            _quote_names(self._names),
+            partial(_find_column, self._names),
+            MAX_ROW_SIZE_BYTES,
         )
-        if statuses[-1] == _LINE_MALFORMED and not text.endswith((b"\r", b"\n")):
-            line_number = first_line_number + len(statuses) - 1
-            raise InputError(f"line {line_number} is not one JSON object: {TRUNCATED_MESSAGE}")
+        if (index := statuses.find(_LINE_MALFORMED)) >= 0:
+            location = f"line {first_line_number + index}"
+            if index == len(statuses) - 1 and not text.endswith((b"\r", b"\n")):
+                raise InputError(f"{location}: {FramingFault.TRUNCATED}, or {FramingFault.MALFORMED_JSON}")
+            raise InputError(f"{location}: {FramingFault.MALFORMED_JSON}")
         if row_count := statuses.count(_LINE_ROW):
             self._has_rows = True
-        if match := _UNUSABLE_STATUS_PATTERN.search(statuses):
-            line_count = len(statuses) - row_count - statuses.count(_LINE_BLANK)
-            anomalies.append(
-                Anomaly(Cause.MALFORMED_JSON, f"line {first_line_number + match.start()}", line_count)
-            )
+        if (index := statuses.find(_LINE_OVERSIZED)) >= 0:
+            location = f"line {first_line_number + index}"
+            anomalies.append(Anomaly(Cause.OVERSIZED_ROW, location, statuses.count(_LINE_OVERSIZED)))
         columns = []
         for name, (offsets, data, present_count, duplicate_count) in zip(
             self._names, scanned_columns, strict=True
@@ -136,17 +147,6 @@ class FileScanner:
             buffers = [None, pa.py_buffer(offsets), pa.py_buffer(data)]
             columns.append(pa.Array.from_buffers(pa.large_string(), row_count, buffers))
         return pa.Table.from_arrays(columns, self._names)
-
-
-def _blank_oversized_lines(text: bytes, first_line_number: int, anomalies: list[Anomaly]) -> bytes:
-    if len(text) <= MAX_ROW_SIZE_BYTES:
-        return text
-    lines = text.splitlines(keepends=True)
-    for index, line in enumerate(lines):
-        if len(line.rstrip(b"\r\n")) > MAX_ROW_SIZE_BYTES:
-            anomalies.append(Anomaly(Cause.OVERSIZED_ROW, f"line {first_line_number + index}"))
-            lines[index] = b" \n"
-    return b"".join(lines)
 
 
 @lru_cache(maxsize=64)

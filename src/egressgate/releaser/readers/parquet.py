@@ -23,6 +23,7 @@ from egressgate.releaser.readers.base import (
     get_batch_row_count,
     get_columns,
 )
+from egressgate.releaser.readers.duckdb_arrays import iterate_batches
 from egressgate.releaser.readers.validation import validate_structure
 from egressgate.releaser.readers.workers import Workers
 from egressgate.releaser.sources.outcome_file import OutcomeFile
@@ -42,14 +43,12 @@ def list_segments(file: OutcomeFile, layout: Layout) -> list[Segment]:
     with file.open_random_access() as source:
         parquet_file = pq.ParquetFile(source)
         metadata, schema = parquet_file.metadata, parquet_file.schema_arrow
-    fields = {name: schema[index] for name, index in find_column_indexes(schema.names, file, layout).items()}
-    if metadata.num_rows == 0:
-        # A column's type is judged with or without rows, so that the first row cannot fail the file.
-        columns = {name: pa.nulls(0, field.type) for name, field in fields.items()}
-        encode_batch(build_partition_columns(file, layout, 0) | columns, layout)
     group_indexes = range(metadata.num_row_groups)
-    if sum(metadata.row_group(index).num_rows for index in group_indexes) < metadata.num_rows:
+    if (row_count := sum(metadata.row_group(index).num_rows for index in group_indexes)) < metadata.num_rows:
         raise DamagedFileError("the row groups have fewer rows than the footer states")
+    if row_count == 0:
+        return []  # A writer that infers the schema from the rows gives such a part no columns.
+    fields = {name: schema[index] for name, index in find_column_indexes(schema.names, file, layout).items()}
     return [partial(_read_row_group, file, layout, metadata, fields, index) for index in group_indexes]
 
 
@@ -109,7 +108,7 @@ def _read_row_group(
         )
         # pyarrow ends a damaged row group early, without an error.
         decoded_row_count = 0
-        for batch in parquet_file.iter_batches(row_count, [index], names, use_threads=False):
+        for batch in iterate_batches(parquet_file, source, index, names, row_count):
             decoded_row_count += batch.num_rows
             yield batch
         if decoded_row_count != group_row_count:

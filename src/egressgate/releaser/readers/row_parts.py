@@ -12,6 +12,7 @@ from itertools import accumulate, pairwise
 import msgspec
 import pyarrow as pa
 
+from egressgate.releaser._kernel import count_byte
 from egressgate.releaser.causes import Anomaly
 from egressgate.releaser.parts.part_format import MAX_VECTOR_LENGTH, ROW_PART_MAGIC, VECTOR_REFERENCE_PREFIX
 from egressgate.releaser.readers.base import Batches, DamagedFileError, FileBatch, Segment, get_columns
@@ -31,6 +32,8 @@ def list_segments(file: OutcomeFile, layout: Layout) -> list[Segment]:
 def encode_run(files: list[OutcomeFile], layout: Layout) -> list[FileBatch]:
     """Scan the parts as one text. If a row is unusable or lacks a key, scan each, to count causes by part."""
     buffer, frames = read_run(files, ROW_PART_MAGIC)
+    for frame in frames:
+        _check_line_count(buffer, frame)
     scanner, anomalies = FileScanner(files[0], layout), list[Anomaly]()
     text = join_ranges(buffer, ((frame.metadata_start, frame.metadata_end) for frame in frames))
     table, row_counts = _scan_text(scanner, text, 1, anomalies), [frame.row_count for frame in frames]
@@ -51,6 +54,7 @@ def _read_batches(file: OutcomeFile, layout: Layout, workers: Workers) -> Batche
     def number_frames() -> Iterator[tuple[int, pa.Buffer, Frame]]:
         line_number = 1
         for buffer, frame in read_frames(file, ROW_PART_MAGIC):
+            _check_line_count(buffer, frame)
             yield line_number, buffer, frame
             line_number += frame.row_count
 
@@ -63,6 +67,13 @@ def _read_batches(file: OutcomeFile, layout: Layout, workers: Workers) -> Batche
     yield from workers.map_items(encode_frame, number_frames())
     if anomalies := scanner.list_missing_keys():
         yield encode_anomalies(anomalies, layout)
+
+
+def _check_line_count(buffer: pa.Buffer, frame: Frame) -> None:
+    """The writer of 0.2.0 copied the line breaks of a `msgspec.Raw` cell, which could then pose as rows."""
+    text = memoryview(buffer)[frame.metadata_start : frame.metadata_end]
+    if count_byte(text, b"\n") != frame.row_count or count_byte(text, b"\r"):
+        raise DamagedFileError("a frame does not have the number of rows that its header states")
 
 
 def _scan_text(scanner: FileScanner, text: pa.Buffer, line_number: int, anomalies: list[Anomaly]) -> pa.Table:

@@ -1,50 +1,57 @@
-"""Cuts delimited text into blocks of well-formed rows, so that no row changes how another is read.
+"""Cuts delimited text into blocks of well-formed rows.
 
-With quoting, a row is read as in RFC 4180 if it can be. Otherwise its first line is read alone or skipped,
-and reading continues at the next line. Without quoting, every line is one row.
+Text with a fault in its framing has no defined rows, so it is an InputError on both paths. Any guess at where
+the next row starts would let one cell hide other units' rows, or pose as them (journal/framing.md).
 """
 
-import csv
-import re
-import sys
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from enum import IntEnum
 from typing import NamedTuple
 
-from egressgate.errors import InputError
-from egressgate.releaser._kernel import find_irregular_row
-from egressgate.releaser.causes import MAX_ROW_SIZE_BYTES, Anomaly, Cause
-from egressgate.releaser.readers.text import LINE_ENDING_PATTERN, TRUNCATED_MESSAGE, count_lines
+import pyarrow as pa
 
-DELIMITERS = ",;\t|"
-_BLANK_ROW_CHARACTERS = DELIMITERS.encode() + b' "\r\n'
-_QUOTED_FIELD_PATTERN = re.compile(rb'"(?:[^"]++|"")*+" *')
+from egressgate.errors import InputError
+from egressgate.privacy.plan import normalize_label
+from egressgate.releaser._kernel import find_irregular_row, split_delimited_rows
+from egressgate.releaser.causes import MAX_ROW_SIZE_BYTES, Anomaly, Cause, FramingFault
+from egressgate.releaser.readers.text import LINE_ENDING_PATTERN, count_lines
 
 
 class _Status(IntEnum):
     """As ScanStatus in native/row_scan.h."""
 
-    INCOMPLETE = 1
-    STRAY_QUOTE = 2
-    WRONG_FIELD_COUNT = 3
-    OVERSIZED = 4
-    HEADER = 5
-    COMPLETE_LINES = 6
+    INCOMPLETE = 2
+    OVERSIZED = 3
+    COLUMN_NAME = 4
+    STRAY_QUOTE = 5
+    WRONG_FIELD_COUNT = 6
+    COMPLETE_LINES = 7
+
+
+_FAULTS_BY_STATUS = {
+    _Status.INCOMPLETE: FramingFault.STRAY_QUOTE,
+    _Status.STRAY_QUOTE: FramingFault.STRAY_QUOTE,
+    _Status.WRONG_FIELD_COUNT: FramingFault.WRONG_FIELD_COUNT,
+    _Status.COMPLETE_LINES: FramingFault.UNDECLARED_QUOTING,
+}
 
 
 class Quoting(IntEnum):
-    """As in native/row_scan.h."""
+    """As in native/row_scan.h. The names are the values of `field_quoting`."""
 
-    RFC_4180 = 0
-    NONE = 1
-    UNKNOWN = 2  # RFC 4180, but a quoted field whose lines are all complete rows is an anomaly.
+    RFC4180 = 0
+    BACKSLASH = 1
+    NONE = 2
+    UNKNOWN = 3  # RFC 4180, but a quoted field whose lines are all complete rows is a fault.
 
 
 class Dialect(NamedTuple):
+    """As in native/row_scan.h."""
+
     delimiter: bytes
-    field_count: int
-    header: bytes  # Without its line ending. Concatenated files repeat it.
     quoting: Quoting
+    ends_row_at_carriage_return: bool
+    field_count: int
 
 
 class Block(NamedTuple):
@@ -55,8 +62,13 @@ class Block(NamedTuple):
     anomalies: list[Anomaly]
 
 
-def is_blank(row: bytes) -> bool:
-    return not row.strip(_BLANK_ROW_CHARACTERS)
+def split_columns(text: bytes, dialect: Dialect, fields: Iterable[tuple[int, bool]]) -> list[pa.Array]:
+    """Return a column of well-formed rows for each field index. With its flag, 7,0 is read as 7.0."""
+    row_count, columns = split_delimited_rows(text, dialect, tuple(fields))
+    return [
+        pa.Array.from_buffers(pa.large_string(), row_count, list(map(pa.py_buffer, buffers)))
+        for buffers in columns
+    ]
 
 
 class RowSplitter:
@@ -65,124 +77,111 @@ class RowSplitter:
     def __init__(self, chunks: Iterator[bytes]) -> None:
         self._chunks = chunks
         self._data, self._offset, self._line_number = b"", 0, 1
-        self._is_final_line_unterminated = False
+        self._is_final_line_unterminated = self._has_backslash_quote = False
+        self._oversized_line_number: int | None = None  # Of a row whose start is already discarded.
 
     def read_lines(self) -> Iterator[bytes]:
         """Yield lines with their endings, for the header."""
         while True:
             if ending := LINE_ENDING_PATTERN.search(self._data, self._offset):
-                yield self._take_text(ending.end())
+                yield bytes(self._take_text(ending.end()))
             elif len(self._data) - self._offset > MAX_ROW_SIZE_BYTES:
                 raise InputError(f"line {self._line_number}: {Cause.OVERSIZED_ROW.value}")
             elif not self._read_chunk():
                 return
 
-    def read_blocks(self, dialect: Dialect) -> Iterator[Block]:
-        while True:
+    def read_blocks(self, dialect: Dialect, names: Sequence[str], unit_index: int | None) -> Iterator[Block]:
+        """Yield the rows below a header of `names`. `unit_index` is None if no field holds the unit."""
+        header = _Header(dialect, names, unit_index)
+        has_more_text = True
+        while has_more_text:
             has_more_text = self._read_chunk()
             block = Block([], self._line_number, [])
-            while self._add_rows(block, dialect, has_more_text):
+            while self._add_rows(block, header):
                 pass
-            is_oversized = len(self._data) - self._offset > MAX_ROW_SIZE_BYTES
-            if is_oversized:
-                block.anomalies.append(Anomaly(Cause.OVERSIZED_ROW, f"line {self._line_number}"))
             if block.pieces or block.anomalies:
                 yield block
-            if is_oversized:
-                self._skip_row(dialect)
-            elif not has_more_text:
-                return
+        if self._offset < len(self._data):
+            self._has_backslash_quote |= dialect.quoting != Quoting.BACKSLASH and b'\\"' in self._data
+            raise self._build_error(_Status.INCOMPLETE, len(self._data))
 
     def _read_chunk(self) -> bool:
         """Extend the unread text, and return whether it grew. The last line gets a line ending."""
         unread, chunk = self._data[self._offset :], next(self._chunks, b"")
-        if not chunk and unread and not unread.endswith((b"\r", b"\n")):
+        if not chunk and unread and not unread.endswith(b"\n") and not self._is_final_line_unterminated:
             chunk, self._is_final_line_unterminated = b"\n", True
         self._data, self._offset = unread + chunk, 0
         return bool(chunk)
 
-    def _take_text(self, end: int) -> bytes:
-        text, self._offset = self._data[self._offset : end], end
-        self._line_number += count_lines(text)
-        return text
+    def _take_text(self, end: int) -> memoryview:
+        start, self._offset = self._offset, end
+        self._line_number += count_lines(self._data, start, end)
+        return memoryview(self._data)[start:end]
 
-    def _add_rows(self, block: Block, dialect: Dialect, has_more_text: bool) -> bool:
+    def _add_rows(self, block: Block, header: "_Header") -> bool:
         """Add rows up to and including the first irregular one. Return false if that needs more text."""
-        status, start, end, line_count, _ = find_irregular_row(
-            self._data, self._offset, *dialect, MAX_ROW_SIZE_BYTES
+        is_discarding = self._oversized_line_number is not None
+        status, start, end, state_text, self._has_backslash_quote = find_irregular_row(
+            self._data,
+            self._offset,
+            header.dialect,
+            0 if is_discarding else MAX_ROW_SIZE_BYTES,
+            header.unit_index or 0,
+            header.encoded_names,
+            self._has_backslash_quote,
         )
-        if line_count:
-            block.pieces.append(memoryview(self._data)[self._offset : start])
-        self._offset, self._line_number = start, self._line_number + line_count
-        if status == _Status.OVERSIZED or (status == _Status.INCOMPLETE and has_more_text):
+        if start > self._offset:
+            block.pieces.append(self._take_text(start))
+        if status >= _Status.STRAY_QUOTE:
+            raise self._build_error(_Status(status), end)
+        if status == _Status.INCOMPLETE and end - start <= MAX_ROW_SIZE_BYTES and not is_discarding:
             return False
-        ending = LINE_ENDING_PATTERN.search(self._data, start)
-        if ending is None or ending.start() - start > MAX_ROW_SIZE_BYTES:
+        line_number, row = self._line_number, self._take_text(end)
+        if status == _Status.COLUMN_NAME:
+            if header.is_data_row(bytes(row), f"line {line_number}", block.anomalies):
+                block.pieces.append(row)
+                return True
+        elif not is_discarding:
+            block.anomalies.append(Anomaly(Cause.OVERSIZED_ROW, f"line {line_number}"))
+        if status == _Status.INCOMPLETE:
+            # A short text with the same parser state replaces the row, which may have any length.
+            self._data, self._offset = state_text, 0
+            self._oversized_line_number = self._oversized_line_number or line_number
             return False
-        location = f"line {self._line_number}"
-        if status == _Status.HEADER:
-            block.pieces.append(b"\n" * len(self._take_text(end).splitlines()))
-            return True
-        row, cause = _read_line_alone(self._take_text(ending.end()).rstrip(b"\r\n"), dialect, status)
-        if cause is not None:
-            is_cut = not row or status == _Status.INCOMPLETE
-            if is_cut and self._is_final_line_unterminated and self._offset == len(self._data):
-                raise InputError(f"{location}: {TRUNCATED_MESSAGE}, or {cause.value}")
-            block.anomalies.append(Anomaly(cause, location))
-        block.pieces.append(row + b"\n")
+        self._oversized_line_number = None
+        block.pieces.append(b"\n" * (self._line_number - line_number))
         return True
 
-    def _skip_row(self, dialect: Dialect) -> None:
-        """Discard a row of any length, in bounded memory."""
-        location = f"line {self._line_number}"
-        unmatched_dialect = dialect._replace(field_count=sys.maxsize)  # So the scan stops at the first row.
-        while True:
-            status, start, end, _, prefix = find_irregular_row(
-                self._data, self._offset, *unmatched_dialect, MAX_ROW_SIZE_BYTES
-            )
-            if status == _Status.STRAY_QUOTE:
-                ending = LINE_ENDING_PATTERN.search(self._data, start)
-                status, end, prefix = (
-                    (status, ending.end(), b"") if ending else (_Status.INCOMPLETE, end, b"x")
-                )
-            self._take_text(end)
-            if status != _Status.INCOMPLETE:
-                return
-            self._data, self._offset = dialect.delimiter + prefix, 0
-            if self._is_final_line_unterminated or not self._read_chunk():
-                raise InputError(f"{location}: {TRUNCATED_MESSAGE}, or a stray quote is not closed")
+    def _build_error(self, status: _Status, row_end: int) -> InputError:
+        fault = FramingFault.BACKSLASH_QUOTE if self._has_backslash_quote else _FAULTS_BY_STATUS[status]
+        is_cut = self._is_final_line_unterminated and row_end == len(self._data)
+        description = f"{FramingFault.TRUNCATED}, or {fault}" if is_cut else fault
+        return InputError(f"line {self._oversized_line_number or self._line_number}: {description}")
 
 
-def _read_line_alone(line: bytes, dialect: Dialect, status: int) -> tuple[bytes, Cause | None]:
-    """Return `line` as an RFC 4180 row, or as nothing if it has no reading with the header's field count."""
-    if is_blank(line):
-        return b"", None
-    if dialect.quoting == Quoting.NONE:
-        return b"", Cause.WRONG_FIELD_COUNT
-    if status == _Status.COMPLETE_LINES:
-        return b"", Cause.UNDECLARED_QUOTING
-    has_backslash_quote = b'\\"' in line
-    if has_backslash_quote and len(fields := _split_escaped_fields(line, dialect)) == dialect.field_count:
-        return dialect.delimiter.join(map(_quote_field, fields)), Cause.BACKSLASH_QUOTE
-    fields = line.split(dialect.delimiter)
-    if len(fields) == dialect.field_count:
-        row = [field if _QUOTED_FIELD_PATTERN.fullmatch(field) else _quote_field(field) for field in fields]
-        is_stray = any(field.startswith(b'"') and field.count(b'"') % 2 for field in fields)
-        return dialect.delimiter.join(row), Cause.STRAY_QUOTE if is_stray else None
-    if has_backslash_quote:
-        return b"", Cause.BACKSLASH_QUOTE
-    return b"", Cause.WRONG_FIELD_COUNT if status == _Status.WRONG_FIELD_COUNT else Cause.STRAY_QUOTE
+class _Header:
+    """Recognizes the further headers of concatenated files."""
+
+    def __init__(self, dialect: Dialect, names: Sequence[str], unit_index: int | None) -> None:
+        self.dialect, self.unit_index, self._names = dialect, unit_index, list(map(_normalize_name, names))
+        self.encoded_names = tuple(name.strip(' "').encode() for name in names if name.strip(' "'))
+
+    def is_data_row(self, row: bytes, location: str, anomalies: list[Anomaly]) -> bool:
+        """Judge a row that has a column's name as its unit. Raises InputError for a different header."""
+        columns = split_columns(row, self.dialect, ((index, False) for index in range(len(self._names))))
+        cells = [_normalize_name(bytes(column.buffers()[2]).decode(errors="replace")) for column in columns]
+        if cells == self._names:
+            return False
+        is_header = len(set(cells) & set(self._names) - {""}) > 1
+        # Without a unit field, the cells of any unit can spell a header, so it must not hold the day back.
+        if self.unit_index is not None:
+            if is_header:
+                raise InputError(f"{location}: {FramingFault.OTHER_HEADER}")
+            is_header = cells[self.unit_index] == self._names[self.unit_index]
+        if is_header:
+            anomalies.append(Anomaly(Cause.HEADER_ROW, location))
+        return not is_header
 
 
-def _split_escaped_fields(line: bytes, dialect: Dialect) -> list[bytes]:
-    reader = csv.reader(
-        [line.decode("latin-1")], delimiter=dialect.delimiter.decode(), escapechar="\\", strict=True
-    )
-    try:
-        return [field.encode("latin-1") for field in next(reader)]
-    except csv.Error:
-        return []
-
-
-def _quote_field(field: bytes) -> bytes:
-    return b'"%s"' % field.replace(b'"', b'""') if field else field
+def _normalize_name(text: str) -> str:
+    return normalize_label(text.removeprefix("\ufeff").strip(' "'))

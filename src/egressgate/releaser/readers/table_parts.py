@@ -21,7 +21,7 @@ from egressgate.releaser.readers.frames import Frame, join_ranges, read_frames, 
 from egressgate.releaser.readers.validation import validate_structure
 from egressgate.releaser.readers.workers import Workers
 from egressgate.releaser.sources.outcome_file import OutcomeFile
-from egressgate.releaser.sums.batches import EncodedBatch, encode_batch
+from egressgate.releaser.sums.batches import EncodedBatch, encode_anomalies, encode_batch
 from egressgate.releaser.sums.layout import Layout
 
 _END_MARKER_SIZE_BYTES = 8
@@ -56,6 +56,8 @@ def _encode_frames(
     table = pa.ipc.open_stream(stream, options=pa.ipc.IpcReadOptions(use_threads=False)).read_all()
     if len(table) != sum(frame.row_count for frame in frames):
         raise DamagedFileError("the frames do not have the number of rows that their headers state")
+    if not len(table):
+        return encode_anomalies([], layout)
     indexes = find_column_indexes(table.column_names, file, layout)
     table = table.select(list(indexes.values())).rename_columns(list(indexes))
     for column in table.columns:

@@ -15,6 +15,7 @@ _SAMPLE_SIZE_BYTES = 4096
 # Separate calls of OutcomeWriter can write the same few rows. It gives each such part a random name.
 _GENERATED_NAME_PATTERN = re.compile(r"[0-9a-f]{32}\.(egrows|egtable|jsonl|parquet)")
 _MAX_COINCIDENT_ROW_COUNT = 9
+_MIN_REPEATED_EXPORT_UNIT_COUNT = 100
 
 
 def check_copy_names(files: Sequence[OutcomeFile]) -> None:
@@ -24,12 +25,15 @@ def check_copy_names(files: Sequence[OutcomeFile]) -> None:
 
 
 def find_equal_files(
-    row_counts: Mapping[OutcomeFile, int], boundary_unit_hashes: Mapping[OutcomeFile, Hashable]
+    row_counts: Mapping[OutcomeFile, int],
+    boundary_unit_hashes: Mapping[OutcomeFile, Hashable],
+    count_units: Callable[[OutcomeFile, int], int],
 ) -> Iterator[Anomaly]:
     """Yield an Anomaly for each group of files that have rows and the same bytes.
 
-    One unit's rows can decide whether two files are equal, so an unattended pass can neither refuse the day
-    nor leave one of the files out.
+    One unit's rows can decide whether two files of a few units are equal, so an unattended pass can neither
+    refuse the day nor leave one of the files out. Equal files of many units are an export that was repeated,
+    and raise InputError. `count_units` counts the units of a file, up to a limit.
     """
 
     def get_key(file: OutcomeFile) -> Hashable:
@@ -49,6 +53,9 @@ def find_equal_files(
         get_key,
     )
     for group in _group_files(_group_files(groups, _hash_sample), _hash_content):
+        limit = _MIN_REPEATED_EXPORT_UNIT_COUNT
+        if row_counts[group[0]] >= limit and count_units(group[0], limit) >= limit:
+            raise InputError(f"{_join_paths(group)}: {Cause.EQUAL_FILES.value}")
         yield Anomaly(Cause.EQUAL_FILES, _join_paths(group), len(group) - 1)
 
 
@@ -86,6 +93,8 @@ def _get_original_stem(file: OutcomeFile) -> str:
 
 def _hash_sample(file: OutcomeFile) -> bytes:
     """Hash the start, the middle and the end of `file`, which tell most files of one size apart."""
+    if file.codec is not None:
+        return b""  # A gzip header holds the file's name and the time of writing.
     last_offset = max(0, file.size_bytes - _SAMPLE_SIZE_BYTES)
     with file.open_raw() as source:
         samples = [
@@ -95,7 +104,7 @@ def _hash_sample(file: OutcomeFile) -> bytes:
 
 
 def _hash_content(file: OutcomeFile) -> bytes:
-    with file.open_raw() as source:
+    with file.open_stream() as source:
         return hashlib.file_digest(source, "sha256").digest()
 
 

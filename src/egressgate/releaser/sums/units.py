@@ -4,10 +4,13 @@
 the GIL, and marks the others as irregular.
 """
 
+import operator
 import struct
 import unicodedata
 from collections import Counter
+from collections.abc import Iterator
 from functools import cache
+from itertools import compress
 from typing import NamedTuple
 
 import pyarrow as pa
@@ -31,6 +34,11 @@ class Units(NamedTuple):
     keys: Rows
     key_hashes: bytes
     spelling_hashes: bytes
+
+    def list_key_hashes(self) -> Iterator[int]:
+        """Yield the key hash of each row that has a usable unit."""
+        statuses = self.keys.statuses or bytes(self.keys.row_count)
+        return compress(memoryview(self.key_hashes).cast("q"), map(operator.not_, statuses))
 
 
 def encode_units(array: pa.Array, layout: Layout, anomalies: list[Anomaly], has_typed_nulls: bool) -> Units:

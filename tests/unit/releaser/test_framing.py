@@ -1,0 +1,153 @@
+"""A text file has exactly the rows that its writer meant, or is refused on both paths."""
+
+import gzip
+import random
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import pytest
+
+from egressgate.errors import InputError
+from egressgate.privacy.payload import decode_values
+from egressgate.privacy.plan import Query
+from egressgate.releaser.causes import FramingFault
+from egressgate.releaser.parts.part_format import ROW_PART_MAGIC, FrameContent, write_frames
+from egressgate.releaser.readers.row_splitter import Dialect, Quoting, split_columns
+from egressgate.releaser.totals import compute_totals
+from tests.unit.releaser.outcomes import build_plan, write_row_part, write_table
+
+QUERY = Query(name="q", kind="sum", column="x", clip_norm=1024)
+HEADER = "unit,x,note\n"
+JSON_ROW = '{"unit": "a", "x": 1}'
+MAX_ROW_SIZE_BYTES = 200
+LONG_TEXT = "y" * 3 * MAX_ROW_SIZE_BYTES
+SPARK_NAME = "part-00000-0b7c6f0e-5d1c-4b53-9a0e-2f4a8f1f6a11-c000.csv"
+
+
+@pytest.fixture(autouse=True, params=[1, 7, 2**20])
+def use_small_limits(request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("egressgate.releaser.readers.text.BLOCK_SIZE_BYTES", request.param)
+    for module in ("row_splitter", "json_lines"):
+        monkeypatch.setattr(f"egressgate.releaser.readers.{module}.MAX_ROW_SIZE_BYTES", MAX_ROW_SIZE_BYTES)
+
+
+def compute_total(path: Path, text: str | None = None, **options: Any) -> float:
+    if text is not None:
+        path.write_bytes(text.encode())
+    totals = compute_totals(build_plan(QUERY), path, **{"is_unattended": True} | options)
+    return decode_values(QUERY, totals.payloads["q"])[0]
+
+
+@pytest.mark.parametrize(
+    ("name", "text", "line_number", "fault"),
+    [
+        ("a.csv", HEADER + 'a,1,"7\\""\nb,2,\n', 2, FramingFault.BACKSLASH_QUOTE),
+        ("a.csv", HEADER + 'a,1,"7\\"\nb,2,\nc,4,end"\n', 4, FramingFault.BACKSLASH_QUOTE),
+        ("a.csv", HEADER + 'a,1,"open\nb,2,\nc,4,a 5" margin\n', 2, FramingFault.STRAY_QUOTE),
+        ("a.csv", HEADER + 'a,1,\nb,2,"open\nc,4,\n', 3, FramingFault.STRAY_QUOTE),
+        ("a.csv", HEADER + 'a,1,"Cap" clause\n', 2, FramingFault.STRAY_QUOTE),
+        ("a.csv", HEADER + "a,1,text,\n", 2, FramingFault.WRONG_FIELD_COUNT),
+        ("a.csv", HEADER + 'a,1,"two\nlines"\nb,2\n', 4, FramingFault.WRONG_FIELD_COUNT),
+        ("a.csv", HEADER + "a,1,\rb,2,\r", 2, FramingFault.WRONG_FIELD_COUNT),
+        ("a.csv", HEADER + "a,1,\nunit,note,x\nb,,2\n", 3, FramingFault.OTHER_HEADER),
+        ("a.csv", HEADER + 'a,1,\n\ufeff"X","Unit","other"\n2,b,\n', 3, FramingFault.OTHER_HEADER),
+        ("a.jsonl", f"{JSON_ROW}\n{JSON_ROW * 2}\n", 2, FramingFault.MALFORMED_JSON),
+        ("a.jsonl", JSON_ROW * 99, 1, FramingFault.MALFORMED_JSON),
+        ("a.jsonl", f'{{"unit": "a", "note": "\n{JSON_ROW}\n"}}\n', 1, FramingFault.MALFORMED_JSON),
+        ("a.jsonl", f"{JSON_ROW}\n7\n", 2, FramingFault.MALFORMED_JSON),
+        ("a.json", '{"unit": {"0": "a"}, "x": {"0": 1}}', None, FramingFault.JSON_DOCUMENT),
+    ],
+    ids=lambda value: value.name if isinstance(value, FramingFault) else "",
+)
+def test_framing_fault_is_an_error_on_both_paths(
+    tmp_path: Path, name: str, text: str, line_number: int | None, fault: FramingFault
+) -> None:
+    for is_unattended in (False, True):
+        with pytest.raises(InputError, match=f"line {line_number}: " if line_number else name) as raised:
+            compute_total(tmp_path / name, text, is_unattended=is_unattended)
+        assert fault in str(raised.value)
+
+
+@pytest.mark.parametrize(
+    "row", [f"b,2,{LONG_TEXT},", f"{LONG_TEXT},2", f'b,2,"{LONG_TEXT}"x', f'b,2,"{LONG_TEXT}']
+)
+def test_oversized_row_must_be_well_formed_too(tmp_path: Path, row: str) -> None:
+    with pytest.raises(InputError, match="line 3: "):
+        compute_total(tmp_path / "a.csv", f"{HEADER}a,1,\n{row}\nc,4,\n")
+
+
+@pytest.mark.parametrize(
+    ("text", "expected_total"),
+    [
+        ("x,unit\n1,a\rb\rc\n2,d\n", 3),
+        ("x,unit\r\n1,a\rb\r\n2,d\n", 3),
+        ("x,unit\r1,a\r2,d\r", 3),
+        (HEADER + 'a,1,a 5" disk\nb,2,"C:\\"\nc,4,"""\\"""\n', 7),
+        (HEADER + 'a,1,\n\ufeff"Unit","X","Note"\nb,2,\n', 3),
+        (HEADER + "a,x,unit\nnote,2,\n", 2),
+    ],
+)
+def test_well_formed_text_has_the_rows_of_its_writer(tmp_path: Path, text: str, expected_total: int) -> None:
+    assert compute_total(tmp_path / "a.csv", text) == expected_total
+
+
+def test_cells_cannot_pose_as_a_header_if_the_directory_names_the_unit(tmp_path: Path) -> None:
+    (tmp_path / "unit=a").mkdir()
+    (tmp_path / "unit=a/a.csv").write_text("x,note\nnote,x\n2,\n")
+    assert compute_total(tmp_path) == 2
+
+
+def test_spark_part_needs_a_declaration_whatever_its_rows(tmp_path: Path) -> None:
+    with pytest.raises(InputError, match="set field_quoting"):
+        compute_total(tmp_path / SPARK_NAME, HEADER + "a,1,\n")
+    assert compute_total(tmp_path, is_unattended=False) == 1
+    text = HEADER + 'a,1,"7\\""\nb,2,"C:\\\\"\nc,4,C:\\\n'
+    assert compute_total(tmp_path / SPARK_NAME, text, field_quoting="backslash") == 7
+
+
+def test_declared_quoting_applies_to_commas(tmp_path: Path) -> None:
+    assert compute_total(tmp_path / "a.csv", HEADER + 'a,1,"as\nb,2,\nc,4,5"\n', field_quoting="none") == 7
+
+
+@pytest.mark.parametrize(
+    ("quoting", "escapes"), [(Quoting.RFC4180, {'"': '""'}), (Quoting.BACKSLASH, {'"': '\\"', "\\": "\\\\"})]
+)
+def test_quoted_cells_keep_their_text(quoting: Quoting, escapes: dict[str, str]) -> None:
+    generator = random.Random(1)
+    cells = ["".join(generator.choices('a"\\,\r\n ', k=generator.randrange(6))) for _ in range(2000)]
+    text = "".join(f',"{cell.translate(str.maketrans(escapes))}"\n' for cell in cells)
+    columns = split_columns(text.encode(), Dialect(b",", quoting, False, 2), [(1, False), (0, False)])
+    assert [column.to_pylist() for column in columns] == [cells, [None] * len(cells)]
+
+
+def test_raw_cell_keeps_its_value_and_stays_in_its_row(tmp_path: Path) -> None:
+    injection = msgspec.Raw(f'0}}\n{JSON_ROW}\n{{"a":0')
+    write_row_part(tmp_path / "a.egrows", [{"unit": "b", "x": msgspec.Raw("\n2\r\n"), "note": injection}])
+    assert compute_total(tmp_path, is_unattended=False) == 2
+
+
+@pytest.mark.parametrize("line_ending", ["\n", "\r"])
+def test_row_part_with_more_lines_than_rows_is_an_error(tmp_path: Path, line_ending: str) -> None:
+    write_row_part(tmp_path / "a.egrows", [{"unit": "b", "x": 2}])
+    with (tmp_path / "b.egrows").open("wb") as file:
+        frame = FrameContent(1, f"{JSON_ROW}{line_ending}{JSON_ROW}\n".encode(), b"")
+        write_frames(file, ROW_PART_MAGIC, [(frame, True)])
+    with pytest.raises(InputError, match=r"b\.egrows: .* number of rows"):
+        compute_total(tmp_path)
+
+
+@pytest.mark.parametrize("file_format", ["parquet", "csv.gz", "egrows"])
+def test_equal_files_are_a_repeated_export_from_100_units(tmp_path: Path, file_format: str) -> None:
+    def export_twice(unit_count: int) -> None:
+        units = [index % unit_count for index in range(120)]
+        for index in range(2):
+            path = write_table(tmp_path / f"{index}.{file_format}", {"unit": [*units, None], "x": [1] * 121})
+            if path.suffix == ".gz":
+                path.write_bytes(gzip.compress(path.read_bytes(), mtime=index))
+
+    export_twice(99)
+    assert compute_total(tmp_path) == 240
+    export_twice(100)
+    with pytest.raises(InputError, match="same content"):
+        compute_total(tmp_path)
