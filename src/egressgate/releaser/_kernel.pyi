@@ -13,11 +13,8 @@ _Query = tuple[str, int, int, float, tuple[int, ...]]
 # Delimiter, quoting, whether a lone carriage return ends a row, field count.
 _Dialect = tuple[bytes, int, bool, int]
 
-def hash_keys(keys: Rows, /) -> bytes:
-    """Return a 64-bit hash of each row, under a key that is random for each process."""
-
 def build_hash_set(hashes: bytes, /) -> bytes:
-    """Return a set of the results of `hash_keys`, in 16 bytes for each."""
+    """Return a set of the hashes of `read_units`, in 16 bytes for each."""
 
 def mark_absent_rows(hash_set: bytes, hashes: bytes, statuses: bytes, absent_status: int, /) -> bytes:
     """Return `statuses`, with `absent_status` for each used row whose hash is not in `hash_set`."""
@@ -45,10 +42,21 @@ def read_files(paths: bytes, sizes: bytes, output: memoryview, /) -> bool:
 def count_byte(text: bytes | memoryview, byte: bytes, /) -> int:
     """Like `bytes.count`, which is about ten times slower."""
 
-def fold_labels(
-    labels: Rows, fold_table: bytes, elements: pa.Buffer, offsets: pa.Buffer, is_irregular: pa.Buffer, /
-) -> int:
-    """Write the FoldedKeys of unit_keys.h to the three buffers, and return a FoldResult."""
+def read_units(
+    labels: Rows,
+    is_exact: bool,
+    allows_markers: bool,
+    fold_table: bytes,
+    normalize_text: Callable[[str], str],
+    /,
+) -> tuple[tuple[bytes, bytes] | None, bytes, bytes, bytes, tuple[int, ...], int]:
+    """Apply unit_text.h to each label. A key is the spelling if `is_exact`, and otherwise is normalized.
+
+    Return the keys' offsets and cells (None if they equal `labels`), the row statuses, the hashes of the keys
+    and of the spellings, the row count of each UnitFault, and the number of calls of `normalize_text`.
+    A hash has 64 bits, under a key that is random for each process.
+    `fold_table` is empty, or caches that function for each code point below 2**16 as uint16, with 0 for none.
+    """
 
 def find_irregular_row(
     data: bytes,
@@ -67,11 +75,18 @@ def find_irregular_row(
 
 def split_delimited_rows(
     text: bytes, dialect: _Dialect, fields: tuple[tuple[int, bool], ...], /
-) -> tuple[int, list[tuple[bytes, bytes, bytes]]]:
-    """Return the row count, and the validity, offsets and cells of each DelimitedColumn of row_scan.h."""
+) -> list[tuple[bytes, bytes, bytes]]:
+    """Return the validity, offsets and cells of each DelimitedColumn of row_scan.h."""
 
-def parse_plain_vectors(cells: Rows, /) -> tuple[bytes, bytes] | None:
-    """Return the float64 elements and int64 offsets, or None unless every cell is like `[1.5, -2e-3]`."""
+def parse_numbers(
+    cells: Rows, max_length: int, decimal_marks: str, /, *packed: pa.Buffer
+) -> tuple[bytes, bytes, bytes | None, tuple[bytes, bytes]]:
+    """Parse vectors of up to `max_length` elements, or scalars if that is 0. A skipped scalar is NaN.
+
+    Return float64 elements, int64 offsets, any row statuses, and the offsets and cells of the texts that are
+    not numbers. `packed` is float64 values, and each row's int64 start and length in them. A row whose length
+    is not 0 takes those values instead of its cell.
+    """
 
 def split_json_lines(
     text: bytes,

@@ -29,9 +29,10 @@ class Cause(Enum):
         "a unit is a floating-point number that may have lost digits; save units as text or integers"
     )
     NESTED_UNIT = (
-        "a unit is an object or an array, not a single value; write one JSON object per row, as "
-        'DataFrame.to_json(orient="records", lines=True) does'
+        "the only row of a file has several values as its unit, so it may be a whole table; write one JSON "
+        'object per row, as DataFrame.to_json(orient="records", lines=True) does'
     )
+    OVERSIZED_UNIT = "a nested or non-ASCII unit is longer than 64 KiB, or more than 32 levels deep"
     SUMMARY_ROW = "a row's unit is Total or the like, so it may add up the other rows; remove that row"
     SIMILAR_LABEL = (
         "a label differs from one of the plan's only by a final period or by character forms such as "
@@ -39,7 +40,8 @@ class Cause(Enum):
     )
     DISPLAY_FORMAT = (
         "a number is in a display format (a decimal comma, digit grouping, a currency or percent sign, or "
-        "another minus sign or script); save numbers in the form -1234.5"
+        "another minus sign or script); save numbers in the form -1234.5, or set decimal_mark in "
+        "releaser.toml"
     )
     NO_READABLE_VALUE = "no value is usable, and some are text that is not a number; save numbers as -1234.5"
     MISSING_KEY = "no row of a JSON Lines file has a key that the plan reads; write null if it has no value"

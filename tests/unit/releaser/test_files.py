@@ -70,6 +70,7 @@ TEXT_VARIANTS: dict[str, Callable[[str], str]] = {
 FORMAT_VARIANTS = [
     ("csv", CSV.replace(",", ";").replace("; ", ", ")),
     ("csv", CSV.replace(",", ";")),
+    ("csv", CSV.replace(",", ";").replace(".", ",")),
     ("csv", CSV.replace(",", "\t").replace("\t ", ", ").replace('"', "")),
     ("csv", CSV.replace(",", "|").replace("| ", ", ")),
     ("csv", ",,,,\n" + CSV + ",,,,\n,,\n"),
@@ -124,7 +125,7 @@ def test_gzip_gives_the_clean_result_unless_truncated(tmp_path: Path, file_forma
     ("name", "data", "message"),
     [
         ("a.csv", f"Outcomes of {MARKER}\n\n{CSV}".encode(), "no title above it"),
-        ("a.csv", CSV.replace(",", ";").replace("1.5", "1,5").encode(), "decimal comma"),
+        ("a.csv", CSV.replace(",", ";").replace("1.5", "1,500").encode(), "decimal comma"),
         ("a.csv", CSV.replace("1.5", '"1,234.5"').encode(), "digit grouping"),
         ("a.csv", CSV.replace("1.5", "$1.50").encode(), "currency"),
         ("a.csv", CSV.replace("1.5", "\uff11\uff0e\uff15").encode(), "display format"),
@@ -357,7 +358,7 @@ def test_how_a_number_is_parsed_does_not_depend_on_other_rows(text: str) -> None
     def parse_first_cell(cells: list[str]) -> tuple[float | None, list[Anomaly]]:
         """Return the value, and the anomalies for which an attended pass refuses the file."""
         anomalies: list[Anomaly] = []
-        rows = encode_numbers(pa.array(cells), ValueColumn("x", is_vector=False), anomalies)
+        rows = encode_numbers(pa.array(cells), ValueColumn("x", max_length=0), anomalies)
         is_skipped = rows.statuses is not None and rows.statuses[0] != RowStatus.USED
         return None if is_skipped or not math.isfinite(rows.elements[0]) else float(
             rows.elements[0]

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from egressgate.privacy.accounting import GRID_BOUND
-from egressgate.releaser._kernel import Kernel, hash_keys
+from egressgate.releaser._kernel import Kernel, parse_numbers, read_units
 from egressgate.releaser.results import RowStatus
 from egressgate.releaser.sums.rows import Labels, Rows
 
@@ -13,7 +13,7 @@ NUMBERS = Rows(2, np.array([5.0, np.nan]), np.array([0, 1, 2]), bytes(2))
 LABELS = Labels(np.array([1, 1], np.int32), np.array([0, 2], np.int32))
 BATCH = {
     "units": UNITS,
-    "hashes": hash_keys(UNITS),
+    "hashes": read_units(UNITS, False, False, b"", str)[2],
     "spellings": bytes(16),
     "labels": (LABELS,),
     "numbers": ((NUMBERS,),),
@@ -110,6 +110,14 @@ def test_invalid_batch_is_rejected_and_adds_nothing(change: dict[str, object]) -
 
 
 @pytest.mark.parametrize("texts", INVALID_TEXTS)
-def test_invalid_texts_are_not_hashed(texts: Rows) -> None:
+def test_invalid_texts_are_not_read(texts: Rows) -> None:
     with pytest.raises(ValueError, match=r"range|length|type"):
-        hash_keys(texts)
+        read_units(texts, False, False, b"", str)
+    with pytest.raises(ValueError, match=r"range|length|type"):
+        parse_numbers(texts, 0, ".")
+
+
+@pytest.mark.parametrize(("start", "length"), [(1, 2), (-1, 2), (0, 3), (0, -1), (2**63 - 1, 2)])
+def test_packed_vector_outside_its_values_is_rejected(start: int, length: int) -> None:
+    with pytest.raises(ValueError, match="out of range"):
+        parse_numbers(UNITS, 8, ".", bytes(16), np.array([0, start]), np.array([0, length]))

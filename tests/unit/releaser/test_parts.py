@@ -92,6 +92,7 @@ def test_arbitrary_rows_give_the_totals_and_diagnostics_of_json_lines(
         compute_totals(PLAN, sorted(tmp_path.glob(pattern)), is_unattended=True)
         for pattern in ("*.egrows", "*.jsonl")
     )
+    expected.diagnostics.causes.pop("nested_unit", None)  # Unlike a part, a text file may be a JSON document.
     assert actual == expected
     assert expected.diagnostics.row_count
 

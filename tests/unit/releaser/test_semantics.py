@@ -190,7 +190,6 @@ def test_booleans_sum_as_zero_and_one(path: Path) -> None:
 @pytest.mark.parametrize(
     ("columns", "message"),
     [
-        ({"unit": [["a"]], "x": [1]}, "must be a single value"),
         ({"unit": ["a"], "x": pa.array([1], pa.timestamp("s"))}, "cannot be summed"),
     ],
 )

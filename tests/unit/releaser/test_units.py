@@ -21,19 +21,20 @@ from egressgate.privacy.plan import Query, encode_plan
 from egressgate.releaser.options import ReadOptions, UnitMatching
 from egressgate.releaser.sums.keys import convert_to_text
 from egressgate.releaser.sums.layout import compile_layout
-from egressgate.releaser.sums.unit_text import _NULL_MARKERS, _SUMMARY_LABELS, read_unit
-from egressgate.releaser.sums.units import _build_fold_table, encode_units
+from egressgate.releaser.sums.units import _FOLD_CACHE, _build_fold_table, encode_units
 from egressgate.releaser.totals import compute_totals
 from egressgate.releaser.writer import OutcomeWriter
 from tests.unit.releaser.outcomes import FORMATS, build_plan, write_table
+from tests.unit.releaser.unit_model import NULL_MARKERS, SUMMARY_LABELS, read_unit
 
 QUERY = Query(name="q", kind="count", clip_norm=1)
 PLAN = build_plan(QUERY)
 TIMESTAMP = datetime.datetime(2027, 2, 10, 1, 2, 3)
 FRAGMENTS = [
     *"0017.-+eExX \t\x1f\\aÉéßİΣςǅ契가\u1100\u1161\u11a8\u0301\u0345\u00a0\u212b\ufffd\U00010400",
-    *(".0", "e+1", "\\x", "ff", *sorted(_NULL_MARKERS | _SUMMARY_LABELS)),
+    *(".0", "e+1", "\\x", "ff", *sorted(NULL_MARKERS | SUMMARY_LABELS)),
 ]
+FOLD_TABLE = _build_fold_table()
 TEXTS = st.lists(st.sampled_from(FRAGMENTS), max_size=4).map("".join) | st.text(max_size=3)
 
 
@@ -58,13 +59,16 @@ def read_keys(labels: list[bytes | None], unit_matching: UnitMatching) -> list[b
 
 @pytest.mark.parametrize("unit_matching", [None, "exact", "normalized"])
 @pytest.mark.parametrize("file_format", FORMATS)
-def test_spellings_of_one_integer_are_one_unit(tmp_path: Path, file_format: str, unit_matching: str) -> None:
+def test_spellings_of_one_number_are_one_unit(tmp_path: Path, file_format: str, unit_matching: str) -> None:
     groups = [
         ["7", "7.0", "7.00"],
         ["0", "-0.0"],
         ["100000", "1e+05", "1.0E5"],
         ["007"],
-        ["7.5"],
+        ["7.5", "7.50", "7.5e0"],
+        ["0.00001", "1e-05", "1.0E-5"],
+        ["1e-5"],
+        ["1.10.0"],
         ["1e5"],
         [""],
     ]
@@ -109,6 +113,21 @@ def test_float_that_stands_for_several_integers_is_no_unit(
     assert count_units(path, is_unattended=True) == 1
 
 
+@pytest.mark.parametrize("file_format", sorted(set(FORMATS) - {"csv"}))
+def test_nested_units_are_distinct_unless_their_canonical_json_is_equal(
+    tmp_path: Path, file_format: str
+) -> None:
+    units = [{"a": ["1", "2"]}, {"a": ["2", "1"]}, {"a": ['1","2']}, {"a": []}, {"a": None}, None]
+    assert count_units(write_table(tmp_path / f"a.{file_format}", {"unit": units * 2})) == 5
+
+
+def test_decimal_unit_is_one_unit_in_every_format(tmp_path: Path) -> None:
+    (tmp_path / "a.jsonl").write_text('{"unit": 7.50}\n{"unit": 70.00}\n')
+    for file_format in set(FORMATS) - {"jsonl"}:
+        write_table(tmp_path / f"{file_format}.{file_format}", {"unit": [Decimal("7.50"), Decimal("70.00")]})
+    assert count_units(tmp_path) == 2
+
+
 def test_unknown_unit_matching_is_an_error(tmp_path: Path) -> None:
     with pytest.raises(InputError, match="unit_matching must be"):
         count_units(write_table(tmp_path / "a.csv", {"unit": ["a"]}), unit_matching="loose")
@@ -143,6 +162,11 @@ def test_unknown_unit_matching_is_an_error(tmp_path: Path) -> None:
         (datetime.timedelta(hours=1), pa.array([3600], pa.duration("s"))),
         (uuid.UUID(int=2**100), pa.array([uuid.UUID(int=2**100).bytes], pa.uuid())),
         (np.float32(7), pa.array([7])),
+        ("7.50", pa.array([Decimal("7.50")])),
+        ({"$oid": "5f"}, pa.array([{"$oid": "5f", "absent": None}])),
+        ({"b": [7.0, None], "a": "é"}, pa.array([{"a": "é", "b": [7, None]}])),
+        ({"b": 1, "a": 2}, pa.array([[("a", 2), ("b", 1)]], pa.map_(pa.string(), pa.int8()))),
+        (("a", "b"), pa.array([None, ["a", "b"]], pa.list_(pa.string(), 2))[1:]),
     ],
     ids=lambda value: str(value.type) if isinstance(value, pa.Array) else "cell",
 )
@@ -171,25 +195,28 @@ def test_uuids_have_the_text_that_python_gives_them(row_count: int) -> None:
 
 
 def check_keys(labels: list[bytes | None]) -> None:
-    units = [None if label is None or (unit := read_unit(label)).cause else unit for label in labels]
-    assert read_keys(labels, "normalized") == [unit and unit.key for unit in units]
-    assert read_keys(labels, "exact") == [unit and unit.spelling for unit in units]
+    units = [None if label is None else read_unit(label) for label in labels]
+    for table in (b"", FOLD_TABLE):
+        with mock.patch.object(_FOLD_CACHE, "table", table):
+            assert read_keys(labels, "normalized") == [unit and unit[1] for unit in units]
+            assert read_keys(labels, "exact") == [unit and unit[0] for unit in units]
 
 
-def test_random_binary_labels_agree_with_the_definition_without_the_fold_table() -> None:
+def test_random_bytes_and_numbers_agree_with_the_model() -> None:
     generator = random.Random(1)
-    _build_fold_table.cache_clear()
-    check_keys([*(generator.randbytes(12) for _ in range(20_000)), "É".encode(), "É".encode() + b"\xff"])
-    assert _build_fold_table.cache_info().currsize == 0
+    pieces = ["0", "0", "1", "7", "50", ".", "1.", "-", "e", "E+", "e-", "e-0", "15", "007199254740992"]
+    labels = [generator.randbytes(generator.randrange(5)) for _ in range(20_000)]
+    numbers = ["".join(generator.choices(pieces, k=generator.randint(1, 5))).encode() for _ in range(50_000)]
+    check_keys([*labels, *(b"\\x" + label.hex().encode() for label in labels), *numbers])
 
 
 @settings(derandomize=True, deadline=None, max_examples=1000)
 @given(st.lists(st.none() | TEXTS.map(str.encode) | st.binary(max_size=5), max_size=4))
-def test_native_folding_agrees_with_the_definition(labels: list[bytes | None]) -> None:
+def test_native_folding_agrees_with_the_model(labels: list[bytes | None]) -> None:
     check_keys(labels)
 
 
-def test_native_folding_agrees_with_the_definition_for_every_character_of_three_bytes_or_fewer() -> None:
+def test_native_folding_agrees_with_the_model_for_every_character_of_three_bytes_or_fewer() -> None:
     characters = [chr(code_point).encode(errors="surrogatepass") for code_point in range(0x10000)]
     check_keys([prefix.encode() + character for prefix in ("A", "가") for character in characters])
 

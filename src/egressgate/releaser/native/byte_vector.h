@@ -11,6 +11,8 @@ typedef struct {
     size_t size_bytes;
 } Span;
 
+#define SPAN(literal) {literal, sizeof literal - 1}
+
 /* A zeroed one is empty. Appending does nothing once an allocation has failed. */
 typedef struct {
     char *data;
@@ -47,6 +49,11 @@ typedef struct {
 static inline void append_offset(TextColumn *column) {
     int64_t offset = (int64_t)column->cells.size_bytes;
     append_bytes(&column->offsets, &offset, sizeof offset);
+}
+
+static inline void free_text_column(TextColumn *column) {
+    free(column->cells.data);
+    free(column->offsets.data);
 }
 
 static inline Span make_span(const char *start, const char *end) {

@@ -150,10 +150,8 @@ bool scan_json_lines(JsonScanner *scanner, const char *text, const char *end) {
 }
 
 void free_json_scanner(JsonScanner *scanner) {
-    for (size_t index = 0; index < scanner->column_count; index++) {
-        free(scanner->columns[index].text.cells.data);
-        free(scanner->columns[index].text.offsets.data);
-    }
+    for (size_t index = 0; index < scanner->column_count; index++)
+        free_text_column(&scanner->columns[index].text);
     free(scanner->line_statuses.data);
     key_table_free(&scanner->known_keys);
 }

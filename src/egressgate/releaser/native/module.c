@@ -2,7 +2,8 @@
 #include "hash_set.h"
 #include "part_io.h"
 #include "text_functions.h"
-#include "vector_text.h"
+#include "unit_keys.h"
+#include "number_text.h"
 
 enum { MAX_DENSE_BIN_COUNT = 64, MAX_QUERY_SIZE = 65536, MAX_CODE_COUNT = 1 << 24 };
 
@@ -193,29 +194,6 @@ static PyObject *add_batch(PyObject *object, PyObject *arguments) {
     return is_added ? Py_NewRef(Py_None) : NULL;
 }
 
-/* hash_keys */
-
-static PyObject *hash_keys(PyObject *Py_UNUSED(module), PyObject *argument) {
-    Views views = {0};
-    Rows keys;
-    PyObject *bytes = NULL;
-    if (parse_rows(&views, argument, "B", 0, &keys) &&
-        (bytes = PyBytes_FromStringAndSize(NULL, (Py_ssize_t)(keys.end_row * sizeof(int64_t)))) != NULL) {
-        UnalignedInt64 *hashes = (UnalignedInt64 *)PyBytes_AS_STRING(bytes);
-        bool is_valid;
-        Py_BEGIN_ALLOW_THREADS
-        is_valid = is_valid_rows(&keys);
-        for (size_t row = 0; is_valid && row < keys.end_row; row++) {
-            size_t offset = get_offset(&keys, row);
-            hashes[row] = (int64_t)hash_key(keys.elements + offset, get_offset(&keys, row + 1) - offset);
-        }
-        Py_END_ALLOW_THREADS
-        if (!require(is_valid, "an offset or a row status is out of range")) Py_CLEAR(bytes);
-    }
-    release_views(&views);
-    return bytes;
-}
-
 /* clip_and_sum */
 
 static PyObject *clip_and_sum(PyObject *object, PyObject *Py_UNUSED(argument)) {
@@ -262,15 +240,14 @@ static PyTypeObject kernel_type = {
 };
 
 static PyMethodDef module_functions[] = {
-    {"hash_keys", hash_keys, METH_O, NULL},
     {"build_hash_set", build_hash_set, METH_VARARGS, NULL},
     {"mark_absent_rows", mark_absent_rows, METH_VARARGS, NULL},
-    {"parse_plain_vectors", parse_plain_vectors, METH_O, NULL},
+    {"parse_numbers", parse_numbers, METH_VARARGS, NULL},
     {"is_plain_json", is_plain_json, METH_O, NULL},
     {"pack_vectors", (PyCFunction)(void (*)(void))pack_vectors, METH_FASTCALL, NULL},
     {"read_files", read_files, METH_VARARGS, NULL},
     {"count_byte", count_byte, METH_VARARGS, NULL},
-    {"fold_labels", fold_labels, METH_VARARGS, NULL},
+    {"read_units", read_units, METH_VARARGS, NULL},
     {"find_irregular_row", scan_rows, METH_VARARGS, NULL},
     {"split_delimited_rows", split_delimited_rows, METH_VARARGS, NULL},
     {"split_json_lines", split_json_lines, METH_VARARGS, NULL},

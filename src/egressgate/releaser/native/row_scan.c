@@ -166,8 +166,8 @@ static void append_cell(const Dialect *dialect, Span field, size_t row_index, De
         column->validity.data[row_index / 8] |= (char)((field.size_bytes > 0) << row_index % 8);
 }
 
-size_t copy_cells(RowScanner *scanner, const char *start, const char *end, DelimitedColumn *columns,
-                  size_t column_count) {
+void copy_cells(RowScanner *scanner, const char *start, const char *end, DelimitedColumn *columns,
+                size_t column_count) {
     size_t row_count = 0;
     for (size_t index = 0; index < column_count; index++) append_offset(&columns[index].text);
     for (ScannedRow row; (row = scan_row(scanner, start, end)).status <= SCAN_BLANK; start = row.end) {
@@ -176,5 +176,4 @@ size_t copy_cells(RowScanner *scanner, const char *start, const char *end, Delim
             append_cell(&scanner->dialect, scanner->fields[column->field_index], row_count, column);
         row_count++;
     }
-    return row_count;
 }

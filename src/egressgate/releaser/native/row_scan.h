@@ -60,6 +60,6 @@ typedef struct {
 /* Return the first row that is neither well-formed nor blank. At `end`, that is an empty, incomplete one. */
 ScannedRow find_irregular_row(RowScanner *scanner, const char *start, const char *end);
 
-/* Copy the cells of the rows before the first irregular one, and return the number of those rows. */
-size_t copy_cells(RowScanner *scanner, const char *start, const char *end, DelimitedColumn *columns,
-                  size_t column_count);
+/* Copy the cells of the rows before the first irregular one. */
+void copy_cells(RowScanner *scanner, const char *start, const char *end, DelimitedColumn *columns,
+                size_t column_count);

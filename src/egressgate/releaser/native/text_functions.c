@@ -2,14 +2,13 @@
 
 #include "json_scan.h"
 #include "row_scan.h"
-#include "unit_keys.h"
 
 /* Return NULL, and keep the GIL, if waiting for it again would cost more than work on `size_bytes`. */
 static PyThreadState *release_gil_for(size_t size_bytes) {
     return size_bytes < (1 << 20) ? NULL : PyEval_SaveThread();
 }
 
-static PyObject *copy_bytes(ByteVector vector) {
+PyObject *copy_bytes(ByteVector vector) {
     if (vector.has_failed) return PyErr_NoMemory();
     PyObject *bytes = PyBytes_FromStringAndSize(NULL, (Py_ssize_t)vector.size_bytes);
     if (bytes == NULL || vector.size_bytes == 0) return bytes;
@@ -32,7 +31,7 @@ MULTIVERSIONED static size_t count_in_blocks(const char *text, size_t size_bytes
     return count;
 }
 
-size_t count_occurrences(const char *text, size_t size_bytes, char byte) {
+static size_t count_occurrences(const char *text, size_t size_bytes, char byte) {
     PyThreadState *state = release_gil_for(size_bytes);
     size_t count = count_in_blocks(text, size_bytes, byte);
     if (state != NULL) PyEval_RestoreThread(state);
@@ -46,42 +45,6 @@ PyObject *count_byte(PyObject *Py_UNUSED(module), PyObject *arguments) {
     size_t count = count_occurrences(text.buf, (size_t)text.len, byte);
     PyBuffer_Release(&text);
     return PyLong_FromSize_t(count);
-}
-
-/* fold_labels */
-
-PyObject *fold_labels(PyObject *Py_UNUSED(module), PyObject *arguments) {
-    PyObject *object, *result = NULL;
-    const char *table;
-    Py_ssize_t table_size_bytes;
-    Py_buffer elements, offsets, flags;
-    if (!PyArg_ParseTuple(arguments, "Oy#w*w*w*", &object, &table, &table_size_bytes, &elements, &offsets,
-                          &flags)) {
-        return NULL;
-    }
-    Views views = {0};
-    Rows labels;
-    if (parse_rows(&views, object, "B", 0, &labels) &&
-        require(table_size_bytes == 0 || table_size_bytes == FOLD_TABLE_SIZE * sizeof(uint16_t),
-                "fold_table has the wrong length")) {
-        FoldedKeys keys = {elements.buf, offsets.buf, flags.buf};
-        FoldResult fold_result = KEYS_UNCHANGED;
-        bool is_valid;
-        Py_BEGIN_ALLOW_THREADS
-        is_valid = is_valid_rows(&labels) && (size_t)flags.len >= labels.end_row &&
-                   (size_t)offsets.len >= (labels.end_row + 1) * sizeof(int64_t) &&
-                   (size_t)elements.len >= get_offset(&labels, labels.end_row) - get_offset(&labels, 0);
-        if (is_valid)
-            fold_result = fold_unit_labels(&labels, table_size_bytes ? (const uint16_t *)table : NULL, keys);
-        Py_END_ALLOW_THREADS
-        if (require(is_valid, "an offset or an output length is out of range"))
-            result = PyLong_FromLong(fold_result);
-    }
-    release_views(&views);
-    PyBuffer_Release(&elements);
-    PyBuffer_Release(&offsets);
-    PyBuffer_Release(&flags);
-    return result;
 }
 
 /* find_irregular_row and split_delimited_rows */
@@ -171,8 +134,7 @@ static PyObject *export_columns(DelimitedColumn *columns, size_t column_count) {
             if (item == NULL) Py_CLEAR(list);
         }
         free(column->validity.data);
-        free(column->text.offsets.data);
-        free(column->text.cells.data);
+        free_text_column(&column->text);
     }
     return list;
 }
@@ -185,11 +147,11 @@ PyObject *split_delimited_rows(PyObject *Py_UNUSED(module), PyObject *arguments)
     DelimitedColumn *columns;
     if (parse_dialect(dialect, &arena, &scanner) && (columns = parse_fields(fields, &arena, &scanner.dialect))) {
         const char *text = PyBytes_AS_STRING(data), *end = text + PyBytes_GET_SIZE(data);
-        size_t column_count = (size_t)PyTuple_GET_SIZE(fields), row_count;
+        size_t column_count = (size_t)PyTuple_GET_SIZE(fields);
         Py_BEGIN_ALLOW_THREADS
-        row_count = copy_cells(&scanner, text, end, columns, column_count);
+        copy_cells(&scanner, text, end, columns, column_count);
         Py_END_ALLOW_THREADS
-        result = Py_BuildValue("nN", (Py_ssize_t)row_count, export_columns(columns, column_count));
+        result = export_columns(columns, column_count);
     }
     arena_free(&arena);
     return result;

@@ -1,129 +1,215 @@
 #include "unit_keys.h"
 
-#include <string.h>
+#include "text_functions.h"
+#include "unit_text.h"
 
-enum { MAX_NULL_MARKER_SIZE_BYTES = 6 };
+enum { FOLD_TABLE_SIZE = 0x10000 };
 
-typedef enum { TEXT_FOLDED, TEXT_IRREGULAR, TEXT_NOT_UTF8 } TextResult;
+/* After a call of Python, the GIL is kept for this many rows, because waiting for it can take milliseconds. */
+enum { GIL_HOLD_ROW_COUNT = 1024 };
+
+typedef struct {
+    Rows labels;
+    int is_exact, allows_markers;
+    const uint16_t *fold_table; /* NULL, or each code point's folded form of the same UTF-8 size, or 0. */
+    PyObject *normalize_text;
+    PyThreadState *thread_state; /* NULL while this thread holds the GIL. */
+    size_t row, last_call_row, call_count;
+    bool has_failed;
+    ByteVector normalized, spelling, key; /* Capacity for the current row. */
+    TextColumn keys;                      /* Empty for as long as each key equals its label. */
+    uint8_t *statuses;
+    UnalignedInt64 *key_hashes, *spelling_hashes;
+    Py_ssize_t fault_counts[UNIT_USABLE];
+} UnitReader;
 
 /* As `str.isspace`, for ASCII. */
-static bool is_space(uint8_t byte) {
+static bool is_space(char byte) {
     return (byte >= '\t' && byte <= '\r') || (byte >= 0x1c && byte <= ' ');
 }
 
-static bool is_digit(uint8_t byte) {
-    return (uint8_t)(byte - '0') < 10;
+static bool is_equal(Span first, Span second) {
+    return first.size_bytes == second.size_bytes &&
+           (first.start == second.start || memcmp(first.start, second.start, first.size_bytes) == 0);
 }
 
-static bool is_upper_case(uint8_t byte) {
-    return (uint8_t)(byte - 'A') < 26;
+static char *reserve_output(UnitReader *reader, ByteVector *vector, Span text) {
+    char *output = reserve_bytes(vector, text.size_bytes + MAX_UNIT_GROWTH_BYTES);
+    reader->has_failed |= output == NULL;
+    return output;
 }
 
-/* Return false only if a trimmed, lower-case label is no marker, summary, escaped bytes or number. */
-static bool may_be_special(const uint8_t *text, size_t size) {
-    if (size == 0) return false;
-    if (text[0] == '\\') return true;
-    if (size <= MAX_NULL_MARKER_SIZE_BYTES && memchr("n<#(", text[0], 4) && !is_digit(text[size - 1]))
-        return true;
-    size_t singular_size = size - (text[size - 1] == 's');
-    if (singular_size >= 5 && memcmp(text + singular_size - 5, "total", 5) == 0) return true;
-    if (!is_digit(text[size - 1]) || (!is_digit(text[0]) && text[0] != '-')) return false;
-    if (size == 2 && text[0] == '-') return true;
-    size_t index = 1;
-    while (index < size && is_digit(text[index])) index++;
-    if (index == size) return false;
-    if (text[index] == 'e') return text[index + 1] == '+';
-    return text[index] == '.' && memchr(text + index + 1, '.', size - index - 1) == NULL;
-}
-
-/* Return false only if the bytes are not UTF-8. */
-static bool may_be_utf8(const uint8_t *text, size_t size) {
-    for (size_t index = 0; index < size;) {
-        uint8_t lead = text[index++];
-        if (lead < 0x80) continue;
-        if (lead < 0xc2 || lead > 0xf4) return false;
-        for (size_t count = 1 + (lead >= 0xe0) + (lead >= 0xf0); count > 0; count--) {
-            if (index == size || (text[index++] & 0xc0) != 0x80) return false;
+/* Return false if a character of `span`, which is UTF-8, has no folded form in `fold_table`. */
+static bool fold_characters(Span span, const uint16_t *fold_table, uint8_t *output) {
+    const uint8_t *text = (const uint8_t *)span.start;
+    for (size_t index = 0; index < span.size_bytes;) {
+        uint8_t lead = text[index];
+        if (lead < 0x80) {
+            output[index++] = (uint8_t)convert_to_lower_case((char)lead);
+            continue;
         }
+        if (fold_table == NULL || lead >= 0xf0) return false;
+        size_t length = lead < 0xe0 ? 2 : 3;
+        uint32_t code = lead & (length == 2 ? 0x1f : 0x0f);
+        for (size_t position = 1; position < length; position++)
+            code = code << 6 | (text[index + position] & 0x3f);
+        if ((code = fold_table[code]) == 0) return false;
+        for (size_t position = length - 1; position > 0; position--, code >>= 6)
+            output[index + position] = 0x80 | (code & 0x3f);
+        output[index] = (uint8_t)((length == 2 ? 0xc0 : 0xe0) | code);
+        index += length;
     }
     return true;
 }
 
-/* Without `fold_table`, any text that is not ASCII is irregular. */
-static TextResult fold_text(const uint8_t *text, size_t size, const uint16_t *fold_table, uint8_t *key) {
-    if (!may_be_utf8(text, size)) return TEXT_NOT_UTF8;
-    for (size_t index = 0; index < size;) {
-        uint8_t lead = text[index];
-        if (lead < 0x80) {
-            key[index++] = lead | is_upper_case(lead) << 5;
-            continue;
-        }
-        size_t length = lead < 0xe0 ? 2 : 3;
-        if (fold_table == NULL) return TEXT_IRREGULAR;
-        uint32_t code = lead & (length == 2 ? 0x1f : 0x0f);
-        for (size_t position = 1; position < length; position++)
-            code = code << 6 | (text[index + position] & 0x3f);
-        if (lead >= 0xf0 || (length == 3 && code < 0x800) || (code = fold_table[code]) == 0)
-            return TEXT_IRREGULAR;
-        for (size_t position = length - 1; position > 0; position--, code >>= 6)
-            key[index + position] = 0x80 | (code & 0x3f);
-        key[index] = (uint8_t)((length == 2 ? 0xc0 : 0xe0) | code);
-        index += length;
-    }
-    return TEXT_FOLDED;
+static Span call_normalize_text(UnitReader *reader, Span label) {
+    if (reader->thread_state != NULL) PyEval_RestoreThread(reader->thread_state);
+    reader->thread_state = NULL, reader->last_call_row = reader->row, reader->call_count++;
+    Py_ssize_t size_bytes = (Py_ssize_t)label.size_bytes;
+    PyObject *result = PyObject_CallFunction(reader->normalize_text, "s#", label.start, size_bytes);
+    const char *text = result == NULL ? NULL : PyUnicode_AsUTF8AndSize(result, &size_bytes);
+    Span normalized = {text, (size_t)size_bytes};
+    char *output = text == NULL ? NULL : reserve_output(reader, &reader->normalized, normalized);
+    if (output != NULL) normalized.start = memcpy(output, text, normalized.size_bytes);
+    reader->has_failed |= output == NULL;
+    Py_XDECREF(result);
+    return output == NULL ? label : normalized;
 }
 
-/* Write the key of one label, and return its size. */
-static size_t fold_label(const uint8_t *label, size_t label_size, bool is_ascii, const uint16_t *fold_table,
-                         uint8_t *restrict key, uint8_t *is_irregular) {
-    const uint8_t *text = label;
-    size_t size = label_size;
-    while (size > 0 && is_space(text[0])) text++, size--;
-    while (size > 0 && is_space(text[size - 1])) size--;
-    TextResult result = TEXT_FOLDED;
+/* Return what `normalize_text` does for a UTF-8 `label`, without calling it where possible. */
+static Span normalize_label(UnitReader *reader, Span label, bool is_ascii, bool has_upper_case) {
+    Span text = label;
+    while (text.size_bytes > 0 && is_space(*text.start)) text.start++, text.size_bytes--;
+    while (text.size_bytes > 0 && is_space(text.start[text.size_bytes - 1])) text.size_bytes--;
+    if (is_ascii && !has_upper_case) return text;
+    char *output = reserve_output(reader, &reader->normalized, text);
+    if (output == NULL) return text;
     if (is_ascii) {
-        for (size_t index = 0; index < size; index++)
-            key[index] = text[index] | is_upper_case(text[index]) << 5;
-    } else {
-        result = fold_text(text, size, fold_table, key);
+        for (size_t index = 0; index < text.size_bytes; index++)
+            output[index] = convert_to_lower_case(text.start[index]);
+    } else if (!fold_characters(text, reader->fold_table, (uint8_t *)output)) {
+        return call_normalize_text(reader, label);
     }
-    *is_irregular = result == TEXT_IRREGULAR || (result == TEXT_FOLDED && may_be_special(key, size));
-    if (result == TEXT_FOLDED) return size;
-    memcpy(key, label, label_size);
-    return label_size;
+    return (Span){output, text.size_bytes};
 }
 
-static bool has_padded_or_special_label(const Rows *labels) {
-    for (size_t row = 0; row < labels->end_row; row++) {
-        const uint8_t *label = (const uint8_t *)labels->elements + get_offset(labels, row);
-        size_t size = get_offset(labels, row + 1) - get_offset(labels, row);
-        if (size > 0 && (is_space(label[0]) || is_space(label[size - 1]) || may_be_special(label, size)))
-            return true;
-    }
-    return false;
-}
-
-MULTIVERSIONED FoldResult fold_unit_labels(const Rows *labels, const uint16_t *fold_table, FoldedKeys keys) {
-    const uint8_t *elements = (const uint8_t *)labels->elements;
+/* Change `spelling` and `key`, which both start as `label`. Bytes that are not UTF-8 stay as they are. */
+static UnitFault read_unit(UnitReader *reader, Span label, Span *spelling, Span *key) {
     uint8_t all_bits = 0, has_upper_case = 0;
-    for (size_t index = get_offset(labels, 0), end = get_offset(labels, labels->end_row); index < end;
-         index++) {
-        all_bits |= elements[index];
-        has_upper_case |= is_upper_case(elements[index]);
+    for (size_t index = 0; index < label.size_bytes; index++) {
+        all_bits |= (uint8_t)label.start[index];
+        has_upper_case |= is_upper_case(label.start[index]);
     }
     bool is_ascii = all_bits < 0x80;
-    if (is_ascii && !has_upper_case && !has_padded_or_special_label(labels)) return KEYS_UNCHANGED;
-    size_t key_offset = 0, irregular_count = 0;
-    keys.offsets[0] = 0;
-    for (size_t row = 0; row < labels->end_row; row++) {
-        size_t offset = get_offset(labels, row);
-        size_t size = get_status(labels, row) == ROW_USED ? get_offset(labels, row + 1) - offset : 0;
-        key_offset += fold_label(elements + offset, size, is_ascii, fold_table,
-                                 (uint8_t *)keys.elements + key_offset, &keys.is_irregular[row]);
-        keys.offsets[row + 1] = (int64_t)key_offset;
-        irregular_count += keys.is_irregular[row];
+    if (!is_ascii && !is_utf8(label))
+        return is_equal(label, (Span)SPAN(OVERSIZED_LABEL)) ? UNIT_OVERSIZED : UNIT_USABLE;
+    if (!is_ascii && label.size_bytes > MAX_UNIT_SIZE_BYTES) return UNIT_OVERSIZED;
+    Span normalized = *key = normalize_label(reader, label, is_ascii, has_upper_case);
+    if (is_ascii && !may_be_special(normalized)) return UNIT_USABLE;
+    char *output = reserve_output(reader, &reader->key, normalized);
+    if (output == NULL || !canonicalize_text(key, output)) return UNIT_ROUNDED;
+    if (is_equal(label, normalized)) {
+        *spelling = *key;
+    } else if ((output = reserve_output(reader, &reader->spelling, label)) != NULL) {
+        canonicalize_text(spelling, output);
     }
-    /* A few random binary labels are UTF-8 by chance, which does not justify building the table. */
-    bool needs_table = !is_ascii && fold_table == NULL && irregular_count > labels->end_row / 64;
-    return needs_table ? KEYS_NEED_FOLD_TABLE : KEYS_FOLDED;
+    if (is_ascii && is_digit(*normalized.start)) return UNIT_USABLE;
+    UnitFault fault = find_marker(label, normalized);
+    return reader->allows_markers && fault <= UNIT_SUMMARY ? UNIT_USABLE : fault;
+}
+
+static void append_key(UnitReader *reader, Span label, Span key) {
+    TextColumn *keys = &reader->keys;
+    if (keys->offsets.size_bytes == 0) {
+        if (is_equal(key, label)) return;
+        append_offset(keys);
+        for (size_t row = 0; row < reader->row; row++) {
+            Span earlier_label = get_cell(&reader->labels, row);
+            append_bytes(&keys->cells, earlier_label.start, earlier_label.size_bytes);
+            append_offset(keys);
+        }
+    }
+    append_bytes(&keys->cells, key.start, key.size_bytes);
+    append_offset(keys);
+    reader->has_failed |= keys->offsets.has_failed;
+}
+
+static void read_row(UnitReader *reader, size_t row) {
+    Span label = get_cell(&reader->labels, row), spelling = label, key = label;
+    RowStatus status = get_status(&reader->labels, row);
+    UnitFault fault = status == ROW_USED ? read_unit(reader, label, &spelling, &key) : UNIT_USABLE;
+    if (fault != UNIT_USABLE) {
+        reader->fault_counts[fault]++;
+        status = ROW_NULL_VALUE, spelling = key = label;
+    }
+    if (reader->is_exact) key = spelling;
+    append_key(reader, label, key);
+    reader->statuses[row] = (uint8_t)status;
+    reader->key_hashes[row] = reader->spelling_hashes[row] = (int64_t)hash_key(key.start, key.size_bytes);
+    if (!is_equal(spelling, key))
+        reader->spelling_hashes[row] = (int64_t)hash_key(spelling.start, spelling.size_bytes);
+}
+
+__attribute__((flatten)) static void read_rows(UnitReader *reader) {
+    reader->thread_state = PyEval_SaveThread();
+    for (size_t row = 0; row < reader->labels.end_row && !reader->has_failed; row++) {
+        read_row(reader, reader->row = row);
+        if (reader->thread_state == NULL && row > reader->last_call_row + GIL_HOLD_ROW_COUNT)
+            reader->thread_state = PyEval_SaveThread();
+    }
+    if (reader->thread_state != NULL) PyEval_RestoreThread(reader->thread_state);
+}
+
+static PyObject *export_keys(const TextColumn *keys) {
+    if (keys->offsets.size_bytes == 0) Py_RETURN_NONE;
+    return Py_BuildValue("NN", copy_bytes(keys->offsets), copy_bytes(keys->cells));
+}
+
+static PyObject *build_units(UnitReader *reader) {
+    Py_ssize_t row_count = (Py_ssize_t)reader->labels.end_row, *counts = reader->fault_counts;
+    PyObject *statuses = NULL, *key_hashes = NULL, *spelling_hashes = NULL, *result = NULL;
+    if ((statuses = PyBytes_FromStringAndSize(NULL, row_count)) != NULL &&
+        (key_hashes = PyBytes_FromStringAndSize(NULL, 8 * row_count)) != NULL &&
+        (spelling_hashes = PyBytes_FromStringAndSize(NULL, 8 * row_count)) != NULL) {
+        reader->statuses = (uint8_t *)PyBytes_AS_STRING(statuses);
+        reader->key_hashes = (UnalignedInt64 *)PyBytes_AS_STRING(key_hashes);
+        reader->spelling_hashes = (UnalignedInt64 *)PyBytes_AS_STRING(spelling_hashes);
+        read_rows(reader);
+        if (!reader->has_failed) {
+            result = Py_BuildValue("NOOO(nnnnn)n", export_keys(&reader->keys), statuses, key_hashes,
+                                   spelling_hashes, counts[0], counts[1], counts[2], counts[3], counts[4],
+                                   (Py_ssize_t)reader->call_count);
+        } else if (!PyErr_Occurred()) {
+            PyErr_NoMemory();
+        }
+    }
+    Py_XDECREF(statuses);
+    Py_XDECREF(key_hashes);
+    Py_XDECREF(spelling_hashes);
+    return result;
+}
+
+PyObject *read_units(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    UnitReader reader = {0};
+    PyObject *labels, *result = NULL;
+    const char *table;
+    Py_ssize_t table_size_bytes;
+    if (!PyArg_ParseTuple(arguments, "Oppy#O", &labels, &reader.is_exact, &reader.allows_markers, &table,
+                          &table_size_bytes, &reader.normalize_text)) {
+        return NULL;
+    }
+    reader.fold_table = table_size_bytes ? (const uint16_t *)table : NULL;
+    Views views = {0};
+    if (parse_rows(&views, labels, "B", 0, &reader.labels) &&
+        require(is_valid_rows(&reader.labels), "an offset or a row status is out of range") &&
+        require(table_size_bytes == 0 || table_size_bytes == FOLD_TABLE_SIZE * sizeof(uint16_t),
+                "fold_table has the wrong length")) {
+        result = build_units(&reader);
+    }
+    release_views(&views);
+    free_text_column(&reader.keys);
+    free(reader.normalized.data);
+    free(reader.spelling.data);
+    free(reader.key.data);
+    return result;
 }

@@ -55,7 +55,7 @@ def encode_table(
 ) -> EncodedBatch:
     columns = build_partition_columns(file, layout, table.num_rows)
     columns |= {name: column for name, column in get_columns(table).items() if name in layout.column_names}
-    return encode_batch(columns, layout, anomalies, has_typed_nulls=False)
+    return encode_batch(columns, layout, anomalies, decimal_marks=table.column_names[-1].strip())
 
 
 def _read_batches(file: OutcomeFile, layout: Layout, workers: Workers) -> Batches:
@@ -79,7 +79,10 @@ def _split_file(file: OutcomeFile, layout: Layout) -> Iterator[tuple[Block, _Blo
             raise InputError(f"{error}; the first row must be the header, with no title above it") from None
         quoting = _choose_quoting(header, delimiter.encode(), file, layout.options)
         dialect = Dialect(delimiter.encode(), quoting, header_line.endswith(b"\r"), len(names))
-        parse_block = partial(_parse_block, dialect=dialect, indexes=indexes)
+        marks = layout.options.decimal_mark or (".," if delimiter == ";" else ".")
+        value_names = {column.name for column in layout.value_columns}
+        fields = {name: (index, "," in marks and name not in value_names) for name, index in indexes.items()}
+        parse_block = partial(_parse_block, dialect=dialect, fields=fields, decimal_marks=marks)
         blocks = splitter.read_blocks(dialect, names, indexes.get(layout.unit_column))
         yield from ((block, parse_block) for block in blocks)
 
@@ -136,8 +139,14 @@ def _split_header(header: str, delimiter: str) -> list[str]:
         return []
 
 
-def _parse_block(block: Block, dialect: Dialect, indexes: dict[str, int]) -> pa.Table:
-    """Return the columns of `indexes`. If there are none, a column without a name gives the row count."""
+def _parse_block(
+    block: Block, dialect: Dialect, fields: dict[str, tuple[int, bool]], decimal_marks: str
+) -> pa.Table:
+    """Return the columns of `fields`, and then a null column whose name is a space and `decimal_marks`.
+
+    No column of a plan has such a name. Files whose marks differ get different schemas, and are not joined.
+    """
     text = repair_encoding(b"".join(block.pieces), block.first_line_number, block.anomalies)
-    fields = {name: (index, False) for name, index in indexes.items()} or {"": (0, False)}
-    return pa.Table.from_arrays(split_columns(text, dialect, fields.values()), list(fields))
+    arrays = split_columns(text, dialect, fields.values() or [(0, False)])
+    columns = dict(zip(fields, arrays, strict=False)) | {f" {decimal_marks}": pa.nulls(len(arrays[0]))}
+    return pa.Table.from_arrays(list(columns.values()), list(columns))

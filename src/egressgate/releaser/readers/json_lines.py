@@ -7,6 +7,7 @@ becomes the text that a CSV file would hold, so no row can change how another is
 import json
 import re
 from collections.abc import Callable, Iterator
+from decimal import Decimal
 from functools import lru_cache, partial
 
 import pyarrow as pa
@@ -21,13 +22,13 @@ from egressgate.releaser.readers.workers import Workers
 from egressgate.releaser.sources.file_names import split_file_name
 from egressgate.releaser.sources.outcome_file import OutcomeFile
 from egressgate.releaser.sums.batches import EncodedBatch, encode_anomalies, encode_batch
+from egressgate.releaser.sums.cell_text import MAX_UNIT_SIZE_BYTES, OVERSIZED_LABEL, format_cell, format_unit
 from egressgate.releaser.sums.layout import Layout
-from egressgate.releaser.sums.rows import view_texts
-from egressgate.releaser.sums.unit_text import format_cell, format_unit
+from egressgate.releaser.sums.rows import build_text_array, view_texts
 
-_LINE_ROW, _LINE_BLANK, _LINE_MALFORMED, _LINE_OVERSIZED = range(4)  # As in native/json_scan.h.
+LINE_ROW, _LINE_BLANK, _LINE_MALFORMED, _LINE_OVERSIZED = range(4)  # As in native/json_scan.h.
 _SCALAR_DECODER = json.JSONDecoder(parse_int=str, strict=False)
-_SURROGATE_PATTERN = re.compile("[\ud800-\udfff]")
+_NESTED_DECODER = json.JSONDecoder(parse_int=Decimal, strict=False)
 # How a JSON document starts if it is an array of rows, or is indented.
 _DOCUMENT_PATTERN = re.compile(rb"\s*(?:[\[{][ \t]*[\r\n]|\[\s*\{)")
 
@@ -43,32 +44,30 @@ def read_small_file(file: OutcomeFile, layout: Layout, anomalies: list[Anomaly])
     scanner = FileScanner(file, layout)
     with file.open_small_stream() as stream:
         blocks = _number_blocks(read_chunks(stream), file, layout)
-        yield from (scanner.scan_block(block, anomalies) for block in blocks)
-    anomalies += scanner.list_missing_keys()
+        yield from (scanner.scan_lines(*block, anomalies)[0] for block in blocks)
+    anomalies += scanner.list_file_anomalies()
 
 
 def encode_table(
     table: pa.Table, file: OutcomeFile, layout: Layout, anomalies: list[Anomaly]
 ) -> EncodedBatch:
-    columns = {
-        name: convert_column(cells, name, layout, anomalies) for name, cells in get_columns(table).items()
-    }
+    columns = {name: convert_column(cells, name, layout) for name, cells in get_columns(table).items()}
     return encode_batch(columns, layout, anomalies)
 
 
 def _read_batches(file: OutcomeFile, layout: Layout, workers: Workers) -> Batches:
-    def encode_block(block: tuple[int, bytes]) -> EncodedBatch:
+    def encode_block(block: tuple[bytes, int]) -> EncodedBatch:
         anomalies: list[Anomaly] = []
-        return encode_table(scanner.scan_block(block, anomalies), file, layout, anomalies)
+        return encode_table(scanner.scan_lines(*block, anomalies)[0], file, layout, anomalies)
 
     scanner = FileScanner(file, layout)
     with file.open_stream() as stream:
         yield from workers.map_items(encode_block, _number_blocks(read_chunks(stream), file, layout))
-    if anomalies := scanner.list_missing_keys():
+    if anomalies := scanner.list_file_anomalies():
         yield encode_anomalies(anomalies, layout)
 
 
-def _number_blocks(chunks: Iterator[bytes], file: OutcomeFile, layout: Layout) -> Iterator[tuple[int, bytes]]:
+def _number_blocks(chunks: Iterator[bytes], file: OutcomeFile, layout: Layout) -> Iterator[tuple[bytes, int]]:
     line_number = 1
     for text in _join_lines(chunks):
         line_count = count_lines(text)
@@ -77,7 +76,7 @@ def _number_blocks(chunks: Iterator[bytes], file: OutcomeFile, layout: Layout) -
             or (not line_count and text.strip() and split_file_name(file.path)[1] == ".json")
         ):
             raise InputError(f"no rows with {layout.unit_column!r}: {FramingFault.JSON_DOCUMENT}")
-        yield line_number, text
+        yield text, line_number
         line_number += line_count
 
 
@@ -108,15 +107,22 @@ class FileScanner:
         self._default_cells = tuple(
             json.dumps(values[name]).encode() if name in values else b"null" for name in self._names
         )
-        self._missing_names, self._has_rows = set(self._names) - set(values), False
+        self._missing_names, self._row_counts = set(self._names) - set(values), list[int]()
         self._required_names, self.has_absent_keys = frozenset(self._missing_names), False
+        self._may_be_document, self._has_unit_collection = file.format == "jsonl", False
 
-    def list_missing_keys(self) -> list[Anomaly]:
-        names = sorted(self._missing_names) if self._has_rows else []
-        return [Anomaly(Cause.MISSING_KEY, f"missing column {name!r}") for name in names]
+    def list_file_anomalies(self) -> list[Anomaly]:
+        row_count = sum(self._row_counts)
+        names = sorted(self._missing_names) if row_count else []
+        anomalies = [Anomaly(Cause.MISSING_KEY, f"missing column {name!r}") for name in names]
+        if row_count == 1 and self._may_be_document and self._has_unit_collection:
+            anomalies.append(Anomaly(Cause.NESTED_UNIT, f"column {self._names[0]!r}"))
+        return anomalies
 
-    def scan_block(self, block: tuple[int, bytes], anomalies: list[Anomaly]) -> pa.Table:
-        first_line_number, text = block
+    def scan_lines(
+        self, text: bytes, first_line_number: int, anomalies: list[Anomaly]
+    ) -> tuple[pa.Table, bytes]:
+        """Return the rows, and the status of each line."""
         statuses, scanned_columns = split_json_lines(
             repair_encoding(text, first_line_number, anomalies),
             self._default_cells,
@@ -129,8 +135,7 @@ class FileScanner:
             if index == len(statuses) - 1 and not text.endswith((b"\r", b"\n")):
                 raise InputError(f"{location}: {FramingFault.TRUNCATED}, or {FramingFault.MALFORMED_JSON}")
             raise InputError(f"{location}: {FramingFault.MALFORMED_JSON}")
-        if row_count := statuses.count(_LINE_ROW):
-            self._has_rows = True
+        self._row_counts.append(row_count := statuses.count(LINE_ROW))
         if (index := statuses.find(_LINE_OVERSIZED)) >= 0:
             location = f"line {first_line_number + index}"
             anomalies.append(Anomaly(Cause.OVERSIZED_ROW, location, statuses.count(_LINE_OVERSIZED)))
@@ -144,9 +149,11 @@ class FileScanner:
                 self.has_absent_keys = True
             if duplicate_count:
                 anomalies.append(Anomaly(Cause.DUPLICATE_KEY, f"column {name!r}", duplicate_count))
-            buffers = [None, pa.py_buffer(offsets), pa.py_buffer(data)]
-            columns.append(pa.Array.from_buffers(pa.large_string(), row_count, buffers))
-        return pa.Table.from_arrays(columns, self._names)
+            columns.append(build_text_array(offsets, data))
+        if row_count == 1:
+            unit = scanned_columns[0][1]
+            self._has_unit_collection = unit.startswith((b"[", b"{")) and b"," in unit
+        return pa.Table.from_arrays(columns, self._names), statuses
 
 
 @lru_cache(maxsize=64)
@@ -159,29 +166,26 @@ def _find_column(column_names: tuple[str, ...], quoted_key: bytes) -> int:
     return column_names.index(name) if name in column_names else -1
 
 
-def convert_column(cells: pa.Array, name: str, layout: Layout, anomalies: list[Anomaly]) -> pa.Array:
+def convert_column(cells: pa.Array, name: str, layout: Layout) -> pa.Array:
     """Convert `cells`, which are JSON text."""
     import pyarrow.compute as pc  # It takes 30 ms to import, and typed files do not need it.
 
     data = view_texts(cells).elements
     if name == layout.unit_column:
-        if count_byte(data, b"[") or count_byte(data, b"{"):
-            is_nested = pc.match_substring_regex(cells, r"^[\[{]")
-            if is_nested.true_count:
-                anomalies.append(Anomaly(Cause.NESTED_UNIT, f"column {name!r}", is_nested.true_count))
-                cells = pc.if_else(is_nested, "null", cells)
         is_irregular = pc.invert(pc.match_substring_regex(cells, _PLAIN_KEY_PATTERN))
-        return _replace_cells(pc.ascii_trim(cells, '"'), cells, is_irregular, format_unit)
+        return _replace_cells(pc.ascii_trim(cells, '"'), cells, is_irregular, _format_unit)
     if any(column.name == name for column in layout.label_columns):
         labels = cells.dictionary_encode()
-        return pa.DictionaryArray.from_arrays(labels.indices, _format_cells(labels.dictionary, format_cell))
+        return pa.DictionaryArray.from_arrays(
+            labels.indices, _format_cells(labels.dictionary, _format_scalar)
+        )
     if count_byte(data, b"\\"):
-        cells = _replace_cells(cells, cells, pc.match_substring(cells, "\\"), format_cell)
-    return pc.if_else(pc.equal(cells, "null"), None, cells) if count_byte(data, b"u") else cells
+        cells = _replace_cells(cells, cells, pc.match_substring(cells, "\\"), _format_scalar)
+    return cells
 
 
 def _replace_cells(
-    texts: pa.Array, cells: pa.Array, mask: pa.Array, format_value: Callable[[object], bytes | None]
+    texts: pa.Array, cells: pa.Array, mask: pa.Array, format_value: Callable[[str], bytes | None]
 ) -> pa.Array:
     """Return `texts`, with the decoded cell in each row that `mask` selects."""
     import pyarrow.compute as pc
@@ -191,13 +195,21 @@ def _replace_cells(
     return pc.replace_with_mask(texts, mask, _format_cells(cells.filter(mask), format_value))
 
 
-def _format_cells(cells: pa.Array, format_value: Callable[[object], bytes | None]) -> pa.Array:
-    return pa.array([format_value(_decode_scalar(cell)) for cell in cells.to_pylist()], pa.large_string())
+def _format_cells(cells: pa.Array, format_value: Callable[[str], bytes | None]) -> pa.Array:
+    return pa.array(list(map(format_value, cells.to_pylist())), pa.large_binary()).view(pa.large_string())
+
+
+def _format_scalar(cell: str) -> bytes | None:
+    return format_cell(_decode_scalar(cell))
+
+
+def _format_unit(cell: str) -> bytes | None:
+    if not cell.startswith(("[", "{")):
+        return format_unit(_decode_scalar(cell))
+    # The scanner's depth limit is well below the interpreter's recursion limit.
+    return OVERSIZED_LABEL if len(cell) > MAX_UNIT_SIZE_BYTES else format_unit(_NESTED_DECODER.decode(cell))
 
 
 def _decode_scalar(cell: str) -> object:
     """An array or an object stays JSON text, and so does an integer, which may have any number of digits."""
-    if cell.startswith(("[", "{")):
-        return cell
-    value = _SCALAR_DECODER.decode(cell)
-    return _SURROGATE_PATTERN.sub("\ufffd", value) if isinstance(value, str) else value
+    return cell if cell.startswith(("[", "{")) else _SCALAR_DECODER.decode(cell)

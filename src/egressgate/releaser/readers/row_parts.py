@@ -17,11 +17,12 @@ from egressgate.releaser.causes import Anomaly
 from egressgate.releaser.parts.part_format import MAX_VECTOR_LENGTH, ROW_PART_MAGIC, VECTOR_REFERENCE_PREFIX
 from egressgate.releaser.readers.base import Batches, DamagedFileError, FileBatch, Segment, get_columns
 from egressgate.releaser.readers.frames import Frame, join_ranges, read_frames, read_run
-from egressgate.releaser.readers.json_lines import FileScanner, convert_column
+from egressgate.releaser.readers.json_lines import LINE_ROW, FileScanner, convert_column
 from egressgate.releaser.readers.workers import Workers
 from egressgate.releaser.sources.outcome_file import OutcomeFile
 from egressgate.releaser.sums.batches import EncodedBatch, encode_anomalies, encode_batch
 from egressgate.releaser.sums.layout import Layout
+from egressgate.releaser.sums.numbers import NumberTexts
 from egressgate.releaser.sums.rows import view_values
 
 
@@ -30,22 +31,19 @@ def list_segments(file: OutcomeFile, layout: Layout) -> list[Segment]:
 
 
 def encode_run(files: list[OutcomeFile], layout: Layout) -> list[FileBatch]:
-    """Scan the parts as one text. If a row is unusable or lacks a key, scan each, to count causes by part."""
+    """Scan the parts as one text."""
     buffer, frames = read_run(files, ROW_PART_MAGIC)
     for frame in frames:
         _check_line_count(buffer, frame)
     scanner, anomalies = FileScanner(files[0], layout), list[Anomaly]()
     text = join_ranges(buffer, ((frame.metadata_start, frame.metadata_end) for frame in frames))
-    table, row_counts = _scan_text(scanner, text, 1, anomalies), [frame.row_count for frame in frames]
-    if anomalies or scanner.has_absent_keys or len(table) != sum(row_counts):
-        anomalies, tables = [], []
-        for file, frame in zip(files, frames, strict=True):
-            scanner = FileScanner(file, layout)
-            tables.append(
-                _scan_text(scanner, buffer[frame.metadata_start : frame.metadata_end], 1, anomalies)
-            )
-            anomalies += scanner.list_missing_keys()
-        table, row_counts = pa.concat_tables(tables), list(map(len, tables))
+    table, statuses = scanner.scan_lines(text.to_pybytes(), 1, anomalies)
+    bounds = pairwise(accumulate((frame.row_count for frame in frames), initial=0))
+    row_counts = [statuses.count(LINE_ROW, start, end) for start, end in bounds]
+    for index in _find_parts_with_nulls(table, row_counts) if scanner.has_absent_keys else ():
+        scanner, frame = FileScanner(files[index], layout), frames[index]
+        _scan_frame(scanner, buffer, frame, 1, [])
+        anomalies += scanner.list_file_anomalies()
     batch = _encode_cells(table, buffer, frames, row_counts, layout, anomalies)
     return [(batch, list(zip(files, row_counts, strict=True)))]
 
@@ -60,12 +58,12 @@ def _read_batches(file: OutcomeFile, layout: Layout, workers: Workers) -> Batche
 
     def encode_frame(item: tuple[int, pa.Buffer, Frame]) -> EncodedBatch:
         (line_number, buffer, frame), anomalies = item, list[Anomaly]()
-        table = _scan_text(scanner, buffer[frame.metadata_start : frame.metadata_end], line_number, anomalies)
+        table = _scan_frame(scanner, buffer, frame, line_number, anomalies)
         return _encode_cells(table, buffer, [frame], [len(table)], layout, anomalies)
 
     scanner = FileScanner(file, layout)
     yield from workers.map_items(encode_frame, number_frames())
-    if anomalies := scanner.list_missing_keys():
+    if anomalies := scanner.list_file_anomalies():
         yield encode_anomalies(anomalies, layout)
 
 
@@ -76,8 +74,22 @@ def _check_line_count(buffer: pa.Buffer, frame: Frame) -> None:
         raise DamagedFileError("a frame does not have the number of rows that its header states")
 
 
-def _scan_text(scanner: FileScanner, text: pa.Buffer, line_number: int, anomalies: list[Anomaly]) -> pa.Table:
-    return scanner.scan_block((line_number, text.to_pybytes() or b"\n"), anomalies)
+def _scan_frame(
+    scanner: FileScanner, buffer: pa.Buffer, frame: Frame, line_number: int, anomalies: list[Anomaly]
+) -> pa.Table:
+    text = buffer[frame.metadata_start : frame.metadata_end].to_pybytes()
+    return scanner.scan_lines(text, line_number, anomalies)[0]
+
+
+def _find_parts_with_nulls(table: pa.Table, row_counts: list[int]) -> list[int]:
+    """Return the index of each part whose first row has a null cell. Only such a part can lack a key."""
+    import pyarrow.compute as pc
+
+    indexes = [index for index, row_count in enumerate(row_counts) if row_count]
+    starts = list(accumulate(row_counts, initial=0))
+    first_rows = table.take([starts[index] for index in indexes])
+    rows = zip(*(pc.equal(column, "null").to_pylist() for column in first_rows.columns), strict=True)
+    return [index for index, is_null in zip(indexes, rows, strict=True) if any(is_null)]
 
 
 def _encode_cells(
@@ -96,14 +108,13 @@ def _encode_cells(
         cells, is_reference = scanned_cells, pc.starts_with(scanned_cells, VECTOR_REFERENCE_PREFIX)
         if is_reference.true_count:
             vectors = _resolve_references(cells, is_reference, buffer, frames, row_counts)
-            is_typed = (
-                not is_reference.false_count or pc.equal(cells, "null").true_count == vectors.null_count
-            )
-            if is_typed and name in layout.vector_only_names:
-                columns[name] = vectors
+            if name in layout.vector_only_names:
+                _, starts, lengths, _, values = vectors.buffers()
+                cells = convert_column(cells, name, layout)
+                columns[name] = NumberTexts(cells, packed=(values, starts, lengths))
                 continue
             cells = pc.replace_with_mask(cells, is_reference, _format_vectors(vectors.filter(is_reference)))
-        columns[name] = convert_column(cells, name, layout, anomalies)
+        columns[name] = convert_column(cells, name, layout)
     return encode_batch(columns, layout, anomalies)
 
 

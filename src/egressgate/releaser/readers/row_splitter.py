@@ -15,6 +15,7 @@ from egressgate.privacy.plan import normalize_label
 from egressgate.releaser._kernel import find_irregular_row, split_delimited_rows
 from egressgate.releaser.causes import MAX_ROW_SIZE_BYTES, Anomaly, Cause, FramingFault
 from egressgate.releaser.readers.text import LINE_ENDING_PATTERN, count_lines
+from egressgate.releaser.sums.rows import build_text_array
 
 
 class _Status(IntEnum):
@@ -64,11 +65,8 @@ class Block(NamedTuple):
 
 def split_columns(text: bytes, dialect: Dialect, fields: Iterable[tuple[int, bool]]) -> list[pa.Array]:
     """Return a column of well-formed rows for each field index. With its flag, 7,0 is read as 7.0."""
-    row_count, columns = split_delimited_rows(text, dialect, tuple(fields))
-    return [
-        pa.Array.from_buffers(pa.large_string(), row_count, list(map(pa.py_buffer, buffers)))
-        for buffers in columns
-    ]
+    columns = split_delimited_rows(text, dialect, tuple(fields))
+    return [build_text_array(offsets, cells, validity) for validity, offsets, cells in columns]
 
 
 class RowSplitter:

@@ -8,7 +8,7 @@ import pyarrow as pa
 from egressgate.releaser.causes import Anomaly
 from egressgate.releaser.sums.keys import encode_labels
 from egressgate.releaser.sums.layout import Layout, ValueColumn
-from egressgate.releaser.sums.numbers import encode_numbers
+from egressgate.releaser.sums.numbers import NumberTexts, encode_numbers
 from egressgate.releaser.sums.rows import Labels, Rows
 from egressgate.releaser.sums.units import Units, encode_units
 
@@ -32,24 +32,29 @@ class EncodedBatch(NamedTuple):
 
 
 def encode_batch(
-    columns: Mapping[str, pa.Array | list[pa.Array]],
+    columns: Mapping[str, pa.Array | list[pa.Array] | NumberTexts],
     layout: Layout,
     reader_anomalies: Iterable[Anomaly] = (),
-    has_typed_nulls: bool = True,
+    decimal_marks: str | None = None,
 ) -> EncodedBatch:
-    """Encode `columns`, by normalized name. One of `layout.vector_only_names` may be a list of chunks.
+    """Encode `columns`, by normalized name. One of `layout.vector_only_names` need not be one array.
 
+    `decimal_marks` is given only for delimited text, which has neither types nor typed nulls.
     Only a column's type can make this raise. How a cell is read never depends on other cells.
     """
     anomalies = list(reader_anomalies)
 
     def encode_chunks(column: ValueColumn) -> tuple[Rows, ...]:
         cells = columns[column.name]
+        if decimal_marks is not None:
+            cells = NumberTexts(cells, decimal_marks)
         chunks = cells if isinstance(cells, list) else [cells]
         return tuple(encode_numbers(chunk, column, anomalies) for chunk in chunks)
 
     return EncodedBatch(
-        units=encode_units(columns[layout.unit_column], layout, anomalies, has_typed_nulls),
+        units=encode_units(
+            columns[layout.unit_column], layout, anomalies, has_typed_nulls=decimal_marks is None
+        ),
         labels=tuple(
             encode_labels(columns[column.name], column, anomalies) for column in layout.label_columns
         ),

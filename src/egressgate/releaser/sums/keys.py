@@ -2,15 +2,25 @@
 
 import datetime
 import struct
+from collections.abc import Iterable, Sequence
+from itertools import islice
+from typing import Any, cast
 
 import pyarrow as pa
 
 from egressgate.errors import InputError
 from egressgate.releaser.causes import Anomaly, Cause
+from egressgate.releaser.sums.cell_text import (
+    EPOCH,
+    FLOAT64_INTEGER_LIMIT,
+    format_cell,
+    format_timestamp_count,
+    format_unit,
+)
 from egressgate.releaser.sums.layout import NULL_CODE, UNLISTED_CODE, LabelColumn
 from egressgate.releaser.sums.rows import TEXT_OFFSET_TYPES, Labels, view_values
-from egressgate.releaser.sums.unit_text import EPOCH, format_cell, format_timestamp_count
 
+_INTEGER_LIMITS = {pa.float16(): 2**11, pa.float32(): 2**24, pa.float64(): FLOAT64_INTEGER_LIMIT}
 _NANOSECONDS_BY_UNIT = {"s": 10**9, "ms": 10**6, "us": 10**3, "ns": 1}
 _NANOSECONDS_BY_DATE_TYPE = {pa.date32(): 86_400 * 10**9, pa.date64(): 10**6}
 
@@ -25,14 +35,13 @@ def encode_labels(array: pa.Array, column: LabelColumn, anomalies: list[Anomaly]
     keys = _format_cells(array.dictionary, column.name)
     texts = [None if key is None else key.decode(errors="replace") for key in keys]
     codes = [NULL_CODE if text is None else column.get_code(text) for text in texts]
-    similar_indexes = {
-        index
-        for index, text in enumerate(texts)
-        if text and codes[index] == UNLISTED_CODE and column.is_similar_label(text)
-    }
+    is_similar = [
+        bool(text and code == UNLISTED_CODE and column.is_similar_label(text))
+        for text, code in zip(texts, codes, strict=True)
+    ]
     indexes = array.indices
     # A dictionary may hold labels that no row uses.
-    if similar_indexes and (row_count := sum(map(similar_indexes.__contains__, indexes.to_pylist()))):
+    if any(is_similar) and (row_count := pa.array(is_similar).take(indexes).true_count):
         anomalies.append(Anomaly(Cause.SIMILAR_LABEL, f"column {column.name!r}", row_count))
     if indexes.type != pa.int32() or indexes.null_count:
         indexes = indexes.cast(pa.int32()).fill_null(len(codes))
@@ -55,6 +64,41 @@ def convert_to_text(array: pa.Array, name: str) -> pa.Array:
     if array.type == pa.uuid():
         return _format_uuids(array.storage)
     return pa.array(_format_cells(array, name), pa.large_binary())
+
+
+def convert_to_unit_text(array: pa.Array, name: str) -> pa.Array:
+    """Like `convert_to_text`, with the rules of `format_unit`."""
+    if pa.types.is_dictionary(array.type) and array.type.value_type in _INTEGER_LIMITS:
+        array = array.dictionary_decode()
+    if integer_limit := _INTEGER_LIMITS.get(array.type):
+        return pa.array([format_unit(cell, integer_limit) for cell in array.to_pylist()], pa.large_binary())
+    if pa.types.is_nested(array.type):
+        return pa.array(list(map(format_unit, _convert_values(array, name))), pa.large_binary())
+    return convert_to_text(array, name)
+
+
+def _convert_values(array: pa.Array, name: str) -> Sequence[object]:
+    """Like `to_pylist`, but each scalar is its text, so that no value makes this fail."""
+    values: Iterable[object]
+    if isinstance(array, pa.StructArray):
+        fields = [_convert_values(field, name) for field in array.flatten()]
+        values = (
+            {key: field[row] for key, field in zip(array.type.names, fields, strict=True)}
+            for row in range(len(array))
+        )
+    elif isinstance(array, pa.MapArray):
+        entries = _convert_values(array.cast(pa.list_(array.values.type)), name)
+        key, item = array.values.type.names
+        values = ({format_unit(pair[key]): pair[item] for pair in cast(Any, row) or ()} for row in entries)
+    elif hasattr(array, "value_lengths"):
+        items = iter(_convert_values(array.flatten(), name))
+        values = (list(islice(items, length or 0)) for length in array.value_lengths().to_pylist())
+    else:
+        return list(convert_to_unit_text(array, name).cast(pa.large_binary()).to_pylist())
+    return [
+        value if is_valid else None
+        for value, is_valid in zip(values, array.is_valid().to_pylist(), strict=True)
+    ]
 
 
 def _format_uuids(storage: pa.Array) -> pa.Array:
@@ -82,7 +126,7 @@ def _format_cells(array: pa.Array, name: str) -> list[bytes | None]:
     if pa.types.is_dictionary(array.type):
         return _format_cells(array.dictionary_decode(), name)
     if pa.types.is_nested(array.type):
-        raise InputError(f"column {name!r} has type {array.type}; a unit or label must be a single value")
+        raise InputError(f"column {name!r} has type {array.type}; a label must be a single value")
     if is_counted_time(array.type):
         counts = array.view(pa.int32() if array.type.bit_width == 32 else pa.int64()).to_pylist()
         return [None if count is None else _format_time(count, array.type) for count in counts]

@@ -15,6 +15,7 @@ NULL_CODE, UNLISTED_CODE, FIRST_LABEL_CODE = 0, 1, 2
 
 # Spreadsheets and data frames write an integer column that has empty cells as 1.0, 2.0, ...
 _INTEGER_PATTERN = re.compile(r"(-?[0-9]+)(?:\.0+)?")
+_BOOLEANS_BY_LETTER = {"t": "true", "f": "false"}  # As PostgreSQL writes them.
 
 
 @dataclass(frozen=True)
@@ -33,6 +34,8 @@ class LabelColumn:
         label = normalize_label(text)
         if label not in self.codes_by_label and (match := _INTEGER_PATTERN.fullmatch(label)):
             return self.codes_by_integer.get(match[1], UNLISTED_CODE)
+        if label not in self.codes_by_label:
+            label = _BOOLEANS_BY_LETTER.get(label, label)
         return self.codes_by_label.get(label, UNLISTED_CODE)
 
     def is_similar_label(self, text: str) -> bool:
@@ -48,7 +51,7 @@ class ValueColumn:
     """A column that a sum or a vector sum adds. `name` is normalized."""
 
     name: str
-    is_vector: bool
+    max_length: int  # The largest dimension of its vector sums, or 0. A longer cell is not parsed.
 
 
 class CompiledQuery(NamedTuple):
@@ -106,7 +109,11 @@ def compile_layout(
             return CompiledQuery(query, 0, ())
         if query.categories is not None:
             return CompiledQuery(query, *compile_labels(query.column, query.categories))
-        column = ValueColumn(normalize_label(query.column), query.kind == "vector_sum")
+        name = normalize_label(query.column)
+        dimensions = (
+            other.dimension or 0 for other in queries if normalize_label(other.column or "") == name
+        )
+        column = ValueColumn(name, max(dimensions) if query.kind == "vector_sum" else 0)
         value_widths[column] = max(query.size, value_widths.get(column, 0))
         return CompiledQuery(query, list(value_widths).index(column), ())
 
@@ -117,7 +124,7 @@ def compile_layout(
         queries_by_filter.setdefault(filter_key, []).append(compile_query(query))
 
     unit_column = normalize_label(plan.privacy_unit)
-    scalar_names = {unit_column, *label_indexes, *(c.name for c in value_widths if not c.is_vector)}
+    scalar_names = {unit_column, *label_indexes, *(c.name for c in value_widths if not c.max_length)}
     return Layout(
         queries=queries,
         unit_column=unit_column,

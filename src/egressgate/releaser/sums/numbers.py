@@ -2,56 +2,92 @@
 
 import math
 from bisect import bisect_right
+from typing import NamedTuple
 
 import pyarrow as pa
 
 from egressgate.errors import InputError
-from egressgate.releaser._kernel import parse_plain_vectors
-from egressgate.releaser.causes import Anomaly
+from egressgate.releaser._kernel import parse_numbers
+from egressgate.releaser.causes import Anomaly, Cause
 from egressgate.releaser.results import RowStatus
 from egressgate.releaser.sums.layout import ValueColumn
-from egressgate.releaser.sums.rows import FORMAT_CODES, Rows, build_statuses, view_texts, view_values
+from egressgate.releaser.sums.rows import (
+    FORMAT_CODES,
+    Rows,
+    build_statuses,
+    build_text_array,
+    view_texts,
+    view_values,
+)
 
-_PLAIN_TEXT_TYPES = frozenset((pa.string(), pa.large_string()))
-_TEXT_TYPES = _PLAIN_TEXT_TYPES | {pa.string_view()}
+_TEXT_TYPES = frozenset((pa.string(), pa.large_string(), pa.string_view()))
+
+# Text such as 1,5 or $1 200 is a number in a display format. It shows how the whole file was saved, so
+# skipping it in silence would release a wrong total.
+_FORMAT_CHARACTERS = r"\s\pZ\p{Sc},.;'\x{2019}\x{2212}\x{ff0c}-\x{ff0e}%()+-"
+_FORMATTED_NUMBER_PATTERN = (
+    rf"^[{_FORMAT_CHARACTERS}]*\p{{Nd}}[\p{{Nd}}{_FORMAT_CHARACTERS}]*([eE][+-]?\d+)?$"
+)
+_DATE_PATTERN = r"^\d+-\d+-\d+$"
 
 
-def encode_numbers(array: pa.Array, column: ValueColumn, anomalies: list[Anomaly]) -> Rows:
+class NumberTexts(NamedTuple):
+    """A text column, with the arguments of `_kernel.parse_numbers` that depend on its file."""
+
+    cells: pa.Array
+    decimal_marks: str = "."
+    packed: tuple[pa.Buffer, ...] = ()
+
+
+def encode_numbers(array: pa.Array | NumberTexts, column: ValueColumn, anomalies: list[Anomaly]) -> Rows:
     """Return rows of a type in FORMAT_CODES. A scalar is a row of length 1, and a null element is NaN."""
+    if isinstance(array, NumberTexts):
+        return _parse_texts(array, column, anomalies)
     array = _unwrap_array(array)
+    if array.type in _TEXT_TYPES:
+        return _parse_texts(NumberTexts(array), column, anomalies)
     statuses = build_statuses(array)
-    if (
-        column.is_vector
-        and array.type in _PLAIN_TEXT_TYPES
-        and (parsed := parse_plain_vectors(view_texts(array)))
-    ):
-        return Rows(len(array), memoryview(parsed[0]).cast("d"), memoryview(parsed[1]).cast("q"), statuses)
     elements, offsets = _flatten_rows(array)
     elements = _unwrap_array(elements)
     if elements.type in _TEXT_TYPES:
-        # Imported here because pyarrow.compute, which typed files do not need, takes 30 ms to import.
-        from egressgate.releaser.sums.number_text import parse_numbers, split_vectors
-
-        elements = elements.cast(pa.large_string())
-        if column.is_vector and array.type in _TEXT_TYPES:
-            elements, offsets = _flatten_rows(split_vectors(elements))
-        elements, causes = parse_numbers(elements, column.name, anomalies)
-        if causes:
-            statuses = _record_causes(bytearray(statuses or len(array)), offsets, causes)
+        scalars = _parse_texts(NumberTexts(elements), ValueColumn(column.name, max_length=0), anomalies)
+        if scalars.statuses is not None:
+            statuses = _mark_unreadable_rows(bytearray(statuses or len(array)), offsets, scalars.statuses)
+        return Rows(len(array), scalars.elements, offsets, statuses)
     if elements.type not in FORMAT_CODES:
         elements = _cast_numbers(elements, column.name)
     if elements.null_count and pa.types.is_nested(array.type):
-        elements = _cast_numbers(elements, column.name).fill_null(math.nan)
+        is_floating = pa.types.is_floating(elements.type)
+        elements = (elements if is_floating else _cast_numbers(elements, column.name)).fill_null(math.nan)
     return Rows(len(array), view_values(elements), offsets, statuses)
 
 
-def _record_causes(statuses: bytearray, offsets: memoryview | int, causes: dict[int, RowStatus]) -> bytes:
-    """Give each row the cause of its last element in `causes`, whose keys are ascending element indexes."""
-    for index, cause in causes.items():
+def _parse_texts(texts: NumberTexts, column: ValueColumn, anomalies: list[Anomaly]) -> Rows:
+    cells = texts.cells.cast(pa.large_string()) if texts.cells.type == pa.string_view() else texts.cells
+    # In a vector, a comma separates elements. Writers that have a decimal comma use a point there too.
+    marks = "." if column.max_length else texts.decimal_marks
+    values, offsets, statuses, unreadable = parse_numbers(
+        view_texts(cells), column.max_length, marks, *texts.packed
+    )
+    if unreadable[1] and (formatted_count := _count_formatted_numbers(build_text_array(*unreadable))):
+        anomalies.append(Anomaly(Cause.DISPLAY_FORMAT, f"column {column.name!r}", formatted_count))
+    return Rows(len(cells), memoryview(values).cast("d"), memoryview(offsets).cast("q"), statuses)
+
+
+def _count_formatted_numbers(texts: pa.Array) -> int:
+    import pyarrow.compute as pc  # It takes 30 ms to import, and clean files do not need it.
+
+    is_formatted = pc.match_substring_regex(texts, _FORMATTED_NUMBER_PATTERN)
+    return int(pc.and_not(is_formatted, pc.match_substring_regex(texts, _DATE_PATTERN)).true_count)
+
+
+def _mark_unreadable_rows(statuses: bytearray, offsets: memoryview | int, element_statuses: bytes) -> bytes:
+    """Skip each list that has an element that is not a number."""
+    end = 0
+    while (index := element_statuses.find(RowStatus.NOT_A_NUMBER, end)) >= 0:
         row = index // offsets if isinstance(offsets, int) else bisect_right(offsets, index) - 1
-        length = offsets if isinstance(offsets, int) else offsets[row + 1] - offsets[row]
-        # As in a typed list, a null element makes a vector non-finite.
-        statuses[row] = RowStatus.NON_FINITE if cause == RowStatus.NULL_VALUE and length > 1 else cause
+        end = (row + 1) * offsets if isinstance(offsets, int) else offsets[row + 1]
+        statuses[row] = statuses[row] or RowStatus.NOT_A_NUMBER
     return bytes(statuses)
 
 

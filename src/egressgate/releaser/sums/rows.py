@@ -60,6 +60,12 @@ def view_texts(array: pa.Array) -> Rows:
     return Rows(len(array), memoryview(data_buffer or b"").cast("B"), offsets, build_statuses(array))
 
 
+def build_text_array(offsets: bytes, cells: bytes, validity: bytes | None = None) -> pa.Array:
+    """Wrap the buffers of a TextColumn of native/byte_vector.h."""
+    buffers = [None if buffer is None else pa.py_buffer(buffer) for buffer in (validity, offsets, cells)]
+    return pa.Array.from_buffers(pa.large_string(), len(offsets) // 8 - 1, buffers)
+
+
 def build_statuses(array: pa.Array) -> bytes | None:
     """Return 1 (NULL_VALUE) for each null cell and 0 (USED) for the others, or None if no cell is null."""
     if not array.null_count:

@@ -1,0 +1,115 @@
+#define _GNU_SOURCE
+#include "unit_text.h"
+
+/* `may_be_special` must hold for each of these. */
+static const Span NULL_MARKERS[] = {
+    SPAN("NA"),   SPAN("N/A"),  SPAN("n/a"),  SPAN("#N/A"),   SPAN("<NA>"),   SPAN("\\N"),
+    SPAN("NULL"), SPAN("Null"), SPAN("null"), SPAN("(null)"), SPAN("<null>"), SPAN("NONE"),
+    SPAN("None"), SPAN("none"), SPAN("NAN"),  SPAN("NaN"),    SPAN("nan"),    SPAN("NaT"),
+};
+static const Span SUMMARY_LABELS[] = {SPAN("total"), SPAN("totals"), SPAN("subtotal"), SPAN("grand total")};
+
+/* A spreadsheet rounds an integer of 12 or more digits to 6, as in 1.23457E+11. */
+enum { SPREADSHEET_MIN_EXPONENT = 11, SPREADSHEET_DIGIT_COUNT = 6, MIN_EXPONENT = -40 };
+#define FLOAT64_INTEGER_LIMIT (UINT64_C(1) << 53)
+
+bool is_utf8(Span span) {
+    const uint8_t *text = (const uint8_t *)span.start, *end = text + span.size_bytes;
+    while (text < end) {
+        uint8_t lead = *text++;
+        if (lead < 0x80) continue;
+        int count = 1 + (lead >= 0xe0) + (lead >= 0xf0);
+        if (lead < 0xc2 || lead > 0xf4 || end - text < count) return false;
+        /* These bounds exclude overlong forms, surrogates and code points above U+10FFFF. */
+        if (*text < (lead == 0xe0 ? 0xa0 : lead == 0xf0 ? 0x90 : 0x80)) return false;
+        if (*text > (lead == 0xed ? 0x9f : lead == 0xf4 ? 0x8f : 0xbf)) return false;
+        for (; count > 0; count--) {
+            if ((*text++ & 0xc0) != 0x80) return false;
+        }
+    }
+    return true;
+}
+
+static int decode_hex_digit(char digit) {
+    return is_digit(digit) ? digit - '0' : digit >= 'a' && digit <= 'f' ? digit - 'a' + 10 : -1;
+}
+
+/* Bytes that are UTF-8 are spelled as that text, so only the escapes of other bytes name them. */
+static Span unescape_bytes(Span text, char *output) {
+    if (text.size_bytes % 2 != 0 || text.start[1] != 'x') return text;
+    Span bytes = {output, text.size_bytes / 2 - 1};
+    for (size_t index = 0; index < bytes.size_bytes; index++) {
+        int high = decode_hex_digit(text.start[2 * index + 2]), low = decode_hex_digit(text.start[2 * index + 3]);
+        if (high < 0 || low < 0) return text;
+        output[index] = (char)(high << 4 | low);
+    }
+    return is_utf8(bytes) ? text : bytes;
+}
+
+static const char *skip_digits(const char *text, const char *end) {
+    while (text < end && is_digit(*text)) text++;
+    return text;
+}
+
+/* `point` is the end of the integer digits of `number`. */
+static Span trim_fraction(Span number, const char *point) {
+    const char *end = number.start + number.size_bytes;
+    while (end > point && (end[-1] == '0' || end[-1] == '.')) end--;
+    bool is_negative_zero = end - number.start == 2 && memcmp(number.start, "-0", 2) == 0;
+    return make_span(number.start + is_negative_zero, end);
+}
+
+/* Expand a number that has one integer digit, at `digit`, and whose exponent letter is at `letter`. */
+static bool expand_exponent(Span *text, const char *digit, const char *letter, char *output) {
+    const char *end = text->start + text->size_bytes, sign = letter[1];
+    const char *first = letter + 1 + (sign == '+' || sign == '-');
+    if (first == end || end - first > 3 || skip_digits(first, end) != end) return true;
+    int digit_count = letter == digit + 1 ? 1 : (int)(letter - digit - 1), exponent = 0;
+    /* Unlike 1e+05 and 1e-05, the labels 1e5 and 1e-5 are more likely identifiers than printed floats. */
+    if (digit_count == 1 && sign != '+' && (sign != '-' || *first != '0')) return true;
+    for (; first < end; first++) exponent = exponent * 10 + (sign == '-' ? '0' - *first : *first - '0');
+    if (exponent < MIN_EXPONENT) return true;
+    if (sign == '+' && digit_count <= SPREADSHEET_DIGIT_COUNT && exponent >= SPREADSHEET_MIN_EXPONENT)
+        return false;
+    char *next = output, *point = NULL;
+    uint64_t integer = 0;
+    if (*text->start == '-') *next++ = '-';
+    for (int index = exponent < 0 ? exponent : 0; index < digit_count || index <= exponent; index++) {
+        *next++ = index < 0 || index >= digit_count ? '0' : digit[index + (index > 0)];
+        if (index <= exponent && (integer = integer * 10 + (uint64_t)(next[-1] - '0')) >= FLOAT64_INTEGER_LIMIT)
+            return false;
+        if (index == exponent) *(point = next++) = '.';
+    }
+    *text = trim_fraction(make_span(output, next), point);
+    return true;
+}
+
+bool canonicalize_text(Span *text, char *output) {
+    if (text->size_bytes == 0) return true;
+    if (*text->start == '\\') {
+        *text = unescape_bytes(*text, output);
+        return true;
+    }
+    const char *end = text->start + text->size_bytes, *digit = text->start + (*text->start == '-');
+    const char *point = skip_digits(digit, end);
+    if (point == digit || (*digit == '0' && point > digit + 1)) return true;
+    const char *letter = point < end && *point == '.' ? skip_digits(point + 1, end) : point;
+    if (letter == point + 1) return true;
+    if (letter == end) *text = trim_fraction(*text, point);
+    bool has_exponent = end - letter > 1 && (*letter == 'e' || *letter == 'E');
+    return !has_exponent || point != digit + 1 || *digit == '0' || expand_exponent(text, digit, letter, output);
+}
+
+UnitFault find_marker(Span label, Span normalized) {
+    for (size_t index = 0; index < sizeof NULL_MARKERS / sizeof *NULL_MARKERS; index++) {
+        Span marker = NULL_MARKERS[index];
+        if (equals_ignoring_case(normalized, marker) &&
+            memmem(label.start, label.size_bytes, marker.start, marker.size_bytes) != NULL) {
+            return UNIT_NULL_MARKER;
+        }
+    }
+    for (size_t index = 0; index < sizeof SUMMARY_LABELS / sizeof *SUMMARY_LABELS; index++) {
+        if (equals_ignoring_case(normalized, SUMMARY_LABELS[index])) return UNIT_SUMMARY;
+    }
+    return memmem(label.start, label.size_bytes, u8"\ufffd", 3) == NULL ? UNIT_USABLE : UNIT_INVALID_ENCODING;
+}

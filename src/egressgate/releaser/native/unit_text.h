@@ -1,0 +1,44 @@
+/* The one definition of which unit a text names, for every file format.
+ *
+ * Splitting one unit and merging two can each double a query's sensitivity. So spellings that certainly name
+ * one unit share one text, and a label that may stand for several units is not used.
+ */
+#pragma once
+
+#include "byte_vector.h"
+
+/* Of a unit that is nested or not ASCII, for which Python needs tens of bytes for each byte of text. As in
+ * sums/cell_text.py, which replaces a nested unit beyond its limits with OVERSIZED_LABEL. */
+enum { MAX_UNIT_SIZE_BYTES = 1 << 16 };
+#define OVERSIZED_LABEL "\xffoversized"
+
+/* A canonical text is at most this much longer than its label. */
+enum { MAX_UNIT_GROWTH_BYTES = 64 };
+
+/* As in sums/units.py. */
+typedef enum {
+    UNIT_NULL_MARKER,
+    UNIT_SUMMARY,
+    UNIT_ROUNDED,
+    UNIT_INVALID_ENCODING,
+    UNIT_OVERSIZED,
+    UNIT_USABLE,
+} UnitFault;
+
+bool is_utf8(Span text);
+
+/* Return false only if `text` is its own canonical text and, if it is normalized ASCII, is no marker. */
+static inline bool may_be_special(Span text) {
+    if (text.size_bytes == 0) return false;
+    char first = text.start[0], last = text.start[text.size_bytes - 1];
+    return is_digit(first) || first == '-' || first == '\\' || (text.size_bytes <= 11 && !is_digit(last));
+}
+
+/* Replace `text` with its canonical text, which is a part of it or is written to `output`.
+ *
+ * A decimal number loses its exponent and the trailing zeros of its fraction, and escaped bytes such as \xff01
+ * become those bytes. Return false for a number that may have been rounded. */
+bool canonicalize_text(Span *text, char *output);
+
+/* Judge a UTF-8 `label`. `normalized` is that label without letter case, padding and Unicode composition. */
+UnitFault find_marker(Span label, Span normalized);

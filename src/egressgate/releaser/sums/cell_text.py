@@ -1,0 +1,99 @@
+"""The text of a typed cell, for every file format and for OutcomeWriter. It needs no pyarrow.
+
+native/unit_text.c then decides which unit a text names, as it does for the cells of text files.
+"""
+
+import datetime
+import json
+import re
+from decimal import Decimal
+
+EPOCH = datetime.datetime(1970, 1, 1)
+FLOAT64_INTEGER_LIMIT = 2**53
+MAX_UNIT_SIZE_BYTES = 2**16  # As in native/unit_text.h.
+_MAX_UNIT_DEPTH = 32
+_SURROGATE_PATTERN = re.compile("[\ud800-\udfff]")
+
+# native/unit_text.c reports each of these as its UnitFault.
+OVERSIZED_LABEL, _ROUNDED_LABEL = b"\xffoversized", b"1e+99"
+
+
+class _UnusableUnitError(Exception):
+    """Its argument is the label that stands for the whole nested unit."""
+
+
+def spell_bytes(data: bytes) -> str:
+    """Return text that names the same unit as `data`. PostgreSQL exports bytes in the same notation."""
+    try:
+        return data.decode()
+    except UnicodeError:
+        return f"\\x{data.hex()}"
+
+
+def format_unit(cell: object, integer_limit: int = FLOAT64_INTEGER_LIMIT) -> bytes | None:
+    """Like `format_cell`. From `integer_limit`, one float stands for several integers."""
+    if isinstance(cell, dict | list):
+        try:
+            return _format_json(cell, 0)
+        except _UnusableUnitError as error:
+            return bytes(error.args[0])
+    return _ROUNDED_LABEL if isinstance(cell, float) and abs(cell) >= integer_limit else format_cell(cell)
+
+
+def _format_json(value: object, depth: int) -> bytes:
+    """Return canonical JSON: no spaces, sorted members, and each scalar as the string of its text.
+
+    A null member is left out, because a typed struct has one where a JSON object has no key.
+    """
+    if depth > _MAX_UNIT_DEPTH:
+        raise _UnusableUnitError(OVERSIZED_LABEL)
+    if isinstance(value, dict):
+        members = (
+            _format_json(key, depth + 1) + b":" + _format_json(item, depth + 1)
+            for key, item in value.items()
+            if item is not None
+        )
+        return b"{%s}" % b",".join(sorted(members))
+    if isinstance(value, list):
+        return b"[%s]" % b",".join(_format_json(item, depth + 1) for item in value)
+    if (text := format_unit(value)) == _ROUNDED_LABEL:
+        raise _UnusableUnitError(text)
+    return json.dumps(None if text is None else spell_bytes(text), ensure_ascii=False).encode()
+
+
+def format_cell(cell: object) -> bytes | None:
+    """Return the text of one typed cell. NaN is null, and a number has no trailing zeros in its fraction."""
+    if cell is None or isinstance(cell, bytes):
+        return cell
+    if isinstance(cell, str):
+        return _SURROGATE_PATTERN.sub("\ufffd", cell).encode()
+    if isinstance(cell, float | Decimal) and cell != cell:
+        return None
+    if isinstance(cell, float) and cell.is_integer():
+        return b"%d" % int(cell)
+    if isinstance(cell, Decimal):
+        text = f"{cell:f}" if cell else "0"
+        return (text.rstrip("0").removesuffix(".") if "." in text else text).encode()
+    if isinstance(cell, datetime.datetime):
+        offset, nanosecond = cell.utcoffset(), getattr(cell, "nanosecond", 0)  # Of a pandas Timestamp.
+        duration = (
+            datetime.datetime.combine(cell.date(), cell.time()) - EPOCH - (offset or datetime.timedelta())
+        )
+        nanoseconds = duration // datetime.timedelta.resolution * 1000 + nanosecond
+        return format_timestamp_count(nanoseconds, has_time_zone=offset is not None)
+    if isinstance(cell, bool):
+        return str(cell).lower().encode()
+    return str(
+        Decimal(cell) if type(cell) is int and cell.bit_length() > 64 else cell
+    ).encode()  # `int` limits its digits.
+
+
+def format_timestamp_count(nanoseconds: int, has_time_zone: bool) -> bytes:
+    """Return text such as `2027-02-10 01:02:03+00:00`, with 0, 6 or 9 fraction digits."""
+    microseconds, nanosecond = divmod(nanoseconds, 1000)
+    try:
+        timestamp = EPOCH + datetime.timedelta(microseconds=microseconds)
+    except OverflowError:
+        return b"%d ns" % nanoseconds
+    text = timestamp.isoformat(" ", "microseconds" if nanosecond else "auto")
+    return f"{text}{f'{nanosecond:03}' if nanosecond else ''}{'+00:00' if has_time_zone else ''}".encode()

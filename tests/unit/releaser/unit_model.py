@@ -1,0 +1,38 @@
+"""A model of the unit rules in docs/releasing.md, against which the native definition is tested."""
+
+import re
+from decimal import Decimal
+
+from egressgate.privacy.plan import normalize_label
+from egressgate.releaser.sums.cell_text import format_cell, spell_bytes
+
+NULL_MARKERS = frozenset(
+    ("NA", "N/A", "n/a", "#N/A", "<NA>", "\\N", "NULL", "Null", "null", "(null)", "<null>")
+) | {"NONE", "None", "none", "NAN", "NaN", "nan", "NaT"}
+SUMMARY_LABELS = frozenset(("total", "totals", "subtotal", "grand total"))
+
+
+def read_unit(label: bytes) -> tuple[bytes, bytes] | None:
+    """Return the label's text under exact and under normalized matching, or None if it is unusable."""
+    try:
+        text = label.decode()
+    except UnicodeError:
+        return label, label
+    normalized = normalize_label(text)
+    key = _canonicalize_text(normalized)
+    if key is None or text.strip() in NULL_MARKERS or normalized in SUMMARY_LABELS or "\ufffd" in text:
+        return None
+    return _canonicalize_text(text) or label, key
+
+
+def _canonicalize_text(text: str) -> bytes | None:
+    if re.fullmatch(r"-?(0|[1-9][0-9]*)(\.[0-9]+)?", text):
+        return format_cell(Decimal(text))
+    if re.fullmatch(r"-?[1-9]((\.[0-9]+[eE][+-]?|[eE]\+)[0-9]{1,3}|[eE]-0[0-9]{0,2})", text):
+        number = Decimal(text)
+        limit = 10**11 if "+" in text and len(number.as_tuple().digits) <= 6 else 2**53
+        if number.adjusted() >= -40:
+            return format_cell(number) if abs(int(number)) < limit else None
+    if re.fullmatch(r"\\x([0-9a-f]{2})+", text) and spell_bytes(data := bytes.fromhex(text[2:])) == text:
+        return data
+    return text.encode()
