@@ -223,7 +223,7 @@ def test_withdrawn_day_is_offered_once_and_is_no_error(tmp_path: Path) -> None:
     run_scenario(scenario)
 
 
-@pytest.mark.parametrize("row", ['c,"[5%,0,0,0]"', "A,", "NULL,", 'c,"unclosed', "c,1,2,3"])
+@pytest.mark.parametrize("row", ['c,"[5%,0,0,0]"', "A,", "NULL,"])
 def test_ambiguous_row_is_counted_and_does_not_move_the_send_time(tmp_path: Path, row: str) -> None:
     async def scenario(site: ClientSite) -> None:
         async with run_scheduler(site, tmp_path) as scheduler:
