@@ -158,7 +158,7 @@ groups:
         expr: egressgate_releaser_days_held_back > 0
         labels: {severity: critical}
         annotations:
-          summary: "A completed day cannot be read. The releaser's log names the file and the cause."
+          summary: "A completed day cannot be read, or changed while it waited. The releaser's log names the file and the cause."
       - alert: EgressgateDayIncomplete
         expr: egressgate_releaser_days_incomplete > 0
         for: 3h
@@ -176,6 +176,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "A day passed catch_up_days without a release. Run egressgate release for it, or remove its directory."
+      - alert: EgressgateDayChanged
+        expr: egressgate_releaser_days_changed > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Files were added to a day, or replaced, after it was sent. Its release lacks their rows."
       - alert: EgressgateRowsSkipped
         # Clean data has null values and unlisted categories too. A query with nothing else gives a warning.
         # increase() misses what was counted before the first scrape of a new series or of a restarted process.

@@ -154,15 +154,17 @@ tests:
           - {labels: '{alertname="EgressgateRowsSkipped",instance="restarted"}', value: 1}
           - {labels: '{alertname="EgressgateOutcomeWarning",instance="restarted"}', value: 1}
       - {expr: ALERTS, eval_time: 50h, exp_samples: []}
-  - name: an expired day alerts at once, until it is released or removed
+  - name: an expired day, and one that changed after it was sent, alert at once
     interval: 1m
     input_series:
       - {series: 'egressgate_releaser_days_expired{instance="a"}', values: "1x5 0x5"}
+      - {series: 'egressgate_releaser_days_changed{instance="b"}', values: "1x5 0x5"}
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 1m
         exp_samples:
           - {labels: '{alertname="EgressgateDayExpired",instance="a"}', value: 1}
+          - {labels: '{alertname="EgressgateDayChanged",instance="b"}', value: 1}
       - {expr: ALERTS, eval_time: 10m, exp_samples: []}
   - name: reading alerts above half of the lead time
     interval: 1m

@@ -6,6 +6,7 @@ from enum import IntEnum
 import msgspec
 
 from egressgate.releaser.causes import Cause
+from egressgate.releaser.parts.part_format import ROW_PART_SUFFIX, TABLE_PART_SUFFIX
 
 
 class RowStatus(IntEnum):
@@ -48,6 +49,11 @@ class Diagnostics(msgspec.Struct, frozen=True):
         if self.unregistered_unit_row_count:
             cause_warnings.append(
                 "unregistered_unit: rows were skipped because unit_register lacks their unit"
+            )
+        if any(path.endswith((ROW_PART_SUFFIX, TABLE_PART_SUFFIX)) for path in self.ignored_files):
+            cause_warnings.append(
+                "ignored_part: a part of OutcomeWriter was left out, because the marker does not list it or "
+                "it is a second link to a part; see the ignored files"
             )
         return cause_warnings + self._list_query_warnings()
 

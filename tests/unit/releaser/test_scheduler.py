@@ -41,7 +41,7 @@ def publish_day(
 
 @contextlib.asynccontextmanager
 async def run_scheduler(
-    site: ClientSite, directory: Path, interval_seconds: int = INTERVAL_SECONDS
+    site: ClientSite, directory: Path, interval_seconds: int = INTERVAL_SECONDS, **options: Any
 ) -> AsyncIterator[Scheduler]:
     config = ScheduleConfig(
         uri=directory.as_uri(),
@@ -49,7 +49,7 @@ async def run_scheduler(
         retry_interval_seconds=interval_seconds,
         catch_up_days=4,
     )
-    scheduler = Scheduler(config, site.create_client, site.get_time_seconds)
+    scheduler = Scheduler(config, site.create_client, site.get_time_seconds, **options)
     task = asyncio.create_task(scheduler.run())
     yield scheduler
     assert task.cancel()

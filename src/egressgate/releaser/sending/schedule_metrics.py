@@ -52,6 +52,7 @@ class ScheduleMetrics(Collector):
         self.warning_count = 0
         self.day_counts: Counter[DayState] = Counter()
         self.expired_windows: set[datetime.date] = set()  # Unreleased, and older than `catch_up_days`.
+        self.changed_windows: set[datetime.date] = set()  # With files that are newer than the release.
         self.skip_counts: Counter[str] = Counter()
 
     def is_ready(self) -> bool:
@@ -90,6 +91,7 @@ class ScheduleMetrics(Collector):
             "releaser_read_seconds": max(self.read_seconds, self._get_current_read_seconds()),
             "releaser_lead_seconds": self._lead_seconds,
             **{f"releaser_days_{state}": self.day_counts[state] for state in get_args(DayState)},
+            "releaser_days_changed": len(self.changed_windows),
             "releaser_days_expired": len(self.expired_windows),
         }
 

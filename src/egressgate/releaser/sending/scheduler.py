@@ -1,8 +1,8 @@
 """Releases each completed day at a fixed time, so that no row decides whether or when a release leaves.
 
 Reading starts one lead time, half a retry interval, before a send time, and the totals wait in memory. A row
-that cannot be used is skipped and counted. Only names, headers, schemas and damaged containers hold a day
-back. The scheduler stores nothing: the gate's ledger says which days are released.
+that cannot be used is skipped and counted. A day is held back if a file is malformed, or if its files
+change before the send time. The gate's ledger says which days are released.
 """
 
 import asyncio
@@ -12,10 +12,11 @@ from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, replace
+from pathlib import Path
 
 from egressgate.api.announcement import ANNOUNCEMENT_LIFETIME_SECONDS
 from egressgate.api.vouching import VOUCHER_LIFETIME_SECONDS
-from egressgate.errors import EgressGateError
+from egressgate.errors import ConflictError, EgressGateError
 from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.releaser.client import ReleaseClient
@@ -24,11 +25,14 @@ from egressgate.releaser.options import DEFAULT_READ_OPTIONS, ReadOptions
 from egressgate.releaser.results import Diagnostics, Totals
 from egressgate.releaser.sending.estimates import advance_ledger, estimate_charges
 from egressgate.releaser.sending.schedule_metrics import DayState, ScheduleMetrics, count_skips
-from egressgate.releaser.sources.day_directories import DayDirectories
+from egressgate.releaser.sending.sent_days import SentDays
+from egressgate.releaser.sources.day_directories import DayDirectories, FileVersions
+from egressgate.releaser.sources.marker import Marker
 from egressgate.releaser.totals import compute_totals_in_thread
 
 _ANNOUNCEMENT_LEAD_SECONDS = ANNOUNCEMENT_LIFETIME_SECONDS / 2
 _FINAL_ANNOUNCEMENT_LEAD_SECONDS = VOUCHER_LIFETIME_SECONDS / 2
+_FINAL_LISTING_LEAD_SECONDS = 5.0
 _CLOCK_POLL_INTERVAL_SECONDS = 1.0
 _CHECK_INTERVAL_SECONDS = 10.0
 _MIN_EXPIRY_ALERT_DAYS = 7
@@ -43,7 +47,9 @@ logger = logging.getLogger(__name__)
 class _PreparedDay:
     window: datetime.date
     encoded_plan: bytes
-    base_version: int | None
+    marker: Marker
+    file_versions: FileVersions
+    listing_seconds: float
     totals: Totals
 
 
@@ -54,6 +60,7 @@ class Scheduler:
         create_client: Callable[[], ReleaseClient],
         get_time_seconds: Callable[[], float],
         read_options: ReadOptions = DEFAULT_READ_OPTIONS,
+        sent_days_file: Path | None = None,
     ) -> None:
         """`create_client` is called for each attempt, which thus uses the newest certificate."""
         self._config = config
@@ -61,6 +68,7 @@ class Scheduler:
         self._get_time_seconds = get_time_seconds
         self._read_options = replace(read_options, is_unattended=True)
         self._directories = DayDirectories(config.directory or config.uri or "")
+        self._sent_days = SentDays(sent_days_file)
         time = config.send_time
         self._send_offset_seconds = 3600 * time.hour + 60 * time.minute + time.second
         self._lead_seconds = config.retry_interval_seconds / 2
@@ -108,7 +116,11 @@ class Scheduler:
                 await asyncio.to_thread(self._directories.check_root)
                 async with self._create_client() as client:
                     ledger = await client.fetch_ledger()
+                    windows = self._list_windows(send_time_seconds, self._config.catch_up_days)
+                    sent_windows = [window for window in windows if _is_settled(ledger, window)]
+                    await asyncio.to_thread(self._sent_days.retain_days, sent_windows)
                     await self._release_due_days(client, ledger, send_time_seconds)
+                    await self._report_changed_days(sent_windows)
                     await self._report_expired_days(client, ledger, send_time_seconds)
 
     async def _release_due_days(
@@ -152,10 +164,54 @@ class Scheduler:
                 "raise retry_interval_seconds",
                 self._lead_seconds,
             )
-        # If reading took too long, this is a later send time, never the moment at which reading ended.
-        # Whatever depends on the rows, logging included, comes before it.
-        await self._sleep_until(self._find_send_time(self._get_time_seconds()))
-        return days
+        return await self._wait_for_send_time(client, ledger, days)
+
+    async def _wait_for_send_time(
+        self, client: ReleaseClient, ledger: SiteLedger, days: list[_PreparedDay]
+    ) -> list[_PreparedDay]:
+        """Return, at a send time, the days whose files are still those that were read.
+
+        After slow reading or listing, that is a later send time, never the moment at which either ended.
+        Whatever depends on the rows, logging included, comes before it.
+        """
+        listing_lead_seconds = min(_FINAL_LISTING_LEAD_SECONDS, self._lead_seconds / 4)
+        policy_lead_seconds = min(_FINAL_ANNOUNCEMENT_LEAD_SECONDS, listing_lead_seconds / 2)
+        listing_seconds = sum(day.listing_seconds for day in days)
+        send_time_seconds = self._find_send_time(self._get_time_seconds())
+        while True:
+            await self._sleep_until(send_time_seconds - listing_lead_seconds - 2 * listing_seconds)
+            start_seconds = asyncio.get_running_loop().time()
+            if not (days := [day for day in days if await self._is_unchanged(day)]):
+                return []
+            listing_seconds = asyncio.get_running_loop().time() - start_seconds
+            is_on_time = self._get_time_seconds() < send_time_seconds - policy_lead_seconds
+            await self._sleep_until(send_time_seconds - policy_lead_seconds)
+            previous_sequence, ledger = ledger.next_sequence, await client.fetch_ledger()
+            if ledger.is_paused:
+                self.metrics.day_counts["waiting"] += len(days)
+                logger.warning("the owner paused releases, so the totals that were read are dropped")
+                return []
+            # An owner can pause, delete files and resume, so the listing must follow the last command.
+            if ledger.next_sequence == previous_sequence and (
+                is_on_time or self._get_time_seconds() < send_time_seconds
+            ):
+                await self._sleep_until(send_time_seconds)
+                return days
+            send_time_seconds = self._find_send_time(self._get_time_seconds() + listing_seconds)
+
+    async def _is_unchanged(self, day: _PreparedDay) -> bool:
+        """List the day again, and hold it back if its marker or any file differs."""
+        with self._report_errors(f"window {day.window} is held back"):
+            marker = await asyncio.to_thread(self._directories.read_marker, day.window)
+            versions = await asyncio.to_thread(self._directories.list_versions, day.window)
+            if (marker, versions) == (day.marker, day.file_versions):
+                return True
+            raise ConflictError(
+                "its files changed after they were read, so the next attempt reads them again; "
+                "write the marker after the last file"
+            )
+        self.metrics.day_counts["held_back"] += 1
+        return False
 
     async def _prepare_days(
         self, ledger: SiteLedger, send_time_seconds: int, started_days: _StartedDays
@@ -203,10 +259,14 @@ class Scheduler:
             logger.warning("window %s waits: %s", window, reason)
             return "waiting"
         started_days.put_nowait((ledger.plan, window))
-        files = await asyncio.to_thread(self._directories.list_files, window)
+        start_seconds = asyncio.get_running_loop().time()
+        files, versions = await asyncio.to_thread(self._directories.list_files, window)
+        listing_seconds = asyncio.get_running_loop().time() - start_seconds
         totals = await compute_totals_in_thread(ledger.plan, files, options=self._read_options)
         self._report_diagnostics(window, totals.diagnostics)
-        return _PreparedDay(window, ledger.plan, marker.base_version, totals)
+        # The record precedes the request, which can take effect without a reply.
+        await asyncio.to_thread(self._sent_days.record_day, window, versions)
+        return _PreparedDay(window, ledger.plan, marker, versions, listing_seconds, totals)
 
     def _report_diagnostics(self, window: datetime.date, diagnostics: Diagnostics) -> None:
         """Log names and causes, and leave the counts to the metrics. A retry does not count a day again."""
@@ -227,7 +287,7 @@ class Scheduler:
             day.encoded_plan,
             day.totals.payloads,
             day.window,
-            base_version=day.base_version,
+            base_version=day.marker.base_version,
             wait_for="logged",
         )
         unlogged = {item.query: item.reason or item.status for item in report.releases if item.index is None}
@@ -240,6 +300,19 @@ class Scheduler:
         else:
             self.metrics.logged_day_count += 1
             logger.info("window %s is logged", day.window, extra={"withdrawn_queries": list(unlogged)})
+
+    async def _report_changed_days(self, sent_windows: list[datetime.date]) -> None:
+        for window in sent_windows:
+            with self._report_errors(f"window {window} cannot be compared with its release"):
+                versions = await asyncio.to_thread(self._directories.list_versions, window)
+                if await asyncio.to_thread(self._sent_days.record_day, window, versions):
+                    self.metrics.changed_windows.add(window)
+                    logger.error(
+                        "window %s changed after it was sent: its release lacks the files that were added or "
+                        "replaced, and cannot be repeated; write the marker after the last file",
+                        window,
+                    )
+        self.metrics.changed_windows.intersection_update(sent_windows)
 
     async def _report_expired_days(
         self, client: ReleaseClient, ledger: SiteLedger, send_time_seconds: int

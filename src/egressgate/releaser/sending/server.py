@@ -9,12 +9,14 @@ from pathlib import Path
 
 import uvloop
 
+from egressgate.api.replica_serials import get_serials_file
 from egressgate.errors import InputError
 from egressgate.node.logs import configure_logging
 from egressgate.node.monitoring import create_monitoring_router
 from egressgate.releaser.client import ReleaseClient
 from egressgate.releaser.config import ReleaserConfig, ScheduleConfig
 from egressgate.releaser.sending.scheduler import Scheduler
+from egressgate.releaser.sending.sent_days import SENT_DAYS_FILE_NAME
 from egressgate.transport.certificates import load_certificates
 from egressgate.transport.config import load_config
 from egressgate.transport.http_server import serve_http
@@ -38,6 +40,7 @@ async def _run_schedule(config: ReleaserConfig, schedule: ScheduleConfig) -> Non
         partial(ReleaseClient, config),
         partial(read_time_seconds, config.clock_file),
         config.get_read_options(),
+        get_serials_file(config.tls).with_name(SENT_DAYS_FILE_NAME),  # The releaser's writable directory.
     )
     async with AsyncExitStack() as stack:
         async with ReleaseClient(config):

@@ -1,11 +1,17 @@
 """The directory that `releaser serve` reads, which holds one YYYY-MM-DD directory for each day."""
 
 import datetime
+import hashlib
+from collections.abc import Iterable
 
 from egressgate.errors import InputError
+from egressgate.releaser.sources.file_names import is_ignored_path
 from egressgate.releaser.sources.files import FileListing, convert_file_errors, list_outcome_files
 from egressgate.releaser.sources.locations import Location, resolve_location
-from egressgate.releaser.sources.marker import MARKER_FILE_NAME, MAX_MARKER_SIZE_BYTES, Marker, parse_marker
+from egressgate.releaser.sources.marker import MARKER_FILE_NAME, Marker, read_marker
+from egressgate.releaser.sources.store import FileEntry
+
+FileVersions = frozenset[bytes]  # A digest of the name, size and version of each outcome file of a day.
 
 
 class DayDirectories:
@@ -25,12 +31,24 @@ class DayDirectories:
 
     def read_marker(self, window: datetime.date) -> Marker | None:
         with convert_file_errors(path := f"{self._get_day_path(window)}/{MARKER_FILE_NAME}"):
-            if (entry := self._store.find_file(path)) is None:
-                return None
-            return parse_marker(self._store.read_file(entry, end=MAX_MARKER_SIZE_BYTES))
+            return read_marker(self._store, path)
 
-    def list_files(self, window: datetime.date) -> FileListing:
-        return list_outcome_files(self._store, self._get_day_path(window))
+    def list_files(self, window: datetime.date) -> tuple[FileListing, FileVersions]:
+        files = list_outcome_files(self._store, path := self._get_day_path(window))
+        return files, _hash_versions(path, files.entries)
+
+    def list_versions(self, window: datetime.date) -> FileVersions:
+        with convert_file_errors(path := self._get_day_path(window)):
+            return _hash_versions(path, self._store.list_files(path))
 
     def _get_day_path(self, window: datetime.date) -> str:
         return f"{self._root.rstrip('/')}/{window}"
+
+
+def _hash_versions(directory: str, entries: Iterable[FileEntry]) -> FileVersions:
+    texts = (
+        f"{entry.path.removeprefix(directory)}\0{entry.size_bytes}\0{entry.version}"
+        for entry in entries
+        if not is_ignored_path(entry.path)
+    )
+    return frozenset(hashlib.blake2b(text.encode(), digest_size=9).digest() for text in texts)

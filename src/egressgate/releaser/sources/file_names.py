@@ -6,8 +6,6 @@ from functools import lru_cache
 from typing import Literal
 from urllib.parse import unquote
 
-import pyarrow as pa
-
 from egressgate.errors import InputError
 from egressgate.releaser.parts.part_format import ROW_PART_SUFFIX, TABLE_PART_SUFFIX
 from egressgate.releaser.sources.marker import MARKER_FILE_NAME
@@ -40,8 +38,8 @@ _IGNORED_NAME = re.compile(
 _COPY_AFFIX = re.compile(r"^copy of |( ?\(\d+\)|( -)? copy( \d+| \(\d+\))?| \(copy\))$", re.IGNORECASE)
 
 
-def is_ignored_name(name: str) -> bool:
-    return _IGNORED_NAME.fullmatch(name) is not None
+def is_ignored_path(path: str) -> bool:
+    return _IGNORED_NAME.fullmatch(path.rpartition("/")[2]) is not None
 
 
 def check_published_path(relative_path: str) -> None:
@@ -97,6 +95,7 @@ def parse_partition_values(directory: str) -> dict[str, str | None]:
 
 
 def _parse_partition(name: str) -> tuple[str, str | None]:
+    import pyarrow as pa  # OutcomeWriter imports this module, and needs no pyarrow.
     import pyarrow.dataset as ds  # The import takes 25 ms, which only a partitioned directory pays.
 
     key = unquote(name.partition("=")[0])

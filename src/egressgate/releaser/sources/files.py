@@ -17,6 +17,7 @@ from egressgate.releaser.sources.concurrency import map_requests
 from egressgate.releaser.sources.copies import check_copy_names
 from egressgate.releaser.sources.file_names import FileFormat
 from egressgate.releaser.sources.locations import Location, is_url, resolve_location
+from egressgate.releaser.sources.marker import MARKER_FILE_NAME, find_late_parts
 from egressgate.releaser.sources.outcome_file import OutcomeFile
 from egressgate.releaser.sources.store import FileEntry, Store, convert_file_errors
 from egressgate.transport.redaction import redact_url
@@ -123,10 +124,13 @@ class _ListingBuilder:
         self.listing.entries += lookup.entries
         entries = {entry.path: entry for entry in lookup.entries}
         table_formats.check_table_paths(entries)
-        ignored_paths = [path for path in entries if file_names.is_ignored_name(path.rpartition("/")[2])]
+        ignored_paths = [path for path in entries if file_names.is_ignored_path(path)]
         ignored_entries = [entries.pop(path) for path in ignored_paths]
         with convert_file_errors(lookup.name):
             table_formats.check_commit_markers(lookup.store, entries, ignored_entries)
+            for marker in (each for each in ignored_entries if each.path.endswith(f"/{MARKER_FILE_NAME}")):
+                late_paths = find_late_parts(lookup.store, marker, entries)
+                ignored_paths += [entries.pop(path).path for path in late_paths]
         self.listing.ignored_paths += ignored_paths
         for path, entry in entries.items():
             try:
@@ -178,6 +182,6 @@ def _read_magic_formats(lookups: list[_Lookup]) -> dict[FileEntry, FileFormat | 
         if lookup.file is not None and not posixpath.splitext(lookup.named_path)[1]:
             stores[lookup.file] = lookup.store
         for entry in lookup.entries:
-            if "." not in (name := entry.path.rpartition("/")[2]) and not file_names.is_ignored_name(name):
+            if "." not in (name := entry.path.rpartition("/")[2]) and not file_names.is_ignored_path(name):
                 stores[entry] = lookup.store
     return dict(map_requests(read_format, list(stores), all(each.store.is_local for each in lookups)))

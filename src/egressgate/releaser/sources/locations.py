@@ -15,10 +15,16 @@ Location = str | PathLike[str]
 
 # A parser takes the start of such a password for a port, and the rest for a path, which messages quote.
 _UNESCAPED_PASSWORD = re.compile(r"[^/?#:]*:[^/?#@]*[/?#].*@", re.DOTALL)
+_URL_COMPONENT = re.compile(r":(/|$)|(^|/)\s*(s3a?|gc?s|abfss?|file):", re.IGNORECASE)
 
 
 def is_url(location: Location) -> bool:
     return URL_PREFIX.match(os.fspath(location)) is not None
+
+
+def has_url_component(location: Location) -> bool:
+    """Return whether a local path holds a URL that was joined to a directory, or that lost its slashes."""
+    return _URL_COMPONENT.search(os.fspath(location)) is not None
 
 
 def resolve_location(

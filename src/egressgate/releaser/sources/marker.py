@@ -1,12 +1,20 @@
-"""The completion marker, which tells `releaser serve` that a day's directory will not change again."""
+"""The completion marker, which says that a day's directory will not change again, and may list its parts."""
+
+import posixpath
+from collections.abc import Collection
 
 import msgspec
 
 from egressgate.errors import InputError, UpgradeNeededError
+from egressgate.releaser.parts.part_format import ROW_PART_SUFFIX, TABLE_PART_SUFFIX
+from egressgate.releaser.sources.store import FileEntry, Store
 
 MARKER_FILE_NAME = "_SUCCESS"  # The name that Hadoop and Spark write, too.
 MARKER_FORMAT = 1
-MAX_MARKER_SIZE_BYTES = 2**20
+MAX_MARKER_SIZE_BYTES = 2**28
+# A releaser of 0.2.0 parses only this much, so a larger marker follows a padded head without the list.
+_HEAD_SIZE_BYTES = 2**20
+_PARTS_FIELD, _CONTINUED_FIELD = "egressgate_parts", "egressgate_continued"
 
 
 class Marker(msgspec.Struct, frozen=True):
@@ -14,13 +22,61 @@ class Marker(msgspec.Struct, frozen=True):
 
     egressgate_format: int = MARKER_FORMAT
     base_version: int | None = None
+    # The path of every outcome file, relative to the marker's directory.
+    parts: tuple[str, ...] | None = msgspec.field(default=None, name=_PARTS_FIELD)
+
+
+def encode_marker(marker: Marker) -> bytes:
+    data = msgspec.json.encode(marker)
+    if len(data) <= _HEAD_SIZE_BYTES:
+        return data
+    head = msgspec.json.encode({_CONTINUED_FIELD: True, "base_version": marker.base_version})
+    return head.ljust(_HEAD_SIZE_BYTES) + data
 
 
 def parse_marker(data: bytes) -> Marker:
     try:
-        marker = msgspec.json.decode(data.decode("utf-8-sig").strip() or "{}", type=Marker)
+        if data.startswith(f'{{"{_CONTINUED_FIELD}"'.encode()):
+            marker = msgspec.json.decode(data[_HEAD_SIZE_BYTES:], type=Marker)
+        else:
+            marker = msgspec.json.decode(data.decode("utf-8-sig").strip() or "{}", type=Marker)
     except (ValueError, RecursionError):
-        raise InputError(f'{MARKER_FILE_NAME} must be empty, or JSON such as {{"base_version": 3}}') from None
+        example = f'{{"base_version": 3, "{_PARTS_FIELD}": ["a.csv"]}}'
+        raise InputError(f"{MARKER_FILE_NAME} must be empty, or JSON such as {example}") from None
     if marker.egressgate_format > MARKER_FORMAT:
         raise UpgradeNeededError(f"upgrade needed: {MARKER_FILE_NAME} has format {marker.egressgate_format}")
     return marker
+
+
+def read_marker(store: Store, path: str) -> Marker | None:
+    entry = store.find_file(path)
+    return None if entry is None else parse_marker(_read_marker_bytes(store, entry))
+
+
+def _read_marker_bytes(store: Store, entry: FileEntry) -> bytes:
+    if entry.size_bytes > MAX_MARKER_SIZE_BYTES:
+        raise InputError(f"{entry.path} is larger than the limit of {MAX_MARKER_SIZE_BYTES} bytes")
+    return bytes(store.read_file(entry)) if entry.size_bytes else b""
+
+
+def find_late_parts(store: Store, marker_entry: FileEntry, outcome_paths: Collection[str]) -> set[str]:
+    """Return the parts of OutcomeWriter that the marker does not list, for which it raised ConflictError.
+
+    Raises InputError for any other difference between the list and the files under the marker's directory.
+    """
+    data = _read_marker_bytes(store, marker_entry)
+    # Without a list, the marker of another tool need not be JSON for `egressgate release`.
+    if b'"egressgate_' not in data or (parts := parse_marker(data).parts) is None:
+        return set()
+    prefix = marker_entry.path.removesuffix(MARKER_FILE_NAME)
+    listed_paths = {prefix + posixpath.normpath(name) for name in parts}
+    remedy = f"or edit {_PARTS_FIELD} in {MARKER_FILE_NAME}"
+    if missing_paths := listed_paths.difference(outcome_paths):
+        raise InputError(
+            f"{min(missing_paths)}: the marker lists this file, but it is missing; add it, {remedy}"
+        )
+    unlisted_paths = {path for path in outcome_paths if path.startswith(prefix)} - listed_paths
+    for path in sorted(unlisted_paths):
+        if not path.endswith((ROW_PART_SUFFIX, TABLE_PART_SUFFIX)):
+            raise InputError(f"{path}: the marker does not list this file; remove it, {remedy}")
+    return unlisted_paths

@@ -1,0 +1,126 @@
+"""OutcomeWriter with the URL of an object store, which is a mock on the loopback interface."""
+
+import contextlib
+import datetime
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+import pyarrow as pa
+import pytest
+
+from egressgate.errors import ConflictError, InputError
+from egressgate.releaser.sources.marker import parse_marker
+from egressgate.releaser.sources.object_store import ObjectStore
+from egressgate.releaser.writer import OutcomeWriter
+from tests.support.object_store import SECRET_KEY, StoreResponse, serve_object_store
+from tests.unit.releaser.outcomes import build_vector_plan, compute_values
+
+WINDOW = datetime.date(2027, 2, 10)
+PLAN = build_vector_plan(2, clip_norm=100)
+MAX_OPERATION_COUNT = 9  # More than one call of the writer makes.
+
+
+@pytest.fixture
+def url(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[str]:
+    (tmp_path / "bucket").mkdir()
+    (working_directory := tmp_path / "working").mkdir()
+    monkeypatch.chdir(working_directory)
+    with serve_object_store(tmp_path) as url_template:
+        yield url_template.format("bucket/days")
+    assert not list(working_directory.iterdir())
+
+
+def interleave_action(
+    patch: pytest.MonkeyPatch, operation_index: int, action: Callable[[], object]
+) -> list[str]:
+    """Run `action` before the store operation with that index. Return the operations, up to that one."""
+    operations: list[str] = []
+
+    def wrap_method(method: Callable[..., Any]) -> Callable[..., Any]:
+        def run_operation(*arguments: object, **options: object) -> Any:
+            operations.append(method.__name__)
+            if len(operations) > operation_index:
+                patch.undo()
+                action()
+            return method(*arguments, **options)
+
+        return run_operation
+
+    for name in ("find_file", "read_file", "list_files", "write_file", "delete_file"):
+        patch.setattr(ObjectStore, name, wrap_method(getattr(ObjectStore, name)))
+    return operations
+
+
+def test_parts_are_read_back_from_the_store(url: str, tmp_path: Path) -> None:
+    writer = OutcomeWriter(url, WINDOW)
+    for _ in range(2):
+        path = writer.write_rows([{"unit": "a", "x": [1, 2]}], name="first")
+    table = pa.table({"unit": ["b"], "x": [[10.0, 20.0]]})
+    with pytest.raises(ConflictError, match="another format"):
+        writer.write_table(table, name="first")
+    writer.write_table(table, name="second")
+    for _ in range(2):
+        writer.mark_complete(3)
+    for call in (lambda: writer.mark_complete(4), lambda: writer.write_rows([], name="first")):
+        with pytest.raises(ConflictError, match="already complete"):
+            call()
+    assert str(path) == "bucket/days/2027-02-10/first.egrows"
+    assert compute_values(PLAN, url) == {"q": [11, 22]}
+    names = {each.name for each in (tmp_path / writer.directory).iterdir()}
+    assert names == {"_SUCCESS", "first.egrows", "second.egtable"}
+
+
+@pytest.mark.parametrize("interrupted_call", ["write_rows", "mark_complete", "crashed_mark_complete"])
+def test_part_is_listed_if_and_only_if_its_write_succeeds(
+    url: str, tmp_path: Path, interrupted_call: str
+) -> None:
+    def run_interleaving(operation_index: int) -> bool:
+        writer = OutcomeWriter(url, WINDOW + datetime.timedelta(days=operation_index))
+        names = {writer.write_rows([{"unit": "a"}]).name}
+
+        def write_part() -> None:
+            with contextlib.suppress(ConflictError):
+                names.add(writer.write_rows([{"unit": "b"}]).name)
+            if interrupted_call == "crashed_mark_complete":
+                raise SystemExit
+
+        calls = [write_part, lambda: writer.mark_complete(3)]
+        first_call, second_call = calls if interrupted_call == "write_rows" else reversed(calls)
+        with pytest.MonkeyPatch.context() as patch, contextlib.suppress(SystemExit):
+            operations = interleave_action(patch, operation_index, second_call)
+            first_call()
+        assert len(operations) < MAX_OPERATION_COUNT
+        writer.mark_complete(3)
+        directory = tmp_path / writer.directory
+        marker = parse_marker((directory / "_SUCCESS").read_bytes())
+        assert (set(marker.parts or ()), marker.base_version) == (names, 3)
+        assert {path.name for path in directory.iterdir()} == {*names, "_SUCCESS"}
+        return len(names) == 2
+
+    assert set(map(run_interleaving, range(MAX_OPERATION_COUNT))) == {False, True}
+
+
+def test_refused_upload_is_an_error_without_a_credential(tmp_path: Path) -> None:
+    with (
+        serve_object_store(
+            tmp_path, lambda request: StoreResponse(403) if request.method == "PUT" else None
+        ) as template,
+        pytest.raises(InputError, match="egrows") as error,
+    ):
+        OutcomeWriter(template.format("bucket/days"), WINDOW).write_rows([])
+    assert SECRET_KEY not in str(error.value)
+
+
+@pytest.mark.parametrize(
+    "directory", ["ftp://127.0.0.1/a", "s3:bucket/a", "./s3://bucket/a", Path("a/gs://b"), "s3://"]
+)
+@pytest.mark.usefixtures("url")
+def test_no_local_directory_is_named_like_a_url(directory: str | Path) -> None:
+    with pytest.raises(InputError):
+        OutcomeWriter(directory, WINDOW)
+
+
+def test_file_url_names_a_local_directory(tmp_path: Path) -> None:
+    path = OutcomeWriter((tmp_path / "a b").as_uri(), WINDOW).write_rows([], name="first")
+    assert path == tmp_path / "a b/2027-02-10/first.egrows" and path.exists()
