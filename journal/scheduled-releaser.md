@@ -1,4 +1,4 @@
-# The scheduled releaser keeps no state
+# The scheduled releaser takes its state from the ledger
 
 **Problem.** Reading takes from a millisecond to minutes, so sending when it ends tells the outside how large the table
 is. The releaser must also catch up after downtime without repeating work.
