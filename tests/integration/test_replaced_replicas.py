@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import Any, Literal
 
 import msgspec
+import pytest
 
 from egressgate.api import gate, model_log
 from egressgate.api.log import Bootstrap, RosterView
@@ -69,12 +70,14 @@ async def serve_stand_in(
         yield stand_in
 
 
-def replace_member(cluster: RunningCluster, group: str, member_id: int, *, is_file_copied: bool) -> Path:
+def replace_member(
+    cluster: RunningCluster, group: str, member_id: int, *, is_file_copied: bool, expected_exit_code: int = 0
+) -> Path:
     """Return the old replica's directory. Without `is_file_copied`, the client has not been told."""
     role, client = ("owner", "releaser") if group == GATE else ("operator", "operator")
     directory = cluster.get_node(f"{group}-{member_id}").config_file.parent
     cluster.kill_nodes(f"{group}-{member_id}")
-    cluster.run_as(role, "roster", "replace-replica", member_id)
+    cluster.run_as(role, "roster", "replace-replica", member_id, expected_exit_code=expected_exit_code)
     if not is_file_copied:
         (directory.parent / client / "tls" / SERIALS_FILE_NAME).unlink()
     return directory.with_name(f"{directory.name}.replaced-1")
@@ -125,7 +128,7 @@ def test_two_replaced_replicas_do_not_form_a_majority(cluster: RunningCluster) -
     first_directory = replace_member(cluster, GATE, 0, is_file_copied=True)
     cluster.start_nodes([f"{GATE}-0"])
     wait_until(lambda: cluster.read_metrics(f"{GATE}-0")["ready"])
-    second_directory = replace_member(cluster, GATE, 1, is_file_copied=True)
+    second_directory = replace_member(cluster, GATE, 1, is_file_copied=True, expected_exit_code=75)
     cluster.kill_nodes(f"{GATE}-0", f"{GATE}-2")
 
     async def run_release() -> None:
@@ -139,11 +142,11 @@ def test_two_replaced_replicas_do_not_form_a_majority(cluster: RunningCluster) -
 
 def test_one_address_gets_no_totals_after_every_replica_was_replaced(cluster: RunningCluster) -> None:
     """The old directories hold every key of the first roster, so no single server's reply can be trusted."""
-    for member_id in (2, 1):
-        replace_member(cluster, GATE, member_id, is_file_copied=False)
+    for member_id, exit_code in ((2, 0), (1, 75)):
+        replace_member(cluster, GATE, member_id, is_file_copied=False, expected_exit_code=exit_code)
         cluster.start_nodes([name := f"{GATE}-{member_id}"])
         wait_until(lambda: cluster.read_metrics(name)["ready"])
-    directory = replace_member(cluster, GATE, 0, is_file_copied=False)
+    directory = replace_member(cluster, GATE, 0, is_file_copied=False, expected_exit_code=75)
 
     async def run_release() -> None:
         async with serve_stand_in(directory) as stand_in:
@@ -164,3 +167,26 @@ def test_replaced_model_log_replica_gets_no_version(cluster: RunningCluster) -> 
         assert stand_in.paths <= {model_log.READ_MODEL_HEAD.path}
 
     asyncio.run(run_merge())
+
+
+@pytest.mark.parametrize(("group", "role"), [(GATE, "owner"), ("model-log", "operator")])
+def test_second_replacement_is_unfinished_until_the_client_reports_its_serials(
+    cluster: RunningCluster, group: str, role: str
+) -> None:
+    cluster.run_release()
+    for member_id, exit_code in ((1, 0), (2, 75)):
+        replace_member(cluster, group, member_id, is_file_copied=False, expected_exit_code=exit_code)
+        cluster.start_nodes([name := f"{group}-{member_id}"])
+        wait_until(lambda: cluster.read_metrics(name)["ready"])
+    cluster.run_as(role, "roster", "rotate-key", "log")
+    error = cluster.run_as(role, "roster", "replace-replica", 2, expected_exit_code=75)["error"]
+    assert "members 1, 2" in error["message"]
+
+    if group == GATE:
+        cluster.run_release(1)
+    else:
+        cluster.run_as(role, "model", "merge", "--label", "first")
+    assert cluster.run_as(role, "roster", "replace-replica", 2)["is_resumed"]
+    roster = cluster.run_as(role, "roster", "show")
+    assert (roster["epoch"], [each["serial"] for each in roster["replicas"]]) == (3, [0, 1, 1])
+    replace_member(cluster, group, 0, is_file_copied=False)

@@ -15,7 +15,7 @@ from typing import Literal
 import msgspec
 from msgspec.structs import replace
 
-from egressgate.admin.replacement import write_replacement
+from egressgate.admin.replacement import check_reported_serials, write_replacement
 from egressgate.aggregator.config import OperatorConfig
 from egressgate.api.gate import GET_ROSTER
 from egressgate.api.log import Empty
@@ -80,6 +80,11 @@ class _PendingChange(msgspec.Struct, frozen=True, kw_only=True):
     roster: Roster
 
 
+class _UnreportedReplacement(msgspec.Struct, frozen=True, kw_only=True):
+    format: Literal[1] = 1
+    result: RosterResult
+
+
 class RosterEditor:
     """`config_file` is `owner.toml` or `operator.toml`, in its organisation's directory."""
 
@@ -108,8 +113,12 @@ class RosterEditor:
         return members[member_id]
 
     def replace_replica(self, member_id: int, *, is_prepare_only: bool = False) -> RosterResult:
-        """Write a new directory for a lost replica, and revoke the old one's key and certificate."""
-        node = self.get_member(member_id)
+        """Write a new directory for a lost replica, and revoke the old one's key and certificate.
+
+        Raises `UnavailableError`, after the revocation, while the replacements that no client has reported
+        form a majority. The next call for `member_id` then replaces nothing, and only repeats that check.
+        """
+        node, result_file = self.get_member(member_id), self._get_unreported_file(member_id)
 
         def prepare_replacement(chain: RosterChain, _: TreeHead | None) -> Roster:
             replicas = list(chain.roster.replicas)
@@ -117,9 +126,16 @@ class RosterEditor:
             replicas[member_id] = write_replacement(self.organisation, node, len(chain.notes), serial)
             return build_next_roster(chain, replicas=tuple(replicas))
 
-        result = self._change_roster(f"replace-replica {member_id}", prepare_replacement, is_prepare_only)
-        if not is_prepare_only:
-            time.sleep(VOUCHER_LIFETIME_SECONDS)  # A client may still hold vouchers for the old one.
+        if result_file.exists():
+            result = read_json_file(result_file, _UnreportedReplacement).result
+        else:
+            result = self._change_roster(f"replace-replica {member_id}", prepare_replacement, is_prepare_only)
+            if is_prepare_only:
+                return result
+            write_json_file(result_file, _UnreportedReplacement(result=replace(result, is_resumed=True)))
+        time.sleep(VOUCHER_LIFETIME_SECONDS)  # A client may still hold vouchers for the old certificate.
+        self._client.run_operation(lambda session: check_reported_serials(session, self.organisation, node))
+        result_file.unlink()
         return result
 
     def revoke_certificate(self, role: ClientRole, *, is_prepare_only: bool = False) -> RosterResult:
@@ -203,7 +219,16 @@ class RosterEditor:
         """Forget the unfinished change and return its description. The log may still have committed it."""
         pending = self._read_pending_change()
         self._pending_file.unlink(missing_ok=True)
-        return pending.description if pending else None
+        if pending is not None:
+            return pending.description
+        for member_id in range(len(self.organisation.layout.list_replicas())):
+            if (result_file := self._get_unreported_file(member_id)).exists():
+                result_file.unlink()
+                return f"replace-replica {member_id}"
+        return None
+
+    def _get_unreported_file(self, member_id: int) -> Path:
+        return self.organisation.log_directory / f"unreported-replacement-{member_id}.json"
 
     def _change_roster(
         self, description: str, prepare: _Prepare, is_prepare_only: bool, *, is_override: bool = False

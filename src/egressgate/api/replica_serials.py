@@ -57,8 +57,10 @@ class ReplicaSerials:
     def __init__(self, path: Path | None = None) -> None:
         self._path = path
         self._minimum_serials: tuple[int, ...] = ()
+        self.stored_serials: tuple[int, ...] = ()  # Those that a restart of the client would keep.
         if path is not None:
-            self._minimum_serials = _select_highest(_read_serials(path), _unstored_serials.get(path, ()))
+            self.stored_serials = _read_serials(path)
+            self._minimum_serials = _select_highest(self.stored_serials, _unstored_serials.get(path, ()))
 
     def add_roster(self, roster: Roster) -> None:
         """Raise the minimums to those of `roster`, which the caller has verified."""
@@ -92,6 +94,7 @@ class ReplicaSerials:
             # Another process may have stored higher serials since this one read the file.
             self._minimum_serials = _select_highest(self._minimum_serials, _read_serials(path))
             write_file(path, msgspec.json.encode(_SerialsFile(minimum_serials=self._minimum_serials)) + b"\n")
+            self.stored_serials = self._minimum_serials
         except OSError as error:
             # A read-only directory must not stop releases.
             _unstored_serials[path] = _select_highest(self._minimum_serials, _unstored_serials.get(path, ()))

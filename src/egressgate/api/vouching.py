@@ -7,6 +7,7 @@ name the leader. journal/replica-vouching.md has the argument and the alternativ
 """
 
 import asyncio
+import contextlib
 import random
 from collections import Counter
 from collections.abc import Awaitable, Callable, Coroutine, Sequence
@@ -20,6 +21,7 @@ from egressgate.api.replica_serials import (
     ServerCheckingClient,
     parse_member_id,
 )
+from egressgate.api.serial_reports import REPORT_SERIALS, StoredSerials
 from egressgate.errors import EgressGateError, UnavailableError
 from egressgate.ledger.chain import TrustAnchor, verify_chain
 from egressgate.node.waiting import ChangeSignal
@@ -60,6 +62,7 @@ class VouchedGroupClient:
         self._checked_http = SerialCheckingClient(http, serials)
         self._anchor = anchor
         self._serials = serials
+        self._reported_serials: tuple[int, ...] = ()
         self._fetch_view = fetch_view
         self._history = CallHistory(random.Random(0))
         self._group = GroupClient(self, urls, history=self._history)
@@ -81,6 +84,21 @@ class VouchedGroupClient:
             await self._wait_for_majority(start_time, timeout_seconds)
             self._group.leader_id = self._select_leader(start_time)
         return await self._group.call(endpoint, message, start_time + timeout_seconds - loop.time())
+
+    async def call_and_report_serials(
+        self, endpoint: Endpoint[Message, Reply], message: Message, timeout_seconds: float
+    ) -> Reply:
+        """Like `call`, and then tell the log of the stored replacements, unless this client already has."""
+        loop = asyncio.get_running_loop()
+        deadline = loop.time() + timeout_seconds
+        reply = await self.call(endpoint, message, timeout_seconds)
+        if sum(serials := self._serials.stored_serials) > sum(self._reported_serials):
+            with contextlib.suppress(EgressGateError):  # The next call repeats the report.
+                await self.call(
+                    REPORT_SERIALS, StoredSerials(minimum_serials=serials), deadline - loop.time()
+                )
+                self._reported_serials = serials
+        return reply
 
     async def send_request(self, base_url: str, request: Request, timeout_seconds: float) -> Response:
         """Send one attempt of `call`. Every retry, redirect and hedged request passes through here."""

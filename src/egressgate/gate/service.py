@@ -8,6 +8,7 @@ import msgspec
 from egressgate.api import gate
 from egressgate.api.announcement import ANNOUNCE
 from egressgate.api.log import CHANGE_ROSTER, Empty
+from egressgate.api.serial_reports import REPORT_SERIALS
 from egressgate.api.shard import Proposal
 from egressgate.api.stop import GET_STOP, STOP, StopReply
 from egressgate.api.withdrawals import GET_WITHDRAWN, LIST_WITHDRAWALS
@@ -35,6 +36,7 @@ from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.node.environment import Environment
 from egressgate.privacy.noise import SAMPLERS, DrawNoise
 from egressgate.signedlog.replica import ReplicaSettings, load_settings
+from egressgate.signedlog.serial_reports import record_serials
 from egressgate.transport.interfaces import PeerNetwork, Request, Response
 from egressgate.transport.router import Router
 
@@ -85,6 +87,9 @@ class GateService:
         router.add_endpoint(STOP, self._stop_releases, owner)
         router.add_endpoint(GET_WITHDRAWN, lambda message, _: predict_refusals(log, message), ("releaser",))
         router.add_endpoint(LIST_WITHDRAWALS, lambda *_: list_withdrawals(log), owner)
+        router.add_endpoint(
+            REPORT_SERIALS, lambda message, _: record_serials(log, message), ("releaser", "owner")
+        )
         router.add_endpoint(GET_STOP, lambda *_: read_stop_state(log), ("auditor", "owner"))
         router.add_endpoint(CHANGE_ROSTER, lambda message, _: log.change_roster(message.roster), owner)
         router.add_endpoint(gate.GET_PROPOSAL, self._get_proposal, owner)

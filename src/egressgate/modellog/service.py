@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from egressgate.api import model_log, vendor
 from egressgate.api.admission import SiteAdmission
 from egressgate.api.log import CHANGE_ROSTER, Acknowledgement, Empty
+from egressgate.api.serial_reports import REPORT_SERIALS
 from egressgate.errors import AuthorizationError, ConflictError, NotFoundError, UnavailableError
 from egressgate.ledger.canonical import encode_canonical
 from egressgate.ledger.chain import RosterNotes, verify_chain
@@ -28,6 +29,7 @@ from egressgate.node.environment import Environment
 from egressgate.signedlog.log import SignedLog, refuse_invalid_entry
 from egressgate.signedlog.records import StoreCheckpoint
 from egressgate.signedlog.replica import ReplicaSettings
+from egressgate.signedlog.serial_reports import record_serials
 from egressgate.tlog.keys import VerifierKey
 from egressgate.transport.interfaces import PeerNetwork, Request, Response
 from egressgate.transport.router import Router
@@ -103,6 +105,7 @@ class ModelLogService:
         router, roles = Router(), vendor.OPERATOR_ROLES
         router.add_endpoint(vendor.LIST_VERSIONS, self._list_versions, roles)
         router.add_endpoint(vendor.READ_VERSION, self._read_version, roles)
+        router.add_endpoint(REPORT_SERIALS, lambda message, _: record_serials(self.log, message), roles)
         router.add_endpoint(vendor.SUBMIT_VERSION, self._submit_version, roles)
         router.add_endpoint(vendor.RESERVE_SLOT, lambda message, _: reserve_slot(self.log, message), roles)
         router.add_endpoint(vendor.RECOVER_MODEL_LOG, self._recover_log, roles)

@@ -105,11 +105,12 @@ class ReleaseClient:
 
     async def fetch_plan(self, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS) -> bytes:
         """Return the approved plan in its canonical encoding. Raises RefusedError if there is none."""
-        return _require_plan((await self._get_gate().call(GET_PLAN, Empty(), timeout_seconds)).plan)
+        reply = await self._get_gate().call_and_report_serials(GET_PLAN, Empty(), timeout_seconds)
+        return _require_plan(reply.plan)
 
     async def fetch_ledger(self, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS) -> SiteLedger:
         """Return the gate's committed state. Unlike a release, it comes without a proof."""
-        return (await self._get_gate().call(GET_POLICY, Empty(), timeout_seconds)).ledger
+        return (await self._get_gate().call_and_report_serials(GET_POLICY, Empty(), timeout_seconds)).ledger
 
     async def fetch_withdrawn_queries(
         self,
