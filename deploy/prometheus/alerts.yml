@@ -136,6 +136,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The model log has no second copy. Run `egressgate model recover` in the vendor's directory."
+      - alert: EgressgateSitesMissing
+        # A replica that is catching up counts too many, so the lowest count of each shard decides.
+        expr: min by (job, group) (egressgate_shard_missing_sites) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The nightly delivery of {{ $value }} sites is overdue. egressgate fleet status names them."
       - alert: EgressgateMergeOverdue
         expr: time() - (egressgate_model_version_timestamp_seconds > 0) > 8 * 86400
         labels: {severity: warning}

@@ -232,3 +232,14 @@ tests:
         exp_samples:
           - {labels: '{alertname="EgressgateLifetimeCapSpent",instance="gate"}', value: 1}
           - {labels: '{alertname="EgressgateLifetimeCapSpent",instance="auditor"}', value: 1}
+  - name: missing sites alert, unless only a lagging replica counts them
+    interval: 1m
+    input_series:
+      - {series: 'egressgate_shard_missing_sites{group="shard-0",instance="a"}', values: "2x20"}
+      - {series: 'egressgate_shard_missing_sites{group="shard-0",instance="b"}', values: "2x20"}
+      - {series: 'egressgate_shard_missing_sites{group="shard-1",instance="c"}', values: "9x20"}
+      - {series: 'egressgate_shard_missing_sites{group="shard-1",instance="d"}', values: "0x20"}
+    promql_expr_test:
+      - expr: count by (alertname, group) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{labels: '{alertname="EgressgateSitesMissing",group="shard-0"}', value: 1}]
