@@ -160,7 +160,7 @@ class EncodedVersion(Message, frozen=True, kw_only=True):
 READ_MIRRORED_LOGS = Endpoint("/v1/mirrored-logs", SitesRequest, MirroredLogs)
 READ_RANGES = Endpoint("/v1/ranges", RangesRequest, RangesPage, 2**20)
 READ_PLAN = Endpoint("/v1/stored-plan", PlanRequest, StoredPlan)
-READ_WINDOW_STATUS = Endpoint("/v2/site-status", StatusRequest, WindowStatuses)
+READ_WINDOW_STATUS = Endpoint("/v1/window-status", StatusRequest, WindowStatuses)
 # Between operators and shards of which one has release 0.2.0.
 READ_STATUS = Endpoint("/v1/site-status", StatusRequest, StatusReply)
 READ_INVENTORY = Endpoint("/v1/inventory", Empty, Inventory)

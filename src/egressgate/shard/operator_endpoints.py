@@ -101,7 +101,7 @@ class OperatorEndpoints:
         return vendor.WindowStatuses(sites=sites)
 
     async def _read_status(self, message: vendor.StatusRequest, request: Request) -> vendor.StatusReply:
-        """Version 1 lacks the state `withdrawn`, and reports `paused`, which is also the owner's choice."""
+        """This reply lacks the state `withdrawn`, and reports `paused`, which is also the owner's choice."""
         sites = []
         for status in (await self._read_window_status(message, request)).sites:
             fields = {name: getattr(status, name) for name in vendor.SiteStatus.__struct_fields__}
