@@ -30,8 +30,6 @@ from egressgate.transport.timing import LIVE_SERVER_OVERDUE_SECONDS, MIN_OVERDUE
 # - leader: none at first, and all other members once one is overdue, because a majority must miss a hung
 #   leader. The candidates are in the order of member IDs, and a redirect is followed.
 FanOut = Literal["needed", "suspects", "all", "leader"]
-# "Busy" carries no signature, so a target that says it more often than this no longer holds back the others.
-MAX_BUSY_COUNT = 3
 
 
 @dataclass(slots=True, eq=False)
@@ -51,7 +49,8 @@ class _TargetState:
     setback_count: int = 0  # Attempts that failed or became overdue.
     retry_count: int = 0
     retry_time: float = -math.inf
-    busy_count: int = 0  # Consecutive "busy" responses.
+    is_busy: bool = False  # Its last response said when to return.
+    is_awaited: bool = False  # It is busy, and no other target is asked instead.
 
 
 class CallSchedule(Generic[Target]):
@@ -73,7 +72,7 @@ class CallSchedule(Generic[Target]):
         self._history = history
         self._candidates = candidates
         self._deadline = deadline
-        self._end_time = math.inf
+        self._start_time = self._end_time = math.inf
         self._needed_count = needed_count
         self._fan_out = fan_out
         self._first_index = first_index
@@ -87,14 +86,14 @@ class CallSchedule(Generic[Target]):
         self._ended_candidates: set[Candidate[Target]] = set()
         self._redirect_index: int | None = None
         self._followed_indexes: set[int] = set()
-        self._has_started = self._has_overdue_attempt = self._awaits_handshake = False
+        self._has_overdue_attempt = self._awaits_connection = False
 
     def start_due_attempts(self, now: float) -> list[ScheduledAttempt[Target]]:
         first_new_index = len(self.running)
         while (index := self._select_candidate(now)) is not None:
             self._start_attempt(self._candidates[index], now)
-        if not self._has_started:
-            self._has_started = True
+        if self._start_time == math.inf:
+            self._start_time = now
             self._start_extra_attempts(now)
         return self.running[first_new_index:]
 
@@ -111,7 +110,7 @@ class CallSchedule(Generic[Target]):
     def is_exhausted(self) -> bool:
         """Return whether every candidate of an unanswered target has failed, and none may still answer."""
         return not self.has_stragglers() and all(
-            state.is_answered or (self._has_failed(candidate) and not state.busy_count)
+            state.is_answered or (self._has_failed(candidate) and not state.is_busy)
             for candidate in self._candidates
             for state in [self._targets[candidate.target]]
         )
@@ -125,14 +124,14 @@ class CallSchedule(Generic[Target]):
 
     def record_progress(self, attempt: ScheduledAttempt[Target], progress: RequestProgress | None) -> None:
         attempt.progress = progress
-        if progress is None or progress.send_time is None:
+        if progress is None or (progress.send_time is None and not progress.is_in_handshake):
             return
-        self.has_live_server |= (
-            progress.send_time + progress.transfer_seconds > attempt.start_time + MIN_OVERDUE_SECONDS
-        )
-        if self._awaits_handshake and attempt.needs_new_connection and not attempt.has_connected:
-            # The server completed a handshake after the call had stalled.
-            self.has_live_server, self._awaits_handshake = True, False
+        if progress.send_time is not None:
+            last_progress_time = progress.send_time + progress.transfer_seconds
+            self.has_live_server |= last_progress_time > attempt.start_time + MIN_OVERDUE_SECONDS
+        if self._awaits_connection and attempt.needs_new_connection and not attempt.has_connected:
+            # The server accepted a connection after the call had stalled.
+            self.has_live_server, self._awaits_connection = True, False
             self._delay_seconds = max(2 * self._delay_seconds, LIVE_SERVER_OVERDUE_SECONDS)
         attempt.has_connected = True
 
@@ -145,7 +144,7 @@ class CallSchedule(Generic[Target]):
         ]:
             attempt.is_overdue = True
             self._record_silence(attempt.candidate)
-        self._has_overdue_attempt = self._awaits_handshake = True
+        self._has_overdue_attempt = self._awaits_connection = True
         grown_seconds = self._delay_seconds * self._history.random.uniform(1.5, 2)
         # Without a sign of life, a copy loads no server, and finds a path that has healed.
         limit_seconds = math.inf if self.has_live_server else LIVE_SERVER_OVERDUE_SECONDS
@@ -157,7 +156,7 @@ class CallSchedule(Generic[Target]):
         self.running.remove(attempt)
         state = self._targets[attempt.candidate.target]
         self._needed_count -= not state.is_answered
-        state.is_answered, state.busy_count = True, 0
+        state.is_answered, state.is_busy = True, False
         if now <= self._end_time + MIN_OVERDUE_SECONDS:  # A straggler that lags by more has not recovered.
             self._history.clear_suspicion(attempt.candidate)
 
@@ -173,7 +172,11 @@ class CallSchedule(Generic[Target]):
         self._ended_candidates.add(candidate)
         if isinstance(error, ServerBusyError) and now + error.retry_after_seconds < self._deadline:
             self._history.clear_suspicion(candidate)
-            state.retry_time, state.busy_count = now + error.retry_after_seconds, state.busy_count + 1
+            state.retry_time, state.is_busy = now + error.retry_after_seconds, True
+            # "Busy" carries no signature, so the other targets get the second half of the call's time.
+            state.is_awaited = state.retry_time < (self._start_time + self._deadline) / 2
+            if not state.is_awaited:
+                self._record_silence(candidate)
             self.has_live_server = True
             self._delay_seconds = max(self._delay_seconds, LIVE_SERVER_OVERDUE_SECONDS)
             return
@@ -185,7 +188,7 @@ class CallSchedule(Generic[Target]):
             state.setback_count += 1
             self._history.clear_suspicion(candidate)
             self._history.suspects.add(Candidate(candidate.target))
-        state.retry_count, state.busy_count = state.retry_count + 1, 0
+        state.retry_count, state.is_busy = state.retry_count + 1, False
         state.retry_time = now + draw_backoff_seconds(state.retry_count, self._history.random)
         # Stale redirects can form a cycle, so each member is exempt from its backoff only once.
         leader_id = error.leader_id if isinstance(error, NotLeaderError) else None
@@ -207,7 +210,7 @@ class CallSchedule(Generic[Target]):
         if len(promising_targets) >= needed_count:
             return None
         awaited_targets = {
-            target for target, state in self._targets.items() if 0 < state.busy_count <= MAX_BUSY_COUNT
+            target for target, state in self._targets.items() if state.is_busy and state.is_awaited
         }
 
         def may_start(index: int) -> bool:
@@ -215,7 +218,7 @@ class CallSchedule(Generic[Target]):
             state = self._targets[candidate.target]
             if state.is_answered or candidate.target in timely_targets:
                 return False
-            if state.busy_count:
+            if state.is_busy:
                 return state.retry_time <= now
             if self._has_failed(candidate) and now < state.retry_time and index != self._redirect_index:
                 return False
@@ -284,6 +287,7 @@ class CallSchedule(Generic[Target]):
 
 
 def _get_repeat_time(attempt: ScheduledAttempt[Target]) -> float:
-    """An overloaded server cannot say "busy" before its handshake, so a pending one is rarely repeated."""
-    is_connecting = attempt.progress is not None and attempt.progress.send_time is None
-    return attempt.start_time + LIVE_SERVER_OVERDUE_SECONDS if is_connecting else -math.inf
+    """TCP itself repeats a pending connect. A pending handshake waits for a server that is overloaded."""
+    if attempt.progress is None or attempt.progress.send_time is not None:
+        return -math.inf
+    return math.inf if attempt.progress.is_in_handshake else attempt.start_time + LIVE_SERVER_OVERDUE_SECONDS

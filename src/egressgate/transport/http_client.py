@@ -7,6 +7,7 @@ environment, and there are no redirects, cookies or content encodings.
 import asyncio
 import base64
 import encodings.idna  # noqa: F401 - the first request of a process would otherwise wait for this import
+import socket
 import ssl
 from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import AbstractAsyncContextManager, asynccontextmanager
@@ -31,13 +32,17 @@ from egressgate.transport.redaction import redact_url
 from egressgate.transport.resolver import Resolver, SocketAddress
 from egressgate.transport.sliced_write import write_message
 from egressgate.transport.sockets import (
-    HTTP_KEEPALIVE_INTERVAL_SECONDS,
-    create_connection,
     discard_unsent_data,
     enable_keepalive,
+    race_addresses,
     read_transfer_state,
 )
-from egressgate.transport.timing import MIN_BYTES_PER_SECOND, MIN_OVERDUE_SECONDS
+from egressgate.transport.timing import (
+    HTTP_KEEPALIVE_INTERVAL_SECONDS,
+    MAX_CALL_SECONDS,
+    MIN_BYTES_PER_SECOND,
+    MIN_OVERDUE_SECONDS,
+)
 from egressgate.transport.tls import (
     ReloadableContext,
     create_client_context,
@@ -63,7 +68,7 @@ class _Server:
     connections: set["_Connection"] = field(default_factory=set)
     idle_connections: list["_Connection"] = field(default_factory=list)
     connecting_count: int = 0
-    abandoned_handshake: asyncio.Task["_Connection"] | None = None
+    spare_handshake: "_Handshake | None" = None  # Its request was cancelled.
 
     def close_idle_connections(self) -> None:
         while self.idle_connections:
@@ -205,6 +210,12 @@ class _TunnelConnection(_Connection):
             self._finish_exchange(Response(self.parser.get_status_code()))
 
 
+@dataclass(slots=True)
+class _Handshake:
+    task: asyncio.Task[_Connection] = field(init=False)
+    is_accepted: bool = False  # By the server's own kernel, so the path works and the server is at most slow.
+
+
 class PooledHttpClient:
     """Keeps connections open between requests, with no idle timeout."""
 
@@ -238,7 +249,9 @@ class PooledHttpClient:
             server.close_idle_connections()
         connection = idle_connection = _take_idle_connection(server)
         try:
-            connection = connection or await self._acquire_connection(server, deadline, monitor)
+            connection = connection or await self._acquire_connection(
+                server, deadline, monitor, is_repeat=request.needs_new_connection
+            )
             if request.check_server is not None:
                 connection.check_server(request.check_server)
             monitor.read_progress = connection.track_progress() if request.monitor else lambda: None
@@ -269,8 +282,8 @@ class PooledHttpClient:
 
     def close_connections(self) -> None:
         for server in self._servers.values():
-            if server.abandoned_handshake is not None:
-                server.abandoned_handshake.cancel()
+            if server.spare_handshake is not None:
+                server.spare_handshake.task.cancel()
             for connection in list(server.connections):
                 connection.transport.abort()
 
@@ -287,35 +300,40 @@ class PooledHttpClient:
         return server
 
     async def _acquire_connection(
-        self, server: _Server, deadline: float, monitor: RequestMonitor
+        self, server: _Server, deadline: float, monitor: RequestMonitor, *, is_repeat: bool
     ) -> _Connection:
-        """Open a connection. One handshake outlives a cancelled caller, for a later request to use."""
-        next_hop = server if server.proxy_url is None else _parse_server(server.proxy_url)
-        step = f"the name lookup (DNS) of {next_hop.host} did not finish"
-        monitor.read_progress = lambda: RequestProgress(None, pending_step=step)
-        async with asyncio.timeout_at(deadline):
-            addresses = await self._resolver.resolve_host(next_hop.host, next_hop.port)
-        step = "no connection was established"
-        task = asyncio.create_task(self._open_connection(server, addresses, deadline))
+        """Open a connection, or continue the handshake of an earlier request.
 
-        def keep_connection(_: object) -> None:
-            if not task.cancelled() and task.exception() is None:
-                server.idle_connections.append(task.result())
-            if server.abandoned_handshake is task:
-                server.abandoned_handshake = None
-
+        Otherwise the requests to an overloaded server would each add a handshake, and finish none.
+        """
+        handshake = server.spare_handshake
+        # A proxy hides whether the server has accepted, so a repeat does not rely on its tunnel.
+        if handshake and (handshake.is_accepted or (server.proxy_url and not is_repeat)):
+            server.spare_handshake = None
+        else:
+            next_hop = server if server.proxy_url is None else _parse_server(server.proxy_url)
+            step = f"the name lookup (DNS) of {next_hop.host} did not finish"
+            monitor.read_progress = lambda: RequestProgress(None, pending_step=step)
+            async with asyncio.timeout_at(deadline):
+                addresses = await self._resolver.resolve_host(next_hop.host, next_hop.port)
+            handshake = _Handshake()
+            handshake.task = asyncio.create_task(self._open_connection(server, addresses, handshake))
+        monitor.read_progress = lambda: RequestProgress(
+            None,
+            pending_step="the TLS handshake did not finish"
+            if handshake.is_accepted
+            else "no connection was established",
+            is_in_handshake=handshake.is_accepted,
+        )
         try:
-            return await asyncio.shield(task)
-        except asyncio.CancelledError:
-            task.add_done_callback(keep_connection)
-            if server.abandoned_handshake is None:
-                server.abandoned_handshake = task
-            else:
-                task.cancel()
+            async with asyncio.timeout_at(deadline):
+                return await asyncio.shield(handshake.task)
+        except (asyncio.CancelledError, TimeoutError):
+            _keep_handshake(server, handshake)
             raise
 
     async def _open_connection(
-        self, server: _Server, addresses: list[SocketAddress], deadline: float
+        self, server: _Server, addresses: list[SocketAddress], handshake: _Handshake
     ) -> _Connection:
         if len(server.connections) + server.connecting_count >= MAX_CONNECTIONS_PER_SERVER:
             raise UnavailableError(
@@ -323,19 +341,22 @@ class PooledHttpClient:
             )
         server.connecting_count += 1
         try:
-            async with asyncio.timeout_at(deadline):
+            async with asyncio.timeout(MAX_CALL_SECONDS):
+                tcp_socket = await race_addresses(addresses)
+                # A handshake is not repeated, so the kernel must notice soon if the server has lost it.
+                enable_keepalive(tcp_socket, 1)
                 if server.proxy_url is None:
-                    connection = await self._connect_directly(server, addresses, _Connection)
+                    handshake.is_accepted = True
+                    connection = await self._wrap_socket(server, tcp_socket, _Connection)
                 else:
-                    connection = await self._connect_through_proxy(
-                        server, server.proxy_url, addresses, deadline
-                    )
+                    connection = await self._connect_through_proxy(server, server.proxy_url, tcp_socket)
         finally:
             server.connecting_count -= 1
         if connection.transport.is_closing():
             self._check_own_certificate()
             raise ConnectionResetError("the server closed the connection")
         self._check_server_role(server, connection.transport)
+        enable_keepalive(connection.transport.get_extra_info("socket"), HTTP_KEEPALIVE_INTERVAL_SECONDS)
         server.connections.add(connection)
         return connection
 
@@ -350,23 +371,22 @@ class PooledHttpClient:
                 f"the certificate of {server.authority} does not have role {' or '.join(self._server_roles)}"
             )
 
-    async def _connect_directly(
-        self, server: _Server, addresses: list[SocketAddress], connection_type: type[_Connection]
+    async def _wrap_socket(
+        self, server: _Server, tcp_socket: socket.socket, connection_type: type[_Connection]
     ) -> _Connection:
-        transport, connection = await create_connection(
+        _, connection = await asyncio.get_running_loop().create_connection(
             partial(connection_type, server),
-            server.host,
-            addresses,
-            self.context if server.is_https else None,
+            sock=tcp_socket,
+            ssl=self.context if server.is_https else None,
+            server_hostname=server.host if server.is_https else None,
         )
-        if not transport.is_closing():
-            enable_keepalive(transport.get_extra_info("socket"), HTTP_KEEPALIVE_INTERVAL_SECONDS)
         return connection
 
     async def _connect_through_proxy(
-        self, server: _Server, proxy_url: str, addresses: list[SocketAddress], deadline: float
+        self, server: _Server, proxy_url: str, tcp_socket: socket.socket
     ) -> _Connection:
-        tunnel = await self._connect_directly(_parse_server(proxy_url), addresses, _TunnelConnection)
+        tunnel = await self._wrap_socket(_parse_server(proxy_url), tcp_socket, _TunnelConnection)
+        deadline = asyncio.get_running_loop().time() + MAX_CALL_SECONDS
         try:
             if tunnel.transport.is_closing():
                 raise ConnectionResetError("the proxy closed the connection")
@@ -393,6 +413,25 @@ class PooledHttpClient:
             from egressgate.transport.certificates import check_own_certificate
 
             check_own_certificate(self._config)
+
+
+def _keep_handshake(server: _Server, handshake: _Handshake) -> None:
+    """Let `handshake` finish for a later request, unless the spare one is as promising."""
+
+    def keep_connection(task: asyncio.Task[_Connection]) -> None:
+        is_open = not task.cancelled() and task.exception() is None
+        if server.spare_handshake is handshake:  # Otherwise a request has taken it over.
+            server.spare_handshake = None
+            server.idle_connections += [task.result()] if is_open else []
+
+    spare = server.spare_handshake
+    if spare is None or handshake.is_accepted > spare.is_accepted:
+        server.spare_handshake, surplus = handshake, spare
+        handshake.task.add_done_callback(keep_connection)
+    else:
+        surplus = handshake
+    if surplus and not (surplus.task.cancel() or surplus.task.cancelled() or surplus.task.exception()):
+        server.idle_connections.append(surplus.task.result())
 
 
 def _take_idle_connection(server: _Server) -> _Connection | None:

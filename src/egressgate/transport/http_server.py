@@ -28,7 +28,8 @@ from egressgate.transport.refusal_log import handshake_refusals, request_refusal
 from egressgate.transport.request_queue import MAX_WAIT_SECONDS, MIN_BATCH_SIZE, RequestQueue
 from egressgate.transport.rpc import check_request_size
 from egressgate.transport.sliced_write import write_message
-from egressgate.transport.sockets import HTTP_KEEPALIVE_INTERVAL_SECONDS, create_listener, enable_keepalive
+from egressgate.transport.sockets import create_listener, enable_keepalive
+from egressgate.transport.timing import HTTP_KEEPALIVE_INTERVAL_SECONDS
 from egressgate.transport.tls import get_peer_identity
 
 DRAIN_TIMEOUT_SECONDS = 0.5

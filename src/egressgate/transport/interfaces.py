@@ -53,6 +53,9 @@ class RequestProgress(NamedTuple):
     send_time: float | None  # When it was written to a connection, in loop time; None until then.
     transfer_seconds: float = 0.0  # For how long after that its bytes, or its reply's, kept moving.
     pending_step: str = "no reply"  # For an error message.
+    is_in_handshake: bool = (
+        False  # The server's kernel has accepted the connection, but TLS has not finished.
+    )
 
 
 @dataclass(slots=True)

@@ -36,13 +36,13 @@ from egressgate.transport.sockets import (
     read_transfer_state,
 )
 from egressgate.transport.timing import (
+    HANDSHAKE_TIMEOUT_SECONDS,
     LONG_OUTAGE_FAILURE_COUNT,
     MIN_OVERDUE_SECONDS,
     PEER_TIMEOUT_SECONDS,
     draw_backoff_seconds,
 )
 from egressgate.transport.tls import (
-    HANDSHAKE_TIMEOUT_SECONDS,
     ReloadableContext,
     create_client_context,
     create_server_context,
@@ -53,7 +53,6 @@ from egressgate.transport.tls import (
 HELLO_FRAME = b"egressgate-peer/v1"
 OTHER_GROUP_PROTOCOL = "egressgate-other-group"
 MAX_WRITE_BUFFER_BYTES = 32 << 20  # A frame of any valid size is accepted while less than this is queued.
-KEEPALIVE_INTERVAL_SECONDS = 5
 
 logger = logging.getLogger(__name__)
 
@@ -127,10 +126,8 @@ class _Link(asyncio.Protocol):
         try:
             self.member_id, self.serial = self._network.authorize_link(self, get_peer_identity(transport))
             tcp_socket = self._socket = transport.get_extra_info("socket")
-            enable_keepalive(tcp_socket, KEEPALIVE_INTERVAL_SECONDS)
-            tcp_socket.setsockopt(
-                socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(1000 * PEER_TIMEOUT_SECONDS)
-            )
+            enable_keepalive(tcp_socket, PEER_TIMEOUT_SECONDS)
+            tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, 1000 * PEER_TIMEOUT_SECONDS)
         except (AuthorizationError, OSError) as error:
             self._reject_link(error)
             return

@@ -9,23 +9,19 @@ import struct
 from asyncio.staggered import staggered_race
 from asyncio.trsock import TransportSocket
 from collections.abc import Callable
-from typing import Any, NamedTuple, TypeVar
+from typing import Any, NamedTuple
 
 from egressgate.errors import InputError
 from egressgate.transport.config import parse_address
 from egressgate.transport.resolver import SocketAddress
-from egressgate.transport.timing import CONNECTION_ATTEMPT_DELAY_SECONDS
-from egressgate.transport.tls import HANDSHAKE_TIMEOUT_SECONDS
+from egressgate.transport.timing import CONNECTION_ATTEMPT_DELAY_SECONDS, HANDSHAKE_TIMEOUT_SECONDS
 
 # A dropped SYN costs its client a second, so the backlog must hold every site connecting at once.
 LISTEN_BACKLOG = 4096
 KEEPALIVE_PROBE_COUNT = 3
-HTTP_KEEPALIVE_INTERVAL_SECONDS = 60
 # Of Linux's `struct tcp_info`: unacked, last_data_sent, last_data_recv, last_ack_recv, bytes_acked and
 # bytes_received.
 _TCP_INFO = struct.Struct("=24xI16xI4xII60xQQ")
-
-StreamProtocol = TypeVar("StreamProtocol", bound=asyncio.Protocol)
 
 
 async def create_listener(
@@ -47,20 +43,6 @@ async def create_listener(
         )
     except (OSError, ValueError) as error:
         raise InputError(f"cannot listen on {address}: {getattr(error, 'strerror', error)}") from error
-
-
-async def create_connection(
-    create_protocol: Callable[[], StreamProtocol],
-    host: str,
-    addresses: list[SocketAddress],
-    context: ssl.SSLContext | None,
-) -> tuple[asyncio.Transport, StreamProtocol]:
-    """Like `loop.create_connection` with `happy_eyeballs_delay`, which uvloop does not implement."""
-    loop = asyncio.get_running_loop()
-    options: dict[str, Any] = {"ssl": context, "server_hostname": host} if context else {}
-    if len(addresses) == 1 and addresses[0][0] == socket.AF_INET:
-        return await loop.create_connection(create_protocol, *addresses[0][1], **options)
-    return await loop.create_connection(create_protocol, sock=await race_addresses(addresses), **options)
 
 
 async def race_addresses(addresses: list[SocketAddress]) -> socket.socket:

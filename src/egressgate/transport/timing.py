@@ -36,7 +36,11 @@ MAX_CONFIRMATION_SECONDS = 2.0
 CONNECTION_ATTEMPT_DELAY_SECONDS = 0.25
 # TCP doubles its retransmission delay, so a connection that outlived a longer partition would stay silent
 # after it. A peer link is closed after this time without an acknowledgement, and a dial after a third of it.
-PEER_TIMEOUT_SECONDS = 3.0
+PEER_TIMEOUT_SECONDS = 3
+# Bounds how long an unauthenticated client holds a server's socket.
+HANDSHAKE_TIMEOUT_SECONDS = 10.0
+# The kernel probes an idle HTTP connection this often, which is within the idle timeouts of firewalls.
+HTTP_KEEPALIVE_INTERVAL_SECONDS = 60
 
 # A leader's first recheck after a change. It tells the witnesses of their quorum, and updates an absent one.
 FIRST_RECHECK_SECONDS = 60.0

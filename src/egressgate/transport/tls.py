@@ -13,8 +13,6 @@ from egressgate.transport.config import KeyExchangeGroup, OutboundConfig, TlsCon
 from egressgate.transport.interfaces import PeerIdentity
 from egressgate.transport.refusal_log import handshake_refusals
 
-HANDSHAKE_TIMEOUT_SECONDS = 10.0
-
 
 class ReloadableContext(ssl.SSLContext):
     """A context whose files can be read again. Established connections are unaffected.

@@ -10,7 +10,6 @@ import pytest
 
 from egressgate.errors import UnavailableError
 from egressgate.transport.call_history import CallHistory, Candidate
-from egressgate.transport.call_schedule import MAX_BUSY_COUNT
 from egressgate.transport.calls import Answers, Attempt, run_call
 from egressgate.transport.error_body import RETRY_AFTER_MS_HEADER
 from egressgate.transport.interfaces import Request, RequestProgress, Response, StaleConnectionError
@@ -53,7 +52,7 @@ class Path:
 
         def read_progress() -> RequestProgress:
             if (elapsed_seconds := get_loop_seconds() - send_time) < 0:
-                return RequestProgress(None)
+                return RequestProgress(None, is_in_handshake=behaviour.handshake_seconds < NEVER)
             return RequestProgress(send_time, min(elapsed_seconds, behaviour.transfer_seconds))
 
         if request.monitor and self.via is None:
@@ -211,7 +210,8 @@ def test_busy_server_is_asked_again_when_it_said_and_no_other_is() -> None:
 @pytest.mark.parametrize("milliseconds", [0, 1000, 10**400])
 def test_server_that_is_always_busy_does_not_block_a_call(milliseconds: int) -> None:
     network = Network(lambda candidate, _: reply_busy(milliseconds) if candidate.target == "a" else HEALTHY)
-    assert network.run_call() < MAX_BUSY_COUNT + 0.1
+    assert network.run_call() < 60 / 2 + 0.1
+    assert network.run_call() == pytest.approx(LATENCY_SECONDS)
     assert list(network.answers.replies) == ["b"]
 
 
@@ -222,8 +222,13 @@ def test_retry_after_binds_every_path() -> None:
 
 
 @pytest.mark.parametrize(("queue_seconds", "max_copy_count"), [(3, 2), (10, 4), (30, 6)])
-def test_silent_overloaded_group_gets_few_copies(queue_seconds: float, max_copy_count: int) -> None:
-    network = Network(lambda *_: Behaviour(queue_seconds, handshake_seconds=0.1))
+@pytest.mark.parametrize("handshake_fraction", [0.01, 0.9])
+def test_silent_overloaded_group_gets_few_copies(
+    queue_seconds: float, max_copy_count: int, handshake_fraction: float
+) -> None:
+    network = Network(
+        lambda *_: Behaviour(queue_seconds, handshake_seconds=handshake_fraction * queue_seconds)
+    )
     assert network.run_call(5, fails_fast=True, max_timeout_seconds=60) == pytest.approx(queue_seconds)
     assert len(network.requests) <= max_copy_count
 
@@ -240,7 +245,7 @@ def test_slow_upload_is_sent_once_unless_it_used_to_be_fast() -> None:
     assert network.run_call(operation="upload") < MIN_OVERDUE_SECONDS + 4 * LATENCY_SECONDS
 
 
-def test_pending_handshake_is_not_repeated_soon() -> None:
+def test_pending_connect_is_not_repeated_soon() -> None:
     network = Network(lambda *_: DROPPED)
     network.candidates = [Candidate("a")]
     network.run_call(LIVE_SERVER_OVERDUE_SECONDS)

@@ -198,3 +198,23 @@ def test_slow_reply_shows_progress() -> None:
 
     monitor = RequestMonitor()
     uvloop.run(run())
+
+
+def test_requests_that_time_out_share_one_pending_handshake() -> None:
+    async def run() -> None:
+        async with create_outbound_client(OutboundConfig()) as http:
+            for _ in range(4):
+                monitor = RequestMonitor()
+                request = Request("GET", "/", needs_new_connection=True, monitor=monitor)
+                task = asyncio.create_task(http.send_request(url, request, WAIT_TIMEOUT_SECONDS))
+                await wait_until(lambda each=monitor: getattr(each.read_progress(), "is_in_handshake", False))
+                task.cancel()
+                await asyncio.wait([task])
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        url = f"https://127.0.0.1:{listener.getsockname()[1]}"
+        uvloop.run(run())
+        listener.setblocking(False)
+        listener.accept()[0].close()
+        with pytest.raises(BlockingIOError):
+            listener.accept()

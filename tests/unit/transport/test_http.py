@@ -16,7 +16,7 @@ from egressgate.transport.http_server import ServerLimits, serve_http
 from egressgate.transport.interfaces import Request, Response
 from egressgate.transport.router import Router
 from egressgate.transport.rpc import call_endpoint
-from egressgate.transport.sockets import HTTP_KEEPALIVE_INTERVAL_SECONDS
+from egressgate.transport.timing import HTTP_KEEPALIVE_INTERVAL_SECONDS
 from egressgate.transport.tls import create_client_context, create_outbound_context, create_server_context
 from tests.unit.transport.support import ECHO, WAIT_TIMEOUT_SECONDS, Organisation, Text, echo_text, wait_until
 
