@@ -1,8 +1,21 @@
 #include "row_scan.h"
 
-/* Return the first of `characters` at or after `text`, or `end`. */
-static const char *find_any(const char *text, const char *end, const char *characters) {
-    while ((text += strcspn(text, characters)) < end && *text == '\0') text++;
+typedef char CharacterVector __attribute__((vector_size(16)));
+
+/* Return the first of the four characters at or after `text`, or `end`. On short fields, the calls of
+ * `strcspn` took longer than all other work. */
+static inline const char *find_any(const char *text, const char *end, char first, char second, char third,
+                                   char fourth) {
+    for (; __BYTE_ORDER__ == __ORDER_LITTLE_ENDIAN__ && end - text >= 16; text += 16) {
+        CharacterVector block;
+        uint64_t words[2];
+        memcpy(&block, text, sizeof block);
+        block = (CharacterVector)((block == first) | (block == second) | (block == third) | (block == fourth));
+        memcpy(words, &block, sizeof words);
+        if (words[0] | words[1])
+            return text + (words[0] ? __builtin_ctzll(words[0]) : 64 + __builtin_ctzll(words[1])) / 8;
+    }
+    while (text < end && *text != first && *text != second && *text != third && *text != fourth) text++;
     return text;
 }
 
@@ -27,7 +40,7 @@ static const char *skip_quoted_field(RowScanner *scanner, const char *text, cons
                                      const char **suffix) {
     bool has_backslash_escapes = scanner->dialect.quoting == QUOTING_BACKSLASH;
     const char *escape_end = NULL;
-    for (text++; (text = find_any(text, end, has_backslash_escapes ? "\"\\" : "\"")) < end;) {
+    for (text++; (text = find_any(text, end, '"', '"', '"', has_backslash_escapes ? '\\' : '"')) < end;) {
         scanner->has_backslash_quote |= !has_backslash_escapes && text[-1] == '\\';
         if (is_escape(&scanner->dialect, text)) {
             escape_end = text += 2;
@@ -42,9 +55,11 @@ static const char *skip_quoted_field(RowScanner *scanner, const char *text, cons
 
 /* Return the end of the field at `text`, or its first stray quote. */
 static const char *skip_plain_field(const RowScanner *scanner, const char *text, const char *end) {
-    const char endings[] = {scanner->dialect.delimiter, '\r', '\n', scanner->has_backslash_quote ? '"' : 0, 0};
-    while (*(text = find_any(text, end, endings)) == '\r' && !get_line_ending_size(&scanner->dialect, text))
-        text++;
+    const Dialect *dialect = &scanner->dialect;
+    for (char stray = scanner->has_backslash_quote ? '"' : '\n';; text++) {
+        text = find_any(text, end, dialect->delimiter, '\r', '\n', stray);
+        if (*text != '\r' || get_line_ending_size(dialect, text)) break;
+    }
     return text;
 }
 
@@ -72,6 +87,7 @@ static Span trim_name(Span name) {
 }
 
 static bool has_column_name(const RowScanner *scanner) {
+    if (scanner->name_count == 0) return false;
     Span key = trim_name(scanner->fields[scanner->key_index]);
     for (size_t index = 0; index < scanner->name_count; index++) {
         if (equals_ignoring_case(key, scanner->names[index])) return true;
@@ -119,6 +135,7 @@ static ScannedRow scan_row(RowScanner *scanner, const char *start, const char *e
     }
 }
 
+__attribute__((flatten))
 ScannedRow find_irregular_row(RowScanner *scanner, const char *start, const char *end) {
     for (;;) {
         bool had_backslash_quote = scanner->has_backslash_quote;
@@ -166,6 +183,7 @@ static void append_cell(const Dialect *dialect, Span field, size_t row_index, De
         column->validity.data[row_index / 8] |= (char)((field.size_bytes > 0) << row_index % 8);
 }
 
+__attribute__((flatten))
 void copy_cells(RowScanner *scanner, const char *start, const char *end, DelimitedColumn *columns,
                 size_t column_count) {
     size_t row_count = 0;

@@ -85,18 +85,18 @@ def _read_entries(
             data = pa.decompress(data, header[_UNCOMPRESSED_SIZE], codec)
         if header[_PAGE_TYPE] == _DATA_PAGE:
             data = data[4 + int.from_bytes(data[:4], "little") :]  # The repetition levels follow their size.
-        page = encode_value(header | {_UNCOMPRESSED_SIZE: data.size, _COMPRESSED_SIZE: data.size}) + data
+        page_header = encode_value(header | {_UNCOMPRESSED_SIZE: data.size, _COMPRESSED_SIZE: data.size})
         if header[_PAGE_TYPE] == _DICTIONARY_PAGE:
-            dictionary_page = page
+            dictionary_page = page_header + data
             continue
         page_entry_count = header[_DATA_PAGE_HEADER][_VALUE_COUNT]
         entry_count += page_entry_count
-        file = pq.ParquetFile(pa.BufferReader(_build_file(leaf, dictionary_page, page, page_entry_count)))
-        del data, page
-        yield from (batch[0] for batch in file.iter_batches(use_threads=False))
+        # Only `data` refers to the page, which may have 100 MB, so that no step keeps an earlier copy.
+        data = _build_file(leaf, [dictionary_page, page_header, data], page_entry_count)
+        yield from (batch[0] for batch in pq.ParquetFile(pa.BufferReader(data)).iter_batches(use_threads=False))
 
 
-def _build_file(leaf: pq.ColumnSchema, dictionary_page: bytes, page: bytes, entry_count: int) -> bytes:
+def _build_file(leaf: pq.ColumnSchema, pages: list[bytes], entry_count: int) -> bytes:
     """Two optional groups give the element the definition levels that it has in a list."""
     physical_type = _PHYSICAL_TYPES.index(leaf.physical_type)
     # SchemaElement: type, type_length, repetition_type, name, num_children, converted_type, scale, precision.
@@ -110,7 +110,7 @@ def _build_file(leaf: pq.ColumnSchema, dictionary_page: bytes, page: bytes, entr
     groups = [{3: _OPTIONAL, 4: name, 5: 1} for name in (b"schema", b"array", b"entry")]
     count, size_bytes, offset = (
         Int64(entry_count),
-        Int64(len(dictionary_page) + len(page)),
+        Int64(sum(map(len, pages))),
         Int64(len(_MAGIC)),
     )
     # ColumnMetaData: type, encodings, path_in_schema, codec, num_values, two total sizes, data_page_offset.
@@ -120,7 +120,7 @@ def _build_file(leaf: pq.ColumnSchema, dictionary_page: bytes, page: bytes, entr
     row_group = {1: [{2: offset, 3: column}], 2: size_bytes, 3: count}
     # FileMetaData: version, schema, num_rows, row_groups.
     footer = encode_value({1: 1, 2: [*groups, element], 3: count, 4: [row_group]})
-    return b"".join((_MAGIC, dictionary_page, page, footer, len(footer).to_bytes(4, "little"), _MAGIC))
+    return b"".join((_MAGIC, *pages, footer, len(footer).to_bytes(4, "little"), _MAGIC))
 
 
 def _resize_arrays(arrays: Iterator[pa.Array], length: int) -> Iterator[pa.Array]:

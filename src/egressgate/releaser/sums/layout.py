@@ -15,6 +15,7 @@ NULL_CODE, UNLISTED_CODE, FIRST_LABEL_CODE = 0, 1, 2
 
 # Spreadsheets and data frames write an integer column that has empty cells as 1.0, 2.0, ...
 _INTEGER_PATTERN = re.compile(r"(-?[0-9]+)(?:\.0+)?")
+_MAX_LABEL_CELL_LENGTH = 4096  # No longer text normalizes to a label, which has at most 256 characters.
 _BOOLEANS_BY_LETTER = {"t": "true", "f": "false"}  # As PostgreSQL writes them.
 
 
@@ -31,6 +32,8 @@ class LabelColumn:
         return FIRST_LABEL_CODE + len(self.codes_by_label)
 
     def get_code(self, text: str) -> int:
+        if len(text.strip()) > _MAX_LABEL_CELL_LENGTH:
+            return UNLISTED_CODE
         label = normalize_label(text)
         if label not in self.codes_by_label and (match := _INTEGER_PATTERN.fullmatch(label)):
             return self.codes_by_integer.get(match[1], UNLISTED_CODE)
