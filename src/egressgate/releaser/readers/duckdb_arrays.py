@@ -93,7 +93,9 @@ def _read_entries(
         entry_count += page_entry_count
         # Only `data` refers to the page, which may have 100 MB, so that no step keeps an earlier copy.
         data = _build_file(leaf, [dictionary_page, page_header, data], page_entry_count)
-        yield from (batch[0] for batch in pq.ParquetFile(pa.BufferReader(data)).iter_batches(use_threads=False))
+        yield from (
+            batch[0] for batch in pq.ParquetFile(pa.BufferReader(data)).iter_batches(use_threads=False)
+        )
 
 
 def _build_file(leaf: pq.ColumnSchema, pages: list[bytes], entry_count: int) -> bytes:
