@@ -4,12 +4,12 @@ import asyncio
 from collections.abc import Hashable
 
 from egressgate.transport.error_body import OverloadedError
-from egressgate.transport.request_queue import MAX_WAIT_SECONDS
 
 # A client earns one second of credit per second. Both prices are several times the server's real cost.
 REQUEST_COST_SECONDS = 0.002
 BYTES_PER_SECOND = 16 << 20
 MAX_CREDIT_SECONDS = 0.5
+MAX_DELAY_SECONDS = 1.0
 # The refusal of a body up to this size is delayed too, so that a connection cannot repeat it at once.
 SMALL_BODY_BYTES = 65536
 
@@ -35,9 +35,9 @@ class FairShare:
     async def wait_for_turn(self, client: Hashable, size_bytes: int = 0) -> None:
         """Charge one request, and wait out the client's earlier debt. Refuse if that exceeds the maximum."""
         debt_seconds = self.get_debt_seconds(client)
-        if debt_seconds > MAX_WAIT_SECONDS:
+        if debt_seconds > MAX_DELAY_SECONDS:
             if size_bytes <= SMALL_BODY_BYTES:
-                await asyncio.sleep(MAX_WAIT_SECONDS)
+                await asyncio.sleep(MAX_DELAY_SECONDS)
             raise OverloadedError(
                 "the client has exceeded its share of the server", self.get_debt_seconds(client)
             )

@@ -134,7 +134,7 @@ class _HttpConnection(MessageReader[HttpRequestParser]):
         server.queue.record_accept()
         self.index: int | None = None  # In `server.connections`.
         self.has_request = False  # A complete request is queued, or its handler is running.
-        self.is_retry = False
+        self.refusal_count = 0
         self._server = server
         self._peer: PeerIdentity | None = None
         self._timer: asyncio.TimerHandle | None = None
@@ -254,12 +254,12 @@ class _HttpConnection(MessageReader[HttpRequestParser]):
         if len(server.tasks) >= server.limits.max_active_requests:
             self.refuse_request()
         else:
-            self.is_retry = False
+            self.refusal_count = 0
             server.tasks[self] = server.loop.create_task(self._serve_request(self._take_request()))
 
     def refuse_request(self, retry_delay_seconds: float | None = None) -> None:
         self._take_request()
-        self.is_retry = True
+        self.refusal_count += 1
         self._send_response(encode_error(self._server.create_overload_error(retry_delay_seconds)))
 
     def handle_error(self, error: EgressGateError) -> None:

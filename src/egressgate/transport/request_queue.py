@@ -13,8 +13,11 @@ from typing import Protocol
 
 # A request that is expected to wait longer is refused. A night of 340 sites fits without a refusal.
 MAX_EXPECTED_WAIT_SECONDS = 0.5
+# The same while retries are outstanding, by how often the request has been refused. A client hedges early
+# until it has had a refusal, and one that keeps being refused turns to other servers.
+OVERLOADED_WAITS_SECONDS = (0.1, 0.5, 1.0)
 # A request that has waited this long is refused too, because the estimate was wrong.
-MAX_WAIT_SECONDS = 2 * MAX_EXPECTED_WAIT_SECONDS
+MAX_WAIT_SECONDS = 1.5
 MAX_RETRY_DELAY_SECONDS = 30.0
 # Handlers that start in one loop iteration. A reply needs several iterations, to sync and to replicate, so
 # without a bound no reply to a burst would leave until the whole burst had been processed.
@@ -30,13 +33,13 @@ MAX_ACCEPTS_PER_BATCH = 16
 # Retries are this fraction of a service time apart. An early retry costs one more refusal, whereas a late one
 # leaves the server idle. A request that is refused for the first time may be a hedge, and never return.
 FIRST_RETRY_SPACING = 0.3
-RETRY_SPACING = 0.8
+RETRY_SPACING = 0.9
 _ESTIMATE_DECAY = 0.9  # For each batch.
 _INITIAL_SERVICE_SECONDS = 0.001
 
 
 class QueuedRequest(Protocol):
-    is_retry: bool  # Whether the previous request of its client was refused.
+    refusal_count: int  # Of its client, since the last request that was started.
 
     def start_handler(self) -> None: ...
 
@@ -70,15 +73,21 @@ class _SizeClass:
             self._batch_size, self._last_retry_time = 0, now
 
     def refuse_excess(self, now: float) -> None:
-        while (len(self.arrival_times) - 1) * self.service_seconds > MAX_EXPECTED_WAIT_SECONDS:
+        while len(self.arrival_times) > 1:
+            newest = next(reversed(self.arrival_times))
+            max_wait_seconds = MAX_EXPECTED_WAIT_SECONDS
+            if newest.refusal_count or self._last_retry_time > now:
+                max_wait_seconds = OVERLOADED_WAITS_SECONDS[: newest.refusal_count + 1][-1]
+            if (len(self.arrival_times) - 1) * self.service_seconds <= max_wait_seconds:
+                break
             self._refuse_request(self.arrival_times.popitem()[0], now)
         while now - next(iter(self.arrival_times.values()), now) > MAX_WAIT_SECONDS:
             self._refuse_request(self.arrival_times.popitem(last=False)[0], now)
 
     def _refuse_request(self, request: QueuedRequest, now: float) -> None:
         """Its retry follows those of the requests that were refused earlier."""
-        spacing = RETRY_SPACING if request.is_retry else FIRST_RETRY_SPACING
-        delay_seconds = max(self._last_retry_time - now, MAX_EXPECTED_WAIT_SECONDS / 2)
+        spacing = RETRY_SPACING if request.refusal_count else FIRST_RETRY_SPACING
+        delay_seconds = max(self._last_retry_time - now, OVERLOADED_WAITS_SECONDS[0])
         delay_seconds += spacing * self.service_seconds
         if delay_seconds > MAX_RETRY_DELAY_SECONDS:
             delay_seconds = MAX_RETRY_DELAY_SECONDS * random.uniform(0.5, 1)

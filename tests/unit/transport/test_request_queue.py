@@ -48,7 +48,7 @@ class ModelServer(asyncio.SelectorEventLoop):
 class ModelClient:
     def __init__(self, server: ModelServer, size_bytes: int) -> None:
         self.size_bytes = size_bytes
-        self.is_retry = False
+        self.refusal_count = 0
         self._server = server
         self._started = server.create_future()
 
@@ -65,7 +65,7 @@ class ModelClient:
 
     def refuse_request(self, retry_delay_seconds: float) -> None:
         self._record_reply()
-        self.is_retry = True
+        self.refusal_count += 1
         self._server.refusal_count += 1
         self._server.call_later(retry_delay_seconds, self.send_request)
 
@@ -86,7 +86,7 @@ def test_burst_is_answered_soon_and_ends_with_little_idle_time_or_wasted_work(se
     server.serve_burst([NIGHT_BYTES] * request_count)
     assert len(set(server.started)) == len(server.started) == request_count
     assert server.now < 1.2 * work_seconds
-    assert server.max_silence_seconds < 1.5 * MAX_WAIT_SECONDS
+    assert server.max_silence_seconds < 1.1 * MAX_WAIT_SECONDS
     assert 0 < server.refusal_count < 3 * request_count
 
 
@@ -146,7 +146,7 @@ def test_refused_client_keeps_its_connection_and_departed_client_is_not_served(m
                 reader, writer = clients[9]
                 head = await reader.readuntil(b"}")
                 assert head.startswith(b"HTTP/1.1 503") and b"connection: close" not in head
-                assert b"\r\nretry-after: 3\r\negressgate-retry-after-ms: 3250\r\n" in head
+                assert b"\r\nretry-after: 3\r\negressgate-retry-after-ms: 3100\r\n" in head
                 clients[8][1].close()
                 await wait_until(lambda: len(server.connections) == 9)
             is_released.set()
