@@ -21,6 +21,5 @@ setup(
         create_extension("releaser", "_kernel", "-ffp-contract=off", "-fno-math-errno"),
         create_extension("privacy", "_sampler"),
         Extension("egressgate.privacy._payload", ["src/egressgate/privacy/_payload.c"]),
-        Extension("egressgate.tlog._ed25519", ["src/egressgate/tlog/_ed25519.c"]),
     ]
 )

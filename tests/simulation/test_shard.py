@@ -207,45 +207,17 @@ def test_branches_that_no_majority_decides_stop_that_site_alone() -> None:
     run_simulation(run_scenario())
 
 
-async def run_without_delay(function: Callable[[], bytes]) -> bytes:
-    return function()
-
-
-def test_branch_that_is_verified_while_another_is_stored_does_not_replace_it() -> None:
-    async def run_scenario() -> None:
-        shard, (branch, fork) = SimulatedShard(0, 3), build_branches(0)
-        await shard.start_hosts()
-        start = (await shard.deliver_range(0, branch, 0, branch.sizes[2])).size
-        is_stored = asyncio.Event()
-
-        async def run_after_store(function: Callable[[], bytes]) -> bytes:
-            await is_stored.wait()
-            return function()
-
-        shard.hosts[0].program.replica.verifier._run_in_worker = run_after_store
-        longer_delivery = asyncio.create_task(shard.deliver_range(0, fork, start, fork.sizes[3]))
-        await asyncio.sleep(0.1)
-        size = (await shard.deliver_range(1, branch, start, branch.sizes[3])).size
-        await wait_until(lambda: shard.get_stored_size(0, branch) == size < fork.sizes[3])
-        is_stored.set()
-        with pytest.raises(VerificationError, match="checkpoint-root"):
-            await longer_delivery
-        # The branch was never stored here, so there was none to drop.
-        assert shard.hosts[0].program.replica.store.totals.log_count == 1
-
-    run_simulation(run_scenario())
-
-
 def test_replicas_that_each_took_one_delivery_sign_the_same_tree() -> None:
     async def run_scenario() -> None:
         shard, branch = SimulatedShard(0, 3), build_branches(0)[0]
         await shard.start_hosts()
         shard.hosts[1].clock_skew_seconds = 5
-        for host in shard.hosts:  # Each must store the delivery before the other's copy arrives.
-            host.program.replica.verifier._run_in_worker = run_without_delay
+        # Each must store the delivery before the other's copy arrives.
+        shard.world.network.block_links(shard.names[:1], shard.names[1:2])
         deliveries = [shard.deliver_range(member_id, branch, 0, branch.sizes[0]) for member_id in (0, 1)]
         first, second = await asyncio.gather(*deliveries)
         assert first.checkpoint == second.checkpoint and first.receipt != second.receipt
+        shard.world.network.heal_links()
         # Each replica repeats its own receipt, also after a restart.
         shard.hosts[1].start_process()
         await shard.start_hosts()

@@ -15,9 +15,8 @@ from egressgate.ledger.chain import RosterChain, verify_chain
 from egressgate.ledger.log_state import Entry, LogState
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.lineage.manifest import VersionEntry
-from egressgate.shard.batch_verifier import BatchVerifier
 from egressgate.tlog.keys import VerifierKey
-from egressgate.tlog.note import Note
+from egressgate.tlog.note import parse_note
 
 
 class ModelLogCopy(LogState, kw_only=True):
@@ -51,20 +50,9 @@ def refuse_ended_generation(chain: RosterChain, request: MirrorRequest, signer: 
         raise ConflictError(f"the mirror holds generation {chain.roster.generation}, which the log lacks")
 
 
-async def verify_delivered_checkpoint(
-    verifier: BatchVerifier, chain: RosterChain, ledger: MirroredLedger, note: Note
-) -> None:
-    """Check that `note` is the checkpoint of `ledger`. `chain` is the longest one known for its log."""
-    is_site = isinstance(ledger, SiteLedger)
-    for roster in ledger.list_active_rosters() if is_site else [chain.roster]:
-        # 1. The note's text is the ledger's checkpoint.
-        if (checkpoint := roster.parse_own_checkpoint(note)) != ledger.build_checkpoint():
-            raise VerificationError("checkpoint-root", f"the checkpoint is not that of {ledger.size} entries")
-        # 2. Every line by one of the roster's keys is valid.
-        signers = await verifier.verify_signatures(
-            note, roster.signer_keys if is_site else roster.internal_keys
-        )
-        # 3. Those keys form the quorums.
-        roster.require_replica_quorum(checkpoint, signers)
-        if is_site:
-            roster.require_witness_quorum(checkpoint, signers)
+def verify_delivered_checkpoint(chain: RosterChain, ledger: MirroredLedger, note_bytes: bytes) -> None:
+    """Check that `note_bytes` is the checkpoint of `ledger`. `chain` is the longest one known for its log."""
+    if isinstance(ledger, SiteLedger):
+        ledger.verify_checkpoint(note_bytes)
+    elif chain.roster.verify_replica_signatures(parse_note(note_bytes)) != ledger.build_checkpoint():
+        raise VerificationError("checkpoint-root", f"the checkpoint is not that of {ledger.size} entries")

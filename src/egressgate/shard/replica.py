@@ -7,7 +7,6 @@ from dataclasses import dataclass
 from egressgate.errors import UnavailableError
 from egressgate.node.environment import Environment
 from egressgate.node.waiting import ChangeSignal
-from egressgate.shard.batch_verifier import BatchVerifier
 from egressgate.shard.exchange import Exchanger
 from egressgate.shard.migration import migrate_raft_storage
 from egressgate.shard.peer_messages import Changes, ChangesRequest, Done, Offer, PeerReply, PeerRequest
@@ -53,7 +52,6 @@ class ShardReplica:
         )
         self.log: RecordLog = RecordLog(environment.disk, environment.random, self.store, self._handle_loss)
         self.run_in_worker = environment.run_in_worker
-        self.verifier = BatchVerifier(environment.run_in_worker)
         self._environment = environment
         self._group = PeerGroup(settings.member_id, settings.member_count, network, environment.random)
         self._changes = ChangeSignal()
@@ -71,7 +69,6 @@ class ShardReplica:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.log.run_tasks())
             tasks.create_task(self._exchanger.send_answers_forever())
-            tasks.create_task(self.verifier.verify_batches_forever())
             tasks.create_task(self._quorum.finish_rounds_forever())
             while await self.log.changes.wait_until(lambda: self.log.is_loaded):
                 await self._run_incarnation(self.verification)

@@ -66,39 +66,36 @@ class SiteEndpoints:
         #    crash before its end leaves them on some replicas, from which the others copy them.
         record = None
         with contextlib.suppress(VerificationError):
-            record = await self._store_leaves(delivery, chain, origin)
+            record = self._store_leaves(delivery, chain, origin)
         snapshot, chain = await self._confirm_site(delivery.roster_notes, record, is_delivery=is_site)
 
         # 3. This replica may have been behind, so only the majority's state can justify an answer.
         chain.authorize_replica(signer)
         await self._refuse_conflict(chain, mirror := snapshot.find_mirror(origin), delivery)
         if _continues_mirror(delivery, mirror):
-            record = await self._store_leaves(delivery, chain, origin)
+            record = self._store_leaves(delivery, chain, origin)
             snapshot = await self._replica.confirm_state(key, record, is_delivery=is_site)
             await self._refuse_conflict(chain, mirror := snapshot.find_mirror(origin), delivery)
         self.delivery_count += 1
         return self._build_head(mirror)
 
-    async def _store_leaves(self, delivery: shard.Delivery, chain: RosterChain, origin: str) -> bytes | None:
+    def _store_leaves(self, delivery: shard.Delivery, chain: RosterChain, origin: str) -> bytes | None:
         """Verify the leaves and append them to this replica. Return their record, if they fit."""
+        if not _continues_mirror(delivery, self._store.find_mirror(origin)):
+            return None
         record_type = AppendModelLeaves if chain.enrolment.is_model_log else MirrorLeaves
         record = record_type(origin, delivery.start, 0, delivery.checkpoint, delivery.leaves)
-        while _continues_mirror(delivery, mirror := self._store.find_mirror(origin)):
-            # 1. The leaves obey the ledger's rules, and lead to the checkpoint's root.
-            replay = self._store.replay_leaves(record)
-            # 2. The log's quorums signed the checkpoint.
-            note = parse_note(delivery.checkpoint)
-            await verify_delivered_checkpoint(self._replica.verifier, chain, replay.ledger, note)
-            # 3. The log is the named generation of the signer's own site.
-            chain.select_longer(replay.ledger.chain)
-            if replay.head.origin != origin:
-                raise VerificationError("checkpoint-origin", f"the leaves are not those of {origin}")
-            # 4. No other record changed the mirror during step 2. Otherwise the replay is outdated.
-            if self._store.find_mirror(origin) is mirror:
-                # A slow clock here must not date the receipt before its leaves.
-                time_seconds = max(self._replica.get_time_seconds(), replay.ledger.time)
-                return self._replica.store_record(replace(record, time=time_seconds), replay)
-        return None
+        # 1. The leaves obey the ledger's rules, and lead to the checkpoint's root.
+        replay = self._store.replay_leaves(record)
+        # 2. The log's quorums signed the checkpoint.
+        verify_delivered_checkpoint(chain, replay.ledger, delivery.checkpoint)
+        # 3. The log is the named generation of the signer's own site.
+        chain.select_longer(replay.ledger.chain)
+        if replay.head.origin != origin:
+            raise VerificationError("checkpoint-origin", f"the leaves are not those of {origin}")
+        # A slow clock here must not date the receipt before its leaves.
+        time_seconds = max(self._replica.get_time_seconds(), replay.ledger.time)
+        return self._replica.store_record(replace(record, time=time_seconds), replay)
 
     async def _refuse_conflict(
         self, chain: RosterChain, mirror: MirrorState[LogState] | None, delivery: shard.Delivery

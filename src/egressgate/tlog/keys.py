@@ -50,10 +50,9 @@ class VerifierKey(msgspec.Struct, frozen=True, cache_hash=True, dict=True):
 
     def verify_message(self, message: bytes, signature: bytes) -> None:
         if not is_valid_signature(self.public_key, message, signature):
-            raise self.create_signature_error()
-
-    def create_signature_error(self) -> VerificationError:
-        return VerificationError("signature", f"the signature by {self.name}+{self.key_id.hex()} is invalid")
+            raise VerificationError(
+                "signature", f"the signature by {self.name}+{self.key_id.hex()} is invalid"
+            )
 
 
 class MessageSigner(Protocol):

@@ -3,7 +3,7 @@
 import binascii
 import functools
 import re
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 
 import msgspec
 
@@ -51,15 +51,6 @@ class Note(msgspec.Struct, frozen=True, gc=False):
         """Return a note with `signatures` added. A line replaces one with the same name and key ID."""
         lines = {(line.name, line.key_id): line for line in (*self.signatures, *signatures)}
         return Note(self.text, tuple(lines.values()))
-
-
-class SignedMessage(msgspec.Struct, frozen=True, gc=False):
-    """What one line claims: that `key` signed `message`. It is not verified."""
-
-    key: VerifierKey
-    message: bytes
-    signature: bytes
-    timestamp_seconds: int  # 0 if the line is not a cosignature.
 
 
 def parse_signature_lines(data: bytes) -> tuple[NoteSignature, ...]:
@@ -111,27 +102,21 @@ def verify_signatures(note: Note, keys: Iterable[VerifierKey]) -> dict[VerifierK
     An invalid signature by one of `keys` raises `VerificationError`.
     """
     timestamps: dict[VerifierKey, int] = {}
-    for signed in iterate_signed_messages(note, keys):
-        signed.key.verify_message(signed.message, signed.signature)
-        if timestamps.setdefault(signed.key, signed.timestamp_seconds) < signed.timestamp_seconds:
-            timestamps[signed.key] = signed.timestamp_seconds
-    return timestamps
-
-
-def iterate_signed_messages(note: Note, keys: Iterable[VerifierKey]) -> Iterator[SignedMessage]:
-    """Yield one message for each line of `note` that names one of `keys`."""
     known_keys = {(key.name, key.key_id): key for key in keys}
     for line in note.signatures:
         if (key := known_keys.get((line.name, line.key_id))) is None:
             continue
         if key.key_type is KeyType.ED25519:
-            yield SignedMessage(key, note.text, line.signature, 0)
+            key.verify_message(note.text, line.signature)
+            timestamps[key] = 0
             continue
         timestamp_seconds = int.from_bytes(line.signature[:TIMESTAMP_SIZE_BYTES], "big")
         if timestamp_seconds > MAX_INTEGER:
             raise VerificationError("signature", f"the timestamp by {key.name} exceeds 2^63-1")
         message = _build_cosigned_message(note.text, timestamp_seconds)
-        yield SignedMessage(key, message, line.signature[TIMESTAMP_SIZE_BYTES:], timestamp_seconds)
+        key.verify_message(message, line.signature[TIMESTAMP_SIZE_BYTES:])
+        timestamps[key] = max(timestamp_seconds, timestamps.get(key, 0))
+    return timestamps
 
 
 def _build_cosigned_message(text: bytes, timestamp_seconds: int) -> bytes:

@@ -3,7 +3,15 @@ from msgspec.structs import replace
 
 from egressgate.errors import FormatError, VerificationError
 from egressgate.tlog.keys import KeyType, generate_signing_key, parse_signing_key, parse_verifier_key
-from egressgate.tlog.note import MAX_SIGNATURES, Note, cosign_text, parse_note, sign_text, verify_signatures
+from egressgate.tlog.note import (
+    MAX_SIGNATURES,
+    Note,
+    NoteSignature,
+    cosign_text,
+    parse_note,
+    sign_text,
+    verify_signatures,
+)
 from tests.unit.tlog.vectors import load_vectors
 
 LOG_KEY = generate_signing_key("log.test", KeyType.ED25519, bytes(32))
@@ -119,3 +127,11 @@ def test_cached_signature_covers_no_other_key_or_split_of_the_same_bytes() -> No
         LOG_KEY.verifier.verify_message(TEXT[1:], signature + TEXT[:1])
     with pytest.raises(VerificationError, match="signature"):
         WITNESS_KEY.verifier.verify_message(TEXT, signature)
+
+
+def test_signature_cannot_carry_the_start_of_the_signed_text() -> None:
+    key = generate_signing_key("log", KeyType.ED25519)
+    line = sign_text(b"first\nsecond\n", key)
+    note = Note(b"second\n", (NoteSignature(line.name, line.key_id, line.signature + b"first\n"),))
+    with pytest.raises(VerificationError):
+        verify_signatures(note, [key.verifier])
