@@ -15,13 +15,19 @@ from egressgate.node.environment import Environment
 from egressgate.tlog.keys import SigningKey
 from egressgate.tlog.note import NoteSignature, cosign_text, parse_note
 from egressgate.tlog.witness_protocol import hash_origin
+from egressgate.transport.call_history import CallHistory
+from egressgate.transport.error_body import OverloadedError
+from egressgate.transport.request_queue import MAX_EXPECTED_WAIT_SECONDS
 from egressgate.witness import rules
 from egressgate.witness.config import WitnessConfig
 from egressgate.witness.peers import fetch_known_checkpoints
 from egressgate.witness.store import ChainRecord, LogRecord, WitnessStore
 
 MAX_RUNNING_CATCH_UPS = 64
-MAX_QUEUED_CATCH_UPS = 4096
+MAX_QUEUED_CATCH_UPS = 2**14
+CATCH_UP_SECONDS = 0.002  # About the CPU time of one, with its requests.
+# This long after a start, the witness catches up on the logs that nobody has asked for.
+IDLE_CATCH_UP_DELAY_SECONDS = 5.0
 MAX_NOTES_PER_REPLY = 2
 
 
@@ -41,6 +47,7 @@ class LogRegistry:
         self._environment = environment
         self._catch_ups: dict[str, asyncio.Task[EgressGateError | None]] = {}
         self._catch_up_slots = asyncio.Semaphore(MAX_RUNNING_CATCH_UPS)
+        self._history = CallHistory(environment.random)
         self.store = WitnessStore(environment)
         self.sites: dict[str, Site] = {}  # By the origin of each generation.
         self.origins_by_hash: dict[str, str] = {}
@@ -100,14 +107,31 @@ class LogRegistry:
         if self.is_caught_up(origin):
             return
         if origin not in self._catch_ups:
-            if len(self._catch_ups) >= MAX_QUEUED_CATCH_UPS:
-                raise UnavailableError(f"the witness is already catching up on {MAX_QUEUED_CATCH_UPS} logs")
-            self._catch_ups[origin] = asyncio.create_task(self._run_catch_up(origin))
+            delay_seconds = len(self._catch_ups) * CATCH_UP_SECONDS
+            is_overloaded = delay_seconds > MAX_EXPECTED_WAIT_SECONDS
+            # Anyone can name an unknown origin, so only a known log joins a long queue.
+            if not is_overloaded or (origin in self.sites and len(self._catch_ups) < MAX_QUEUED_CATCH_UPS):
+                self._catch_ups[origin] = asyncio.create_task(self._run_catch_up(origin))
+            if is_overloaded:
+                raise OverloadedError(
+                    f"the witness is catching up on {len(self._catch_ups)} logs", delay_seconds
+                )
         # Requests share one task, which outlives a request that times out.
         if error := await asyncio.shield(self._catch_ups[origin]):
             raise UnavailableError(str(error))
         if origin in self.sites and not self.is_caught_up(origin):
             raise UnavailableError("the log was added after the witness had queried its peers")
+
+    async def catch_up_idle_logs(self) -> None:
+        """Spare the next night the catch-ups. Nothing waits for these, so each needs every server's reply."""
+        delay_seconds = IDLE_CATCH_UP_DELAY_SECONDS
+        while origins := [origin for origin in self.sites if not self.is_caught_up(origin)]:
+            await asyncio.sleep(delay_seconds)
+            delay_seconds *= 2
+            with contextlib.suppress(UnavailableError):
+                for origin in origins:
+                    if not self.is_caught_up(origin):
+                        await self._catch_up_log(origin, needs_every_reply=True)
 
     def cancel_catch_ups(self) -> None:
         for task in self._catch_ups.values():
@@ -133,17 +157,19 @@ class LogRegistry:
             del self._catch_ups[origin]
         return None
 
-    async def _catch_up_log(self, origin: str) -> None:
+    async def _catch_up_log(self, origin: str, *, needs_every_reply: bool = False) -> None:
         # 1. Ask the peers and the shard. A longer chain may name a shard that was not asked yet.
         shard_urls = self._get_shard_urls(origin)
         replies = await self._fetch_and_add_chains(origin, self._config.peer_urls, shard_urls)
         if (current_shard_urls := self._get_shard_urls(origin)) != shard_urls:
-            replies += await self._fetch_and_add_chains(origin, (), current_shard_urls)
+            replies |= await self._fetch_and_add_chains(origin, (), current_shard_urls)
         if origin not in self.sites:
             return
+        if needs_every_reply and not replies.keys() >= {*self._config.peer_urls, *current_shard_urls}:
+            raise UnavailableError("a peer or a shard replica did not reply")
 
         # 2. Find the largest checkpoint that reached a quorum. No single peer is trusted.
-        notes = [note for reply in replies for note in reply.checkpoints[:MAX_NOTES_PER_REPLY]]
+        notes = [note for reply in replies.values() for note in reply.checkpoints[:MAX_NOTES_PER_REPLY]]
         record = rules.merge_peer_notes(self.get_record(origin), notes, self.sites[origin].chain)
 
         # 3. Adopt it if it is ahead. The witness never moves back, or to another tree of the same size.
@@ -164,9 +190,11 @@ class LogRegistry:
 
     async def _fetch_and_add_chains(
         self, origin: str, peer_urls: tuple[str, ...], shard_urls: tuple[str, ...]
-    ) -> list[KnownCheckpoints]:
-        replies = await fetch_known_checkpoints(self._environment.http, origin, peer_urls, shard_urls)
-        for reply in replies:
+    ) -> dict[str, KnownCheckpoints]:
+        replies = await fetch_known_checkpoints(
+            self._environment.http, self._history, origin, peer_urls, shard_urls
+        )
+        for reply in replies.values():
             with contextlib.suppress(EgressGateError):
                 self.add_chain(reply.roster_notes)
         return replies

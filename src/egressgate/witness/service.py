@@ -60,9 +60,11 @@ class WitnessService:
     async def run(self) -> None:
         await self._logs.load_state()
         self._loaded.set()
+        idle_catch_ups = asyncio.create_task(self._logs.catch_up_idle_logs())
         try:
             await self._logs.store.run()
         finally:
+            idle_catch_ups.cancel()
             self._logs.cancel_catch_ups()
 
     def get_max_request_bytes(self, request: Request) -> int:

@@ -5,7 +5,9 @@ import pytest
 from egressgate.api.witness import KnownCheckpoints
 from egressgate.errors import UnavailableError
 from egressgate.ledger.roster import TreeHead
+from egressgate.witness import registry
 from egressgate.witness.store import STATE_FILE_NAME
+from tests.simulation.runtime.loop import run_simulation
 from tests.unit.witness.fleet import SHARD_URL, WITNESS_URLS, Fleet, SubmittingLog, with_fleet
 
 
@@ -129,3 +131,40 @@ async def test_quorum_that_an_override_replaced_is_not_adopted(fleet: Fleet, log
     fleet.fixed_replies[SHARD_URL] = KnownCheckpoints(roster_notes=(), checkpoints=stolen_key_notes)
     await fleet.add_roster(0, (*log.roster_notes, link))
     assert await fleet.report_size(0, log.origin) == 5
+
+
+async def start_with_rebooted_witness(logs: list[SubmittingLog]) -> Fleet:
+    fleet = Fleet()
+    for index in range(4):
+        await fleet.start_witness(index)
+    for log in logs:
+        await fleet.cosign_tree(log, range(4), 0, 5)
+    await fleet.restart_witness(0, fleet.disks[0].lose_power)
+    return fleet
+
+
+def test_idle_log_catches_up_once_every_server_replies() -> None:
+    async def run_scenario() -> None:
+        fleet = await start_with_rebooted_witness([SubmittingLog()])
+        await asyncio.sleep(20)
+        assert fleet.services[0].collect_metrics()["witness_unverified_logs"] == 1
+        fleet.fixed_replies[SHARD_URL] = KnownCheckpoints(roster_notes=(), checkpoints=[])
+        await asyncio.sleep(20)
+        assert fleet.services[0].collect_metrics()["witness_unverified_logs"] == 0
+
+    run_simulation(run_scenario())
+
+
+def test_request_behind_many_catch_ups_is_told_when_its_log_will_be_ready(monkeypatch) -> None:
+    async def run_scenario() -> None:
+        logs = [SubmittingLog(f"site-{index}") for index in range(2)]
+        fleet = await start_with_rebooted_witness(logs)
+        monkeypatch.setattr(registry, "CATCH_UP_SECONDS", 1.0)
+        first, second = await asyncio.gather(
+            *(fleet.submit_checkpoint(0, log.build_submission(5, 6)) for log in logs)
+        )
+        assert (first.status, second.status, second.headers["retry-after"]) == (200, 503, "1")
+        await asyncio.sleep(1)
+        assert fleet.services[0].collect_metrics()["witness_unverified_logs"] == 0
+
+    run_simulation(run_scenario())
