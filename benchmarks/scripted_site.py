@@ -5,6 +5,7 @@ import contextlib
 import datetime
 import functools
 import random
+import sys
 import time
 from collections.abc import Awaitable, Callable
 from pathlib import Path
@@ -14,7 +15,7 @@ import msgspec
 
 from benchmarks.workload import build_plan_toml
 from egressgate.aggregator.config import OperatorConfig
-from egressgate.api import shard, witness
+from egressgate.api import shard
 from egressgate.audit.auditor import QUORUM_TIMEOUT_SECONDS
 from egressgate.audit.sources.peers import Peers
 from egressgate.audit.sources.witness_reader import read_witnesses
@@ -30,16 +31,10 @@ from egressgate.signedlog.keyring import Keyring
 from egressgate.signedlog.outbound import Outbound
 from egressgate.signedlog.records import StoreCheckpoint
 from egressgate.signedlog.witness_signing import WitnessClient
-from egressgate.tlog.keys import parse_verifier_key
-from egressgate.tlog.merkle import build_consistency_proof, read_frontier
-from egressgate.tlog.note import Note, parse_note, parse_signature_lines, verify_signatures
-from egressgate.tlog.witness_protocol import AddCheckpoint
+from egressgate.tlog.merkle import read_frontier
+from egressgate.tlog.note import Note, parse_note, verify_signatures
 from egressgate.transport.config import load_config, load_signing_key
 from egressgate.transport.http_client import PooledHttpClient
-from egressgate.transport.interfaces import Request, Response
-from egressgate.transport.rpc import Call
-from egressgate.transport.signed import Credentials
-from egressgate.transport.throttling import parse_retry_after
 from egressgate.transport.timing import draw_recheck_seconds
 from egressgate.transport.tls import ReloadableContext, create_outbound_context
 from egressgate.witness.config import WitnessConfig
@@ -230,44 +225,10 @@ class ScriptedSite:
         task.add_done_callback(self._tasks.discard)
 
 
-class BaselineSite(ScriptedSite):
-    """Sends each request of a night once, with no timeout or hedge. That is the least work for the vendor."""
-
-    async def _collect_cosignatures(self, start: int, state, note: Note) -> Note:
-        roster = self._chain.roster
-        proof = build_consistency_proof(start, state.size, self._log.tree.read_subtree)
-        body = AddCheckpoint(start, proof, note.encode()).encode()
-        replies: asyncio.Queue[Response] = asyncio.Queue()
-
-        async def request_cosignature(url: str) -> None:
-            request = Request("POST", witness.ADD_CHECKPOINT_PATH, body)
-            replies.put_nowait(await self._send_request(url, request))
-
-        for target in roster.witnesses:
-            self._spawn_task(request_cosignature(target.url))
-        for _ in range(roster.witness_threshold):
-            note = note.add_signatures(parse_signature_lines((await replies.get()).body))
-        roster.verify_checkpoint(note)
-        return note
-
-    async def _deliver_leaves(self, start: int, checkpoint: StoreCheckpoint) -> shard.MirrorHead:
-        enrolment, mirror = self._chain.enrolment, self._chain.enrolment.mirror
-        delivery = shard.Delivery(
-            roster_notes=self._chain.notes,
-            generation=0,
-            start=start,
-            leaves=self._log.leaves[start : checkpoint.size],
-            checkpoint=checkpoint.note,
-        )
-        key = self._log.replica_keys[0]
-        credentials = Credentials(key, mirror.shard, parse_verifier_key(mirror.key), self._random)
-        call = Call(shard.DELIVER, delivery, credentials)
-        url = random.Random(enrolment.slot).choice(mirror.urls)
-        return call.decode_reply(await self._send_request(url, call.request))
-
-    async def _send_request(self, url: str, request: Request) -> Response:
-        while True:
-            response = await self._http.send_request(url, request, BASELINE_TIMEOUT_SECONDS)
-            if response.status != 503:
-                return response
-            await asyncio.sleep(parse_retry_after(response.headers) or 0.1)
+def disable_timers() -> None:
+    """Make this process's clients send each request once, with no timeout or hedge."""
+    names = {"MIN_OVERDUE", "CALL_TIMEOUT", "MAX_CALL", "NODE_TIMEOUT", "QUORUM_TIMEOUT"}
+    for module_name, module in sys.modules.items():
+        if module_name.startswith(("egressgate.", __name__)):
+            for name in vars(module).keys() & {f"{name}_SECONDS" for name in names}:
+                setattr(module, name, BASELINE_TIMEOUT_SECONDS)

@@ -31,7 +31,7 @@ from pathlib import Path
 import uvloop
 
 from benchmarks.fleet_measurements import compute_percentile, read_cpu_seconds, read_memory_bytes, sum_metric
-from benchmarks.scripted_site import BaselineSite, Round, ScriptedSite, Vendor
+from benchmarks.scripted_site import Round, ScriptedSite, Vendor, disable_timers
 from egressgate.cluster.control import Cluster, NodeStatus
 from egressgate.cluster.local import ClusterOptions, start_cluster
 from egressgate.cluster.provisioning import provision_cluster
@@ -47,9 +47,8 @@ _HTTP_COUNTERS = ("requests", "overload_rejections", "connections")
 
 async def _run_sites(arguments: argparse.Namespace, slots: Sequence[int], pipe) -> None:
     vendor, semaphore = Vendor(arguments.dir / "vendor"), asyncio.Semaphore(MAX_CONCURRENT_SETUP_COUNT)
-    site_type = BaselineSite if arguments.baseline else ScriptedSite
     enrol_site = functools.partial(vendor.enrol_site, has_own_plan=not arguments.one_plan)
-    sites = [site_type(vendor, enrol_site(f"{arguments.run_id}-{slot}", slot)) for slot in slots]
+    sites = [ScriptedSite(vendor, enrol_site(f"{arguments.run_id}-{slot}", slot)) for slot in slots]
 
     async def open_connections(site: ScriptedSite) -> None:
         async with semaphore:
@@ -90,6 +89,8 @@ def _run_client(arguments: argparse.Namespace, slots: Sequence[int], pipe) -> No
     # Each real gate has a cache of verified signatures to itself.
     cache_results = functools.lru_cache(ed25519.CACHED_RESULT_COUNT * len(slots))
     ed25519._verify_short_signature = cache_results(ed25519._verify_short_signature.__wrapped__)
+    if arguments.baseline:
+        disable_timers()
     uvloop.run(_run_sites(arguments, slots, pipe))
 
 
