@@ -4,6 +4,7 @@ Importing this module starts no thread and creates no random state, so a parent 
 """
 
 import asyncio
+import gc
 import logging
 import os
 import random
@@ -65,6 +66,15 @@ def run_node(
         get_log_stream().wait_until_written()  # A forked node exits without `atexit`.
     if exit_code != 0:
         raise SystemExit(exit_code)
+
+
+def reduce_collections() -> None:
+    """Tune the garbage collector for a node that holds a fleet's state, and no un-noised totals.
+
+    By default each burst promotes enough short-lived objects to start a full collection, which stops the
+    event loop for longer than a client waits before it hedges (journal/overload.md).
+    """
+    gc.set_threshold(20_000, 10, 50)
 
 
 class _NodeState:

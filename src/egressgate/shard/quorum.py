@@ -86,7 +86,7 @@ class _Round:
         self._rebuild_count = quorum.log.derived.rebuild_count
         self._restart_count = quorum.group.count_restarts()
         self._outcomes: dict[Peer, Outcome] = {}
-        self._errors: list[EgressGateError] = []
+        self._errors: list[str] = []  # An exception would form a cycle that keeps the records alive.
 
     async def collect_outcomes(self, records: list[bytes], deadline: float) -> Snapshot | None:
         loop, log = asyncio.get_running_loop(), self._quorum.log
@@ -138,7 +138,7 @@ class _Round:
         try:
             self._outcomes[peer] = await self._quorum.exchanger.agree_with(peer, self._key, records)
         except EgressGateError as error:
-            self._errors.append(error)
+            self._errors.append(str(error))
         self.changes.notify_waiters()
 
     def _is_finished(self) -> bool:

@@ -7,7 +7,7 @@ from pathlib import Path
 
 from egressgate.errors import InputError
 from egressgate.node.environment import Environment, Service
-from egressgate.node.runner import run_node
+from egressgate.node.runner import reduce_collections, run_node
 from egressgate.shard.config import ShardConfig
 from egressgate.shard.identity import create_shard_binding
 from egressgate.shard.replica import ShardSettings
@@ -19,6 +19,7 @@ from egressgate.transport.interfaces import PeerNetwork
 def serve_shard(config_path: Path, get_time_seconds: Callable[[], float] = time.time) -> None:
     """Serve until SIGTERM or SIGINT. Sites sign their requests; only the operator presents a certificate."""
     config = load_config(config_path, ShardConfig)
+    reduce_collections()
     run_node(
         config,
         functools.partial(_create_service, config),

@@ -4,7 +4,7 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from egressgate.node.runner import run_node
+from egressgate.node.runner import reduce_collections, run_node
 from egressgate.transport.config import load_config, load_signing_key
 from egressgate.witness.config import WitnessConfig
 from egressgate.witness.identity import create_witness_binding
@@ -15,6 +15,7 @@ def serve_witness(config_path: Path, get_time_seconds: Callable[[], float] = tim
     """Serve until SIGTERM or SIGINT. Requests are authenticated by signatures, not by certificates."""
     config = load_config(config_path, WitnessConfig)
     key = load_signing_key(config.key_file)
+    reduce_collections()
     run_node(
         config,
         lambda environment, _peers: WitnessService(config, key, environment),
