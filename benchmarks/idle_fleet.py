@@ -43,7 +43,11 @@ FLEET_SITE_COUNT, MAX_SITE_COUNT = 34_000, 65_536
 
 
 async def _serve_tunnel(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-    port = int((await reader.readuntil(b"\r\n\r\n")).split()[1].rpartition(b":")[2])
+    try:
+        port = int((await reader.readuntil(b"\r\n\r\n")).split()[1].rpartition(b":")[2])
+    except asyncio.IncompleteReadError:  # A hedged request's rival has won.
+        writer.close()
+        return
     server_reader, server_writer = await asyncio.open_connection(HOST, port)
     writer.write(b"HTTP/1.1 200 OK\r\n\r\n")
 
