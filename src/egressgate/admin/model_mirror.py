@@ -16,7 +16,12 @@ from egressgate.ledger.chain import RosterChain, verify_chain
 from egressgate.ledger.roster import Mirror
 from egressgate.owner.archive import Archive
 from egressgate.provision.organisation import Organisation
-from egressgate.provision.vendor import VENDOR_FILE_NAME, load_vendor_key, load_vendor_record
+from egressgate.provision.vendor import (
+    VENDOR_FILE_NAME,
+    list_enrolled_mirrors,
+    load_vendor_key,
+    load_vendor_record,
+)
 from egressgate.transport.config import load_config
 from egressgate.transport.group_client import GroupClient
 from egressgate.transport.rpc import call_endpoint
@@ -58,9 +63,11 @@ def add_missing_mirror(config_file: Path, timeout_seconds: float = DEFAULT_TIMEO
             f"adding the mirror needs the operator.toml beside {VENDOR_FILE_NAME} and the vendor's keys"
         )
     config = load_config(config_file, OperatorConfig)
-    mirror = config.shards[0]
+    mirror = list_enrolled_mirrors(load_vendor_record(config_file.parent).layout, config.shards)[0]
     enrolment_note = replace(chain.enrolment, mirror=mirror).sign_note(load_vendor_key(config))
-    run_operation(config_file, lambda session: _check_shard_is_upgraded(session, mirror), timeout_seconds)
+    run_operation(
+        config_file, lambda session: _check_shard_is_upgraded(session, config.shards[0]), timeout_seconds
+    )
     editor = RosterEditor(config_file, timeout_seconds)
     if editor.get_chain().enrolment.mirror is None:  # An earlier call may have timed out after its commit.
         editor.set_enrolment(enrolment_note)

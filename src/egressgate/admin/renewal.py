@@ -2,6 +2,7 @@
 
 from pathlib import Path
 
+from egressgate.provision.balancer import BALANCER_NAME
 from egressgate.provision.organisation import OUTBOUND_CA_FILE_NAME, Organisation
 from egressgate.storage.files import read_bounded_file, write_file
 from egressgate.transport import certificates
@@ -44,7 +45,8 @@ def replace_authority(organisation: Organisation) -> list[Path]:
 
 def _list_certificate_files(organisation: Organisation) -> list[Path]:
     """Return the certificates of the current nodes and clients, without those of replaced replicas."""
-    names = [node.directory_name for node in organisation.layout.list_nodes()] + list(
-        organisation.client_roles
-    )
+    nodes = organisation.layout.list_nodes()
+    names = [*(node.directory_name for node in nodes), *organisation.client_roles]
+    if any(node.public_url for node in nodes):
+        names.append(BALANCER_NAME)
     return [organisation.get_tls_config(name).certificate_file for name in names]

@@ -79,7 +79,7 @@ async def fetch_fleet_status(session: Session, window: datetime.date) -> list[Fl
     timeout_seconds = session.shard_timeout_seconds
 
     async def fetch_batch(mirror: Mirror, slots: list[int]) -> list[FleetSite]:
-        group = ShardClient(session.http, mirror.urls)
+        group = ShardClient(session.http, session.get_shard_urls(mirror))
         reads = [SiteRead(slot, enrolments[slot], []) for slot in slots]
         request = vendor.StatusRequest(origins=[read.enrolment.origin for read in reads], window=window)
         try:

@@ -42,7 +42,8 @@ async def read_mirrors(
         {slot: read.enrolment for slot, read in reads_by_slot.items()}
     ).items():
         queue = deque([reads_by_slot[slot] for slot in batch] for batch in batches)
-        group = ShardClient(session.http, mirror.urls, history=CallHistory(random.Random(ranking_seed)))
+        urls = session.get_shard_urls(mirror)
+        group = ShardClient(session.http, urls, history=CallHistory(random.Random(ranking_seed)))
         reader = _ShardReader(group, mirror.shard, plans, store, witnesses, session.shard_timeout_seconds)
         workers += [asyncio.create_task(reader.read_batches(queue)) for _ in range(_WORKERS_PER_SHARD)]
     try:

@@ -16,7 +16,7 @@ from egressgate.aggregator.witness_reader import WitnessReader
 from egressgate.api.replica_serials import ReplicaSerials, get_serials_file
 from egressgate.errors import UnavailableError
 from egressgate.ledger.chain import TrustAnchor
-from egressgate.ledger.roster import Enrolment
+from egressgate.ledger.roster import Enrolment, Mirror
 from egressgate.transport.config import load_config
 from egressgate.transport.http_client import create_internal_client, create_outbound_client
 from egressgate.transport.interfaces import HttpClient
@@ -55,6 +55,11 @@ class Session:
     @property
     def witness_timeout_seconds(self) -> float:
         return self.shard_timeout_seconds / 4
+
+    def get_shard_urls(self, mirror: Mirror) -> tuple[str, ...]:
+        """Return the URLs in `config`. An enrolment's may be stale, or end TLS at a load balancer."""
+        shards = self.config.shards if self.config else ()
+        return next((shard.urls for shard in shards if shard.key == mirror.key), mirror.urls)
 
     def create_witness_reader(self, history: History) -> WitnessReader:
         urls = (*history.witness_urls, *self.other_witness_urls)

@@ -10,6 +10,7 @@ from egressgate.errors import InputError
 from egressgate.ledger.roster import MAX_WITNESS_COUNT
 from egressgate.signedlog.config import DEFAULT_RECHECK_INTERVAL_SECONDS
 from egressgate.transport.config import GROUP_SIZES, Config, OutboundConfig, parse_address
+from egressgate.transport.redaction import redact_url
 
 PORTS_PER_NODE = 3
 MIN_WITNESS_COUNT = 4  # The smallest group that both survives a stopped witness and excludes a fork.
@@ -21,6 +22,11 @@ DATA_DIRECTORY_NAME = "data"
 _SITE_PATTERN = re.compile(r"[a-z0-9][a-z0-9-]{0,47}")
 _VENDOR_PATTERN = re.compile(r"[a-z0-9][a-z0-9.-]{0,63}")
 _HOST_PATTERN = re.compile(r"[A-Za-z0-9._:-]{1,180}")
+# No character needs quoting in a URL or in a load balancer's configuration.
+_PUBLIC_URL_PATTERN = re.compile(
+    r"https://([a-z0-9-]{1,63}(\.[a-z0-9-]{1,63})*)(:(?P<port>[1-9][0-9]{0,4}))?(/[A-Za-z0-9_-]+)*"
+)
+_MAX_PUBLIC_URL_LENGTH = 180  # Leaves room for a node's name in a roster's `Url`.
 
 NodeRole = Literal["gate", "witness", "shard", "model-log"]
 
@@ -81,6 +87,12 @@ class NodeLayout:
     address: Address
     group: str | None = None  # The replica group; None for a witness.
     member_id: int = 0
+    public_url: str | None = None  # Of its organisation's load balancer.
+
+    @property
+    def url(self) -> str:
+        """The URL for rosters and enrolments. A client that presents a certificate uses `address.url`."""
+        return self.address.url if self.public_url is None else f"{self.public_url}/{self.name}"
 
 
 class SiteLayout(Config, frozen=True, kw_only=True):
@@ -111,15 +123,18 @@ class SiteLayout(Config, frozen=True, kw_only=True):
         return [*self.list_replicas(), *filter(None, [self.get_witness()])]
 
 
-class VendorLayout(Config, frozen=True, kw_only=True):
+class VendorLayout(Config, frozen=True, kw_only=True, omit_defaults=True):
     name: str
     # Sites are divided among the groups. The first group also witnesses the model log.
     witness_groups: tuple[tuple[Address, ...], ...]
     shards: tuple[tuple[Address, ...], ...]
     model_log: tuple[Address, ...]
     settings: NodeSettings = NodeSettings()
+    public_url: str | None = None  # Sites reach each node at the path of its name under this URL.
 
     def __post_init__(self) -> None:
+        if self.public_url is not None:
+            _check_public_url(self.public_url)
         if not _VENDOR_PATTERN.fullmatch(self.name):
             raise InputError(f"vendor name {self.name!r} must be 1 to 64 characters from a-z, 0-9, . and -")
         if not self.witness_groups or not self.shards:
@@ -137,22 +152,28 @@ class VendorLayout(Config, frozen=True, kw_only=True):
     def list_witnesses(self, group_index: int) -> list[NodeLayout]:
         first_index = sum(map(len, self.witness_groups[:group_index]))
         return [
-            NodeLayout(f"witness-{index}", "witness", f"witness-{index}", address)
+            NodeLayout(f"witness-{index}", "witness", f"witness-{index}", address, public_url=self.public_url)
             for index, address in enumerate(self.witness_groups[group_index], first_index)
         ]
 
     def list_shard_replicas(self, shard_index: int) -> list[NodeLayout]:
-        return _list_members("shard", f"shard-{shard_index}", self.shards[shard_index])
+        return self._list_members("shard", f"shard-{shard_index}", self.shards[shard_index])
 
     def list_replicas(self) -> list[NodeLayout]:
         """Return the replicas of the model log."""
-        return _list_members("model-log", MODEL_LOG_NAME, self.model_log)
+        return self._list_members("model-log", MODEL_LOG_NAME, self.model_log)
 
     def list_nodes(self) -> list[NodeLayout]:
         return [
             *(node for index in range(len(self.witness_groups)) for node in self.list_witnesses(index)),
             *(node for index in range(len(self.shards)) for node in self.list_shard_replicas(index)),
             *self.list_replicas(),
+        ]
+
+    def _list_members(self, role: NodeRole, group: str, addresses: Sequence[Address]) -> list[NodeLayout]:
+        return [
+            NodeLayout(f"{group}-{index}", role, f"{group}-{index}", address, group, index, self.public_url)
+            for index, address in enumerate(addresses)
         ]
 
 
@@ -189,8 +210,10 @@ def _check_group_size(description: str, addresses: Sequence[Address]) -> None:
         raise InputError(f"{description} needs 3 or 5 replicas, not {len(addresses)}")
 
 
-def _list_members(role: NodeRole, group: str, addresses: Sequence[Address]) -> list[NodeLayout]:
-    return [
-        NodeLayout(f"{group}-{index}", role, f"{group}-{index}", address, group, index)
-        for index, address in enumerate(addresses)
-    ]
+def _check_public_url(url: str) -> None:
+    match = _PUBLIC_URL_PATTERN.fullmatch(url) if len(url) <= _MAX_PUBLIC_URL_LENGTH else None
+    if match is None or int(match["port"] or 0) > 65_535:
+        raise InputError(
+            f"public_url {redact_url(url)!r} must have the form https://HOST[:PORT][/PATH], with a lowercase "
+            f"HOST, a PATH of letters, digits, _, - and /, and at most {_MAX_PUBLIC_URL_LENGTH} characters"
+        )

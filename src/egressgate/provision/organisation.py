@@ -9,6 +9,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
+from urllib.parse import urlsplit
 
 from egressgate.api.log import Bootstrap
 from egressgate.api.replica_serials import ReplicaSerials, get_serials_file
@@ -121,7 +122,7 @@ class Organisation:
         proxy_url = self.layout.settings.proxy_url
         # The organisation's own witnesses and shards are inside its network, where a proxy does not route.
         hosts = {
-            node.address.host
+            str(urlsplit(node.url).hostname)
             for node in self.layout.list_nodes()
             if node.role in ("witness", "shard") and proxy_url
         }
@@ -154,7 +155,7 @@ class Organisation:
         self.issue_node_certificate(node)
         key_file = self.get_key_directory(node) / "witness.key"
         key = create_key_file(key_file, f"{self.layout.name}/{node.directory_name}", KeyType.COSIGNATURE)
-        return Witness(key, node.address.url, self.layout.name, is_mandatory)
+        return Witness(key, node.url, self.layout.name, is_mandatory)
 
     def write_witness_config(self, node: NodeLayout, **fields: Any) -> None:
         key_file = self.get_key_directory(node) / "witness.key"

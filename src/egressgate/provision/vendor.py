@@ -21,6 +21,7 @@ from egressgate.owner.archive import Archive
 from egressgate.owner.files import hold_lock, read_json_file, write_json_file
 from egressgate.owner.signer import create_key_file, write_key_file
 from egressgate.owner.token_key import TOKEN_KEY_SUFFIX, TokenKey, load_message_signer
+from egressgate.provision.balancer import write_balancer
 from egressgate.provision.enrolment import EnrolmentRequest, EnrolmentResponse
 from egressgate.provision.layout import MODEL_LOG_NAME, Address, VendorLayout
 from egressgate.provision.organisation import Organisation, build_first_roster
@@ -46,6 +47,25 @@ class VendorRecord(msgspec.Struct, frozen=True, kw_only=True):
 
 def load_vendor_record(directory: Path) -> VendorRecord:
     return read_json_file(directory / VENDOR_FILE_NAME, VendorRecord)
+
+
+def write_vendor_record(directory: Path, record: VendorRecord) -> None:
+    """Write `record`, and the load balancer's routes for its layout."""
+    write_json_file(directory / VENDOR_FILE_NAME, record)
+    if record.layout.public_url is not None:
+        write_balancer(Organisation(directory, record.layout), record.layout.public_url)
+
+
+def list_enrolled_mirrors(layout: VendorLayout, shards: Sequence[Mirror]) -> list[Mirror]:
+    """Return `shards` with the URLs for enrolments. Those in `operator.toml` bypass the load balancer."""
+    if layout.public_url is None:
+        return list(shards)
+    urls = collections.defaultdict(list)
+    for node in layout.list_nodes():
+        urls[node.group].append(node.url)
+    if unknown_names := [shard.shard for shard in shards if shard.shard not in urls]:
+        raise InputError(f"{VENDOR_FILE_NAME} has no shard named {', '.join(unknown_names)}")
+    return [msgspec.structs.replace(shard, urls=tuple(urls[shard.shard])) for shard in shards]
 
 
 def load_vendor_key(config: OperatorConfig) -> MessageSigner:
@@ -87,10 +107,11 @@ def initialize_vendor(
         for index in range(len(layout.witness_groups))
     )
     shards = tuple(_create_shard(vendor, layout, index, vendor_key) for index in range(len(layout.shards)))
+    mirror = list_enrolled_mirrors(layout, shards)[0]
     config = OperatorConfig(
         tls=vendor.get_tls_config("operator"),
         outbound=vendor.create_outbound_config("operator"),
-        model_log=_create_model_log(vendor, witness_groups[0], shards[0], vendor_key_file, owner_key),
+        model_log=_create_model_log(vendor, witness_groups[0], mirror, vendor_key_file, owner_key),
         model_log_urls=tuple(address.url for address in layout.model_log),
         shards=shards,
         other_witness_urls=tuple(witness.url for group in witness_groups[1:] for witness in group) or None,
@@ -101,7 +122,7 @@ def initialize_vendor(
     )
     config.registry_directory.mkdir()
     write_config(directory / OPERATOR_CONFIG_FILE_NAME, config)
-    write_json_file(directory / VENDOR_FILE_NAME, VendorRecord(layout=layout, witness_groups=witness_groups))
+    write_vendor_record(directory, VendorRecord(layout=layout, witness_groups=witness_groups))
     return config
 
 
@@ -117,7 +138,7 @@ def add_shard(config_file: Path, addresses: Sequence[Address]) -> Mirror:
             record.layout, shards=(*record.layout.shards[:index], tuple(addresses))
         )
         mirror = _create_shard(Organisation(directory, layout), layout, index, config.vendor_key)
-        write_json_file(directory / VENDOR_FILE_NAME, msgspec.structs.replace(record, layout=layout))
+        write_vendor_record(directory, msgspec.structs.replace(record, layout=layout))
         write_config(config_file, msgspec.structs.replace(config, shards=(*config.shards, mirror)))
     return mirror
 
@@ -185,9 +206,10 @@ def enrol_sites(
     config = load_config(config_file, OperatorConfig)
     record = load_vendor_record(config_file.parent)
     key = load_vendor_key(config)
+    public_urls = tuple(node.url for node in record.layout.list_replicas() if node.public_url)
     responses = []
     with hold_lock(config_file.parent / "lock"):
-        registry = _Registry(config, record.layout.name, shard)
+        registry = _Registry(config, record.layout, shard)
         for request in requests:
             enrolment = registry.assign_enrolment(request, reserve_slot)
             note = enrolment.sign_note(key)
@@ -196,7 +218,7 @@ def enrol_sites(
                 enrolment=note,
                 witnesses=record.witness_groups[(enrolment.slot or 0) % len(record.witness_groups)],
                 model_log=config.model_log,
-                model_log_urls=config.model_log_urls,
+                model_log_urls=public_urls or config.model_log_urls,
                 ca_certificate=read_bounded_text(config.tls.ca_file, "certificate"),
             )
             responses.append(response.sign_note(key))
@@ -206,14 +228,17 @@ def enrol_sites(
 class _Registry:
     """Assigns slots in order, and each new site to the shard with the fewest sites."""
 
-    def __init__(self, config: OperatorConfig, vendor_name: str, shard: str | None) -> None:
+    def __init__(self, config: OperatorConfig, layout: VendorLayout, shard: str | None) -> None:
         enrolments = load_enrolments(config.registry_directory, config.vendor_key)
-        self._vendor_name = vendor_name
+        self._vendor_name = layout.name
         self._vendor_key = config.vendor_key
         self._enrolments = {enrolment.site: enrolment for enrolment in enrolments.values()}
         self._next_slot = max(enrolments, default=-1) + 1
-        self._site_counts = collections.Counter(enrolment.mirror for enrolment in enrolments.values())
-        self._mirrors = [mirror for mirror in config.shards if shard in (None, mirror.shard)]
+        self._site_counts = collections.Counter(
+            enrolment.mirror.shard for enrolment in enrolments.values() if enrolment.mirror
+        )
+        mirrors = list_enrolled_mirrors(layout, config.shards)
+        self._mirrors = [mirror for mirror in mirrors if shard in (None, mirror.shard)]
         if not self._mirrors:
             raise NotFoundError(f"the vendor has no shard named {shard}")
 
@@ -221,13 +246,13 @@ class _Registry:
         if (enrolment := self._enrolments.get(request.site)) is not None:
             if enrolment.owner_key != request.owner_key:
                 raise ConflictError(f"site {request.site} is already enrolled with another owner key")
-            if enrolment.mirror not in self._mirrors:
+            if not any(enrolment.mirror and enrolment.mirror.shard == each.shard for each in self._mirrors):
                 raise ConflictError(f"site {request.site} is already enrolled on another shard")
             return enrolment
         origin = _generate_origin(self._vendor_name, request.site)
         if (slot := reserve_slot(origin, self._next_slot)) >= MAX_SLOT_COUNT:
             raise InputError(f"all {MAX_SLOT_COUNT} slots are assigned")
-        mirror = min(self._mirrors, key=lambda mirror: self._site_counts[mirror])
+        mirror = min(self._mirrors, key=lambda mirror: self._site_counts[mirror.shard])
         self._enrolments[request.site] = enrolment = Enrolment(
             site=request.site,
             origin=origin,
@@ -236,7 +261,7 @@ class _Registry:
             slot=slot,
             mirror=mirror,
         )
-        self._site_counts[mirror] += 1
+        self._site_counts[mirror.shard] += 1
         self._next_slot = slot + 1
         return enrolment
 
@@ -250,7 +275,7 @@ def _create_witness_group(
 ) -> tuple[Witness, ...]:
     nodes = layout.list_witnesses(group_index)
     for node in nodes:
-        peer_urls = tuple(peer.address.url for peer in nodes if peer != node)
+        peer_urls = tuple(peer.url for peer in nodes if peer != node)
         vendor.write_witness_config(node, vendor_keys=(vendor_key,), peer_urls=peer_urls)
     return tuple(vendor.create_witness(node, is_mandatory=False) for node in nodes)
 
