@@ -12,11 +12,6 @@ from typing import Any
 
 import pytest
 
-from egressgate.admin import formats
-from egressgate.api.log import Empty
-from egressgate.errors import RefusedError
-from egressgate.owner.client import Owner
-from egressgate.transport.rpc import Endpoint
 from tests.integration.test_recovery import lose_undelivered_entries
 from tests.support.cluster import SITE, START_TIME, RunningCluster, run_cli, wait_until
 
@@ -130,18 +125,8 @@ def test_successor_of_a_log_that_diverged_across_periods_counts_each_of_them(
     assert "lifetime-understated" not in [finding["check"] for finding in report["warnings"]]
 
 
-def test_activation_needs_every_shard_member_to_read_the_format(
-    cluster: RunningCluster, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    owner_file, member = cluster.get_config("owner"), cluster.list_members("shard-0")[-1]
-    # The shard answers an unknown path exactly as version 0.1.0 answers the real one.
-    monkeypatch.setattr(formats, "READ_LOG_FORMAT", Endpoint("/v1/unknown", Empty, Empty))
-    with pytest.raises(RefusedError, match="cannot read format 2"):
-        Owner(owner_file).activate_format(formats.create_shard_verifier(owner_file))
-    cluster.kill_nodes(member)
-    run_policy(cluster, "activate-format", expected_exit_code=75)
-    assert run_policy(cluster, "show")["log_format"] == 1
-    cluster.start_nodes([member])
+def test_activation_does_not_need_every_shard_member(cluster: RunningCluster) -> None:
+    cluster.kill_nodes(cluster.list_members("shard-0")[-1])
     assert run_policy(cluster, "activate-format")["index"] == 4
 
 

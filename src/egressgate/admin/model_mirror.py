@@ -1,6 +1,5 @@
 """The operator's side of the model log's mirror: recovery from it, and its addition to an older log."""
 
-import asyncio
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -9,7 +8,6 @@ from egressgate.admin.roster_changes import RosterEditor
 from egressgate.aggregator.config import OperatorConfig
 from egressgate.aggregator.session import DEFAULT_TIMEOUT_SECONDS, Session, run_operation
 from egressgate.api import vendor
-from egressgate.api.log import Empty
 from egressgate.api.model_log import READ_MODEL_HEAD, ModelHeadRequest
 from egressgate.errors import InputError, NotFoundError, UpgradeNeededError
 from egressgate.ledger.chain import RosterChain, verify_chain
@@ -24,9 +22,6 @@ from egressgate.provision.vendor import (
 )
 from egressgate.transport.config import load_config
 from egressgate.transport.group_client import GroupClient
-from egressgate.transport.rpc import call_endpoint
-
-FEATURES_TIMEOUT_SECONDS = 5.0
 
 
 def recover_model_log(
@@ -65,9 +60,6 @@ def add_missing_mirror(config_file: Path, timeout_seconds: float = DEFAULT_TIMEO
     config = load_config(config_file, OperatorConfig)
     mirror = list_enrolled_mirrors(load_vendor_record(config_file.parent).layout, config.shards)[0]
     enrolment_note = replace(chain.enrolment, mirror=mirror).sign_note(load_vendor_key(config))
-    run_operation(
-        config_file, lambda session: _check_shard_is_upgraded(session, config.shards[0]), timeout_seconds
-    )
     editor = RosterEditor(config_file, timeout_seconds)
     if editor.get_chain().enrolment.mirror is None:  # An earlier call may have timed out after its commit.
         editor.set_enrolment(enrolment_note)
@@ -87,19 +79,3 @@ async def _fetch_chain(session: Session) -> RosterChain:
     group = GroupClient(session.http, session.model_log_urls)
     head = await group.call(READ_MODEL_HEAD, request, session.timeout_seconds)
     return verify_chain(head.roster_notes).verify_anchor(session.model_log)
-
-
-async def _check_shard_is_upgraded(session: Session, mirror: Mirror) -> None:
-    """A member of version 0.1.0 would stop at the first record of the model log's copy."""
-
-    async def check_member(url: str) -> None:
-        try:
-            reply = await call_endpoint(
-                session.http, url, vendor.READ_FEATURES, Empty(), FEATURES_TIMEOUT_SECONDS
-            )
-        except NotFoundError:
-            reply = vendor.Features(names=())
-        if vendor.MODEL_MIRROR_FEATURE not in reply.names:
-            raise UpgradeNeededError(f"upgrade needed: {url} of {mirror.shard} cannot mirror the model log")
-
-    await asyncio.gather(*map(check_member, mirror.urls))

@@ -27,3 +27,13 @@ def run_owner_audit(owner_config_file: Path, timeout_seconds: float) -> AuditRep
         return asyncio.run(run_audit())
     except TimeoutError:
         raise UnavailableError("the audit did not finish within --timeout") from None
+
+
+def audit_earlier_rho(owner_config_file: Path, timeout_seconds: float) -> int:
+    """Return the spend of the logs before the newest, and of every forfeited period, from a proven audit."""
+    report = run_owner_audit(owner_config_file, timeout_seconds)
+    if not report.is_site_log_current or report.violations or report.lifetime is None:
+        raise UnavailableError("the spend of the site's earlier logs is unknown; see `egressgate audit`")
+    return report.lifetime.rho - sum(
+        row.rho for row in report.releases if row.generation == report.generation
+    )

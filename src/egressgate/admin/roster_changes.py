@@ -5,7 +5,6 @@ signs the roster and the log commits it; then the replaced keys are deleted. The
 that was interrupted at any step, with the same keys.
 """
 
-import asyncio
 import contextlib
 import time
 from collections.abc import Callable, Sequence
@@ -17,17 +16,13 @@ from msgspec.structs import replace
 
 from egressgate.admin.replacement import check_reported_serials, write_replacement
 from egressgate.aggregator.config import OperatorConfig
-from egressgate.api.gate import GET_ROSTER
-from egressgate.api.log import Empty
 from egressgate.api.model_log import READ_MODEL_HEAD, ModelHeadRequest
 from egressgate.api.vouching import VOUCHER_LIFETIME_SECONDS
 from egressgate.errors import (
     ConflictError,
     InputError,
-    NotFoundError,
     RefusedError,
     UnavailableError,
-    UpgradeNeededError,
     VerificationError,
 )
 from egressgate.ledger.canonical import compute_digest, encode_canonical
@@ -56,7 +51,6 @@ from egressgate.tlog.checkpoint import parse_checkpoint
 from egressgate.tlog.keys import parse_verifier_key
 from egressgate.tlog.note import parse_note
 from egressgate.transport.config import load_config, load_signing_key
-from egressgate.transport.rpc import call_endpoint
 
 # A group that lacks a quorum may need its replacement replica to regain one, so a change does not wait longer
 # than this for the log's chain before it falls back on the owner's copy.
@@ -150,7 +144,6 @@ class RosterEditor:
             keys = (*list_auditor_keys(chain.roster), encode_revocation(role, serial))
             return build_next_roster(chain, auditor_keys=keys)
 
-        self._client.run_operation(_check_replicas_enforce_revocations)
         description = f"revoke-certificate {role}"
         prepared = self._change_roster(description, prepare_revocation, is_prepare_only=True)
         if is_prepare_only:
@@ -336,24 +329,6 @@ async def _check_no_command_is_lost(session: LogSession) -> None:
             f"If the mirror lacks them too, move away {', '.join(map(str, files))}, "
             "and issue those commands again after the override"
         )
-
-
-async def _check_replicas_enforce_revocations(session: LogSession) -> None:
-    """A replica of version 0.1.0 would log a revocation and ignore it. One that is down cannot be checked."""
-
-    async def check_replica(url: str) -> None:
-        try:
-            await call_endpoint(session.client.http, url, GET_ROSTER, Empty(), timeout_seconds)
-        except UnavailableError:
-            pass
-        except NotFoundError:
-            raise UpgradeNeededError(
-                f"upgrade needed: the replica at {url} would ignore a revocation; upgrade it, or run "
-                "`egressgate site renew-certificates --new-authority`"
-            ) from None
-
-    timeout_seconds = session.limit_time(CHAIN_TIMEOUT_SECONDS).deadline - asyncio.get_running_loop().time()
-    await asyncio.gather(*map(check_replica, session.client.urls))
 
 
 def _list_public_keys(roster: Roster) -> set[bytes]:

@@ -164,7 +164,7 @@ READ_WINDOW_STATUS = Endpoint("/v1/window-status", StatusRequest, WindowStatuses
 # Between operators and shards of which one has release 0.2.0.
 READ_STATUS = Endpoint("/v1/site-status", StatusRequest, StatusReply)
 READ_INVENTORY = Endpoint("/v1/inventory", Empty, Inventory)
-READ_FEATURES = Endpoint("/v1/features", Empty, Features)
+READ_FEATURES = Endpoint("/v1/features", Empty, Features)  # Only operators of version 0.2.0 ask.
 # Idempotent. ConflictError if the shard holds a proposal with a later time.
 PUBLISH_PROPOSAL = Endpoint("/v1/publish-proposal", ProposalRequest, Empty, 2 * MAX_PLAN_SIZE_BYTES)
 

@@ -7,7 +7,7 @@ from typing import Annotated, Any
 
 import typer
 
-from egressgate.admin.formats import audit_earlier_rho, create_shard_verifier
+from egressgate.admin.owner_audit import audit_earlier_rho
 from egressgate.cli import policy_keys, policy_releases
 from egressgate.cli.budget_options import BudgetOptions, MaxQueryCountOption
 from egressgate.cli.common import (
@@ -96,7 +96,7 @@ def set_budget(
     _confirm_change(owner, policy, is_confirmed, budget=budget if has_changes else None, lifetime_cap=cap)
     # With an offline key, this command runs once for each signature, and must get past a cap that is logged.
     if cap is not None and not (has_changes and cap == policy.lifetime_cap):
-        acknowledgement = owner.set_lifetime_cap(cap, create_shard_verifier(config))
+        acknowledgement = owner.set_lifetime_cap(cap)
         if policy.log_format < LOG_FORMAT:
             print_progress(_ACTIVATION_TEXT)
         if not has_changes:
@@ -115,10 +115,10 @@ def activate_format(
 ) -> None:
     """Move the log to the newest format. Upgrade its auditors first: older ones stop reading there.
 
-    It cannot be undone, and is refused while a gate replica or a member of the shard cannot read the format.
+    It cannot be undone, and needs every gate replica to confirm that it reads the format.
     """
     owner = Owner(config, timeout_seconds)
-    if (acknowledgement := owner.activate_format(create_shard_verifier(config))) is None:
+    if (acknowledgement := owner.activate_format()) is None:
         result: dict[str, object] = {"site": owner.config.site, "index": None, "proof": None}
         text = f"Format {LOG_FORMAT} is active already."
     else:

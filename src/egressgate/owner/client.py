@@ -20,7 +20,7 @@ from egressgate.ledger.remaining_runs import find_exhausted_cap
 from egressgate.owner.archive import Archive
 from egressgate.owner.config import OwnerConfig
 from egressgate.owner.files import hold_lock
-from egressgate.owner.lifetime import VerifyShard, submit_activation, submit_lifetime_cap
+from egressgate.owner.lifetime import submit_activation, submit_lifetime_cap
 from egressgate.owner.policy import DEFAULT_BUDGET, Policy, build_approval, build_budget, summarize_policy
 from egressgate.owner.recovery import Recovery, recover_log
 from egressgate.owner.session import (
@@ -129,13 +129,13 @@ class Owner(LogClient):
 
         return self.run_operation(submit_budget)
 
-    def activate_format(self, verify_shard: VerifyShard) -> Acknowledgement | None:
-        """Activate the newest log format, if `verify_shard` returns. Returns None if it was active."""
-        return self.run_operation(lambda session: submit_activation(session, verify_shard))
+    def activate_format(self) -> Acknowledgement | None:
+        """Activate the newest log format. Returns None if it was active."""
+        return self.run_operation(lambda session: submit_activation(session))
 
-    def set_lifetime_cap(self, cap: SetLifetimeCap, verify_shard: VerifyShard) -> Acknowledgement:
+    def set_lifetime_cap(self, cap: SetLifetimeCap) -> Acknowledgement:
         """Log `cap`, after activating its format if need be."""
-        return self.run_operation(lambda session: submit_lifetime_cap(session, cap, verify_shard))
+        return self.run_operation(lambda session: submit_lifetime_cap(session, cap))
 
     def approve_plan(self, plan: Plan) -> Acknowledgement:
         async def submit_approval(session: LogSession) -> Acknowledgement:

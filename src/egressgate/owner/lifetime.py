@@ -1,6 +1,6 @@
 """The lifetime cap: its command, the activation of its format, and the spend that a successor inherits."""
 
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Sequence
 
 from msgspec.structs import replace
 
@@ -8,7 +8,6 @@ from egressgate.api import gate
 from egressgate.api.log import Acknowledgement, LeavesRequest
 from egressgate.errors import RefusedError, UnavailableError, VerificationError
 from egressgate.ledger.canonical import MAX_COUNT
-from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.commands import Action, ActivateFormat, Command, SetBudget, SetLifetimeCap
 from egressgate.ledger.period import Period, compute_period_bounds
 from egressgate.ledger.site_ledger import LOG_FORMAT, SiteLedger
@@ -16,28 +15,22 @@ from egressgate.owner.session import LogSession, fetch_current_ledger, submit_ac
 from egressgate.owner.stop import fetch_command_base
 from egressgate.privacy.accounting import compute_rho_cap
 
-# Raises unless the shard that the chain names can read LOG_FORMAT.
-VerifyShard = Callable[[RosterChain], Awaitable[None]]
 
-
-async def submit_activation(session: LogSession, verify_shard: VerifyShard) -> Acknowledgement | None:
+async def submit_activation(session: LogSession) -> Acknowledgement | None:
     """Activate the newest format. Return None if it is active already."""
     ledger = await fetch_command_base(session)
     if ledger.log_format >= LOG_FORMAT:
         return None
-    await verify_shard(ledger.chain)
     return await submit_action(session, ledger, ActivateFormat(format=LOG_FORMAT))
 
 
-async def submit_lifetime_cap(
-    session: LogSession, cap: SetLifetimeCap, verify_shard: VerifyShard
-) -> Acknowledgement:
+async def submit_lifetime_cap(session: LogSession, cap: SetLifetimeCap) -> Acknowledgement:
     ledger = await fetch_command_base(session)
     try:  # An activation cannot be undone, so none is logged for a cap that would be refused.
         ledger.verify_lifetime_cap(cap)
     except VerificationError as error:
         raise RefusedError(error.detail) from error
-    await submit_activation(session, verify_shard)
+    await submit_activation(session)
     return await submit_action(session, await fetch_current_ledger(session), cap)
 
 
