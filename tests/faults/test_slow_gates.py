@@ -1,21 +1,15 @@
-"""A gate leader that is slow or cut off hands over. tests/simulation/test_slow_gates.py bounds the time."""
+"""A gate leader that is slow or hung is replaced. tests/simulation/test_slow_gates.py bounds the time."""
 
 import signal
-from typing import Any
-
-import pytest
 
 from tests.faults.scenario import GATE, WITNESSES, Scenario
 from tests.support.cluster import wait_until
 
 
-@pytest.mark.parametrize(
-    "faults", [{"sync_delay_seconds": 8}, {"is_outside_blocked": True}], ids=["disk", "path"]
-)
-def test_impaired_leader_hands_over_and_releases_continue(scenario: Scenario, faults: dict[str, Any]) -> None:
+def test_leader_with_slow_syncs_is_replaced_and_releases_continue(scenario: Scenario) -> None:
     cluster = scenario.cluster
     leader = cluster.get_leader(GATE)
-    cluster.set_faults(leader, **faults)
+    cluster.set_faults(leader, sync_delay_seconds=8)
     wait_until(lambda: cluster.get_leader(GATE) != leader)
     for _ in range(3):
         scenario.release()

@@ -24,11 +24,13 @@ from tests.simulation.shard import mutations as shard_mutations
 from tests.simulation.shard.schedule import run_shard_seed
 from tests.simulation.system import mirror_mutations
 from tests.simulation.system import mutations as system_mutations
+from tests.simulation.system.path_schedule import run_path_seed
 from tests.simulation.system.restore_schedule import run_restore_seed
 from tests.simulation.system.schedule import run_system_seed
 
 SIMULATORS = {
     "system": run_system_seed,
+    "paths": run_path_seed,
     "restore": run_restore_seed,
     "shard": run_shard_seed,
     "node": run_node_seed,

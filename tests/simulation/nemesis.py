@@ -102,6 +102,7 @@ class Nemesis:
         for host in self._hosts:
             host.clock_skew_seconds = 0.0
             host.drive.max_sync_seconds = 0.002
+            host.drive.wait_for_sync = host.drive._sleep_for_sync
             host.process.resume()
             self._start_if_stopped(host)
 

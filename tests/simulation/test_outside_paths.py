@@ -191,6 +191,7 @@ def test_retry_after_is_obeyed(status: int) -> None:
 def test_idle_journal_grows_under_100_kb_a_day_and_covers_every_request() -> None:
     async def scenario(site: SimulatedSite, paths: list[Path]) -> None:
         leader, sent_counts = site.find_leader(), Counter[tuple[str, bytes]]()
+        leader.program.log._replica.recheck_interval_seconds = 60
 
         def observe_request(source: str, destination: str, request: Request) -> None:
             if source == leader.name:

@@ -10,11 +10,12 @@ from unittest import mock
 import pytest
 
 from egressgate.api import gate
+from egressgate.api.replica_serials import refuse_replaced_replicas
 from egressgate.errors import NotLeaderError, UnavailableError
-from egressgate.signedlog.isolation import IsolationMonitor
 from egressgate.transport.group_client import GroupClient
 from egressgate.transport.interfaces import PeerIdentity
 from egressgate.transport.timing import MIN_OVERDUE_SECONDS
+from tests.simulation.path_faults import Fault, FaultKind, inject_faults
 from tests.simulation.runtime.host import Host
 from tests.simulation.runtime.loop import get_loop_seconds, run_simulation, wait_until
 from tests.unit.gate.site import SimulatedSite, list_statuses
@@ -30,6 +31,7 @@ class Night:
     def __init__(self) -> None:
         self.site = site = SimulatedSite()
         http = site.world.create_client("releaser", PeerIdentity("releaser", "releaser"))
+        http = refuse_replaced_replicas(http, lambda: site.keys.ledger.chain)
         self._client = GroupClient(http, [host.url for host in site.gates])
         self._release_count = 0
 
@@ -106,7 +108,7 @@ def test_silent_leader_costs_half_a_second_once(fault: str, fault_seconds: float
 @pytest.mark.parametrize("leader_id", range(3))
 @pytest.mark.parametrize("fault_seconds", FAULT_TIMES_SECONDS)
 @pytest.mark.parametrize("sync_seconds", [2, 8])
-def test_leader_with_slow_syncs_hands_over_once(
+def test_leader_with_slow_syncs_transfers_leadership_once(
     sync_seconds: float, fault_seconds: float, leader_id: int
 ) -> None:
     async def run_scenario(night: Night) -> None:
@@ -120,27 +122,63 @@ def test_leader_with_slow_syncs_hands_over_once(
 @pytest.mark.parametrize("leader_id", range(3))
 @pytest.mark.parametrize("fault_seconds", [-0.3, 0.005, 0.009])
 @pytest.mark.parametrize("target", ["both", "witnesses", "mirror"])
-def test_leader_that_alone_is_cut_off_hands_over(target: str, fault_seconds: float, leader_id: int) -> None:
+def test_leader_that_alone_is_cut_off_relays(target: str, fault_seconds: float, leader_id: int) -> None:
     async def run_scenario(night: Night) -> None:
-        leader = night.get_leader()
-        await night.require_bounds(lambda: night.cut_outside_path(leader, target), fault_seconds, 1.5)
+        leader, election_count = night.get_leader(), night.count_elections()
+        await night.require_bounds(lambda: night.cut_outside_path(leader, target), fault_seconds, 1.0)
+        assert night.count_elections() == election_count
 
     simulate_night(run_scenario, leader_id)
 
 
-@pytest.mark.parametrize("other_fault", ["cut off", "slow disk"])
+@pytest.mark.parametrize("other_fault", ["cut off", "slow disk", "no relay"])
 def test_isolated_leader_skips_an_unfit_follower(other_fault: str) -> None:
     async def run_scenario(night: Night) -> None:
-        leader, unfit, fit = night.site.gates
-        night.cut_outside_path(unfit) if other_fault == "cut off" else delay_syncs(unfit, 8)
+        leader, unfit, _ = night.site.gates
+        if other_fault == "no relay":  # As in version 0.2.0.
+            unfit.program.log._replica.outbound.create_relay_client = mock.Mock(
+                side_effect=UnavailableError()
+            )
+        else:
+            night.cut_outside_path(unfit) if other_fault == "cut off" else delay_syncs(unfit, 8)
         await night.require_bounds(lambda: night.cut_outside_path(leader), -0.1, 1.5)
-        assert night.get_leader() is fit
+        assert night.get_leader() is leader
+
+    simulate_night(run_scenario)
+
+
+@pytest.mark.parametrize("leader_id", range(3))
+@pytest.mark.parametrize("fault_seconds", [-0.3, 0.003])
+@pytest.mark.parametrize(("kind", "bound_seconds"), [("drop", 0.3), ("refuse", 0.05)])
+def test_releaser_that_cannot_reach_the_leader_is_served_by_a_follower(
+    kind: FaultKind, bound_seconds: float, fault_seconds: float, leader_id: int
+) -> None:
+    async def run_scenario(night: Night) -> None:
+        faults, election_count = [Fault(kind, night.get_leader().name, "releaser")], night.count_elections()
+        cut_path = functools.partial(inject_faults, night.site.world, night.site.gates, faults)
+        await night.require_bounds(cut_path, fault_seconds, bound_seconds)
+        assert night.count_elections() == election_count
+
+    simulate_night(run_scenario, leader_id)
+
+
+@pytest.mark.parametrize("isolated_ids", [[0], [1], [2], [1, 2], [0, 1], [0, 2]])
+def test_missed_leader_and_isolated_replicas_cause_no_election(isolated_ids: list[int]) -> None:
+    async def run_scenario(night: Night) -> None:
+        def cut_paths() -> None:
+            night.site.world.network.block_links(["gate-0"], ["releaser"])
+            for member_id in isolated_ids:
+                night.cut_outside_path(night.site.gates[member_id])
+
+        election_count = night.count_elections()
+        await night.require_bounds(cut_paths, -0.01, 1.0)
+        assert night.count_elections() == election_count
 
     simulate_night(run_scenario)
 
 
 @pytest.mark.parametrize("has_backlog", [False, True])
-def test_shard_outage_causes_no_election_and_delays_no_later_handover(has_backlog: bool) -> None:
+def test_shard_outage_causes_no_election_and_delays_no_later_relay(has_backlog: bool) -> None:
     async def run_scenario(night: Night) -> None:
         site, election_count = night.site, night.count_elections()
         for host in site.shards:
@@ -155,22 +193,6 @@ def test_shard_outage_causes_no_election_and_delays_no_later_handover(has_backlo
         await asyncio.sleep(0 if has_backlog else 10)
         await night.require_bounds(lambda: night.cut_outside_path(leader), 0, 1.5)
 
-    simulate_night(run_scenario)
-
-
-def test_isolated_leader_hands_over_to_followers_that_answer_no_probe(
-    monkeypatch: pytest.MonkeyPatch,
-) -> None:
-    async def refuse_probe(*_: object) -> bytes:
-        raise UnavailableError("unknown request")
-
-    async def run_scenario(night: Night) -> None:
-        leader = night.get_leader()
-        night.cut_outside_path(leader)
-        await night.site.release_window()
-        await wait_until(lambda: night.get_leader() is not leader, 15)
-
-    monkeypatch.setattr(IsolationMonitor, "handle_probe", refuse_probe)
     simulate_night(run_scenario)
 
 

@@ -30,14 +30,13 @@ class Deliverer:
         self._log = log
         self._is_running = False  # Only a leader delivers.
         # Kept across terms, to last through a long outage.
-        self._backoff = Backoff(
-            log.environment.random, sleep=partial(log.wait_as_leader, self._has_new_backlog)
-        )
+        self._backoff = Backoff(log.environment.random, sleep=partial(log.wait_as_leader, self._is_retry_due))
         self._abandoned_generations: set[int] = set()  # Ended logs whose mirror holds another history.
         # By generation. A leader keeps them for its term, because a shard that cannot answer a read may still
         # take a delivery, and the reply to a delivery corrects them.
         self._mirror_sizes: dict[int, int] = {}
         self._is_recheck = False  # The current attempt started with no backlog.
+        self._attempted_size = 0  # The witnessed size when the current attempt started.
         self._is_unreachable = False  # The last delivery got no reply, so a small request precedes the next.
         self._max_range_bytes = MAX_RANGE_BYTES  # Halved by each lost range, until the backlog is delivered.
 
@@ -61,7 +60,7 @@ class Deliverer:
 
     async def _attempt_delivery(self) -> None:
         mirror = self._log.get_mirror()
-        self._is_recheck = not self._has_backlog()
+        self._is_recheck, self._attempted_size = not self._has_backlog(), self._log.store.head.witnessed_size
         try:
             await self._complete_mirrors()
         except NotLeaderError:
@@ -70,10 +69,12 @@ class Deliverer:
             self._is_unreachable = isinstance(error, UnreachableError) and not self._is_recheck
             if mirror.has_mismatch or not isinstance(error, UnavailableError):
                 self._mirror_sizes.clear()
-            mirror.record_attempt(is_reached=not isinstance(error, UnreachableError))
             raise
         self._is_unreachable = False
-        mirror.record_attempt(is_reached=True)
+
+    def _is_retry_due(self) -> bool:
+        """A new entry ends the backoff, so that a release does not wait for an outage that is over."""
+        return self._has_new_backlog() or self._log.store.head.witnessed_size != self._attempted_size
 
     def _has_new_backlog(self) -> bool:
         return self._is_recheck and self._has_backlog()

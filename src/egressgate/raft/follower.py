@@ -88,10 +88,8 @@ class Followership:
             raise VerificationError(
                 "log-matching",
                 f"the log of leader {self.leader_id} conflicts with committed entry {conflict_index}; "
-                "either that member runs release 0.1.0 on another group's data directory, or at least half "
-                "of the members have lost data. Do not delete this member's data directory. Upgrade the "
-                "leader: if it then refuses to start, restart this member unchanged. Otherwise move this "
-                "member's data directory away, and restart it with an empty one",
+                "at least half of the members have lost data. Do not delete this member's data directory: "
+                "move it away, and restart this member with an empty one",
             )
 
     def _create_acknowledgement(self) -> AppendReply:

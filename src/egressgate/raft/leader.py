@@ -2,7 +2,6 @@
 
 import struct
 from collections import deque
-from collections.abc import Collection
 from dataclasses import dataclass, field
 
 from egressgate.raft.messages import (
@@ -87,7 +86,6 @@ class Leadership:
         self.is_transferring = False
         self._is_transfer_request_due = False
         self._transfer_sequence = 0
-        self._successor_ids: Collection[int] | None = None
         # Whether the last round of requests makes the next heartbeat unnecessary for one interval.
         self.is_heartbeat_replaced = False
         # The last index and read sequence at the last round that reached every follower.
@@ -109,9 +107,12 @@ class Leadership:
         """Return the followers that have synced the log up to `index`."""
         return [member_id for member_id, progress in self._followers if progress.match_index >= index]
 
-    def start_transfer(self, successor_ids: Collection[int] | None = None) -> None:
-        """Hand over to one of `successor_ids`, or else to any follower."""
-        self._successor_ids = successor_ids
+    def is_follower_silent(self, member_id: int) -> bool:
+        """Return whether the follower has answered none of the heartbeats that check-quorum counts."""
+        sequences = self._heartbeat_sequences
+        return len(sequences) > 1 and self._members[member_id].replied_sequence < sequences[0]
+
+    def start_transfer(self) -> None:
         self.is_transferring = self._is_transfer_request_due = True
         self._transfer_sequence = self._sequence + 1
         self._schedule_requests()
@@ -308,8 +309,6 @@ class Leadership:
     def _choose_successor(self) -> int | None:
         """Return a verified follower that holds the whole, committed log and replied during the transfer."""
         for member_id, progress in self._followers:
-            if self._successor_ids is not None and member_id not in self._successor_ids:
-                continue
             is_current = (
                 progress.match_index == self._replica.log.last.log_index == self._replica.commit_index
             )

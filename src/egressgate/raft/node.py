@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import functools
-from collections.abc import Callable, Collection, Coroutine
+from collections.abc import Callable, Coroutine
 from typing import Any
 
 from egressgate.errors import CorruptStateError, NotLeaderError, UnavailableError
@@ -204,6 +204,11 @@ class RaftNode:
             member_id, CallKind.APPLICATION, request, timeout_seconds, self._create_commit_notice()
         )
 
+    def notify_member(self, member_id: int, request: bytes) -> None:
+        """Like `call_member`, for a hint: it may be lost, and nothing waits for the reply."""
+        with contextlib.suppress(UnavailableError):
+            self._calls.call_member(member_id, CallKind.APPLICATION, request, 0, None).cancel()
+
     def send_commit_notice(self, member_id: int) -> None:
         """If this member leads, let a follower apply the committed entries before the next heartbeat."""
         if (notice := self._create_commit_notice()) is not None:
@@ -233,18 +238,15 @@ class RaftNode:
         """Return the followers that have synced every record that this leader has applied."""
         return self._require_leadership()[1].list_current_followers(self.applied_index)
 
-    def append_empty_entry(self) -> None:
-        """Make every member write and sync, so that a slow disk is detected. It does not wait."""
-        driver, leadership = self._require_leadership()
-        leadership.append_entry(EntryKind.INCARNATIONS, b"")
-        driver.schedule_flush()
+    def is_follower_silent(self, member_id: int) -> bool:
+        return self.is_leader and self._require_leadership()[1].is_follower_silent(member_id)
 
-    async def transfer_leadership(self, successor_ids: Collection[int] | None = None) -> None:
+    async def transfer_leadership(self) -> None:
         """Try for one election timeout to make a follower the leader. Proposals are refused meanwhile."""
         if not self.is_leader:
             return
         driver, leadership = self._require_leadership()
-        leadership.start_transfer(successor_ids)
+        leadership.start_transfer()
         driver.schedule_flush()
         try:
             # The successor may need this member's vote, so wait for its first request.

@@ -104,7 +104,6 @@ class SignedLog(Generic[State]):
                 replica.leader_term = self._node.term
                 self.notify_waiters()
                 own_tasks = (
-                    *replica.isolation.list_leader_tasks(),
                     self._publisher.publish_forever,
                     self.features.enable_features,
                 )
@@ -286,14 +285,10 @@ class SignedLog(Generic[State]):
             raise RefusedError(self.halt_reason)
         # New witnesses know nothing, so the mirror, which holds all that left, stands in for them.
         chain = self.store.state.chain
-        if chain.enrolment.mirror is not None:
-            is_prefix = await self.get_mirror().inspect_mirror(chain)
-            # A shard of version 0.1.0 shows a successor only to a log that asks for it.
-            successor = await self._replica.outbound.fetch_mirror_head(chain.roster.generation + 1, chain)
-            if not is_prefix or successor.size > 0:
-                raise RefusedError(
-                    f"the mirror has entries that this log lacks; {describe_recovery(chain)} first"
-                )
+        if chain.enrolment.mirror is not None and not await self.get_mirror().inspect_mirror(chain):
+            raise RefusedError(
+                f"the mirror has entries that this log lacks; {describe_recovery(chain)} first"
+            )
         await self.confirm_leadership()
         if last_witnessed != self.get_last_witnessed():
             raise ConflictError("the override does not name the last witnessed checkpoint")
@@ -317,6 +312,7 @@ class SignedLog(Generic[State]):
             "log_witnessed_size": self.store.head.witnessed_size,
             "log_generation": self.store.generation,
             "mirror_hedges_total": self._replica.outbound.count_hedges(),
+            "relayed_requests_total": self._replica.relay_server.relayed_count,
             "is_halted": float(self.halt_reason is not None),
             "is_delayed": float(self.delay_reason is not None),
         }

@@ -64,10 +64,6 @@ class MirrorLink:
         await self._check.verify_head(0, head)
         return head
 
-    def record_attempt(self, *, is_reached: bool) -> None:
-        """Take note of whether a delivery reached the shard. A leader that cannot reach it hands over."""
-        self._replica.isolation.record_attempt("mirror", is_reached=is_reached)
-
     async def commit_receipt(self, generation: int, receipt_note: str) -> None:
         """Verify a receipt against this log's tree and commit it, unless it is old or beyond the log."""
         store = self._replica.store

@@ -37,6 +37,10 @@ from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, MAX_CALL_SECONDS
 WitnessAttempt = Attempt[str]  # Its target is the URL of a witness.
 SiteRequest = TypeVar("SiteRequest", bound=shard.MirrorRequest)
 
+_OUTBOUND_PATHS = frozenset(
+    (witness.ADD_CHECKPOINT_PATH, witness.ADD_ROSTER.path, witness.REPORT_LOG.path)
+) | {each.path for each in (shard.DELIVER, shard.READ_MIRROR_HEAD, shard.READ_MIRROR, shard.READ_PROPOSAL)}
+
 
 class Relays(Protocol):
     """The followers that can send a request for this replica."""
@@ -91,6 +95,17 @@ class Outbound:
 
     def count_hedges(self) -> int:
         return self._history.hedge_count
+
+    def create_relay_client(
+        self, base_url: str, path: str, via: int | None, description: dict[str, Any]
+    ) -> HttpClient:
+        """Return the client for a request of the leader. A follower is no proxy to any other destination."""
+        chain = self._get_chain()
+        approved_urls = {each.url for roster in chain.rosters[-2:] for each in roster.witnesses}
+        approved_urls.update(chain.enrolment.mirror.urls if chain.enrolment.mirror else ())
+        if base_url not in approved_urls or path not in _OUTBOUND_PATHS:
+            raise UnavailableError(f"no roster of member {self._member_id} approves this destination")
+        return self._create_client(via, **description)
 
     async def call_witnesses(
         self,

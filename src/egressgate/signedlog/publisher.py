@@ -94,7 +94,6 @@ class Publisher(Generic[State]):
         while True:
             await replica.changes.wait_until(self._has_work, replica.draw_recheck_delay_seconds())
             self._started_count += 1
-            replica.isolation.start_round()
             try:
                 self._last_round = await self._run_round()
             except NotLeaderError:
@@ -103,8 +102,6 @@ class Publisher(Generic[State]):
                 self._last_round = None
                 self._set_delay_reason(str(error))
             self._finished_count = self._started_count
-            is_reached = self._last_round is not None or self.rollback is not None
-            replica.isolation.record_attempt("witnesses", is_reached=is_reached)
             replica.changes.notify_waiters()
             if self._last_round is None or self._last_round.time_seconds is None:
                 await backoff.wait_after_failure()

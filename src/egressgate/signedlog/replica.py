@@ -14,11 +14,11 @@ from egressgate.raft.node import RaftNode, RaftTiming
 from egressgate.raft.proposals import propose_record, schedule_rebuild
 from egressgate.signedlog.config import DEFAULT_RECHECK_INTERVAL_SECONDS, SignedLogConfig
 from egressgate.signedlog.draft import Draft, State
-from egressgate.signedlog.isolation import IsolationMonitor, ReachRequest
 from egressgate.signedlog.keyring import Keyring
 from egressgate.signedlog.member_calls import CallDispatcher
 from egressgate.signedlog.outbound import Outbound
 from egressgate.signedlog.records import AppendLeaves, Record
+from egressgate.signedlog.relay import RelayClient, RelayServer
 from egressgate.signedlog.replica_signing import CosignRequest, ReplicaSigner
 from egressgate.signedlog.store import LogStore
 from egressgate.storage.files import MAX_SETTINGS_FILE_SIZE_BYTES, read_bounded_file
@@ -74,10 +74,10 @@ class LogReplica(Generic[State]):
             environment, member_id, keyring, lambda: self.store.state.chain, self.schedule_rebuild
         )
         self.signer = ReplicaSigner(member_id, self.node, self.store, keyring, environment)
-        self.isolation = IsolationMonitor(self.node, self.changes, self.store, self.outbound)
         self.calls = CallDispatcher()
         self.calls.add_handler(CosignRequest, self.signer.handle_cosign_request)
-        self.calls.add_handler(ReachRequest, self.isolation.handle_probe)
+        self.outbound.relays = RelayClient(self.node, self.calls, environment.random)
+        self.relay_server = RelayServer(self.node, self.calls, self.outbound)
         self.node.set_call_handler(self.calls.handle_call)
         self._was_verified, self._witnessed_size = False, 0  # At the previous change.
         self._checkpoint_time_seconds = environment.get_time_seconds()  # When the witnessed size changed.

@@ -1,5 +1,6 @@
 """What a client remembers between calls. It changes the order and the time of attempts, never a result."""
 
+import itertools
 import random
 from collections import Counter, defaultdict
 from collections.abc import Hashable, Iterable
@@ -25,7 +26,11 @@ class CallHistory:
         self.random = random_source
         self.throttle = Throttle(random_source)
         self.hedge_count = 0  # Attempts that started while another was overdue.
-        self.suspects: set[Candidate[Any]] = set()  # Their last attempt failed or was overdue.
+        # Candidates whose last attempt failed or was overdue, with the sequence number of that failure.
+        self.suspects: dict[Candidate[Any], int] = {}
+        self._failure_sequences = itertools.count(1)
+        # By target: the relay of its last reply, until that path fails or the direct one works again.
+        self.working_relays: dict[Hashable, int] = {}
         self._path_failure_counts: Counter[int | None] = Counter()  # Since the last response on each path.
         self._latencies_seconds: dict[Hashable, tuple[float, float]] = {}
         self._sort_keys: dict[Hashable, float] = defaultdict(random_source.random)
@@ -45,10 +50,28 @@ class CallHistory:
         _, last_seconds = self._latencies_seconds.get(operation, (0.0, 0.0))
         self._latencies_seconds[operation] = last_seconds, latency_seconds
 
+    def add_suspects(self, candidates: Iterable[Candidate[Any]]) -> None:
+        sequence = next(self._failure_sequences)
+        for candidate in candidates:
+            self.suspects[candidate] = sequence
+            if self.is_working_relay(candidate):
+                del self.working_relays[candidate.target]
+
+    def is_working_relay(self, candidate: Candidate[Any]) -> bool:
+        return candidate.via is not None and self.working_relays.get(candidate.target) == candidate.via
+
+    def record_reply(self, candidate: Candidate[Any], *, is_first: bool) -> None:
+        """`is_first` means that the target has not replied to the same call on another path."""
+        self.clear_suspicion(candidate)
+        if candidate.via is None:
+            self.working_relays.pop(candidate.target, None)
+        elif is_first:
+            self.working_relays[candidate.target] = candidate.via
+
     def record_silence(self, candidate: Candidate[Any]) -> None:
-        self.suspects.add(candidate)
+        self.add_suspects([candidate])
         self._path_failure_counts[candidate.via] += 1
 
     def clear_suspicion(self, candidate: Candidate[Any]) -> None:
-        self.suspects.discard(candidate)
+        self.suspects.pop(candidate, None)
         self._path_failure_counts.pop(candidate.via, None)

@@ -156,9 +156,9 @@ class CallSchedule(Generic[Target]):
         self.running.remove(attempt)
         state = self._targets[attempt.candidate.target]
         self._needed_count -= not state.is_answered
-        state.is_answered, state.is_busy = True, False
         if now <= self._end_time + MIN_OVERDUE_SECONDS:  # A straggler that lags by more has not recovered.
-            self._history.clear_suspicion(attempt.candidate)
+            self._history.record_reply(attempt.candidate, is_first=not state.is_answered)
+        state.is_answered, state.is_busy = True, False
 
     def record_success(self, latency_seconds: float, now: float) -> None:
         """End the call. `latency_seconds` is that of the reply that completed it."""
@@ -187,7 +187,7 @@ class CallSchedule(Generic[Target]):
             state.has_refused = True
             state.setback_count += 1
             self._history.clear_suspicion(candidate)
-            self._history.suspects.add(Candidate(candidate.target))
+            self._history.add_suspects(each for each in self._candidates if each.target == candidate.target)
         state.retry_count, state.is_busy = state.retry_count + 1, False
         state.retry_time = now + draw_backoff_seconds(state.retry_count, self._history.random)
         # Stale redirects can form a cycle, so each member is exempt from its backoff only once.
@@ -198,7 +198,7 @@ class CallSchedule(Generic[Target]):
 
     def record_timeout(self) -> None:
         """Suspect the silent candidates, or calls with short timeouts would all end at the same one."""
-        self._history.suspects.update(attempt.candidate for attempt in self.running)
+        self._history.add_suspects(attempt.candidate for attempt in self.running)
 
     def _select_candidate(self, now: float) -> int | None:
         """Return the index of the best candidate that is needed and may start."""
@@ -240,8 +240,10 @@ class CallSchedule(Generic[Target]):
             self._failure_counts[candidate] + sum(each.candidate == candidate for each in self.running),
             self._targets[candidate.target].setback_count,
             self._path_setback_counts[candidate.via] // PATH_FAILURE_COUNT,
-            history.is_path_suspect(candidate.via),
+            not history.is_working_relay(candidate),
             candidate in history.suspects,
+            history.is_path_suspect(candidate.via),
+            history.suspects.get(candidate, 0),  # The oldest failure first, so that calls continue a search.
             (candidate.target, None) in history.suspects,
             index != self._first_index,
         )
@@ -259,11 +261,12 @@ class CallSchedule(Generic[Target]):
             return
         started, suspects = [each.candidate for each in self.running], self._history.suspects
         # A group that is recovering from an outage gets one request from each client, not several.
-        asks_suspects = suspects.isdisjoint(started)
+        asks_suspects = suspects.keys().isdisjoint(started)
         for candidate in self._candidates:
-            is_selected = self._fan_out == "all" or (asks_suspects and candidate in suspects)
+            is_suspect = candidate in suspects or candidate.target in self._history.working_relays
+            is_selected = self._fan_out == "all" or (asks_suspects and is_suspect)
             if is_selected and candidate.via is None and candidate not in started:
-                self._start_attempt(candidate, now).is_overdue = candidate in suspects
+                self._start_attempt(candidate, now).is_overdue = is_suspect
 
     def _get_due_time(self, attempt: ScheduledAttempt[Target]) -> float:
         if attempt.is_overdue or self._targets[attempt.candidate.target].is_answered:
@@ -278,7 +281,10 @@ class CallSchedule(Generic[Target]):
         return progress.send_time + extension_seconds + self._delay_seconds
 
     def _has_failed(self, candidate: Candidate[Target]) -> bool:
-        return self._targets[candidate.target].has_refused or candidate in self._failure_counts
+        """A target's failure also counts for its suspect paths, so an outage costs one request a target."""
+        state = self._targets[candidate.target]
+        is_presumed = state.retry_count > 0 and candidate in self._history.suspects
+        return state.has_refused or is_presumed or candidate in self._failure_counts
 
     def _record_silence(self, candidate: Candidate[Target]) -> None:
         self._targets[candidate.target].setback_count += 1

@@ -4,6 +4,7 @@ import asyncio
 import contextvars
 import math
 import random
+from collections import Counter
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
@@ -12,8 +13,11 @@ import msgspec
 from egressgate.errors import EgressGateError, InputError, UnavailableError
 from egressgate.node.environment import Service
 from egressgate.transport.error_body import encode_error
-from egressgate.transport.interfaces import PeerIdentity, PeerReceiver, Request, Response
+from egressgate.transport.interfaces import PeerIdentity, PeerReceiver, Request, RequestProgress, Response
+from egressgate.transport.timing import MIN_BYTES_PER_SECOND
 from tests.simulation.runtime.loop import Process
+
+PACKET_SIZE_BYTES = 1400
 
 
 @dataclass
@@ -33,6 +37,9 @@ class Network:
         self._random = generator
         self.faults = LinkFaults()
         self.blocked_links: set[tuple[str, str]] = set()  # (source, destination)
+        self.refused_links: set[tuple[str, str]] = set()  # HTTP connections fail at once.
+        self.slow_links: dict[tuple[str, str], float] = {}  # Bytes a second, shared by all HTTP uploads.
+        self.forget_times: dict[tuple[str, str], float] = {}  # Older HTTP connections are silently dead.
         self.services: dict[str, tuple[Process, Service]] = {}
         # By host: the subject of its certificate, if that is not its own name with serial 0.
         self.server_identities: dict[str, PeerIdentity] = {}
@@ -57,7 +64,8 @@ class Network:
                     self.blocked_links.add((destination, source))
 
     def heal_links(self) -> None:
-        self.blocked_links.clear()
+        for links in (self.blocked_links, self.refused_links, self.slow_links):
+            links.clear()
         self.faults = LinkFaults()
 
     def draw_arrival_times(self, source: str, destination: str, size_bytes: int = 0) -> list[float]:
@@ -142,6 +150,8 @@ class FakeHttpClient:
         self._network = network
         self._process = process
         self._identity = identity
+        self._connect_times: dict[str, float] = {}  # Of the newest connection to each host.
+        self._upload_counts: Counter[str] = Counter()  # By host.
 
     async def send_request(self, base_url: str, request: Request, timeout_seconds: float) -> Response:
         if not self._process.is_alive:
@@ -155,18 +165,49 @@ class FakeHttpClient:
         request = msgspec.structs.replace(request, peer=self._identity, check_server=None)
         for observe in network.request_observers:
             loop.call_soon(observe, self._process.name, destination, request, context=network.context)
-        reply: asyncio.Future[Response | None] = loop.create_future()
-        for arrival_seconds in network.draw_arrival_times(self._process.name, destination):
-            network.pending_request_count += 1
-            loop.call_at(arrival_seconds, self._accept, destination, request, reply, context=network.context)
         try:
             async with asyncio.timeout(timeout_seconds):
-                response = await reply
+                response = await self._run_exchange(destination, request)
         except TimeoutError as error:
             raise UnavailableError(f"{base_url} did not reply in {timeout_seconds} seconds") from error
         if response is None:
             raise UnavailableError(f"the connection to {base_url} failed")
         return response
+
+    async def _run_exchange(self, destination: str, request: Request) -> Response | None:
+        """A handshake takes no time, but a client can tell that one has not completed."""
+        loop, network, link = asyncio.get_running_loop(), self._network, (self._process.name, destination)
+        server, _ = network.services.get(destination, (None, None))
+        is_silent = bool({link, link[::-1]} & network.blocked_links) or (server and server.is_paused)
+        if request.needs_new_connection:
+            self._connect_times.pop(destination, None)
+        if not is_silent:
+            self._connect_times.setdefault(destination, loop.time())
+        progress = RequestProgress(loop.time() if destination in self._connect_times else None)
+        if request.monitor is not None:
+            request.monitor.read_progress = lambda: progress
+        reply: asyncio.Future[Response | None] = loop.create_future()
+        if link in network.refused_links:
+            progress = RequestProgress(None)
+            return await asyncio.sleep(network.faults.max_latency_seconds)
+        if self._connect_times.get(destination, math.inf) < network.forget_times.get(link, 0):
+            return await reply
+        if link in network.slow_links and progress.send_time is not None:
+            self._upload_counts[destination] += 1
+            try:
+                for sent_bytes in range(
+                    PACKET_SIZE_BYTES, len(request.body) + PACKET_SIZE_BYTES, PACKET_SIZE_BYTES
+                ):
+                    rate = network.slow_links.get(link, math.inf) / self._upload_counts[destination]
+                    await asyncio.sleep(PACKET_SIZE_BYTES / rate)
+                    seconds = min(loop.time() - progress.send_time, sent_bytes / MIN_BYTES_PER_SECOND)
+                    progress = RequestProgress(progress.send_time, seconds)
+            finally:
+                self._upload_counts[destination] -= 1
+        for arrival_seconds in network.draw_arrival_times(*link):
+            network.pending_request_count += 1
+            loop.call_at(arrival_seconds, self._accept, destination, request, reply, context=network.context)
+        return await reply
 
     def _accept(self, destination: str, request: Request, reply: asyncio.Future[Response | None]) -> None:
         process, service = self._network.services.get(destination, (None, None))

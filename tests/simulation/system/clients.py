@@ -101,7 +101,7 @@ class SiteClients:
         return convert_to_date(int(self._world.get_time_seconds()))
 
     async def release_window(
-        self, window: datetime.date, queries: list[str], timeout_seconds: float
+        self, window: datetime.date, queries: list[str], timeout_seconds: float, wait_for: str | None = None
     ) -> ReleaseReport:
         """Submit new random totals, so that every retry of a key also has changed input."""
         sizes = {"tasks": 1, "update": 4}
@@ -113,7 +113,7 @@ class SiteClients:
         }
         for query, payload in totals.items():
             self._deployment.submitted_totals[window.isoformat(), query].append(payload)
-        wait_for = self._random.choice(("logged", "delivered"))
+        wait_for = wait_for or self._random.choice(("logged", "delivered"))
         report = await self._releaser.submit_totals(
             PLAN, totals, window, wait_for=wait_for, timeout_seconds=timeout_seconds
         )
