@@ -11,7 +11,7 @@ from egressgate.ledger.statement import parse_statement
 from egressgate.tlog.keys import VerifierKey
 
 MAX_EPOCH_COUNT = 256
-_CACHED_CHAIN_COUNT = 8192  # A witness or shard holds one chain for each of its sites.
+_CACHED_CHAIN_COUNT = 2**17  # A witness or shard holds one chain for each of its sites.
 
 RosterNotes = tuple[str, ...]  # Signed `Roster` statements, from epoch 0.
 

@@ -1,6 +1,7 @@
 """What each query of a plan costs under a budget."""
 
 import functools
+import sys
 from collections.abc import Mapping
 from dataclasses import dataclass
 
@@ -19,11 +20,16 @@ class Charge:
 
 @dataclass(frozen=True, slots=True)
 class Schedule:
-    plan: Plan
+    plan_bytes: bytes
     plan_sha256: str
     charges: Mapping[str, Charge]  # By query name, in plan order.
     runs_per_period: int
     payload_cap_bytes: int
+
+    @property
+    def plan(self) -> Plan:
+        """A shard holds a schedule for each site, and a decoded plan is ten times as large."""
+        return decode_plan(self.plan_bytes)
 
 
 @functools.lru_cache(maxsize=1024)
@@ -32,8 +38,11 @@ def compute_schedule(
 ) -> Schedule:
     plan, plan_sha256 = decode_plan(plan_bytes), compute_digest(plan_bytes)
     shares = allocate_charges(plan, rho_cap, runs_per_period)
+    create_charge = functools.cache(Charge)  # Most of a plan's charges are equal.
     charges = {
-        query.name: Charge(rho, compute_grid_sigma(rho) if rho else 0, query.payload_size_bytes, plan_sha256)
+        sys.intern(query.name): create_charge(
+            rho, compute_grid_sigma(rho) if rho else 0, query.payload_size_bytes, plan_sha256
+        )
         for query in plan.queries
         for rho in [shares[query.name]]
     }
@@ -41,4 +50,4 @@ def compute_schedule(
         payload_cap_bytes = (
             2 * runs_per_period * sum(charge.payload_size_bytes for charge in charges.values())
         )
-    return Schedule(plan, plan_sha256, charges, runs_per_period, payload_cap_bytes)
+    return Schedule(plan_bytes, plan_sha256, charges, runs_per_period, payload_cap_bytes)

@@ -4,6 +4,7 @@ import contextlib
 import datetime
 import decimal
 from collections.abc import Sequence
+from typing import cast
 
 from msgspec.structs import replace
 
@@ -36,7 +37,7 @@ MAX_LIFETIME_RHO = 2**64 - 1  # A snapshot's largest integer. 19 periods at the 
 _PRUNED_WINDOW_COUNT = 32  # Pruning copies every window, so it waits until about this many have expired.
 
 
-class SiteLedger(LogState, kw_only=True):
+class SiteLedger(LogState, kw_only=True, dict=True):
     """The policy, spend and recent release keys after some prefix of a site log."""
 
     entry_types = LogState.entry_types | ReleaseEntry | CommandEntry | PeriodEntry
@@ -63,6 +64,7 @@ class SiteLedger(LogState, kw_only=True):
         ledger = super().copy_state()
         ledger.query_bits = self.query_bits.copy()
         ledger.released_queries = self.released_queries.copy()
+        vars(ledger).update(vars(self))
         return ledger
 
     def get_schedule(self) -> Schedule | None:
@@ -70,7 +72,12 @@ class SiteLedger(LogState, kw_only=True):
         if self.plan is None or self.budget is None or self.period is None:
             return None
         run_count = self.budget.runs_per_period or (self.period.end - self.period.start) // SECONDS_PER_DAY
-        return compute_schedule(self.plan, self.period.rho_cap, run_count, self.budget.payload_cap_bytes)
+        arguments = (self.plan, self.period.rho_cap, run_count, self.budget.payload_cap_bytes)
+        # Each ledger keeps its last result outside its fields, because a shard has more than any cache holds.
+        last_arguments, schedule = vars(self).get("schedule", (None, None))
+        if arguments != last_arguments:
+            vars(self)["schedule"] = arguments, (schedule := compute_schedule(*arguments))
+        return cast(Schedule, schedule)
 
     def compute_remaining_lifetime_rho(self) -> int | None:
         """Return what the lifetime cap still permits, or None without one."""

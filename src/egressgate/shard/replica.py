@@ -1,10 +1,11 @@
 """One replica of a shard. The replicas have no leader, because each site has already ordered its own log."""
 
 import asyncio
+import contextlib
 import logging
 from dataclasses import dataclass
 
-from egressgate.errors import UnavailableError
+from egressgate.errors import EgressGateError, UnavailableError
 from egressgate.node.environment import Environment
 from egressgate.node.waiting import ChangeSignal
 from egressgate.shard.exchange import Exchanger
@@ -22,6 +23,7 @@ from egressgate.tlog.keys import SigningKey
 from egressgate.transport.interfaces import PeerNetwork
 
 CHANGES_PAGE_KEY_COUNT = 1024
+SCHEDULE_INTERVAL_SECONDS = 0.01  # Computing one takes about 1 ms.
 # A peer that has not listed its changes for this long counts as unreachable, for readiness only.
 PEER_SILENCE_SECONDS = 2 * (REPAIR_INTERVAL_SECONDS + MAX_CALL_TIMEOUT_SECONDS)
 
@@ -128,6 +130,7 @@ class ShardReplica:
 
         async with asyncio.TaskGroup() as tasks:
             repairs = [tasks.create_task(repairer.repair_forever()) for repairer in self._repairers]
+            repairs.append(tasks.create_task(self._compute_schedules()))
             if not verification.is_complete:
                 await self._changes.wait_until(lambda: verification.is_complete or has_ended())
                 await self.log.wait_until_synced()
@@ -137,6 +140,14 @@ class ShardReplica:
             await self._changes.wait_until(has_ended)
             for task in repairs:
                 task.cancel()
+
+    async def _compute_schedules(self) -> None:
+        """Otherwise the first night after a start would decode every plan, which doubles its cost."""
+        for snapshot in self.store.list_changed_snapshots(0):
+            await asyncio.sleep(SCHEDULE_INTERVAL_SECONDS)
+            for mirror in snapshot.list_site_mirrors()[-1:]:
+                with contextlib.suppress(EgressGateError):  # Its next delivery reports the error.
+                    mirror.ledger.get_schedule()
 
     def _create_verification(self, *, is_complete: bool) -> Verification:
         incarnation = self._environment.random.randrange(1, 2**62)

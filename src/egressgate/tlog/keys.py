@@ -18,7 +18,7 @@ from egressgate.tlog.encoding import check_size, parse_base64
 KEY_ID_SIZE_BYTES = 4
 MAX_NAME_LENGTH = 255
 MAX_KEY_TEXT_LENGTH = 512
-KEY_CACHE_SIZE = 8192
+KEY_CACHE_SIZE = 2**17  # A shard or witness meets about six keys for each of its sites.
 
 _PRIVATE_KEY_PREFIX = "PRIVATE+KEY+"
 _NAME_PATTERN = re.compile(rf"[^\s+\x00-\x1f\ud800-\udfff]{{1,{MAX_NAME_LENGTH}}}")
