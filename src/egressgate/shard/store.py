@@ -11,9 +11,10 @@ from collections.abc import Callable
 from typing import Any
 
 import msgspec
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from egressgate.errors import CorruptStateError, VerificationError
+from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.entries import CommandEntry
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.shard.log_kinds import MirroredLedger, ModelLogCopy
@@ -42,6 +43,16 @@ class Replay(msgspec.Struct, frozen=True):
     plans: dict[str, bytes]  # The plans that the leaves approve, by digest.
 
 
+class _PlanReference(msgspec.Struct, frozen=True, array_like=True, tag="plan/1"):
+    sha256: str
+
+
+class _StoredSiteLedger(SiteLedger, kw_only=True):
+    """A plan is most of a ledger's size, and the table `plans` has it. Rows of release 0.2.0 include it."""
+
+    plan: bytes | _PlanReference | None = None  # type: ignore[assignment]
+
+
 class _Totals(msgspec.Struct):
     log_count: int = 0
     leaf_count: int = 0
@@ -66,7 +77,7 @@ class ShardStore:
     def load_state(self, database: sqlite3.Connection) -> None:
         create_table = functools.partial(Table, database, self._schedule_rebuild)
         self._mirror_tables: dict[type, Table[MirrorState[Any]]] = {  # Each is by log ID.
-            SiteLedger: create_table("mirrors", MirrorState[SiteLedger]),
+            SiteLedger: create_table("mirrors", MirrorState[_StoredSiteLedger]),
             ModelLogCopy: create_table("model_mirrors", MirrorState[ModelLogCopy]),
         }
         self.segments = SegmentReader(
@@ -83,8 +94,9 @@ class ShardStore:
         ]
         if (len(mirrors), sum(each.ledger.size for each in mirrors)) != (totals.log_count, totals.leaf_count):
             raise CorruptStateError("the stored mirrors do not match the stored totals")
+        find_plan = functools.cache(self.find_plan)
         for mirror in mirrors:
-            self._set_mirror(mirror, record_index=0)
+            self._set_mirror(_insert_plan(mirror, find_plan), record_index=0)
         if totals.proposal is not None:
             self._set_proposal(totals.proposal, record_index=0)
         self._changed_mirrors.clear()
@@ -117,7 +129,9 @@ class ShardStore:
         self.segments.table.flush_values()
         for ledger_type, table in self._mirror_tables.items():
             changes = self._changed_mirrors.items()
-            table.write_values(0, [(key, each) for key, each in changes if type(each.ledger) is ledger_type])
+            table.write_values(
+                0, [(key, _remove_plan(each)) for key, each in changes if type(each.ledger) is ledger_type]
+            )
         self._totals_table.write_values(0, [(0, self.totals)])
         self._changed_mirrors.clear()
 
@@ -222,3 +236,20 @@ class ShardStore:
         self._change_count = snapshot.change_count
         self._snapshots.pop(snapshot.key, None)
         self._snapshots[snapshot.key] = snapshot
+
+
+def _remove_plan(mirror: MirrorState[Any]) -> MirrorState[Any]:
+    if (plan := getattr(mirror.ledger, "plan", None)) is None:
+        return mirror
+    return replace(mirror, ledger=replace(mirror.ledger, plan=_PlanReference(compute_digest(plan))))
+
+
+def _insert_plan(mirror: MirrorState[Any], find_plan: Callable[[str], bytes | None]) -> MirrorState[Any]:
+    if not isinstance(mirror.ledger, _StoredSiteLedger):
+        return mirror
+    fields = asdict(mirror.ledger)
+    if isinstance(reference := fields["plan"], _PlanReference):
+        if (plan := find_plan(reference.sha256)) is None:
+            raise CorruptStateError(f"the derived state lacks plan {reference.sha256}")
+        fields["plan"] = plan
+    return replace(mirror, ledger=SiteLedger(**fields))
