@@ -87,8 +87,7 @@ async def _run_sites(arguments: argparse.Namespace, slots: Sequence[int], pipe) 
 def _run_client(arguments: argparse.Namespace, slots: Sequence[int], pipe) -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     # Each real gate has a cache of verified signatures to itself.
-    cache_results = functools.lru_cache(ed25519.CACHED_RESULT_COUNT * len(slots))
-    ed25519._verify_short_signature = cache_results(ed25519._verify_short_signature.__wrapped__)
+    ed25519.resize_result_cache(ed25519.CACHED_RESULT_COUNT * len(slots))
     if arguments.baseline:
         disable_timers()
     uvloop.run(_run_sites(arguments, slots, pipe))

@@ -17,6 +17,11 @@ def is_valid_signature(public_key: bytes, message: bytes, signature: bytes) -> b
     return verify(public_key, message, signature)
 
 
+def resize_result_cache(result_count: int) -> None:
+    global _verify_short_signature
+    _verify_short_signature = functools.lru_cache(result_count)(_verify_signature)
+
+
 def _verify_signature(public_key: bytes, message: bytes, signature: bytes) -> bool:
     # PyNaCl checks neither length, and libsodium would read beyond a short key.
     if (len(public_key), len(signature)) != (KEY_SIZE_BYTES, SIGNATURE_SIZE_BYTES):
