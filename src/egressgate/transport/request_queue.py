@@ -5,6 +5,7 @@ it. So a client that hears nothing has a bad path, and a hedge adds no work (jou
 """
 
 import asyncio
+import math
 import random
 import time
 from collections import OrderedDict
@@ -24,6 +25,8 @@ MAX_RETRY_DELAY_SECONDS = 30.0
 MIN_BATCH_SIZE = 8
 # A long queue is started in this many batches, because a larger batch takes less CPU time for each request.
 BATCHES_PER_QUEUE = 8
+# No request is read or refused during a batch, so it must end well before a client would hedge.
+MAX_BATCH_SECONDS = 0.03
 # Larger bodies have a queue for each power of two, with a minimum batch size of 1. So after an outage,
 # tonight's deliveries do not wait behind the backlogs, and neither kind is starved.
 SMALLEST_CLASS_BYTES = 32 * 2**10
@@ -64,7 +67,8 @@ class _SizeClass:
             self._sample_weight = _ESTIMATE_DECAY * self._sample_weight + weight
             self.service_seconds += (elapsed_seconds - weight * self.service_seconds) / self._sample_weight
         size = min(len(self.arrival_times) // BATCHES_PER_QUEUE, 2 * self._batch_size)
-        size = min(max(size, self._min_batch_size), len(self.arrival_times))
+        max_size = math.ceil(MAX_BATCH_SECONDS / max(self.service_seconds, 1e-6))
+        size = min(max(size, self._min_batch_size), max_size, len(self.arrival_times))
         for _ in range(size):
             self.arrival_times.popitem(last=False)[0].start_handler()
         self.refuse_excess(now)
