@@ -10,6 +10,7 @@ import pytest
 from egressgate.api import vendor
 from egressgate.errors import UnavailableError, VerificationError
 from egressgate.ledger.commands import Withdraw
+from egressgate.shard import exchange, store
 from egressgate.shard.peer_messages import ChangesRequest, Restart
 from tests.simulation.outcome import ViolationError
 from tests.simulation.runtime.disk import EMPTY_BACKUP
@@ -222,5 +223,44 @@ def test_replicas_that_each_took_one_delivery_sign_the_same_tree() -> None:
         shard.hosts[1].start_process()
         await shard.start_hosts()
         assert [await shard.read_head(member_id, branch) for member_id in (0, 1)] == [first, second]
+
+    run_simulation(run_scenario())
+
+
+@pytest.mark.parametrize("has_whole_plan", [False, True], ids=["current", "0.2.0"])
+def test_saved_ledger_is_loaded_with_its_plan_and_without_a_rebuild(
+    monkeypatch, has_whole_plan: bool
+) -> None:
+    async def run_scenario() -> None:
+        shard, branch = SimulatedShard(0, 3), build_branches(0)[0]
+        await shard.start_hosts()
+        await shard.deliver_range(0, branch, 0, branch.sizes[0])
+        expected = shard.get_replica(0).store.find_mirror(branch.origin)
+        await asyncio.sleep(10)
+        monkeypatch.delattr(store.ShardStore, "replay_leaves")
+        shard.hosts[0].start_process()
+        await shard.start_hosts()
+        assert shard.get_replica(0).store.find_mirror(branch.origin) == expected
+
+    if has_whole_plan:
+        monkeypatch.setattr(store, "_remove_plan", lambda mirror: mirror)
+    run_simulation(run_scenario())
+
+
+def test_peers_divide_the_refill_of_an_empty_member(monkeypatch) -> None:
+    async def run_scenario() -> None:
+        shard, branches = SimulatedShard(0, 3), [build_branches(slot)[0] for slot in range(64)]
+        await shard.start_hosts()
+        for branch in branches:
+            await shard.deliver_range(0, branch, 0, branch.sizes[0])
+        await asyncio.sleep(5)
+        pages, read_page = [], exchange.Exchanger._read_page
+        monkeypatch.setattr(
+            exchange.Exchanger, "_read_page", lambda *each: pages.append(each) or read_page(*each)
+        )
+        shard.hosts[0].restore_backup(EMPTY_BACKUP)
+        await shard.start_hosts()
+        assert all(shard.get_stored_size(0, branch) == branch.sizes[0] for branch in branches)
+        assert len(pages) <= 1.25 * len(branches)
 
     run_simulation(run_scenario())

@@ -1,6 +1,7 @@
 """Keeps this replica level with one peer in the background, and takes it through `verification`'s steps."""
 
 import asyncio
+import collections
 import contextlib
 import math
 
@@ -27,13 +28,21 @@ _FIRST_CURSOR = ChangesRequest(incarnation=0, change_count=0)
 class Repairer:
     """Lives for one incarnation. `changes` signals each step of any peer's repairer, and each `Restart`."""
 
-    def __init__(self, peer: Peer, quorum: Quorum, verification: Verification, changes: ChangeSignal) -> None:
+    def __init__(
+        self,
+        peer: Peer,
+        quorum: Quorum,
+        verification: Verification,
+        changes: ChangeSignal,
+        active_keys: set[str],
+    ) -> None:
         self.differing_keys: dict[str, None] = {}  # In the order of their next exchange.
         self.last_verified_reply_time = -math.inf
         self._peer = peer
         self._quorum = quorum
         self._verification = verification
         self._changes = changes
+        self._active_keys = active_keys  # Those that the repairer of any peer is exchanging.
         self._cursor = _FIRST_CURSOR
         self._unequal_heads: dict[str, Heads] = {}  # The peer's, in its last listing.
         self._call_timeout_seconds = MIN_CALL_TIMEOUT_SECONDS
@@ -108,19 +117,31 @@ class Repairer:
         return reply
 
     async def _exchange_differences(self) -> None:
-        keys = list(reversed(self.differing_keys))
+        keys, deferred_keys = collections.deque(self.differing_keys), set[str]()
 
         async def exchange_keys() -> None:
             while keys:
+                key = keys.popleft()
+                if key in self._active_keys and key not in deferred_keys:
+                    deferred_keys.add(key)  # Otherwise every peer would send the same records.
+                    keys.append(key)
+                    continue
+                heads = self._quorum.store.get_snapshot(key).heads
+                self._active_keys.add(key)
                 try:
                     async with asyncio.timeout(self._exchange_timeout_seconds):
-                        await self._exchange_key(keys.pop())
+                        await self._exchange_key(key)
                 except TimeoutError:
-                    keys.clear()  # The peer is gone or slow, and the other keys would wait as long.
-                    timeouts.append(2 * self._exchange_timeout_seconds)
+                    if heads != self._quorum.store.get_snapshot(key).heads and not timeouts:
+                        keys.appendleft(key)  # A long history is arriving.
+                    else:
+                        keys.clear()  # The peer is gone or slow, and the other keys would wait as long.
+                        timeouts.append(2 * self._exchange_timeout_seconds)
+                finally:
+                    self._active_keys.discard(key)
 
         timeouts: list[float] = []
-        await asyncio.gather(*[exchange_keys() for _ in keys[:MAX_CONCURRENT_EXCHANGE_COUNT]])
+        await asyncio.gather(*[exchange_keys() for _ in range(min(len(keys), MAX_CONCURRENT_EXCHANGE_COUNT))])
         timeout_seconds = max(timeouts, default=MIN_EXCHANGE_TIMEOUT_SECONDS)
         self._exchange_timeout_seconds = min(timeout_seconds, MAX_EXCHANGE_TIMEOUT_SECONDS)
 

@@ -121,8 +121,10 @@ class ShardReplica:
 
     async def _run_incarnation(self, verification: Verification) -> None:
         """Repair from every peer, and write the marker once that has verified this replica."""
+        active_keys: set[str] = set()
         self._repairers = [
-            Repairer(peer, self._quorum, verification, self._changes) for peer in self._group.peers.values()
+            Repairer(peer, self._quorum, verification, self._changes, active_keys)
+            for peer in self._group.peers.values()
         ]
 
         def has_ended() -> bool:
