@@ -232,3 +232,23 @@ The command's night is all start-up, so these ratios carry over to it. Neither i
 **`node/thread_pool.py` stays,** against `run_in_executor`, switched between nights on one cluster. With the API it ties: 0.93 s (0.88-0.93)
 against 0.91 s (0.88-1.24), and 76 against 79 ms. A shard's CPU time for a delivery tied too, on a busy machine. Under `releaser serve` it gives
 0.60 s (0.59-0.67) against 0.75 s (0.69-0.78), and 37 against 43 ms.
+
+## Why the one-machine night is left near 1 s
+
+A site's night has 3 commits, 17 syncs (6 in sequence), 10 signatures and 34 verifications, and the promises need nearly all of them. Rough
+prototypes against `2b78131` were timed with 85 sites on 8 busy cores, three runs each, where a site cost about 120 ms of CPU. None went through the
+simulator. Together they did not justify the target of 0.7 s, which was withdrawn: on one machine the night mostly measures cold code in 1,400 processes.
+
+| Prototype | CPU saved for a site | Outcome |
+| --- | --- | --- |
+| Opening connections beforehand | 18.0 ms | It only moves the work. `releaser serve` does it |
+| Drawing noise in advance | 15.2 ms | It only moves the work, beside the read. Built |
+| The native sampler | 14.9 ms | An option. Batching cannot help OpenDP, at 14 µs for each value |
+| Python 3.14 with a newer OpenSSL | 10 to 12% | The container image has the newest Python |
+| Deflating the delivery, from 22 to 8.8 kB | -0.9 ms | Built, because it saves a round trip on a real network |
+| Two commits, or one | 3.1 ms, or 6.3 ms | Rejected: each weakens a promise |
+| Signed vouchers over UDP | 8.4 ms | Rejected: it needs an unauthenticated listener |
+| The command as a client of a daemon | 510 of its 720 ms | Not built: a new local interface, for half a second |
+| Syncing on the event loop; one range proof | 1.6 ms; 0.6 ms | Too small |
+| mypyc on 104 modules | 4 to 6% slower | Rejected |
+| No garbage collection; no hedges; a cosignature inside the append reply | Nothing | Rejected |
