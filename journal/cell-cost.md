@@ -29,3 +29,6 @@ A label of a million combining marks still took up to 3.4 s and 330 MiB more, si
 
 The first bound on a vector's output assumed two bytes for each element, which `,,,,` breaks. A property test crashed on it, and CI now runs these tests
 under AddressSanitizer.
+
+Classifying each label's bytes alone cost 10 to 25 ns a row more than 0.2.0 did, and calling Python for each repeated Hindi label 1.1 s against 0.6 s for
+2,000,000 rows. Classifying 64 rows at once, and caching the calls natively, removed both: the latter takes 0.2 s against 0.4 s.

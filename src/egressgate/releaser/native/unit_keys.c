@@ -3,7 +3,7 @@
 #include "text_functions.h"
 #include "unit_text.h"
 
-enum { FOLD_TABLE_SIZE = 0x10000 };
+enum { FOLD_TABLE_SIZE = 0x10000, CLASSIFIED_ROW_COUNT = 64 };
 
 /* After a call of Python, the GIL is kept for this many rows, because waiting for it can take milliseconds. */
 enum { GIL_HOLD_ROW_COUNT = 1024 };
@@ -15,6 +15,9 @@ typedef struct {
     PyObject *normalize_text;
     PyThreadState *thread_state; /* NULL while this thread holds the GIL. */
     size_t row, last_call_row, call_count;
+    KeyTable call_results; /* From a label to the Span, in `result_texts`, that `normalize_text` gave. */
+    Arena result_texts;
+    bool is_ascii, has_upper_case; /* Of the CLASSIFIED_ROW_COUNT rows around the current one. */
     bool has_failed;
     ByteVector normalized, spelling, key; /* Capacity for the current row. */
     TextColumn keys;                      /* Empty for as long as each key equals its label. */
@@ -63,25 +66,28 @@ static bool fold_characters(Span span, const uint16_t *fold_table, uint8_t *outp
 }
 
 static Span call_normalize_text(UnitReader *reader, Span label) {
+    uint64_t hash = hash_key(label.start, label.size_bytes);
+    Span *normalized = key_table_find_or_insert(&reader->call_results, hash, label.start, label.size_bytes);
+    if ((reader->has_failed |= normalized == NULL)) return label;
+    if (normalized->start != NULL) return *normalized;
     if (reader->thread_state != NULL) PyEval_RestoreThread(reader->thread_state);
     reader->thread_state = NULL, reader->last_call_row = reader->row, reader->call_count++;
     Py_ssize_t size_bytes = (Py_ssize_t)label.size_bytes;
     PyObject *result = PyObject_CallFunction(reader->normalize_text, "s#", label.start, size_bytes);
     const char *text = result == NULL ? NULL : PyUnicode_AsUTF8AndSize(result, &size_bytes);
-    Span normalized = {text, (size_t)size_bytes};
-    char *output = text == NULL ? NULL : reserve_output(reader, &reader->normalized, normalized);
-    if (output != NULL) normalized.start = memcpy(output, text, normalized.size_bytes);
+    char *output = text == NULL ? NULL : allocate_array(&reader->result_texts, (size_t)size_bytes + 1, 1);
+    if (output != NULL) *normalized = (Span){memcpy(output, text, (size_t)size_bytes), (size_t)size_bytes};
     reader->has_failed |= output == NULL;
     Py_XDECREF(result);
-    return output == NULL ? label : normalized;
+    return output == NULL ? label : *normalized;
 }
 
 /* Return what `normalize_text` does for a UTF-8 `label`, without calling it where possible. */
-static Span normalize_label(UnitReader *reader, Span label, bool is_ascii, bool has_upper_case) {
+static Span normalize_label(UnitReader *reader, Span label, bool is_ascii) {
     Span text = label;
     while (text.size_bytes > 0 && is_space(*text.start)) text.start++, text.size_bytes--;
     while (text.size_bytes > 0 && is_space(text.start[text.size_bytes - 1])) text.size_bytes--;
-    if (is_ascii && !has_upper_case) return text;
+    if (is_ascii && !reader->has_upper_case) return text;
     char *output = reserve_output(reader, &reader->normalized, text);
     if (output == NULL) return text;
     if (is_ascii) {
@@ -95,16 +101,14 @@ static Span normalize_label(UnitReader *reader, Span label, bool is_ascii, bool 
 
 /* Change `spelling` and `key`, which both start as `label`. Bytes that are not UTF-8 stay as they are. */
 static UnitFault read_unit(UnitReader *reader, Span label, Span *spelling, Span *key) {
-    uint8_t all_bits = 0, has_upper_case = 0;
-    for (size_t index = 0; index < label.size_bytes; index++) {
+    uint8_t all_bits = 0;
+    for (size_t index = 0; !reader->is_ascii && all_bits < 0x80 && index < label.size_bytes; index++)
         all_bits |= (uint8_t)label.start[index];
-        has_upper_case |= is_upper_case(label.start[index]);
-    }
     bool is_ascii = all_bits < 0x80;
     if (!is_ascii && !is_utf8(label))
         return is_equal(label, (Span)SPAN(OVERSIZED_LABEL)) ? UNIT_OVERSIZED : UNIT_USABLE;
     if (!is_ascii && label.size_bytes > MAX_UNIT_SIZE_BYTES) return UNIT_OVERSIZED;
-    Span normalized = *key = normalize_label(reader, label, is_ascii, has_upper_case);
+    Span normalized = *key = normalize_label(reader, label, is_ascii);
     if (is_ascii && !may_be_special(normalized)) return UNIT_USABLE;
     char *output = reserve_output(reader, &reader->key, normalized);
     if (output == NULL || !canonicalize_text(key, output)) return UNIT_ROUNDED;
@@ -150,9 +154,23 @@ static void read_row(UnitReader *reader, size_t row) {
         reader->spelling_hashes[row] = (int64_t)hash_key(spelling.start, spelling.size_bytes);
 }
 
+/* One loop over the bytes of many rows is vectorised, and a loop over those of one label is not. */
+static void classify_rows(UnitReader *reader, size_t start_row) {
+    const Rows *labels = &reader->labels;
+    size_t end_row = start_row + CLASSIFIED_ROW_COUNT;
+    size_t end = get_offset(labels, end_row < labels->end_row ? end_row : labels->end_row);
+    uint8_t all_bits = 0, has_upper_case = 0;
+    for (size_t index = get_offset(labels, start_row); index < end; index++) {
+        all_bits |= (uint8_t)labels->elements[index];
+        has_upper_case |= is_upper_case(labels->elements[index]);
+    }
+    reader->is_ascii = all_bits < 0x80, reader->has_upper_case = has_upper_case;
+}
+
 __attribute__((flatten)) static void read_rows(UnitReader *reader) {
     reader->thread_state = PyEval_SaveThread();
     for (size_t row = 0; row < reader->labels.end_row && !reader->has_failed; row++) {
+        if (row % CLASSIFIED_ROW_COUNT == 0) classify_rows(reader, row);
         read_row(reader, reader->row = row);
         if (reader->thread_state == NULL && row > reader->last_call_row + GIL_HOLD_ROW_COUNT)
             reader->thread_state = PyEval_SaveThread();
@@ -174,6 +192,7 @@ static PyObject *build_units(UnitReader *reader) {
         reader->statuses = (uint8_t *)PyBytes_AS_STRING(statuses);
         reader->key_hashes = (UnalignedInt64 *)PyBytes_AS_STRING(key_hashes);
         reader->spelling_hashes = (UnalignedInt64 *)PyBytes_AS_STRING(spelling_hashes);
+        reader->has_failed = !key_table_initialize(&reader->call_results, sizeof(Span));
         read_rows(reader);
         if (!reader->has_failed) {
             result = Py_BuildValue("NOOO(nnnnn)n", export_keys(&reader->keys), statuses, key_hashes,
@@ -207,6 +226,8 @@ PyObject *read_units(PyObject *Py_UNUSED(module), PyObject *arguments) {
         result = build_units(&reader);
     }
     release_views(&views);
+    key_table_free(&reader.call_results);
+    arena_free(&reader.result_texts);
     free_text_column(&reader.keys);
     free(reader.normalized.data);
     free(reader.spelling.data);

@@ -101,6 +101,9 @@ bool canonicalize_text(Span *text, char *output) {
 }
 
 UnitFault find_marker(Span label, Span normalized) {
+    if (memchr(label.start, 0xef, label.size_bytes) && memmem(label.start, label.size_bytes, u8"\ufffd", 3))
+        return UNIT_INVALID_ENCODING;
+    if (!may_be_special(normalized) || (uint8_t)*normalized.start >= 0x80) return UNIT_USABLE;
     for (size_t index = 0; index < sizeof NULL_MARKERS / sizeof *NULL_MARKERS; index++) {
         Span marker = NULL_MARKERS[index];
         if (equals_ignoring_case(normalized, marker) &&
@@ -111,5 +114,5 @@ UnitFault find_marker(Span label, Span normalized) {
     for (size_t index = 0; index < sizeof SUMMARY_LABELS / sizeof *SUMMARY_LABELS; index++) {
         if (equals_ignoring_case(normalized, SUMMARY_LABELS[index])) return UNIT_SUMMARY;
     }
-    return memmem(label.start, label.size_bytes, u8"\ufffd", 3) == NULL ? UNIT_USABLE : UNIT_INVALID_ENCODING;
+    return UNIT_USABLE;
 }

@@ -31,7 +31,8 @@ bool is_utf8(Span text);
 static inline bool may_be_special(Span text) {
     if (text.size_bytes == 0) return false;
     char first = text.start[0], last = text.start[text.size_bytes - 1];
-    return is_digit(first) || first == '-' || first == '\\' || (text.size_bytes <= 11 && !is_digit(last));
+    if (text.size_bytes == 36 && text.start[8] == '-') return false; /* A UUID, whose digits are unpredictable. */
+    return first == '\\' || (is_digit(last) ? is_digit(first) || first == '-' : text.size_bytes <= 11);
 }
 
 /* Replace `text` with its canonical text, which is a part of it or is written to `output`.

@@ -162,13 +162,17 @@ class _Header:
 
     def __init__(self, dialect: Dialect, names: Sequence[str], unit_index: int | None) -> None:
         self.dialect, self.unit_index, self._names = dialect, unit_index, list(map(_normalize_name, names))
+        self._repeated_row: bytes | None = None  # A writer that appends may repeat the header for each row.
         self.encoded_names = tuple(name.strip(' "').encode() for name in names if name.strip(' "'))
 
     def is_data_row(self, row: bytes, location: str, anomalies: list[Anomaly]) -> bool:
         """Judge a row that has a column's name as its unit. Raises InputError for a different header."""
+        if row == self._repeated_row:
+            return False
         columns = split_columns(row, self.dialect, ((index, False) for index in range(len(self._names))))
         cells = [_normalize_name(bytes(column.buffers()[2]).decode(errors="replace")) for column in columns]
         if cells == self._names:
+            self._repeated_row = row
             return False
         is_header = len(set(cells) & set(self._names) - {""}) > 1
         # Without a unit field, the cells of any unit can spell a header, so it must not hold the day back.
