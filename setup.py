@@ -21,5 +21,9 @@ setup(
         create_extension("releaser", "_kernel", "-ffp-contract=off", "-fno-math-errno"),
         create_extension("privacy", "_sampler"),
         Extension("egressgate.privacy._payload", ["src/egressgate/privacy/_payload.c"]),
+        Extension(
+            "egressgate.releaser.readers._parquet_footer",
+            ["src/egressgate/releaser/readers/_parquet_footer.c"],
+        ),
     ]
 )

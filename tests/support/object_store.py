@@ -23,6 +23,7 @@ ENVIRONMENT = {
     "no_proxy": "127.0.0.1",
 }
 _PAGE_KEY_COUNT = 1000
+_DATE_HEADER = ("Last-Modified", "Fri, 01 Jan 2027 00:00:00 GMT")
 
 
 class StoreRequest(NamedTuple):
@@ -78,13 +79,13 @@ def serve_object_store(root: Path, intercept: Interceptor = lambda _: None) -> I
                 with lock:
                     response = _answer_request(root / request.path, request)
             self.send_response(response.status)
-            for header in (*response.headers, ("Content-Length", str(len(response.body)))):
+            for header in (*response.headers, ("Content-Length", str(len(response.body))), _DATE_HEADER):
                 self.send_header(*header)
             with contextlib.suppress(ConnectionError):  # The client cancels the slower of two attempts.
                 self.end_headers()
                 self.wfile.write(b"" if self.command == "HEAD" else response.body)
 
-        do_GET = do_HEAD = do_PUT = do_DELETE = serve_request  # noqa: N815
+        do_GET = do_HEAD = do_PUT = do_POST = do_DELETE = serve_request  # noqa: N815
 
         def log_message(self, *_: object) -> None:
             pass

@@ -100,7 +100,12 @@ def compute_file_totals(
     segments = list_segments(files, layout)
     if thread_count is None:
         thread_count = choose_thread_count(files, len(segments), options.memory_limit_mib)
-    budget = divide_memory(options.memory_limit_mib, thread_count, len(register.hash_set) if register else 0)
+    budget = divide_memory(
+        options.memory_limit_mib,
+        thread_count,
+        len(register.hash_set) if register else 0,
+        is_prefetching=any(segment.prefetched_ranges for segment in segments),
+    )
 
     def count_units(file: OutcomeFile, limit: int) -> int:
         hashes: set[int] = set()

@@ -40,7 +40,7 @@ def test_arbitrary_rows_give_the_result_of_separate_reads(tmp_path: Path, file_f
         quoting = QUOTING_BY_FORMAT.get(file_format, "rfc4180")
         return compute_totals(PLAN, tmp_path, (), thread_count, field_quoting=quoting, is_unattended=True)
 
-    with mock.patch.object(segments, "_MAX_SMALL_FILE_SIZE_BYTES", -1):
+    with mock.patch("egressgate.releaser.sources.outcome_file.MAX_SMALL_FILE_SIZE_BYTES", -1):
         expected = compute_result(1)
     assert expected.diagnostics.causes
     with mock.patch.object(segments, "_list_file_segments", side_effect=AssertionError("read alone")):
@@ -90,6 +90,6 @@ def test_corrupt_byte_in_a_part_gives_the_result_of_reading_it_alone(
     data = write_table(tmp_path / f"a.{file_format}", columns).read_bytes()
     for offset in range(len(data)):
         (tmp_path / f"b.{file_format}").write_bytes(data[:offset] + b"\xff" + data[offset + 1 :])
-        with mock.patch.object(segments, "_MAX_SMALL_FILE_SIZE_BYTES", -1):
+        with mock.patch("egressgate.releaser.sources.outcome_file.MAX_SMALL_FILE_SIZE_BYTES", -1):
             expected = count_rows()
         assert count_rows() == expected, offset

@@ -72,15 +72,16 @@ def join_ranges(buffer: pa.Buffer, ranges: Iterable[tuple[int, int]]) -> pa.Buff
 def _concatenate_files(files: list[OutcomeFile]) -> pa.Buffer:
     sizes = array("q", [file.size_bytes for file in files])
     buffer = pa.allocate_buffer(sum(sizes))
-    if all(file.is_local and file.codec is None for file in files):
+    if any(file.codec for file in files):
+        raise NotSmallError
+    output, offset = memoryview(buffer).cast("B"), 0
+    if all(file.is_local and file.prefetched is None for file in files):
         paths = os.fsencode("\0".join([text for file in files for text in (file.path, file.version)]))
-        if read_files(paths, sizes.tobytes(), memoryview(buffer)):
+        if read_files(paths, sizes.tobytes(), output):
             return buffer
-    output = pa.FixedSizeBufferWriter(buffer)
     for file in files:
-        with file.open_random_access() as source:
-            if output.write(source.read_buffer()) != file.size_bytes:
-                raise NotSmallError
+        output[offset : offset + file.size_bytes] = file.read_range(0, file.size_bytes)
+        offset += file.size_bytes
     return buffer
 
 

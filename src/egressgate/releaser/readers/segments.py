@@ -1,10 +1,13 @@
 """Divides outcome files into segments, and reads them on several threads in the order of the files."""
 
-from collections.abc import Callable, Generator, Iterable, Iterator
+from collections import defaultdict
+from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from contextlib import closing, contextmanager, suppress
+from dataclasses import replace
 from functools import partial
 from itertools import groupby
+from typing import NamedTuple
 
 import pyarrow as pa
 
@@ -19,15 +22,23 @@ from egressgate.releaser.readers.base import (
     Reader,
     Segment,
 )
+from egressgate.releaser.readers.parquet_ranges import get_footer_range, list_row_group_ranges
 from egressgate.releaser.readers.read_ahead import read_ahead
 from egressgate.releaser.readers.workers import Workers
 from egressgate.releaser.sources.file_names import FileFormat
 from egressgate.releaser.sources.outcome_file import OutcomeFile
+from egressgate.releaser.sources.prefetch import PrefetchedFile, Prefetcher, SegmentRanges
 from egressgate.releaser.sums.batches import encode_anomalies
 from egressgate.releaser.sums.layout import Layout
 from egressgate.releaser.sums.resources import MemoryBudget
 
-FileSegment = Callable[[Workers], Iterator[FileBatch]]
+_ReadFunction = Callable[[Workers], Iterator[FileBatch]]
+
+
+class FileSegment(NamedTuple):
+    read_batches: _ReadFunction
+    prefetched_ranges: SegmentRanges
+
 
 _READERS: dict[FileFormat, Reader] = {
     "parquet": parquet,
@@ -37,37 +48,77 @@ _READERS: dict[FileFormat, Reader] = {
 }
 _PART_READERS: dict[FileFormat, PartReader] = {"egrows": row_parts, "egtable": table_parts}
 _MAX_PART_RUN_SIZE_BYTES = 16 * 2**20  # Parts are not compressed, and their numbers are not text.
-_MAX_SMALL_FILE_SIZE_BYTES, _MAX_RUN_SIZE_BYTES, _MAX_RUN_FILE_COUNT = 2**20, 4 * 2**20, 256
+_MAX_RUN_SIZE_BYTES, _MAX_RUN_FILE_COUNT = 4 * 2**20, 256
 _MAX_RUN_DECODED_SIZE_BYTES = 32 * 2**20
 _READ_ERRORS = (InputError, OSError, ValueError, ArithmeticError, pa.ArrowException)
 
 
-def list_segments(files: Iterable[OutcomeFile], layout: Layout) -> list[FileSegment]:
-    segments: list[FileSegment] = []
-    for run in _list_runs(files):
-        segments += [partial(_read_run, run, layout)] if len(run) > 1 else _list_file_segments(run[0], layout)
+def list_segments(files: Sequence[OutcomeFile], layout: Layout) -> list[FileSegment]:
+    runs, segments = list(_list_runs(_enable_prefetching(files))), []
+    footers = [
+        file.forecast_ranges([get_footer_range(file)]) if _is_read_by_column(file) else []
+        for file, *_ in runs
+    ]
+    with closing(Prefetcher(footers)) as prefetcher:
+        for index, run in enumerate(runs):
+            segments += _list_run_segments(run, layout)
+            prefetcher.finish_segment(index)
     return segments
 
 
 def read_segments(
     segments: list[FileSegment], thread_count: int, budget: MemoryBudget
 ) -> Generator[FileBatch, None, None]:
-    if thread_count <= 1:
-        for segment in segments:
-            yield from segment(Workers())
-        return
+    def read_segment(index: int, workers: Workers) -> Iterator[FileBatch]:
+        yield from segments[index].read_batches(workers)
+        prefetcher.finish_segment(index)
 
-    def produce_batches(segment: FileSegment) -> Iterator[tuple[FileBatch, int]]:
-        return ((item, item[0].size_bytes) for item in segment(workers))
+    def produce_batches(index: int) -> Iterator[tuple[FileBatch, int]]:
+        return ((item, item[0].size_bytes) for item in read_segment(index, workers))
 
-    reader_count = max(1, min(thread_count, len(segments)))
-    decoders = ThreadPoolExecutor(thread_count, "decoder")
-    workers = Workers(decoders, look_ahead_count=thread_count // reader_count)
-    producers = (partial(produce_batches, segment) for segment in segments)
-    with decoders, ThreadPoolExecutor(reader_count, "reader") as readers:
-        yield from read_ahead(
-            producers, readers, reader_count, budget.read_ahead_bytes, budget.next_read_ahead_bytes
-        )
+    ranges = [segment.prefetched_ranges for segment in segments]
+    with closing(Prefetcher(ranges, budget.prefetch_bytes)) as prefetcher:
+        if thread_count <= 1:
+            for index in range(len(segments)):
+                yield from read_segment(index, Workers())
+            return
+        reader_count = max(1, min(thread_count, len(segments)))
+        decoders = ThreadPoolExecutor(thread_count, "decoder")
+        workers = Workers(decoders, look_ahead_count=thread_count // reader_count)
+        producers = (partial(produce_batches, index) for index in range(len(segments)))
+        with decoders, ThreadPoolExecutor(reader_count, "reader") as readers:
+            yield from read_ahead(
+                producers, readers, reader_count, budget.read_ahead_bytes, budget.next_read_ahead_bytes
+            )
+
+
+def _enable_prefetching(files: Sequence[OutcomeFile]) -> list[OutcomeFile]:
+    entries_by_store = defaultdict(list)
+    for file in files:
+        entries_by_store[file.store].append(file.entry)
+    slow_stores = [store for store, entries in entries_by_store.items() if store.has_latency(entries)]
+    return [
+        replace(file, prefetched=PrefetchedFile(file.store, file.entry))
+        if file.store in slow_stores and not (file.is_local and file.format == "arrow" and not file.is_small)
+        else file  # A large Arrow file on a mounted file system is mapped, and the kernel reads ahead.
+        for file in files
+    ]
+
+
+def _list_run_segments(files: list[OutcomeFile], layout: Layout) -> list[FileSegment]:
+    whole_files = [item for file in files for item in file.forecast_ranges()]
+    if len(files) > 1 or (whole_files and files[0].is_small):
+        return [FileSegment(partial(_read_run, files, layout), whole_files)]
+    functions = _list_file_segments(file := files[0], layout)
+    if not _is_read_by_column(file):
+        return [FileSegment(function, whole_files) for function in functions]
+    with _attribute_errors(file):
+        group_ranges = [file.forecast_ranges(ranges) for ranges in list_row_group_ranges(file, layout)]
+    return list(map(FileSegment, functions, group_ranges))
+
+
+def _is_read_by_column(file: OutcomeFile) -> bool:
+    return file.prefetched is not None and file.format == "parquet" and not file.is_small
 
 
 def _list_runs(files: Iterable[OutcomeFile]) -> Iterator[list[OutcomeFile]]:
@@ -77,9 +128,10 @@ def _list_runs(files: Iterable[OutcomeFile]) -> Iterator[list[OutcomeFile]]:
         run: list[OutcomeFile] = []
         size_bytes = 0
         for file in similar_files:
-            is_small = file.size_bytes <= _MAX_SMALL_FILE_SIZE_BYTES
             cost_bytes = (
-                max(file.size_bytes, _MAX_RUN_SIZE_BYTES // _MAX_RUN_FILE_COUNT) if is_small else limit_bytes
+                max(file.size_bytes, _MAX_RUN_SIZE_BYTES // _MAX_RUN_FILE_COUNT)
+                if file.is_small
+                else limit_bytes
             )
             if run and size_bytes + cost_bytes > limit_bytes:
                 yield run
@@ -125,7 +177,7 @@ def _encode_run(files: list[OutcomeFile], layout: Layout) -> list[FileBatch]:
     return batches
 
 
-def _list_file_segments(file: OutcomeFile, layout: Layout) -> list[FileSegment]:
+def _list_file_segments(file: OutcomeFile, layout: Layout) -> list[_ReadFunction]:
     def read_segment(segment: Segment, workers: Workers) -> Iterator[FileBatch]:
         with _attribute_errors(file):
             yield from ((batch, [(file, batch.units.keys.row_count)]) for batch in segment(workers))

@@ -5,11 +5,14 @@ import posixpath
 import re
 from collections import Counter, defaultdict
 from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping, Sequence
+from contextlib import closing
 
 from egressgate.errors import InputError
 from egressgate.releaser.causes import Anomaly, Cause
+from egressgate.releaser.sources.concurrency import map_requests
 from egressgate.releaser.sources.file_names import remove_copy_affix, split_file_name
 from egressgate.releaser.sources.outcome_file import OutcomeFile
+from egressgate.releaser.sources.prefetch import Prefetcher
 
 _SAMPLE_SIZE_BYTES = 4096
 # Separate calls of OutcomeWriter can write the same few rows. It gives each such part a random name.
@@ -52,7 +55,10 @@ def find_equal_files(
         ),
         get_key,
     )
-    for group in _group_files(_group_files(groups, _hash_sample), _hash_content):
+    for hash_files in (_hash_samples, _hash_contents):
+        files = [file for group in groups for file in group]
+        groups = _group_files(groups, dict(zip(files, hash_files(files), strict=True)).get)
+    for group in groups:
         limit = _MIN_REPEATED_EXPORT_UNIT_COUNT
         if row_counts[group[0]] >= limit and count_units(group[0], limit) >= limit:
             raise InputError(f"{_join_paths(group)}: {Cause.EQUAL_FILES.value}")
@@ -91,10 +97,15 @@ def _get_original_stem(file: OutcomeFile) -> str:
     return f"{directory}/{remove_copy_affix(stem)}"
 
 
+def _hash_samples(files: list[OutcomeFile]) -> Iterable[bytes]:
+    return map_requests(_hash_sample, files, all(file.is_local for file in files))
+
+
 def _hash_sample(file: OutcomeFile) -> bytes:
     """Hash the start, the middle and the end of `file`, which tell most files of one size apart."""
-    if file.codec is not None:
-        return b""  # A gzip header holds the file's name and the time of writing.
+    # A small file is read at once anyway. A gzip header holds the file's name and the time of writing.
+    if file.is_small or file.codec is not None:
+        return b""
     last_offset = max(0, file.size_bytes - _SAMPLE_SIZE_BYTES)
     with file.open_raw() as source:
         samples = [
@@ -103,9 +114,12 @@ def _hash_sample(file: OutcomeFile) -> bytes:
     return hashlib.sha256(b"".join(samples)).digest()
 
 
-def _hash_content(file: OutcomeFile) -> bytes:
-    with file.open_stream() as source:
-        return hashlib.file_digest(source, "sha256").digest()
+def _hash_contents(files: list[OutcomeFile]) -> Iterable[bytes]:
+    with closing(Prefetcher([file.forecast_ranges() for file in files])) as prefetcher:
+        for index, file in enumerate(files):
+            with file.open_stream() as source:
+                yield hashlib.file_digest(source, "sha256").digest()
+            prefetcher.finish_segment(index)
 
 
 def _join_paths(files: list[OutcomeFile]) -> str:

@@ -52,8 +52,8 @@ def choose_aws_credentials(access_key_id: str, secret_access_key: str) -> dict[s
 def choose_google_credentials(is_anonymous: bool) -> dict[str, Any]:
     """google-auth resolves workload identity federation and impersonation."""
     if is_anonymous:
-        # With `skip_signature`, a write would still ask the metadata service. An empty token is not sent.
-        return {"credential_provider": lambda: {"token": "", "expires_at": None}}
+        # A write ignores `skip_signature`, and would ask the metadata service for a token.
+        return {"skip_signature": True, "credential_provider": lambda: {"token": "", "expires_at": None}}
     path = os.environ.get("GOOGLE_APPLICATION_CREDENTIALS", _GOOGLE_DEFAULT_PATH)
     if not _is_readable(path):
         return {}
@@ -61,7 +61,7 @@ def choose_google_credentials(is_anonymous: bool) -> dict[str, Any]:
     if description.get("type") in ("service_account", "authorized_user"):
         return {}
 
-    from google.auth import exceptions, load_credentials_from_dict
+    from google.auth import default, exceptions
     from google.auth.credentials import with_scopes_if_required
     from google.auth.transport.requests import Request
 
@@ -71,7 +71,7 @@ def choose_google_credentials(is_anonymous: bool) -> dict[str, Any]:
 
     try:
         # With scopes, this call would also look up the project, which needs another host and permission.
-        source, _ = load_credentials_from_dict(description)
+        source, _ = default()
         source = with_scopes_if_required(source, ["https://www.googleapis.com/auth/cloud-platform"])
     except exceptions.GoogleAuthError as error:
         raise OSError(f"cannot load Google credentials: {error}") from None

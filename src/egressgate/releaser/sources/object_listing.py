@@ -18,7 +18,7 @@ if TYPE_CHECKING:
 PAGE_KEY_COUNT = 1000
 
 
-class _Cursor:
+class _ListingCursor:
     """A position in the listing of `prefix`: after `last_key`, or at the start."""
 
     def __init__(self, client: Client, hedger: Hedger, prefix: str, last_key: str | None = None) -> None:
@@ -44,13 +44,13 @@ class _Cursor:
 
 
 async def fetch_first_page(client: Client, hedger: Hedger, prefix: str) -> "Page":
-    return await _Cursor(client, hedger, prefix).fetch_page()
+    return await _ListingCursor(client, hedger, prefix).fetch_page()
 
 
 async def list_objects(client: Client, hedger: Hedger, prefix: str) -> "list[ObjectMeta]":
     # A server that ignores the offset repeats objects. The size tells NAME from a directory marker NAME/.
     objects: dict[tuple[str, bool], ObjectMeta] = {}
-    cursor = _Cursor(client, hedger, prefix)
+    cursor = _ListingCursor(client, hedger, prefix)
     while True:
         page = await cursor.fetch_page()
         objects |= {(each["path"], each["size"] == 0): each for each in page}

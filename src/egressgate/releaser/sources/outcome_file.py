@@ -2,10 +2,9 @@
 
 import io
 import os
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, contextmanager
 from dataclasses import dataclass, field
-from functools import partial
 from typing import BinaryIO
 
 import pyarrow as pa
@@ -13,8 +12,11 @@ import pyarrow as pa
 from egressgate.errors import InputError
 from egressgate.releaser.sources.file_names import FileFormat
 from egressgate.releaser.sources.local_store import open_listed_file
+from egressgate.releaser.sources.prefetch import PrefetchedFile, SegmentRanges
 from egressgate.releaser.sources.range_file import RangeFile
 from egressgate.releaser.sources.store import FileEntry, Store
+
+MAX_SMALL_FILE_SIZE_BYTES = 2**20
 
 
 @dataclass(frozen=True, slots=True)
@@ -29,6 +31,7 @@ class OutcomeFile:
     codec: str | None
     # The Hive partition columns in `path`. They supply the columns that the file lacks.
     partition_values: Mapping[str, str | None] = field(default_factory=dict, compare=False)
+    prefetched: PrefetchedFile | None = field(default=None, compare=False)
 
     def __hash__(self) -> int:
         return hash(self.path)
@@ -41,14 +44,32 @@ class OutcomeFile:
     def entry(self) -> FileEntry:
         return FileEntry(self.path, self.size_bytes, self.version)
 
+    @property
+    def is_small(self) -> bool:
+        return self.size_bytes <= MAX_SMALL_FILE_SIZE_BYTES
+
+    def forecast_ranges(self, ranges: Sequence[range] | None = None) -> SegmentRanges:
+        """Return what a Prefetcher needs for a segment that reads `ranges`, by default the whole file."""
+        if self.prefetched is None:
+            return []
+        return [(self.prefetched, [range(self.size_bytes)] if ranges is None else ranges)]
+
+    def read_range(self, start: int, end: int) -> bytes | memoryview:
+        """Return stored bytes, without decompression."""
+        if self.prefetched is None:
+            return self.store.read_file(self.entry, start, end)
+        return self.prefetched.read_range(start, end)
+
     @contextmanager
     def open_raw(self) -> Iterator[pa.NativeFile]:
         """Open the stored bytes, without decompression, for random access."""
-        if self.is_local:
+        if self.is_local and self.prefetched is None:
             with open_listed_file(self.entry) as descriptor, pa.OSFile(os.dup(descriptor)) as source:
                 yield source
+        elif self.is_small:
+            yield pa.BufferReader(self.read_range(0, self.size_bytes))
         else:
-            yield pa.PythonFile(RangeFile(self.size_bytes, partial(self.store.read_file, self.entry)), "r")
+            yield pa.PythonFile(RangeFile(self.size_bytes, self.read_range), "r")
 
     @contextmanager
     def open_stream(self) -> Iterator[pa.NativeFile]:
@@ -58,7 +79,7 @@ class OutcomeFile:
 
     def open_small_stream(self) -> AbstractContextManager[BinaryIO]:
         """Like `open_stream`, but a plain file is read at once, with fewer waits for the GIL."""
-        return io.BytesIO(self.store.read_file(self.entry)) if self.codec is None else self.open_stream()
+        return io.BytesIO(self.read_range(0, self.size_bytes)) if self.codec is None else self.open_stream()
 
     def open_random_access(self) -> AbstractContextManager[pa.NativeFile]:
         if self.codec is not None:

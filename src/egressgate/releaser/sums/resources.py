@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from egressgate.releaser.sources.outcome_file import OutcomeFile
+from egressgate.releaser.sources.prefetch import MIN_PREFETCH_SIZE_BYTES
 
 _MIB = 2**20
 _MAX_THREAD_COUNT = 8
@@ -14,12 +15,14 @@ _MIN_THREADED_FILE_SIZE_BYTES = {"parquet": 2**18, "arrow": 2**19, "jsonl": 2**1
 # Measured: the interpreter with its libraries, and the buffers of one thread (journal/memory-limit.md).
 _BASE_SIZE_BYTES, _THREAD_SIZE_BYTES = 128 * _MIB, 72 * _MIB
 _MIB_PER_THREAD = 256
+_MAX_PREFETCH_SIZE_BYTES = 256 * _MIB
 
 
 class MemoryBudget(NamedTuple):
     sums_bytes: int
     read_ahead_bytes: int  # For each segment that is being read.
     next_read_ahead_bytes: int  # For the current segment and the next together.
+    prefetch_bytes: int = MIN_PREFETCH_SIZE_BYTES  # For stored bytes that are not decoded yet.
 
 
 def choose_thread_count(files: Sequence[OutcomeFile], segment_count: int, memory_limit_mib: int) -> int:
@@ -32,10 +35,14 @@ def choose_thread_count(files: Sequence[OutcomeFile], segment_count: int, memory
     return min(core_count, _MAX_THREAD_COUNT, memory_limit_mib // _MIB_PER_THREAD)
 
 
-def divide_memory(memory_limit_mib: int, thread_count: int, register_size_bytes: int) -> MemoryBudget:
+def divide_memory(
+    memory_limit_mib: int, thread_count: int, register_size_bytes: int, is_prefetching: bool = False
+) -> MemoryBudget:
     """The sums always get a quarter of the limit, so that no input needs an unbounded number of passes."""
     limit_bytes = memory_limit_mib * _MIB
     next_read_ahead_bytes = min(limit_bytes // 12, 192 * _MIB) if thread_count > 1 else 0
     reading_bytes = _BASE_SIZE_BYTES + thread_count * _THREAD_SIZE_BYTES + next_read_ahead_bytes
+    prefetch_bytes = min(max(limit_bytes // 12, MIN_PREFETCH_SIZE_BYTES), _MAX_PREFETCH_SIZE_BYTES)
+    reading_bytes += prefetch_bytes if is_prefetching else 0
     sums_bytes = max(limit_bytes - reading_bytes - register_size_bytes, limit_bytes // 4)
-    return MemoryBudget(sums_bytes, 16 * _MIB, next_read_ahead_bytes)
+    return MemoryBudget(sums_bytes, 16 * _MIB, next_read_ahead_bytes, prefetch_bytes)

@@ -1,0 +1,195 @@
+"""Separates waiting from decoding: fetches the ranges that segments will read, ahead of their readers.
+
+The ranges are only a forecast. A read outside them, or a second read, makes its own request.
+"""
+
+import threading
+from bisect import bisect_right
+from collections import deque
+from collections.abc import Iterator, Sequence
+from concurrent.futures import Future
+from dataclasses import dataclass, field
+from operator import attrgetter
+
+import pyarrow as pa
+
+from egressgate.releaser.sources.concurrency import start_request
+from egressgate.releaser.sources.store import FileEntry, Store
+
+MIN_PREFETCH_SIZE_BYTES = 2**26
+# One connection transfers about 2 MiB in the time that a request waits for its first byte.
+MIN_BLOCK_SIZE_BYTES, MAX_BLOCK_SIZE_BYTES = 2**17, 2**21
+_MAX_GAP_BYTES = 2**15  # Ranges that are closer share one request.
+_MIN_BLOCK_COST_BYTES = 2**14  # The client's buffer, and the objects of a request.
+_MAX_LARGE_SEGMENT_COUNT = 4  # The capacity is divided between this many segments that each could fill it.
+
+_get_start = attrgetter("start")
+
+
+@dataclass(slots=True, eq=False)
+class _RangeBlock:
+    """The range of one request. The prefetcher's lock guards `request` and `is_read`."""
+
+    file: "PrefetchedFile"
+    start: int
+    end: int
+    segment: "_SegmentBlocks"
+    stream: "list[_RangeBlock]"  # The consecutive blocks, with this one at `index`, that are read in order.
+    index: int
+    request: Future[memoryview] | None = None  # While it is set, the block counts against the capacity.
+    is_read: bool = False
+
+    @property
+    def cost_bytes(self) -> int:
+        return max(self.end - self.start, _MIN_BLOCK_COST_BYTES)
+
+
+@dataclass(slots=True, eq=False)
+class _SegmentBlocks:
+    prefetcher: "Prefetcher"
+    blocks: list[_RangeBlock] = field(default_factory=list)
+    pending_blocks: deque[_RangeBlock] = field(default_factory=deque)
+    used_bytes: int = 0
+
+
+class PrefetchedFile:
+    """A file with latency. `blocks`, sorted by start, belong to the open Prefetcher, if there is one."""
+
+    def __init__(self, store: Store, entry: FileEntry) -> None:
+        self.store, self.entry = store, entry
+        self.blocks: list[_RangeBlock] = []
+
+    def read_range(self, start: int, end: int) -> memoryview:
+        piece = self._read_piece(start, end)
+        if len(piece) == end - start:
+            return piece
+        buffer = pa.allocate_buffer(end - start)
+        output = pa.FixedSizeBufferWriter(buffer)  # It copies without the GIL.
+        while (start := start + output.write(piece)) < end:
+            piece = self._read_piece(start, end)
+        return memoryview(buffer).cast("B")
+
+    def _read_piece(self, start: int, end: int) -> memoryview:
+        """Return the bytes from `start` to `end`, or to the end of their first block."""
+        index = bisect_right(self.blocks, start, key=_get_start) - 1
+        if index < 0 or (block := self.blocks[index]).end <= start:
+            return memoryview(self.store.read_file(self.entry, start, end))
+        return block.segment.prefetcher.read_block(block)[start - block.start : end - block.start]
+
+
+# What one segment reads. It reads each range from start to end, and the ranges of one file side by side.
+SegmentRanges = Sequence[tuple[PrefetchedFile, Sequence[range]]]
+
+
+class Prefetcher:
+    """Requests blocks in the order of `segments`, for as long as they hold less than `capacity_bytes`.
+
+    A reader never waits for capacity: the block that it needs is requested at once. That adds at most two
+    blocks for each range that is being read.
+    """
+
+    def __init__(
+        self, segments: Sequence[SegmentRanges], capacity_bytes: int = MIN_PREFETCH_SIZE_BYTES
+    ) -> None:
+        self._lock = threading.Lock()
+        self._free_bytes = capacity_bytes
+        self._segment_capacity_bytes = capacity_bytes // min(len(segments) or 1, _MAX_LARGE_SEGMENT_COUNT)
+        self._segments: list[_SegmentBlocks] = []
+        self._first_pending_index = 0  # No earlier segment has pending blocks.
+        for ranges in segments:
+            self._segments.append(self._plan_segment(ranges))
+            self._fill_capacity()
+        self._files = {file for ranges in segments for file, _ in ranges}
+        for file in self._files:
+            file.blocks.sort(key=_get_start)
+
+    def read_block(self, block: _RangeBlock) -> memoryview:
+        with self._lock:
+            if block.is_read and block.request is None:  # The reader has started another pass over the range.
+                for later_block in block.stream[block.index :]:
+                    if later_block.is_read:
+                        later_block.is_read = False
+                        block.segment.pending_blocks.append(later_block)
+                self._first_pending_index = 0
+            request, block.is_read = self._request_block(block), True
+            # The first block stays, because a reader can return to it after the footer.
+            if block.index > 1 and (previous_block := block.stream[block.index - 1]).is_read:
+                self._release_block(previous_block)
+            self._fill_capacity()
+        return request.result()
+
+    def finish_segment(self, index: int) -> None:
+        with self._lock:
+            self._release_segment(self._segments[index])
+            self._fill_capacity()
+
+    def close(self) -> None:
+        """Cancel the remaining requests. The readers must have stopped."""
+        for segment in self._segments:
+            self._release_segment(segment)
+        for file in self._files:
+            file.blocks.clear()
+
+    def _plan_segment(self, ranges: SegmentRanges) -> _SegmentBlocks:
+        segment = _SegmentBlocks(self)
+        for file, spans in ranges:
+            # Each range needs room for its first block, its current block and the next two.
+            size_bytes = self._segment_capacity_bytes // (4 * len(spans) or 1)
+            size_bytes = min(max(size_bytes, MIN_BLOCK_SIZE_BYTES), MAX_BLOCK_SIZE_BYTES)
+            for span in _coalesce_ranges(spans, size_bytes):
+                stream: list[_RangeBlock] = []
+                for index, start in enumerate(span[::size_bytes]):
+                    stream.append(
+                        _RangeBlock(file, start, min(start + size_bytes, span.stop), segment, stream, index)
+                    )
+                file.blocks += stream
+                segment.blocks += stream
+        segment.pending_blocks += sorted(segment.blocks, key=lambda block: block.index / len(block.stream))
+        return segment
+
+    def _fill_capacity(self) -> None:
+        for index in range(self._first_pending_index, len(self._segments)):
+            segment = self._segments[index]
+            while segment.pending_blocks and segment.used_bytes < self._segment_capacity_bytes:
+                if self._free_bytes <= 0:
+                    return
+                self._request_block(segment.pending_blocks.popleft())
+            if index == self._first_pending_index and not segment.pending_blocks:
+                self._first_pending_index += 1
+
+    def _request_block(self, block: _RangeBlock) -> Future[memoryview]:
+        if block.request is None:
+            block.request = start_request(
+                block.file.store.fetch_range(block.file.entry, block.start, block.end)
+            )
+            block.segment.used_bytes += block.cost_bytes
+            self._free_bytes -= block.cost_bytes
+        return block.request
+
+    def _release_block(self, block: _RangeBlock) -> None:
+        if block.request is not None:
+            if not block.is_read:  # Otherwise another thread may be waiting for it.
+                block.request.cancel()
+            block.request = None
+            block.segment.used_bytes -= block.cost_bytes
+            self._free_bytes += block.cost_bytes
+
+    def _release_segment(self, segment: _SegmentBlocks) -> None:
+        segment.pending_blocks.clear()
+        for block in segment.blocks:
+            self._release_block(block)
+
+
+def _coalesce_ranges(spans: Sequence[range], max_size_bytes: int) -> Iterator[range]:
+    current = range(0)
+    for span in sorted(spans, key=_get_start):
+        if (
+            current
+            and span.start - current.stop <= _MAX_GAP_BYTES
+            and span.stop - current.start <= max_size_bytes
+        ):
+            current = range(current.start, max(current.stop, span.stop))
+        else:
+            yield current
+            current = span
+    yield current

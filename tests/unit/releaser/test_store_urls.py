@@ -1,0 +1,166 @@
+"""The forms and options of a store's URL, and the sources of its credentials."""
+
+import json
+import os
+import subprocess
+import sys
+from collections.abc import Iterator
+from pathlib import Path
+from typing import NamedTuple
+from unittest import mock
+
+import pytest
+
+from egressgate.errors import InputError
+from egressgate.releaser.sources import store_urls
+from egressgate.releaser.sources.locations import resolve_location
+from tests.support.object_store import StoreRequest, StoreResponse, serve_object_store
+
+TOKEN_REPLY = json.dumps({"access_token": "TOKEN", "expires_in": 3600, "expires_on": "9999999999"}).encode()
+
+
+class Server(NamedTuple):
+    host: str
+    requests: list[StoreRequest]
+
+    def fetch_headers(self, url: str) -> dict[str, str]:
+        """Return the headers of a request for the object at `url`, in which HOST stands for this server."""
+        store, path = resolve_location(url.replace("HOST", self.host))
+        assert store.find_file(path) is None
+        return next(request.headers for request in reversed(self.requests) if request.method == "HEAD")
+
+
+@pytest.fixture
+def server(tmp_path: Path) -> Iterator[Server]:
+    """It also stands in for the token services. Changes to `os.environ` end with it."""
+    requests = []
+
+    def intercept(request: StoreRequest) -> StoreResponse | None:
+        requests.append(request)
+        is_token_request = request.path.endswith("token") or "resource" in request.query
+        return StoreResponse(200, TOKEN_REPLY) if is_token_request else None
+
+    with serve_object_store(tmp_path, intercept):
+        host = os.environ["GCE_METADATA_HOST"]
+        os.environ |= {"HOME": str(tmp_path), "AWS_ENDPOINT_URL": f"http://{host}"}
+        yield Server(host, requests)
+
+
+def test_keys_in_the_url_replace_those_in_the_environment(server: Server) -> None:
+    os.environ["AWS_SESSION_TOKEN"] = "SESSION"
+    headers = server.fetch_headers("s3://bucket/a")
+    assert "Credential=dummy/" in headers["authorization"] and headers["x-amz-security-token"] == "SESSION"
+    headers = server.fetch_headers("s3://other:a%2Fb@bucket/a?region=eu-west-1&allow_bucket_creation=true")
+    assert "Credential=other/" in headers["authorization"] and "/eu-west-1/" in headers["authorization"]
+    assert "x-amz-security-token" not in headers
+
+
+def test_aws_profile_supplies_the_keys(server: Server, tmp_path: Path) -> None:
+    del os.environ["AWS_ACCESS_KEY_ID"], os.environ["AWS_SECRET_ACCESS_KEY"]
+    assert "authorization" not in server.fetch_headers("s3://bucket/a")
+    assert {request.path for request in server.requests} == {"bucket/a"}  # Metadata lookups are disabled.
+    os.environ["AWS_PROFILE"] = "site"
+    with pytest.raises(InputError, match=r"profile \(site\) could not be found"):
+        server.fetch_headers("s3://bucket/a")
+    (tmp_path / ".aws").mkdir()
+    (tmp_path / ".aws/credentials").write_text("[site]\naws_access_key_id=SITE\naws_secret_access_key=x\n")
+    assert "Credential=SITE/" in server.fetch_headers("s3://bucket/a")["authorization"]
+
+
+def test_federated_google_credentials_are_exchanged_for_a_token(server: Server, tmp_path: Path) -> None:
+    (tmp_path / "subject").write_text("SUBJECT")
+    description = {
+        "type": "external_account",
+        "audience": "dummy",
+        "subject_token_type": "urn:ietf:params:oauth:token-type:jwt",
+        "token_url": f"http://{server.host}/token",
+        "credential_source": {"file": str(tmp_path / "subject")},
+    }
+    (tmp_path / "google.json").write_text(json.dumps(description))
+    os.environ["GOOGLE_APPLICATION_CREDENTIALS"] = str(tmp_path / "google.json")
+    url = "gs://bucket/a?endpoint_override=HOST&scheme=http"
+    assert server.fetch_headers(url)["authorization"] == "Bearer TOKEN"
+    assert b"subject_token=SUBJECT" in server.requests[0].body
+    (tmp_path / "subject").unlink()
+    with pytest.raises(OSError, match="subject' was not found"):
+        server.fetch_headers(url)
+
+
+def test_anonymous_google_client_never_requests_a_token(server: Server) -> None:
+    store, path = resolve_location(f"gs://anonymous@bucket/a?endpoint_override=http://{server.host}")
+    assert store.read_file(store.write_file(path, b"first", overwrite=False)) == b"first"
+    with pytest.raises(FileExistsError):
+        store.write_file(path, b"second", overwrite=False)
+    store.delete_file(path)
+    assert {request.path for request in server.requests} == {path}
+    assert not any("authorization" in each.headers for each in server.requests if each.method == "GET")
+
+
+@pytest.mark.parametrize(
+    ("query", "expected"),
+    [("", "Bearer TOKEN"), ("&client_id=a", "Bearer TOKEN"), ("&credential_kind=anonymous", None)],
+)
+def test_azure_uses_a_managed_identity_unless_anonymous(
+    server: Server, query: str, expected: str | None
+) -> None:
+    headers = server.fetch_headers(f"abfs://account@HOST/container/a?enable_tls=0{query}")
+    assert headers.get("authorization") == expected
+
+
+@pytest.mark.parametrize(
+    "url",
+    [
+        "abfs://account.blob.core.windows.net/container/a%20b/",
+        "abfss://container@account.dfs.core.windows.net/a%20b",
+        "abfs://account@container/a b",
+    ],
+)
+def test_forms_of_an_azure_url_name_one_object(url: str) -> None:
+    with mock.patch.object(store_urls, "AzureStore") as constructor:
+        assert resolve_location(url)[1] == "container/a b"
+    assert constructor.call_args.args == ("container",)
+    assert constructor.call_args.kwargs["endpoint"] == "https://account.blob.core.windows.net"
+
+
+def test_region_of_an_aws_bucket_is_looked_up_and_tls_is_required() -> None:
+    with (
+        mock.patch.object(store_urls, "S3Store") as constructor,
+        mock.patch("pyarrow.fs.resolve_s3_region", {"bucket": "eu-north-1"}.get),
+        mock.patch.dict(os.environ, clear=True),
+    ):
+        resolve_location("s3://dummy:dummy@bucket/a")
+    config = constructor.call_args.kwargs
+    assert config["region"] == "eu-north-1"
+    assert (
+        not config["client_options"]["allow_http"]
+        and not config["client_options"]["allow_invalid_certificates"]
+    )
+
+
+@pytest.mark.parametrize(
+    ("url", "message"),
+    [
+        ("s3://bucket/a?SECRET=SECRET", "unknown for this store"),
+        ("s3://bucket/a?tls_verify_certificates=SECRET", "must be true or false"),
+        ("s3:///a", "names no bucket"),
+        ("gs://SECRET@bucket/a?endpoint_override=HOST", "anonymous"),
+        ("abfs://HOST/container/a", "no storage account"),
+        ("file://host/a", "must start with file:///"),
+    ],
+)
+def test_invalid_url_is_refused_with_its_cause(server: Server, url: str, message: str) -> None:
+    with pytest.raises(InputError, match=message) as raised:
+        server.fetch_headers(url)
+    assert "SECRET" not in str(raised.value) and not server.requests
+
+
+def test_forked_child_gets_an_error_instead_of_a_deadlock(server: Server) -> None:
+    script = (
+        "import os; from egressgate.releaser.sources.locations import resolve_location; "
+        "store, path = resolve_location('s3://bucket/a'); store.find_file(path); "
+        "os.wait() if os.fork() else store.find_file(path)"
+    )
+    result = subprocess.run(
+        [sys.executable, "-c", script], capture_output=True, text=True, timeout=120, check=True
+    )
+    assert "does not survive a fork" in result.stderr
