@@ -101,6 +101,8 @@ class _Connection(MessageReader[HttpResponseParser]):
         self._response_headers: dict[str, str] | None = None
 
     def send_message(self, head: bytes, body: bytes, deadline: float) -> asyncio.Future[Response]:
+        if not self.is_parsing or self.transport.is_closing():
+            raise ConnectionResetError("the server closed the connection")
         loop = asyncio.get_running_loop()
         response = loop.create_future()
         self._exchange = response, loop.call_at(deadline, self._fail_exchange, TimeoutError())
@@ -388,8 +390,6 @@ class PooledHttpClient:
         tunnel = await self._wrap_socket(_parse_server(proxy_url), tcp_socket, _TunnelConnection)
         deadline = asyncio.get_running_loop().time() + MAX_CALL_SECONDS
         try:
-            if tunnel.transport.is_closing():
-                raise ConnectionResetError("the proxy closed the connection")
             response = await tunnel.send_message(_encode_tunnel_request(server, proxy_url), b"", deadline)
             if not 200 <= response.status < 300 or tunnel.transport.is_closing():
                 raise ConnectionRefusedError(f"CONNECT ended with HTTP status {response.status}")

@@ -34,6 +34,7 @@ from egressgate.transport.sockets import (
     enable_keepalive,
     race_addresses,
     read_transfer_state,
+    set_socket_option,
 )
 from egressgate.transport.timing import (
     HANDSHAKE_TIMEOUT_SECONDS,
@@ -127,7 +128,9 @@ class _Link(asyncio.Protocol):
             self.member_id, self.serial = self._network.authorize_link(self, get_peer_identity(transport))
             tcp_socket = self._socket = transport.get_extra_info("socket")
             enable_keepalive(tcp_socket, PEER_TIMEOUT_SECONDS)
-            tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, 1000 * PEER_TIMEOUT_SECONDS)
+            set_socket_option(
+                tcp_socket, socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, 1000 * PEER_TIMEOUT_SECONDS
+            )
         except (AuthorizationError, OSError) as error:
             self._reject_link(error)
             return

@@ -23,6 +23,10 @@ KEEPALIVE_PROBE_COUNT = 3
 # bytes_received.
 _TCP_INFO = struct.Struct("=24xI16xI4xII60xQQ")
 
+# A transport can lose its socket before it tells its protocol. So the functions for an established connection
+# accept None and a closed socket, and leave it to the transport to report the failure.
+ConnectionSocket = socket.socket | TransportSocket | None
+
 
 async def create_listener(
     address: str, create_protocol: Callable[[], asyncio.Protocol], context: ssl.SSLContext | None
@@ -70,12 +74,18 @@ async def race_addresses(addresses: list[SocketAddress]) -> socket.socket:
     return winner
 
 
-def enable_keepalive(tcp_socket: socket.socket | TransportSocket, interval_seconds: int) -> None:
+def set_socket_option(tcp_socket: ConnectionSocket, level: int, option: int, value: int | bytes) -> None:
+    if tcp_socket is not None:
+        with contextlib.suppress(OSError, ValueError):
+            tcp_socket.setsockopt(level, option, value)
+
+
+def enable_keepalive(tcp_socket: ConnectionSocket, interval_seconds: int) -> None:
     """Make the kernel probe an idle connection, which also refreshes NAT and firewall state."""
-    tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-    tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, interval_seconds)
-    tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, interval_seconds)
-    tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPCNT, KEEPALIVE_PROBE_COUNT)
+    set_socket_option(tcp_socket, socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    set_socket_option(tcp_socket, socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, interval_seconds)
+    set_socket_option(tcp_socket, socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, interval_seconds)
+    set_socket_option(tcp_socket, socket.IPPROTO_TCP, socket.TCP_KEEPCNT, KEEPALIVE_PROBE_COUNT)
 
 
 class TransferState(NamedTuple):
@@ -87,10 +97,11 @@ class TransferState(NamedTuple):
     idle_seconds: float  # Since either count last grew.
 
 
-def read_transfer_state(tcp_socket: socket.socket | TransportSocket) -> TransferState:
+def read_transfer_state(tcp_socket: ConnectionSocket) -> TransferState:
     info = b""
-    with contextlib.suppress(OSError, ValueError):  # The socket closes before its transport reports that.
-        info = tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+    if tcp_socket is not None:
+        with contextlib.suppress(OSError, ValueError):
+            info = tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
     segment_count, sent_ms, received_ms, acknowledged_ms, acknowledged_bytes, received_bytes = (
         _TCP_INFO.unpack(info.ljust(_TCP_INFO.size, b"\0"))
     )
@@ -99,7 +110,6 @@ def read_transfer_state(tcp_socket: socket.socket | TransportSocket) -> Transfer
     return TransferState(acknowledged_bytes, received_bytes, segment_count > 0, idle_seconds)
 
 
-def discard_unsent_data(tcp_socket: socket.socket | TransportSocket) -> None:
+def discard_unsent_data(tcp_socket: ConnectionSocket) -> None:
     """Make closing reset the connection. The kernel would otherwise go on sending its buffer."""
-    with contextlib.suppress(OSError, ValueError):
-        tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    set_socket_option(tcp_socket, socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))

@@ -6,6 +6,7 @@ import socket
 import threading
 from collections.abc import AsyncIterator
 from pathlib import Path
+from typing import Any
 
 import pytest
 import uvloop
@@ -218,3 +219,26 @@ def test_requests_that_time_out_share_one_pending_handshake() -> None:
         listener.accept()[0].close()
         with pytest.raises(BlockingIOError):
             listener.accept()
+
+
+@pytest.mark.parametrize("iteration_count", range(4))
+def test_connection_that_closes_just_after_its_handshake_fails_the_request(
+    organisation: Organisation, monkeypatch: pytest.MonkeyPatch, iteration_count: int
+) -> None:
+    async def open_and_close(*arguments: Any) -> Any:
+        connection = await open_connection(*arguments)
+        connection.transport.abort()
+        for _ in range(iteration_count):
+            await asyncio.sleep(0)
+        return connection
+
+    async def run() -> None:
+        async with serve_echo(organisation) as (http, url):
+            with pytest.raises(UnavailableError, match="closed the connection"):
+                await http.send_request(
+                    url, Request("GET", "/", monitor=RequestMonitor()), WAIT_TIMEOUT_SECONDS
+                )
+
+    open_connection = PooledHttpClient._open_connection
+    monkeypatch.setattr(PooledHttpClient, "_open_connection", open_and_close)
+    uvloop.run(run())
