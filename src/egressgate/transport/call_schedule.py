@@ -15,7 +15,7 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Hashable, Sequence
 from dataclasses import dataclass
-from typing import Generic, Literal
+from typing import Any, Generic, Literal
 
 from egressgate.errors import AuthorizationError, EgressGateError, NotLeaderError, UnreachableError
 from egressgate.transport.call_history import PATH_FAILURE_COUNT, CallHistory, Candidate, Target
@@ -49,7 +49,7 @@ class _TargetState:
     setback_count: int = 0  # Attempts that failed or became overdue.
     retry_count: int = 0
     retry_time: float = -math.inf
-    is_busy: bool = False  # Its last response said when to return.
+    busy_candidate: Candidate[Any] | None = None  # Set if its last response was "busy", on a path that works.
     is_awaited: bool = False  # It is busy, and no other target is asked instead.
 
 
@@ -110,7 +110,7 @@ class CallSchedule(Generic[Target]):
     def is_exhausted(self) -> bool:
         """Return whether every candidate of an unanswered target has failed, and none may still answer."""
         return not self.has_stragglers() and all(
-            state.is_answered or (self._has_failed(candidate) and not state.is_busy)
+            state.is_answered or (self._has_failed(candidate) and state.busy_candidate is None)
             for candidate in self._candidates
             for state in [self._targets[candidate.target]]
         )
@@ -139,15 +139,17 @@ class CallSchedule(Generic[Target]):
         """Attempts that started together become overdue together, so that the delay doubles once."""
         if self.get_overdue_time() > now:
             return
-        for attempt in [
+        attempts = [
             each for each in self.running if self._get_due_time(each) <= now + self._delay_seconds / 4
-        ]:
+        ]
+        for attempt in attempts:
             attempt.is_overdue = True
             self._record_silence(attempt.candidate)
         self._has_overdue_attempt = self._awaits_connection = True
         grown_seconds = self._delay_seconds * self._history.random.uniform(1.5, 2)
         # Without a sign of life, a copy loads no server, and finds a path that has healed.
-        limit_seconds = math.inf if self.has_live_server else LIVE_SERVER_OVERDUE_SECONDS
+        is_load = self.has_live_server and not all(map(_is_unconnected, attempts))
+        limit_seconds = math.inf if is_load else LIVE_SERVER_OVERDUE_SECONDS
         self._delay_seconds = max(self._delay_seconds, min(grown_seconds, limit_seconds))
         if self._fan_out == "leader":
             self._needed_count = len(self._candidates) - 1
@@ -158,7 +160,7 @@ class CallSchedule(Generic[Target]):
         self._needed_count -= not state.is_answered
         if now <= self._end_time + MIN_OVERDUE_SECONDS:  # A straggler that lags by more has not recovered.
             self._history.record_reply(attempt.candidate, is_first=not state.is_answered)
-        state.is_answered, state.is_busy = True, False
+        state.is_answered, state.busy_candidate = True, None
 
     def record_success(self, latency_seconds: float, now: float) -> None:
         """End the call. `latency_seconds` is that of the reply that completed it."""
@@ -172,7 +174,7 @@ class CallSchedule(Generic[Target]):
         self._ended_candidates.add(candidate)
         if isinstance(error, ServerBusyError) and now + error.retry_after_seconds < self._deadline:
             self._history.clear_suspicion(candidate)
-            state.retry_time, state.is_busy = now + error.retry_after_seconds, True
+            state.retry_time, state.busy_candidate = now + error.retry_after_seconds, candidate
             # "Busy" carries no signature, so the other targets get the second half of the call's time.
             state.is_awaited = state.retry_time < (self._start_time + self._deadline) / 2
             if not state.is_awaited:
@@ -188,7 +190,7 @@ class CallSchedule(Generic[Target]):
             state.setback_count += 1
             self._history.clear_suspicion(candidate)
             self._history.add_suspects(each for each in self._candidates if each.target == candidate.target)
-        state.retry_count, state.is_busy = state.retry_count + 1, False
+        state.retry_count, state.busy_candidate = state.retry_count + 1, None
         state.retry_time = now + draw_backoff_seconds(state.retry_count, self._history.random)
         # Stale redirects can form a cycle, so each member is exempt from its backoff only once.
         leader_id = error.leader_id if isinstance(error, NotLeaderError) else None
@@ -210,7 +212,7 @@ class CallSchedule(Generic[Target]):
         if len(promising_targets) >= needed_count:
             return None
         awaited_targets = {
-            target for target, state in self._targets.items() if state.is_busy and state.is_awaited
+            target for target, state in self._targets.items() if state.busy_candidate and state.is_awaited
         }
 
         def may_start(index: int) -> bool:
@@ -218,7 +220,7 @@ class CallSchedule(Generic[Target]):
             state = self._targets[candidate.target]
             if state.is_answered or candidate.target in timely_targets:
                 return False
-            if state.is_busy:
+            if state.busy_candidate is not None:
                 return state.retry_time <= now
             if self._has_failed(candidate) and now < state.retry_time and index != self._redirect_index:
                 return False
@@ -235,9 +237,15 @@ class CallSchedule(Generic[Target]):
     def _rank_candidate(self, index: int) -> tuple[int, ...]:
         """The evidence of this call counts before the history, and that before the caller's order."""
         candidate, history = self._candidates[index], self._history
+        # Silence on an old connection says nothing against a new one.
+        conclusive_attempts = (
+            each for each in self.running if each.needs_new_connection or not each.has_connected
+        )
         return (
             index != self._redirect_index,
-            self._failure_counts[candidate] + sum(each.candidate == candidate for each in self.running),
+            candidate != self._targets[candidate.target].busy_candidate,
+            self._failure_counts[candidate]
+            + sum(each.candidate == candidate for each in conclusive_attempts),
             self._targets[candidate.target].setback_count,
             self._path_setback_counts[candidate.via] // PATH_FAILURE_COUNT,
             not history.is_working_relay(candidate),
@@ -271,6 +279,8 @@ class CallSchedule(Generic[Target]):
     def _get_due_time(self, attempt: ScheduledAttempt[Target]) -> float:
         if attempt.is_overdue or self._targets[attempt.candidate.target].is_answered:
             return math.inf
+        if _is_unconnected(attempt):  # A slow server on another path says nothing about this one.
+            return attempt.start_time + min(self._delay_seconds, LIVE_SERVER_OVERDUE_SECONDS)
         if (progress := attempt.progress) is None or progress.send_time is None:
             return attempt.start_time + self._delay_seconds
         # A copy would take as long again to get as far.
@@ -290,6 +300,10 @@ class CallSchedule(Generic[Target]):
         self._targets[candidate.target].setback_count += 1
         self._path_setback_counts[candidate.via] += 1
         self._history.record_silence(candidate)
+
+
+def _is_unconnected(attempt: ScheduledAttempt[Target]) -> bool:
+    return attempt.progress is not None and not attempt.has_connected
 
 
 def _get_repeat_time(attempt: ScheduledAttempt[Target]) -> float:
