@@ -135,6 +135,8 @@ def test_rows_that_release_refuses_do_not_hold_a_scheduled_day_back(
     (day_directory / "_SUCCESS").touch()
     arguments = ("release", day_directory, "--window", window, "--config", config)
     assert "backslash" in run_cli(*arguments, expected_exit_code=2).stderr
+    config.write_text(f'field_quoting = "backslash"\n{config.read_text()}')
+    assert "null marker" in run_cli(*arguments, expected_exit_code=2).stderr
     assert list_logged_releases(cluster) == []
 
     schedule = f'[schedule]\ndirectory = "{day_directory.parent}"\nretry_interval_seconds = 1\n'
