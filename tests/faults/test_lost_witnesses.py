@@ -6,7 +6,7 @@ import msgspec
 
 from tests.faults.scenario import GATE, SHARD, WITNESSES, Scenario
 from tests.faults.test_restores import NEXT_QUARTER
-from tests.history.events import decode_body
+from tests.history.events import decode_body, inflate_body
 from tests.history.recorder import read_lines_by_site
 from tests.load.clients import Batch
 from tests.support.cluster import SITE, wait_until
@@ -63,7 +63,8 @@ def test_gate_that_has_diverged_sends_no_second_copy(create_scenario: Callable[.
     sent_releases = set()
     for event in map(msgspec.json.decode, read_lines_by_site([scenario.recorder.path])[SITE]):
         if event.get("path") == "/v1/deliver":
-            for entry, payload in msgspec.msgpack.decode(decode_body(event["body"]))["leaves"]:
+            body = inflate_body(event["headers"], decode_body(event["body"]))
+            for entry, payload in msgspec.msgpack.decode(body)["leaves"]:
                 if (fields := msgspec.json.decode(entry))["type"] == "release":
                     sent_releases.add((fields["window"], fields["query"], payload))
     assert len(sent_releases) == 2 + 10 + 2

@@ -11,6 +11,7 @@ import msgspec
 from egressgate.privacy.plan import decode_plan
 from egressgate.releaser.totals import compute_totals
 from tests.faults.scenario import Scenario, get_statuses
+from tests.history.events import inflate_body
 from tests.history.formats import decode_canonical
 from tests.history.proxy import ProxiedRequest
 from tests.history.schema import DeliverRequest, ReleaseEntry
@@ -33,7 +34,8 @@ def test_outbound_entries_are_the_same_for_empty_tiny_zero_malformed_and_large_i
 
     async def capture_leaves(request: ProxiedRequest) -> bool:
         if request.path == "/v1/deliver":
-            leaves.update(msgspec.msgpack.decode(request.message.body, type=DeliverRequest).leaves)
+            body = inflate_body(request.message.parse_headers(), request.message.body)
+            leaves.update(msgspec.msgpack.decode(body, type=DeliverRequest).leaves)
         return True
 
     scenario.wait_for_delivery()

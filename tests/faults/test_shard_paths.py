@@ -3,6 +3,7 @@
 import asyncio
 
 from tests.faults.scenario import GATE, SHARD, Scenario
+from tests.history.events import inflate_body
 from tests.history.proxy import HttpMessage, ProxiedRequest
 from tests.support.cluster import wait_until
 
@@ -29,10 +30,11 @@ def test_hedged_deliveries_that_all_arrive_leave_one_history(scenario: Scenario)
 
     async def hold_first_reply(request: ProxiedRequest) -> bool:
         if request.path == "/v1/deliver" and request.response is not None:
-            if request.message.body in reply_events:
-                reply_events[request.message.body].set()
+            body = inflate_body(request.message.parse_headers(), request.message.body)
+            if body in reply_events:
+                reply_events[body].set()
             else:
-                await reply_events.setdefault(request.message.body, asyncio.Event()).wait()
+                await reply_events.setdefault(body, asyncio.Event()).wait()
         return True
 
     scenario.proxy.interceptors.append(hold_first_reply)

@@ -6,11 +6,12 @@ The exceptions are nonces, signatures, cosignature times, and the sizes at which
 import base64
 import math
 import re
+import zlib
 
 import msgspec
 
 from tests.history import schema
-from tests.history.events import Exchange, decode_body
+from tests.history.events import Exchange, decode_body, inflate_body
 from tests.history.formats import Checkpoint, decode_canonical, parse_checkpoint, parse_statement
 from tests.history.site_history import SiteHistory
 from tests.history.violations import Kind
@@ -20,6 +21,7 @@ HEADER_PATTERNS = {
     "host": re.compile(r"[a-z0-9.-]+:[0-9]+"),
     "content-length": re.compile(r"0|[1-9][0-9]*"),
     "content-type": re.compile(r"application/(msgpack|octet-stream)|text/plain(; charset=utf-8)?"),
+    "content-encoding": re.compile(r"deflate"),
     "egressgate-roster-epoch": re.compile(r"[0-9]{1,3}"),
     "egressgate-signer": re.compile(r"[A-Za-z0-9+/]+=*"),
     "egressgate-nonce": re.compile(r"[0-9a-f]{32}"),
@@ -64,6 +66,8 @@ def _check_headers(history: SiteHistory, exchange: Exchange) -> None:
     for name, value in exchange.headers:
         if name not in HEADER_PATTERNS or not HEADER_PATTERNS[name].fullmatch(value):
             raise ValueError(f"header {name}: {value[:200]} is not documented")
+    if "content-encoding" in headers and exchange.path != "/v1/deliver":
+        raise ValueError("only a delivery may have a content-encoding")
     if "egressgate-signer" in headers:
         signer = base64.b64decode(headers["egressgate-signer"]).decode()
         if not any(signer in roster.list_checkpoint_keys() for roster in history.logs[-1].rosters):
@@ -74,7 +78,10 @@ def _decode_request(history: SiteHistory, exchange: Exchange) -> object:
     request_type = schema.REQUEST_TYPES.get((exchange.peer_role, exchange.path))
     if request_type is None:
         raise ValueError(f"the protocol has no such route to a peer of role {exchange.peer_role}")
-    body = decode_body(exchange.body)
+    body = inflate_body(exchange.headers, wire_body := decode_body(exchange.body))
+    # Many streams inflate to the same bytes, so the choice among them could carry data.
+    if wire_body != body and wire_body != zlib.compress(body):
+        raise ValueError("the body is not zlib's default compression of its content")
     request = msgspec.msgpack.decode(body, type=request_type)
     if len(msgspec.msgpack.encode(request)) != len(body):
         raise ValueError("the body is longer than its fields, so one of them is repeated or padded")

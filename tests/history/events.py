@@ -4,6 +4,8 @@ The first line of a file is a `Header`. Times are POSIX seconds from the recordi
 Bytes are stored as Latin-1 strings, so that xz matches an entry in a delivery with the same entry in a log.
 """
 
+import zlib
+from collections.abc import Iterable, Sequence
 from typing import Any, Literal
 
 import msgspec
@@ -22,6 +24,16 @@ def encode_body(body: bytes) -> str:
 
 def decode_body(text: str) -> bytes:
     return text.encode("latin-1")
+
+
+def inflate_body(headers: Iterable[Sequence[str]], body: bytes) -> bytes:
+    """Return a request's body without its content coding."""
+    if ("content-encoding", "deflate") not in map(tuple, headers):
+        return body
+    try:
+        return zlib.decompress(body)
+    except zlib.error as error:
+        raise ValueError(f"the body is not a zlib stream: {error}") from None
 
 
 class Header(msgspec.Struct, forbid_unknown_fields=True):

@@ -1,12 +1,21 @@
 """Searches everything outside a site for the secrets that were planted in its outcomes."""
 
 import base64
+import contextlib
 import hashlib
 import struct
 
 import msgspec
 
-from tests.history.events import Exchange, FinalLineage, FinalLog, Secrets, decode_body
+from tests.history.events import (
+    Exchange,
+    FinalLineage,
+    FinalLog,
+    Secrets,
+    decode_body,
+    encode_body,
+    inflate_body,
+)
 from tests.history.site_history import SiteHistory
 from tests.history.violations import Kind
 
@@ -39,6 +48,8 @@ def check_secrets(history: SiteHistory) -> None:
     for exchange in history.list_events(Exchange):
         parts += [exchange.peer, exchange.path, exchange.body, exchange.response_body]
         parts += [text for header in exchange.headers for text in header]
+        with contextlib.suppress(ValueError):  # `check_exchanges` reports an invalid stream.
+            parts.append(encode_body(inflate_body(exchange.headers, decode_body(exchange.body))))
     for log in history.list_events(FinalLog):
         parts += [text for leaf in log.leaves for text in leaf]
     outside = decode_body("\n".join(parts)) + msgspec.json.encode(history.list_events(FinalLineage))

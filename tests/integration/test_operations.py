@@ -65,6 +65,7 @@ def test_release_is_delivered_through_the_proxy_once_its_authority_is_trusted(cl
     header_names = {name for request in proxied_requests for name, _ in request.message.parse_headers()}
     assert {name for name in header_names if not name.startswith("egressgate-")} == {
         "host",
+        "content-encoding",
         "content-length",
         "content-type",
     }

@@ -12,6 +12,13 @@ from egressgate.errors import AuthorizationError, InputError, VerificationError
 from egressgate.ledger.chain import MAX_EPOCH_COUNT, RosterNotes
 from egressgate.ledger.unverified import parse_unverified_enrolment
 from egressgate.tlog.keys import VerifierKey
+from egressgate.transport.content_coding import (
+    ACCEPT_ENCODING_HEADER,
+    CONTENT_ENCODING_HEADER,
+    DEFLATE_CODING,
+    UnsupportedCodingError,
+    inflate_body,
+)
 from egressgate.transport.error_body import OverloadedError
 from egressgate.transport.fair_share import SMALL_BODY_BYTES, FairShare
 from egressgate.transport.interfaces import Request, Response, Worker
@@ -56,6 +63,14 @@ class SiteAdmission:
         size_bytes = len(request.body)
         if (site := self._sites.get(signer)) is not None:
             await self._share.wait_for_turn((site, endpoint.path), size_bytes)
+        if CONTENT_ENCODING_HEADER in request.headers:
+            # The rosters that would authorise any other signer are inside the body.
+            if site is None:
+                raise UnsupportedCodingError(
+                    "only a signer whose last request was authorised may use a coding"
+                )
+            request = replace(request, body=inflate_body(request))
+            self._share.charge_client((site, endpoint.path), size_bytes := len(request.body))
         # A known signer has paid for the decoding of a small body, so the handler's own check suffices.
         if site is None or size_bytes > SMALL_BODY_BYTES:
             site, request = await self._admit_request(endpoint, request, signer)
@@ -65,7 +80,7 @@ class SiteAdmission:
             self._sites.pop(signer, None)  # A revoked key must not use its former site's share.
             raise
         self._share.charge_client((site, endpoint.path), len(response.body))
-        return response
+        return replace(response, headers={**response.headers, ACCEPT_ENCODING_HEADER: DEFLATE_CODING})
 
     async def _admit_request(
         self, endpoint: Endpoint[Any, Any], request: Request, signer: VerifierKey

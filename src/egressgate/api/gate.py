@@ -116,8 +116,8 @@ class SendRecord(msgspec.Struct, frozen=True, array_like=True):
     sequence: int  # From 0 in each replica's journal. A record lost to damage leaves a gap.
     time: int
     url: str  # The peer's base URL and the path.
-    size_bytes: int  # Of the body.
-    sha256: bytes  # Of the body.
+    size_bytes: int  # Of the body, before any compression.
+    sha256: bytes  # Of the same bytes.
     generation: int
     # A request that carries a checkpoint has its size and root.
     tree_size: int | None = None
@@ -129,6 +129,7 @@ class SendRecord(msgspec.Struct, frozen=True, array_like=True):
     checkpoint: bytes | None = None
     # The same body may be sent to `url` this many times, within an hour of `time`, with no further record.
     max_send_count: int = 1
+    wire_size_bytes: int | None = None  # Of the body as it was sent, if that was deflated.
 
 
 class JournalRequest(Message, frozen=True, kw_only=True):

@@ -41,6 +41,8 @@ async def run_release(
         committed = _find_releases(log, request, new_queries)
         log_release(request.window, [position.index for position in committed.values()], refusals)
         positions |= committed
+        if committed:  # A refused request must stay invisible to the vendor.
+            log.open_mirror_connection()  # Step 5 would otherwise connect only after step 4.
     generation = max((position.generation for position in positions.values()), default=log.store.generation)
     end = max((each.index + 1 for each in positions.values() if each.generation == generation), default=0)
 

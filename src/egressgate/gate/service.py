@@ -6,7 +6,7 @@ from collections.abc import Mapping
 import msgspec
 
 from egressgate.api import gate
-from egressgate.api.announcement import ANNOUNCE
+from egressgate.api.announcement import ANNOUNCE, CHECK_PATHS
 from egressgate.api.log import CHANGE_ROSTER, Empty
 from egressgate.api.serial_reports import REPORT_SERIALS
 from egressgate.api.shard import Proposal
@@ -25,6 +25,7 @@ from egressgate.gate.commands import (
 from egressgate.gate.config import GateConfig
 from egressgate.gate.delivery import Deliverer
 from egressgate.gate.noise_supply import NoiseSupply
+from egressgate.gate.path_check import PathChecker
 from egressgate.gate.periods import GateLog
 from egressgate.gate.reads import ReadEndpoints
 from egressgate.gate.release import run_release
@@ -63,6 +64,7 @@ class GateService:
         self._noise_supply = noise_supply = NoiseSupply(log, draw_noise)
         self._sequencer = Sequencer(log, noise_supply)
         self._deliverer = Deliverer(log)
+        self._path_checker = PathChecker(log)
         self._forwarder = log.create_forwarder(self._handle_locally, _WRITE_ENDPOINTS, gate.RELEASE)
         self._router = router = Router()
 
@@ -74,6 +76,7 @@ class GateService:
         router.add_endpoint(
             ANNOUNCE, lambda message, _: noise_supply.announce_release(message), ("releaser",)
         )
+        router.add_endpoint(CHECK_PATHS, lambda *_: self._path_checker.request_check(), ("releaser",))
         router.add_endpoint(
             gate.RELEASE,
             lambda message, _: run_release(log, self._sequencer, self._deliverer, message),
@@ -107,6 +110,7 @@ class GateService:
                 self._sequencer.sequence_forever,
                 self._noise_supply.draw_forever,
                 self._deliverer.deliver_forever,
+                self._path_checker.check_forever,
             ]
         )
 

@@ -28,6 +28,8 @@ class Environment:
     disk: Disk
     http: HttpClient  # For connections that leave the organisation.
     run_in_worker: Worker
+    # Starts a connection of `http` to a base URL, unless it has one. It sends no request, and raises nothing.
+    open_connection: Callable[[str], None] = lambda _: None
 
 
 class Service(Protocol):

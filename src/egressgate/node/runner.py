@@ -149,7 +149,9 @@ async def _serve_node(
         bind_data_directory(config.data_directory, binding)
         http = await stack.enter_async_context(create_outbound_client(config.outbound))
         network = TlsPeerNetwork(config, binding.identity) if isinstance(config, ReplicaConfig) else None
-        environment = Environment(get_time_seconds, random.SystemRandom(), disk, http, workers.run_job)
+        environment = Environment(
+            get_time_seconds, random.SystemRandom(), disk, http, workers.run_job, http.open_connection
+        )
         service = create_service(environment, network)
         state.contexts += [context, http.context]
         state.metric_sources += [service.collect_metrics, lambda: {"ready": float(service.is_ready())}]

@@ -11,7 +11,7 @@ from typing import Literal, Self
 
 import msgspec
 
-from egressgate.api.announcement import ANNOUNCE, Announcement
+from egressgate.api.announcement import ANNOUNCE, CHECK_PATHS, Announcement
 from egressgate.api.gate import GET_PLAN, GET_POLICY, GET_ROSTER, RELEASE, ReleaseRequest
 from egressgate.api.log import Empty, RosterView
 from egressgate.api.replica_serials import ReplicaSerials, get_serials_file
@@ -46,7 +46,6 @@ from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
 
 DEFAULT_TIMEOUT_SECONDS = 60.0
 _ANNOUNCEMENT_TIMEOUT_SECONDS = 2.0
-_MIN_ANNOUNCED_VALUE_COUNT = 2048  # OpenDP draws fewer within about 25 ms.
 _MAX_PLAN_ATTEMPT_COUNT = 3
 _MIN_POLL_INTERVAL_SECONDS = 0.05
 
@@ -128,7 +127,7 @@ class ReleaseClient:
         window: datetime.date,
         *,
         query_names: Collection[str] = (),
-        min_value_count: int = _MIN_ANNOUNCED_VALUE_COUNT,
+        min_value_count: int = 0,
         timeout_seconds: float = _ANNOUNCEMENT_TIMEOUT_SECONDS,
     ) -> None:
         """Let the gate draw the noise for totals that will follow within 120 s.
@@ -148,6 +147,14 @@ class ReleaseClient:
             )
             with contextlib.suppress(EgressGateError):
                 await self._get_gate().call(ANNOUNCE, announcement, timeout_seconds)
+
+    async def request_path_check(self, timeout_seconds: float) -> None:
+        """Let the gate open and check its connections to the vendor. A failure raises nothing.
+
+        The vendor sees the time of this call, so it must not depend on when reading starts or ends.
+        """
+        with contextlib.suppress(EgressGateError):
+            await self._get_gate().call(CHECK_PATHS, Empty(), timeout_seconds)
 
     async def release(
         self,

@@ -73,6 +73,7 @@ class SignedLog(Generic[State]):
         self._bootstrap = settings.bootstrap
         self._publisher: Publisher[State] | None = None
         self._append_lock = asyncio.Lock()
+        self._requested_recheck_count = 0
 
     async def run(
         self, leader_tasks: Sequence[LeaderTask], prepare_witnessing: PrepareWitnessing | None = None
@@ -184,7 +185,20 @@ class SignedLog(Generic[State]):
 
     async def wait_until_recheck(self, is_satisfied: Callable[[], bool]) -> bool:
         """Like `wait_as_leader`, with the time until an idle leader's next recheck as the timeout."""
-        return await self.wait_as_leader(is_satisfied, self._replica.draw_recheck_delay_seconds())
+        recheck_count = self._requested_recheck_count
+        await self.wait_as_leader(
+            lambda: is_satisfied() or self._requested_recheck_count > recheck_count,
+            self._replica.draw_recheck_delay_seconds(),
+        )
+        return is_satisfied()
+
+    async def recheck_paths(self) -> None:
+        """Start the rechecks of the witnesses and the mirror now, and wait for that of the witnesses."""
+        self._requested_recheck_count += 1
+        await self.request_round()
+
+    def open_mirror_connection(self) -> None:
+        self._replica.outbound.open_mirror_connection()
 
     def notify_waiters(self) -> None:
         self._replica.changes.notify_waiters()

@@ -28,6 +28,8 @@ from egressgate.tlog.note import Note, parse_note
 from egressgate.tlog.witness_protocol import AddCheckpoint
 from egressgate.transport.call_history import CallHistory, Candidate
 from egressgate.transport.calls import Answers, Attempt, Spawn, run_call
+from egressgate.transport.coding_negotiation import CodingNegotiator
+from egressgate.transport.content_coding import inflate_body
 from egressgate.transport.group_client import ShardClient
 from egressgate.transport.interfaces import HttpClient, Request, Response
 from egressgate.transport.rpc import Endpoint, Reply, call_endpoint
@@ -60,12 +62,14 @@ class _JournalledClient:
         self._description = description
 
     async def send_request(self, base_url: str, request: Request, timeout_seconds: float) -> Response:
+        body = inflate_body(request)
         record = SendRecord(
             sequence=self._journal.next_sequence,
             time=int(self._environment.get_time_seconds()),
             url=base_url + request.path,
-            size_bytes=len(request.body),
-            sha256=hashlib.sha256(request.body).digest(),
+            size_bytes=len(body),
+            sha256=hashlib.sha256(body).digest(),
+            wire_size_bytes=None if body is request.body else len(request.body),
             **self._description,
         )
         self._journal.record_request(record)
@@ -91,6 +95,7 @@ class Outbound:
         self._get_chain = get_chain
         self._schedule_rebuild = schedule_rebuild
         self._history = CallHistory(environment.random)
+        self._negotiator = CodingNegotiator(shard.DELIVER.path)
         self.relays: Relays | None = None
 
     def count_hedges(self) -> int:
@@ -106,6 +111,14 @@ class Outbound:
         if base_url not in approved_urls or path not in _OUTBOUND_PATHS:
             raise UnavailableError(f"no roster of member {self._member_id} approves this destination")
         return self._create_client(via, **description)
+
+    def open_mirror_connection(self) -> None:
+        """Start a connection to the shard replica that a delivery goes to first, unless one is open."""
+        if (mirror := self._get_chain().enrolment.mirror) is not None:
+            urls = self._history.shuffle_targets(mirror.urls)
+            self._environment.open_connection(
+                min(urls, key=lambda url: Candidate(url) in self._history.suspects)
+            )
 
     async def call_witnesses(
         self,
@@ -265,6 +278,7 @@ class Outbound:
             self._history,
             relays={via: self._create_client(via, **description) for via in self._list_relay_ids()},
             fails_fast=True,
+            negotiator=self._negotiator,
         )
 
     def _list_relay_ids(self) -> Sequence[int]:

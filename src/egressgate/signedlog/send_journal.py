@@ -55,13 +55,13 @@ class SendJournal:
             self._file.append(b"\n")
         records = _parse_lines(tail)
         self.next_sequence = records[-1].sequence + 1 if records else 0
-        self._open_records: dict[tuple[str, bytes], _OpenRecord] = {}  # By URL and digest, oldest first.
+        self._open_records: dict[tuple[str, bytes, int | None], _OpenRecord] = {}  # Oldest first.
         self._errors: list[OSError] = []
         self._has_failed = asyncio.Event()
 
     def record_request(self, record: SendRecord) -> None:
         """Append `record`, unless an earlier record still covers the request that it describes."""
-        key, max_send_count = (record.url, record.sha256), 1
+        key, max_send_count = (record.url, record.sha256, record.wire_size_bytes), 1
         if (previous := self._open_records.get(key)) is not None:
             is_recent = 0 <= record.time - previous.time_seconds < MAX_RECORD_AGE_SECONDS
             if is_recent and previous.send_count < previous.max_send_count:

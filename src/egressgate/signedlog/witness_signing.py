@@ -2,7 +2,6 @@
 
 import asyncio
 import collections
-import contextlib
 from typing import Any
 
 from egressgate.errors import UnavailableError, UnreachableError
@@ -78,8 +77,9 @@ class WitnessClient:
         self, request: tuple[LogState, Note], witness: Witness, attempt: WitnessAttempt
     ) -> bytes:
         """A slow witness skips to the newest checkpoint. A repeat does not wait for the first attempt."""
-        lock = self._locks[witness.key, attempt.via]
-        async with contextlib.nullcontext() if attempt.needs_new_connection else lock:
+        if attempt.needs_new_connection:
+            self._locks.clear()  # An attempt on a dead connection must not hold up later rounds either.
+        async with self._locks[witness.key, attempt.via]:
             self._require_newest(request)
             return await self._add_checkpoint(witness, attempt, request)
 

@@ -15,6 +15,7 @@ from egressgate.errors import (
 )
 from egressgate.transport.call_history import CallHistory, Candidate
 from egressgate.transport.calls import Answers, Attempt, run_call
+from egressgate.transport.coding_negotiation import CodingNegotiator
 from egressgate.transport.interfaces import HttpClient
 from egressgate.transport.rpc import Call, Endpoint, Message, Reply
 from egressgate.transport.signed import Credentials
@@ -83,12 +84,14 @@ class ShardClient:
         *,
         relays: Paths | None = None,
         fails_fast: bool = False,
+        negotiator: CodingNegotiator | None = None,
     ) -> None:
         self._paths = {None: http, **(relays or {})}
         self._credentials = credentials
         self._history = history or _create_history(credentials)
         self._urls = self._history.shuffle_targets(_require_urls(urls))
         self._fails_fast = fails_fast
+        self._negotiator = negotiator
 
     async def call(
         self,
@@ -107,6 +110,7 @@ class ShardClient:
             self._paths,
             call,
             timeout_seconds,
+            self._negotiator,
             fan_out="suspects" if is_probe else "needed",
             operation=(endpoint.path, size_bytes.bit_length() // 2),  # Sizes within a factor of four.
             fails_fast=self._fails_fast,
@@ -124,6 +128,7 @@ async def _call_group(
     paths: Paths,
     call: Call[Reply],
     timeout_seconds: float,
+    negotiator: CodingNegotiator | None = None,
     **options: Any,
 ) -> tuple[str, Reply]:
     """Return the URL that replied, and its reply. `options` are those of `run_call`."""
@@ -133,9 +138,15 @@ async def _call_group(
 
     async def send_request(attempt: Attempt[str]) -> Reply | _Refusal:
         http = attempt.bind_client(paths[attempt.via])
-        response = await http.send_request(attempt.target, call.request, attempt.timeout_seconds)
+        if negotiator is None:
+            sent_call = call
+            response = await http.send_request(attempt.target, call.request, attempt.timeout_seconds)
+        else:
+            sent_call, response = await negotiator.send_call(
+                http, attempt.target, call, attempt.timeout_seconds
+            )
         try:
-            return call.decode_reply(response)
+            return sent_call.decode_reply(response)
         except EgressGateError as error:
             if isinstance(error, UnavailableError):
                 raise

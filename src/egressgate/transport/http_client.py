@@ -1,7 +1,7 @@
 """The HTTP/1.1 client. Each call sends at most one request, because the gate journals what it sends.
 
 A request holds only the caller's headers, `host` and `content-length`. Nothing is taken from the process
-environment, and there are no redirects, cookies or content encodings.
+environment, and there are no redirects or cookies.
 """
 
 import asyncio
@@ -10,7 +10,7 @@ import encodings.idna  # noqa: F401 - the first request of a process would other
 import socket
 import ssl
 from collections.abc import AsyncIterator, Callable, Sequence
-from contextlib import AbstractAsyncContextManager, asynccontextmanager
+from contextlib import AbstractAsyncContextManager, asynccontextmanager, suppress
 from dataclasses import dataclass, field
 from functools import partial
 from urllib.parse import quote, unquote_to_bytes, urlsplit
@@ -69,6 +69,9 @@ class _Server:
     idle_connections: list["_Connection"] = field(default_factory=list)
     connecting_count: int = 0
     spare_handshake: "_Handshake | None" = None  # Its request was cancelled.
+
+    def get_next_hop(self) -> "_Server":
+        return self if self.proxy_url is None else _parse_server(self.proxy_url)
 
     def close_idle_connections(self) -> None:
         while self.idle_connections:
@@ -282,6 +285,21 @@ class PooledHttpClient:
             error_type = UnavailableError if idle_connection is None else StaleConnectionError
             raise error_type(f"the request to {base_url}{route} failed: {cause}") from None
 
+    def open_connection(self, base_url: str) -> None:
+        """Start a connection for a request that will follow, which also reports any failure."""
+
+        async def resolve_and_connect() -> _Connection:
+            next_hop = server.get_next_hop()
+            addresses = await self._resolver.resolve_host(next_hop.host, next_hop.port)
+            return await self._open_connection(server, addresses, handshake)
+
+        with suppress(InputError):
+            server = self._servers.get(base_url) or self._add_server(base_url)
+            if not (server.connections or server.connecting_count or server.spare_handshake):
+                handshake = _Handshake()
+                handshake.task = asyncio.create_task(resolve_and_connect())
+                _keep_handshake(server, handshake)
+
     def close_connections(self) -> None:
         for server in self._servers.values():
             if server.spare_handshake is not None:
@@ -313,7 +331,7 @@ class PooledHttpClient:
         if handshake and (handshake.is_accepted or (server.proxy_url and not is_repeat)):
             server.spare_handshake = None
         else:
-            next_hop = server if server.proxy_url is None else _parse_server(server.proxy_url)
+            next_hop = server.get_next_hop()
             step = f"the name lookup (DNS) of {next_hop.host} did not finish"
             monitor.read_progress = lambda: RequestProgress(None, pending_step=step)
             async with asyncio.timeout_at(deadline):

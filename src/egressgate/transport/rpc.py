@@ -4,8 +4,10 @@ Bodies can hold un-noised totals, so nothing here copies a body, or the text of 
 an error or a log line.
 """
 
+import copy
 import re
 from dataclasses import dataclass
+from functools import cached_property
 from typing import Generic, TypeVar
 
 import msgspec
@@ -14,6 +16,7 @@ from egressgate.errors import (
     FormatError,
     InputError,
 )
+from egressgate.transport.content_coding import deflate_request
 from egressgate.transport.error_body import decode_error
 from egressgate.transport.interfaces import HttpClient, Request, Response
 from egressgate.transport.signed import Credentials, sign_request, verify_reply
@@ -67,8 +70,21 @@ class Call(Generic[Reply]):
         self._reply_type = endpoint.reply_type
         self._credentials = credentials
         self._digest = b""
-        if credentials is not None:
-            self.request, self._digest = sign_request(self.request, credentials)
+        self._sign_request()
+
+    @cached_property
+    def deflated_call(self) -> "Call[Reply] | None":
+        """The same message with a deflated body and its own signature, or None if that gains nothing."""
+        if (request := deflate_request(self.request)) is None:
+            return None
+        call = copy.copy(self)
+        call.request = request
+        call._sign_request()
+        return call
+
+    def _sign_request(self) -> None:
+        if self._credentials is not None:
+            self.request, self._digest = sign_request(self.request, self._credentials)
 
     def decode_reply(self, response: Response) -> Reply:
         self.verify_response(response)

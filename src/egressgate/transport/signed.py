@@ -17,6 +17,7 @@ from msgspec.structs import replace
 
 from egressgate.errors import AuthorizationError, UnreachableError, UpgradeNeededError, VerificationError
 from egressgate.tlog.keys import SigningKey, VerifierKey, parse_verifier_key
+from egressgate.transport.content_coding import CONTENT_ENCODING_HEADER
 from egressgate.transport.interfaces import Request, Response, Worker
 
 SIGNER_HEADER = "egressgate-signer"
@@ -93,7 +94,9 @@ def verify_reply(response: Response, request_digest: bytes, credentials: Credent
 def _hash_request(audience: str, path: str, headers: Mapping[str, str], body: bytes) -> bytes:
     # The signer and content type are covered too. Otherwise an intermediary could change them, and so obtain
     # a signed refusal that the client would accept as the reply to its own request.
-    fields = (audience, path, headers[SIGNER_HEADER], headers[NONCE_HEADER], headers["content-type"])
+    fields = [audience, path, headers[SIGNER_HEADER], headers[NONCE_HEADER], headers["content-type"]]
+    if CONTENT_ENCODING_HEADER in headers:
+        fields.append(headers[CONTENT_ENCODING_HEADER])
     parts = [len(encoded).to_bytes(4) + encoded for encoded in map(str.encode, fields)]
     return hashlib.sha256(b"".join(parts) + hashlib.sha256(body).digest()).digest()
 

@@ -13,6 +13,7 @@ from egressgate.raft import storage
 from egressgate.shard import record_log
 from egressgate.signedlog.forwarding import LEADER_HEADER
 from egressgate.transport.interfaces import Request, Response
+from tests.history.events import inflate_body
 from tests.simulation.outcome import ViolationError
 from tests.simulation.runtime.host import Host
 from tests.simulation.system.deployment import Deployment
@@ -93,7 +94,7 @@ class Recorder:
             self._record_checkpoint(note, is_acknowledged=False)
             self._check_model_log_is_mirrored(parse_claim(note))
         elif request.path == "/v1/deliver":
-            delivery = msgspec.msgpack.decode(request.body)
+            delivery = msgspec.msgpack.decode(inflate_body(request.headers.items(), request.body))
             is_site = self._origins[source] != self._model_origin
             self._record_checkpoint(delivery["checkpoint"], is_acknowledged=is_site)
             for index, (entry, payload) in enumerate(delivery["leaves"], delivery["start"]):

@@ -53,6 +53,7 @@ UNJUSTIFIED_SENDS = {
     "large page request": lambda site: site.journal_request(SHARD_URL + "/v1/mirror", bytes(10_000)),
     "no range": lambda site: site.journal_request(SHARD_URL + "/v1/deliver", b"rows"),
     "other bytes": lambda site: site.journal_delivery(sha256=bytes(32)),
+    "larger when deflated": lambda site: site.journal_delivery(wire_size_bytes=10**6),
     "other size": lambda site: site.journal_delivery(tree_size=99),
     "other epoch": lambda site: site.journal_delivery(epoch=5, sha256=bytes(32)),
     "unwitnessed": lambda site: site.journal_delivery(checkpoint=site.log.sign_checkpoint(witness_times=[])),

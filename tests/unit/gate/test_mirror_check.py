@@ -18,6 +18,7 @@ from egressgate.tlog.note import Note, cosign_text, sign_text
 from egressgate.transport.interfaces import Request
 from egressgate.transport.router import Router
 from egressgate.transport.rpc import call_endpoint
+from tests.history.events import inflate_body
 from tests.simulation.runtime.disk import EMPTY_BACKUP
 from tests.simulation.runtime.host import Host
 from tests.simulation.runtime.loop import run_simulation, wait_until
@@ -42,7 +43,8 @@ def record_sent_payloads(site: SimulatedSite) -> set[bytes]:
 
     def record_request(_source: str, _destination: str, request: Request) -> None:
         if request.path == shard.DELIVER.path:
-            leaves = msgspec.msgpack.decode(request.body, type=shard.Delivery).leaves
+            body = inflate_body(request.headers.items(), request.body)
+            leaves = msgspec.msgpack.decode(body, type=shard.Delivery).leaves
             payloads.update(leaf.payload for leaf in leaves if b'"type":"release"' in leaf.entry)
 
     site.world.network.request_observers.append(record_request)

@@ -10,6 +10,7 @@ import pytest
 from egressgate.api import shard
 from egressgate.errors import UnavailableError
 from egressgate.transport.interfaces import Request
+from tests.history.events import inflate_body
 from tests.simulation.path_faults import inject_faults, list_path_faults
 from tests.support.site_log import PLAN_TOML
 from tests.unit.gate.site import SimulatedSite, list_statuses, simulate_site
@@ -41,7 +42,11 @@ async def test_each_relayed_request_is_in_the_journal_of_the_replica_that_sent_i
     cut_outside_paths(site, "gate-0")
     assert list_statuses(await site.release_window()) == DELIVERED
     sent_counts = Counter(
-        (source, f"https://{destination}{request.path}", hashlib.sha256(request.body).digest())
+        (
+            source,
+            f"https://{destination}{request.path}",
+            hashlib.sha256(inflate_body(request.headers.items(), request.body)).digest(),
+        )
         for source, destination, request in requests
         if source in ("gate-1", "gate-2")
     )

@@ -1,5 +1,6 @@
 """Changes to a valid site history, each with the violation that the checker must report for it."""
 
+import zlib
 from collections.abc import Callable
 
 import msgspec
@@ -345,6 +346,13 @@ def put_text_in_roster_notes(site: SyntheticSite) -> None:
 def hide_text_in_repeated_field(site: SyntheticSite) -> None:
     pairs = [msgspec.msgpack.encode({"origin": origin})[1:] for origin in ("7 rows", site.origin)]
     site.record_exchange("witness", "/v1/report", b"\x82" + b"".join(pairs))
+
+
+@expect_violation(Kind.OPEN_SCHEMA, "default compression")
+def hide_text_after_a_deflated_body(site: SyntheticSite) -> None:
+    exchange = site.find_event(events.Exchange)
+    exchange.headers.append(("content-encoding", "deflate"))
+    exchange.body = events.encode_body(zlib.compress(events.decode_body(exchange.body)) + b"7 rows")
 
 
 @expect_violation(Kind.OPEN_SCHEMA, "no such route")

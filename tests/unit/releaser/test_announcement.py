@@ -2,6 +2,7 @@
 
 import asyncio
 import datetime
+import itertools
 import json
 from collections.abc import Callable
 from pathlib import Path
@@ -11,10 +12,13 @@ import pytest
 
 from egressgate.api.announcement import ANNOUNCE
 from egressgate.api.gate import GET_ROSTER, RELEASE
+from egressgate.ledger.commands import Pause
 from egressgate.releaser.config import ScheduleConfig
 from egressgate.releaser.results import Totals
 from egressgate.releaser.sending.scheduler import Scheduler
 from egressgate.releaser.writer import OutcomeWriter
+from egressgate.signedlog.outbound import Outbound
+from egressgate.signedlog.replica import LogReplica
 from egressgate.transport.interfaces import Request
 from tests.support.site_log import PLAN_TOML, START_DATE, START_TIME_SECONDS
 from tests.unit.releaser.site import ClientSite, run_scenario
@@ -69,14 +73,74 @@ def test_wide_release_is_drawn_during_the_read(day_directory: Path, monkeypatch:
     run_scenario(scenario, plan_toml=WIDE_PLAN_TOML)
 
 
-def test_narrow_release_is_not_announced(day_directory: Path) -> None:
-    async def scenario(site: ClientSite) -> None:
-        times = record_request_times(site)
-        assert (
-            await site.create_client().release(day_directory, WINDOW, query_names=["tasks"])
-        ).exit_code == 0
-        assert list(times) == [RELEASE.path]
+def record_outside_requests(site: ClientSite) -> list[tuple[float, str]]:
+    """Return a list that receives the time and path of each request that leaves the site."""
+    requests: list[tuple[float, str]] = []
 
+    def record_request(source: str, _destination: str, request: Request) -> None:
+        if source.startswith("gate-"):
+            requests.append(((site.get_time_seconds() - START_TIME_SECONDS) // 0.25 / 4, request.path))
+
+    site.world.network.request_observers.append(record_request)
+    return requests
+
+
+@pytest.fixture
+def no_idle_rechecks(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(LogReplica, "draw_recheck_delay_seconds", lambda _: 3600)
+
+
+@pytest.mark.usefixtures("no_idle_rechecks")
+def test_narrow_release_is_announced_only_inside_the_site(
+    day_directory: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def scenario(site: ClientSite) -> None:
+        await asyncio.sleep(1)
+        requests = record_outside_requests(site)
+        release = asyncio.create_task(
+            site.create_client().release(day_directory, WINDOW, query_names=["tasks"])
+        )
+        await asyncio.sleep(9.9)
+        assert site.find_leader().program.collect_metrics()["reserved_noise_values"] == 1
+        assert (requests, connection_times) == ([], [])
+        assert (await release).exit_code == 0
+        assert len(connection_times) == 1
+        await site.submit_action(Pause())
+        assert (await site.create_client().release(day_directory, START_DATE)).exit_code == 3
+        assert len(connection_times) == 1
+
+    connection_times: list[float] = []
+    monkeypatch.setattr(
+        Outbound,
+        "open_mirror_connection",
+        lambda _: connection_times.append(asyncio.get_running_loop().time()),
+    )
+    delay_reading(monkeypatch, 10)
+    run_scenario(scenario, plan_toml=WIDE_PLAN_TOML)
+
+
+@pytest.mark.usefixtures("no_idle_rechecks", "day_directory")
+@pytest.mark.parametrize(
+    ("read_seconds", "send_times"),
+    [(0, [240]), (145, [240]), (149.5, [240]), (151, [240, 540]), (449, [240, 540])],
+)
+def test_vendor_sees_requests_only_at_fixed_offsets_from_send_times(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, read_seconds: float, send_times: list[int]
+) -> None:
+    async def scenario(site: ClientSite) -> None:
+        await asyncio.sleep(1)
+        requests = record_outside_requests(site)
+        config = ScheduleConfig(directory=tmp_path, send_time=datetime.time(3, 4), retry_interval_seconds=300)
+        scheduler = asyncio.create_task(Scheduler(config, site.create_client, site.get_time_seconds).run())
+        await asyncio.sleep(1000)
+        assert scheduler.cancel()
+        check_times = [time - lead_seconds for time in send_times for lead_seconds in (10, 1.5)]
+        assert set(requests) == {
+            *itertools.product(check_times, ("/add-checkpoint", "/v1/mirror-head")),
+            *itertools.product(send_times[-1:], ("/add-checkpoint", "/v1/deliver")),
+        }
+
+    delay_reading(monkeypatch, read_seconds)
     run_scenario(scenario, plan_toml=WIDE_PLAN_TOML)
 
 
@@ -130,7 +194,7 @@ def test_scheduled_narrow_release_has_its_votes_and_noise_before_the_send_time(
         site.world.network.request_observers.append(lambda *arguments: later_paths.append(arguments[2].path))
         await asyncio.sleep(5)
         assert scheduler.cancel()
-        expected = {ANNOUNCE.path: START_TIME_SECONDS + 239, RELEASE.path: START_TIME_SECONDS + 240}
+        expected = {ANNOUNCE.path: START_TIME_SECONDS + 180, RELEASE.path: START_TIME_SECONDS + 240}
         assert times == pytest.approx(expected, abs=0.1)
         assert GET_ROSTER.path not in later_paths
 

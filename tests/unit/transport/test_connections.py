@@ -23,6 +23,7 @@ from egressgate.transport.http_client import PooledHttpClient, create_internal_c
 from egressgate.transport.http_server import serve_http
 from egressgate.transport.interfaces import Request, RequestMonitor
 from egressgate.transport.router import Router
+from egressgate.transport.rpc import call_endpoint
 from egressgate.transport.sockets import create_listener
 from egressgate.transport.timing import MIN_OVERDUE_SECONDS
 from egressgate.transport.tls import create_server_context
@@ -241,4 +242,20 @@ def test_connection_that_closes_just_after_its_handshake_fails_the_request(
 
     open_connection = PooledHttpClient._open_connection
     monkeypatch.setattr(PooledHttpClient, "_open_connection", open_and_close)
+    uvloop.run(run())
+
+
+def test_request_uses_the_connection_that_was_opened_for_it(tmp_path: Path) -> None:
+    async def run() -> None:
+        async with serve_echo(Organisation(tmp_path)) as (http, url):
+            http.open_connection("no URL")
+            http.open_connection(url)
+            server = http._servers[url]
+            handshake = server.spare_handshake
+            await wait_until(lambda: handshake.is_accepted)
+            for _ in range(2):
+                http.open_connection(url)
+                assert await call_endpoint(http, url, ECHO, Text("a"), WAIT_TIMEOUT_SECONDS) == Text("a")
+                assert (server.connections, server.spare_handshake) == ({handshake.task.result()}, None)
+
     uvloop.run(run())

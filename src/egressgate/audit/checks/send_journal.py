@@ -131,7 +131,10 @@ class SendChecker:
         # 1. The destination is an endpoint of an approved witness or shard.
         if (path := self._paths_by_url.get(record.url)) is None:
             return self._defer_for_chain("no roster approves this destination")
-        # 2. The body is one that the log determines.
+        # 2. Compression added no bytes.
+        if record.wire_size_bytes is not None and record.wire_size_bytes > record.size_bytes:
+            raise VerificationError("journal", f"the deflated body has {record.wire_size_bytes} bytes")
+        # 3. The body is one that the log determines.
         if path == shard.DELIVER.path:
             return self._verify_delivery(record)
         if path == witness.ADD_CHECKPOINT_PATH:

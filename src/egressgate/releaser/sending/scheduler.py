@@ -7,6 +7,7 @@ change before the send time. The gate's ledger says which days are released.
 
 import asyncio
 import datetime
+import itertools
 import logging
 from collections import Counter
 from collections.abc import Callable, Iterator
@@ -14,7 +15,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass, replace
 from pathlib import Path
 
-from egressgate.api.announcement import ANNOUNCEMENT_LIFETIME_SECONDS
+from egressgate.api.announcement import ANNOUNCEMENT_LIFETIME_SECONDS, PATH_CHECK_LEADS_SECONDS
 from egressgate.api.vouching import VOUCHER_LIFETIME_SECONDS
 from egressgate.errors import ConflictError, EgressGateError
 from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
@@ -141,11 +142,22 @@ class Scheduler:
     ) -> None:
         """Announce at a time that no row affects: a late draw would delay the release, and so reveal it."""
         encoded_plan, window = await started_days.get()
-        await self._sleep_until(send_time_seconds - _ANNOUNCEMENT_LEAD_SECONDS)
-        await client.announce_release(encoded_plan, window)
-        # This call also finds the current leader, and collects votes that are still valid at the send time.
-        await self._sleep_until(send_time_seconds - _FINAL_ANNOUNCEMENT_LEAD_SECONDS)
-        await client.announce_release(encoded_plan, window, min_value_count=0)
+        # If reading overruns, each later send time is announced alike.
+        for time_seconds in itertools.count(send_time_seconds, self._config.retry_interval_seconds):
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._request_path_checks(client, time_seconds))
+                # The second also finds the leader, and collects vouchers that are valid at the send time.
+                for lead_seconds in (_ANNOUNCEMENT_LEAD_SECONDS, _FINAL_ANNOUNCEMENT_LEAD_SECONDS):
+                    await self._sleep_until(time_seconds - lead_seconds)
+                    await client.announce_release(encoded_plan, window)
+            await self._sleep_until(time_seconds + self._lead_seconds)
+
+    async def _request_path_checks(self, client: ReleaseClient, send_time_seconds: int) -> None:
+        """The vendor sees each check, so one whose time has passed is omitted."""
+        for lead_seconds in PATH_CHECK_LEADS_SECONDS:
+            if self._get_time_seconds() <= send_time_seconds - lead_seconds:
+                await self._sleep_until(send_time_seconds - lead_seconds)
+                await client.request_path_check(lead_seconds / 2)
 
     async def _read_until_send_time(
         self, client: ReleaseClient, ledger: SiteLedger, started_days: _StartedDays, send_time_seconds: int
