@@ -6,7 +6,7 @@ from egressgate.signedlog.config import SignedLogConfig
 
 
 class GateConfig(SignedLogConfig, frozen=True, kw_only=True, omit_defaults=True):
-    """The policy is in the log, not here. Defaults are not written, so that version 0.1.0 reads the file."""
+    """The policy is in the log, not here."""
 
     # "native" draws the same distribution with about 50 times less CPU time for each value. It is off because
     # the privacy guarantee rests on the sampler, and only OpenDP's has had outside review. Turn it on for a

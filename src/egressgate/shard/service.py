@@ -33,7 +33,7 @@ class ShardService:
         return await self._router.handle_request(request)
 
     async def prepare_shutdown(self) -> None:
-        """Do nothing: no replica has a role to hand over."""
+        """Do nothing: a shard has no leadership to transfer."""
 
     def is_ready(self) -> bool:
         return self.replica.is_ready()

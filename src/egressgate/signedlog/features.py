@@ -14,9 +14,7 @@ import msgspec
 from egressgate.errors import UnavailableError, UpgradeNeededError
 from egressgate.signedlog.records import StoreSetting
 from egressgate.signedlog.replica import LogReplica
-
-PROBE_INTERVAL_SECONDS = 0.25
-PROBE_TIMEOUT_SECONDS = 2.0
+from egressgate.transport.timing import MAX_BACKOFF_SECONDS, PEER_TIMEOUT_SECONDS
 
 _FEATURES_SETTING = "features/1"
 _NAMES_DECODER = msgspec.msgpack.Decoder(frozenset[str])
@@ -53,7 +51,7 @@ class FeatureNegotiator:
         while not all(map(self.is_enabled, self._supported_names)):
             with contextlib.suppress(UnavailableError):
                 await self._negotiate_features()
-            await asyncio.sleep(PROBE_INTERVAL_SECONDS)
+            await asyncio.sleep(MAX_BACKOFF_SECONDS)
 
     async def _negotiate_features(self) -> dict[int, frozenset[str]]:
         """Enable the features that all members report, and return each follower's report."""
@@ -71,7 +69,7 @@ class FeatureNegotiator:
     async def _probe_member(self, member_id: int) -> frozenset[str]:
         request = msgspec.msgpack.encode(_FeaturesRequest())
         try:
-            reply = await self._replica.node.call_member(member_id, request, PROBE_TIMEOUT_SECONDS)
+            reply = await self._replica.node.call_member(member_id, request, PEER_TIMEOUT_SECONDS)
         except UnavailableError:
             return frozenset()
         return _NAMES_DECODER.decode(reply)

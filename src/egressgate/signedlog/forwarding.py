@@ -18,11 +18,10 @@ from egressgate.signedlog.replica import LogReplica
 from egressgate.transport.error_body import encode_error
 from egressgate.transport.interfaces import PeerIdentity, Request, Response
 from egressgate.transport.rpc import Endpoint
+from egressgate.transport.timing import MAX_CALL_SECONDS
 
 # In a reply that a follower relays: the member ID of the leader that produced it.
 LEADER_HEADER = "egressgate-leader-id"
-# A replica forwards a request for this long after its arrival, so that one which hung revives no old request.
-FORWARD_TIMEOUT_SECONDS = 30.0
 
 
 class _ForwardedRequest(msgspec.Struct, frozen=True, array_like=True, tag="forward/1"):
@@ -59,7 +58,7 @@ class Forwarder:
     async def serve_request(self, request: Request) -> Response:
         """Serve a client. The reply is 421 only if the request cannot be forwarded to any leader."""
         node, loop = self._replica.node, asyncio.get_running_loop()
-        deadline = loop.time() + FORWARD_TIMEOUT_SECONDS
+        deadline = loop.time() + MAX_CALL_SECONDS  # So a replica that hung does not forward an old stop.
         response = await self._serve_locally(request)
         if response.status != HTTPStatus.MISDIRECTED_REQUEST:
             return response
@@ -94,9 +93,7 @@ class Forwarder:
             request.method, request.path, request.body, dict(request.headers), request.peer
         )
         # 2. The leader's certificate on the link must meet the serial that the client requires.
-        data = await node.call_leader(
-            msgspec.msgpack.encode(message), FORWARD_TIMEOUT_SECONDS, minimum_serial
-        )
+        data = await node.call_leader(msgspec.msgpack.encode(message), MAX_CALL_SECONDS, minimum_serial)
         if data is None:
             return None
         applied_index, response = msgspec.msgpack.decode(data, type=tuple[int, Response])

@@ -36,7 +36,7 @@ class StoreReceipt(msgspec.Struct, frozen=True, array_like=True, tag="receipt/1"
 class StoreSetting(msgspec.Struct, frozen=True, array_like=True, tag="setting/1"):
     """Replaces a value outside the tree, on condition that it is still `previous`. None means absent.
 
-    Version 0.1.0 cannot decode this record, so `FeatureNegotiator` must enable its feature first.
+    If a setting changes how records are applied, `FeatureNegotiator` must enable its feature first.
     """
 
     name: str

@@ -12,9 +12,9 @@ from egressgate.api.replica_serials import MINIMUM_SERIALS_HEADER
 from egressgate.api.stop import STOP
 from egressgate.errors import AuthorizationError, NotLeaderError, UpgradeNeededError
 from egressgate.ledger.revocation import encode_revocation
-from egressgate.signedlog.forwarding import FORWARD_TIMEOUT_SECONDS
 from egressgate.transport.interfaces import PeerIdentity
 from egressgate.transport.rpc import Call
+from egressgate.transport.timing import MAX_CALL_SECONDS
 from tests.simulation.runtime.loop import get_loop_seconds, wait_until
 from tests.unit.gate.site import SimulatedSite, list_statuses, simulate_site
 
@@ -150,7 +150,7 @@ async def test_leader_that_hung_does_not_forward_an_old_stop(site):
     await asyncio.sleep(0.01)
     site.gates[0].process.pause()
     site.world.network.heal_links()
-    await asyncio.sleep(FORWARD_TIMEOUT_SECONDS)
+    await asyncio.sleep(MAX_CALL_SECONDS)
     site.gates[0].process.resume()
     with pytest.raises(NotLeaderError):
         await stop
