@@ -67,7 +67,8 @@ class MirrorCheck:
         try:
             await replica.wait_as_leader(lambda: task.done() or (is_superseded() and not self.has_mismatch))
         finally:
-            is_cancelled = task.cancel()
+            if not (is_cancelled := task.cancel()) and not task.cancelled():
+                task.exception()  # Otherwise asyncio logs it if the leadership has ended.
         return None if is_cancelled else await self._verify_fetched_head(generation, *task.result())
 
     async def _verify_fetched_head(

@@ -12,10 +12,12 @@ from collections import OrderedDict
 from collections.abc import Callable
 from typing import Protocol
 
-# A request that is expected to wait longer is refused. A night of 340 sites fits without a refusal.
+# An overload begins when this much work waits, counted at the usual service time. A server that briefly
+# shares its CPU would otherwise refuse part of a night of 340 sites, and then be idle.
 MAX_EXPECTED_WAIT_SECONDS = 0.5
-# The same while retries are outstanding, by how often the request has been refused. A client hedges early
-# until it has had a refusal, and one that keeps being refused turns to other servers.
+USUAL_SERVICE_SECONDS = 0.001
+# The longest expected wait during an overload, by how often the request has been refused. A client hedges
+# early until it has had a refusal, and one that has returned should not lose to new ones.
 OVERLOADED_WAITS_SECONDS = (0.1, 0.5, 1.0)
 # A request that has waited this long is refused too, because the estimate was wrong.
 MAX_WAIT_SECONDS = 1.5
@@ -38,7 +40,7 @@ MAX_ACCEPTS_PER_BATCH = 16
 FIRST_RETRY_SPACING = 0.3
 RETRY_SPACING = 0.9
 _ESTIMATE_DECAY = 0.9  # For each batch.
-_INITIAL_SERVICE_SECONDS = 0.001
+_MAX_SAMPLE_RATIO = 3  # To the estimate. One slow batch may have been a pause of the process.
 
 
 class QueuedRequest(Protocol):
@@ -52,11 +54,12 @@ class QueuedRequest(Protocol):
 class _SizeClass:
     """The waiting requests whose bodies have similar sizes, and the time that each takes."""
 
-    def __init__(self, min_batch_size: int) -> None:
+    def __init__(self, index: int) -> None:
         self.arrival_times: OrderedDict[QueuedRequest, float] = OrderedDict()  # Oldest first.
-        self._min_batch_size = min_batch_size
+        self._min_batch_size = 1 if index else MIN_BATCH_SIZE
         self._batch_size = 0  # Of the last batch; 0 if it emptied the queue.
-        self.service_seconds = _INITIAL_SERVICE_SECONDS
+        self.service_seconds = self._usual_service_seconds = USUAL_SERVICE_SECONDS * 2**index
+        self._last_sample_seconds = 0.0
         self._sample_weight = 1.0
         self._last_retry_time = 0.0  # The latest that any refused request was given.
 
@@ -64,8 +67,11 @@ class _SizeClass:
         """`elapsed_seconds` is the time since the last batch, apart from reading requests."""
         if self._batch_size:
             weight = self._batch_size + accept_count  # A handshake costs about as much as a request.
+            max_sample_seconds = max(self._last_sample_seconds, _MAX_SAMPLE_RATIO * self.service_seconds)
+            self._last_sample_seconds = elapsed_seconds / weight
+            error_seconds = min(self._last_sample_seconds, max_sample_seconds) - self.service_seconds
             self._sample_weight = _ESTIMATE_DECAY * self._sample_weight + weight
-            self.service_seconds += (elapsed_seconds - weight * self.service_seconds) / self._sample_weight
+            self.service_seconds += error_seconds * weight / self._sample_weight
         size = min(len(self.arrival_times) // BATCHES_PER_QUEUE, 2 * self._batch_size)
         max_size = math.ceil(MAX_BATCH_SECONDS / max(self.service_seconds, 1e-6))
         size = min(max(size, self._min_batch_size), max_size, len(self.arrival_times))
@@ -79,10 +85,11 @@ class _SizeClass:
     def refuse_excess(self, now: float) -> None:
         while len(self.arrival_times) > 1:
             newest = next(reversed(self.arrival_times))
-            max_wait_seconds = MAX_EXPECTED_WAIT_SECONDS
+            max_wait_seconds, service_seconds = MAX_EXPECTED_WAIT_SECONDS, self._usual_service_seconds
             if newest.refusal_count or self._last_retry_time > now:
                 max_wait_seconds = OVERLOADED_WAITS_SECONDS[: newest.refusal_count + 1][-1]
-            if (len(self.arrival_times) - 1) * self.service_seconds <= max_wait_seconds:
+                service_seconds = self.service_seconds
+            if (len(self.arrival_times) - 1) * service_seconds <= max_wait_seconds:
                 break
             self._refuse_request(self.arrival_times.popitem()[0], now)
         while now - next(iter(self.arrival_times.values()), now) > MAX_WAIT_SECONDS:
@@ -118,7 +125,10 @@ class RequestQueue:
         return sum(len(each.arrival_times) for each in self._classes.values()) if self._is_scheduled else 0
 
     def add_request(self, request: QueuedRequest, size_bytes: int) -> None:
-        size_class, now = self._get_class(size_bytes), self._get_time_seconds()
+        now = self._get_time_seconds()
+        if not self._is_scheduled and now - self._batch_time > MAX_RETRY_DELAY_SECONDS:
+            self._classes.clear()  # The estimates were of another burst.
+        size_class = self._get_class(size_bytes)
         size_class.arrival_times[request] = now
         size_class.refuse_excess(now)
         if self._arrival_time is not None:  # A gap that is longer than a request's service held other work.
@@ -137,15 +147,14 @@ class RequestQueue:
 
     def _get_class(self, size_bytes: int) -> _SizeClass:
         if (index := (size_bytes // SMALLEST_CLASS_BYTES).bit_length()) not in self._classes:
-            self._classes[index] = _SizeClass(1 if index else MIN_BATCH_SIZE)
+            self._classes[index] = _SizeClass(index)
         return self._classes[index]
 
     def _start_batches(self, previous_accept_count: int) -> None:
         """Run once in each loop iteration, until no request waits."""
         if not previous_accept_count < self._accept_count < MAX_ACCEPTS_PER_BATCH:
             now = self._get_time_seconds()
-            # A longer time was a pause of the process, and says nothing about the next requests.
-            elapsed_seconds = min(now - self._batch_time - self._reading_seconds, MAX_EXPECTED_WAIT_SECONDS)
+            elapsed_seconds = now - self._batch_time - self._reading_seconds
             for size_class in self._classes.values():
                 size_class.start_batch(now, elapsed_seconds, self._accept_count)
             self._batch_time = self._get_time_seconds()

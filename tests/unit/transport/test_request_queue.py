@@ -90,10 +90,18 @@ def test_burst_is_answered_soon_and_ends_with_little_idle_time_or_wasted_work(se
     assert 0 < server.refusal_count < 3 * request_count
 
 
-def test_night_of_340_sites_has_no_refusal() -> None:
-    server = ModelServer(0.0013)
+@pytest.mark.parametrize("service_seconds", [0.0013, 0.004])
+def test_night_of_340_sites_has_no_refusal(service_seconds: float) -> None:
+    server = ModelServer(service_seconds)
     server.serve_burst([NIGHT_BYTES] * 340)
     assert server.refusal_count == 0
+
+
+def test_pause_of_the_server_does_not_lengthen_the_retry_delays() -> None:
+    server = ModelServer(0.001)
+    server.call_later(0.1, lambda: setattr(server, "now", server.now + 2))
+    server.serve_burst([NIGHT_BYTES] * 2000)
+    assert server.now < 2 + 1.2 * 2
 
 
 @pytest.mark.parametrize(
@@ -138,7 +146,7 @@ def test_refused_client_keeps_its_connection_and_departed_client_is_not_served(m
         async with serve_http("127.0.0.1:0", create_router(requests, is_released), None) as server:
             clients = [await asyncio.open_connection("127.0.0.1", server.port) for _ in range(10)]
             with monkeypatch.context() as patch:  # The queue then holds one request, and never starts it.
-                patch.setattr(request_queue, "_INITIAL_SERVICE_SECONDS", 10.0)
+                patch.setattr(request_queue, "USUAL_SERVICE_SECONDS", 10.0)
                 patch.setattr(request_queue._SizeClass, "start_batch", lambda *_: None)
                 for count, (_, writer) in enumerate(clients, 1):
                     writer.write(GET_ROOT)

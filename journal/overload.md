@@ -1,0 +1,76 @@
+# A server that is never silent
+
+**Problem.** A server queued up to 4,096 requests and said nothing until each one's turn. Clients took the silence for a bad path, and hedged and
+timed out, so the copies turned an overload into a collapse. `benchmarks.vendor_load` hid this, because its sites had timeouts of 120 s and no
+hedges. It now runs the gate's and the auditor's own clients.
+
+All runs have 4,250 sites on one 8-vCPU machine, with their rechecks and auditors. Machines differed by up to a factor of two, so compare within
+a row. The *baseline* is `--baseline`, against servers whose two bounds on the wait were raised so far that they refused nothing.
+
+## Result
+
+Seconds until the last receipt, for each of three nights, with plans that differ.
+
+| Vendor | Baseline | Product's clients | Ratio of medians | Deliveries processed for each site |
+| --- | --- | --- | --- | --- |
+| Three shard replicas on one core | 21.0, 18.1, 21.8 | 21.4, 22.0, 19.9 | 1.02 | 1.00 |
+| Four witnesses on two cores | 6.9, 6.9, 6.1 | 7.3, 6.6, 7.7 | 1.05 | 1.01 |
+| No limit | Not run | 8.0, 8.4, 7.5 | | 1.00 |
+
+Clients of 0.2.0, with one plan. They take a refusal for a failure and try every replica, so they gain less.
+
+| Vendor | Servers of 0.2.0 | New servers |
+| --- | --- | --- |
+| Three shard replicas on one core, on different machines | 64% unfinished after 60 s | 59.9, 30.0 |
+| Four witnesses on two cores, on different machines | 25.2, 42.2 | 12.1, 11.7, 9.6 |
+| No limit | 6.3, 5.0, 4.9 | 5.4, 6.0, 5.5: within the spread |
+| No limit, 340 sites, median of six alternating nights | 0.56 | 0.49 |
+
+## Refuse, or acknowledge
+
+An interim response, "queued", would need no estimate and no second upload. It was not built, because a proxy need not pass it on, and most
+sites sit behind one. A refusal is written before any signature is checked.
+
+## When a refused client returns
+
+The server measures its time for one request, and gives each refused request the next free time. An early return costs another refusal. A late
+one leaves the server idle, and cannot be corrected, so the schedule errs early. The first three rows are from the model in
+`tests/unit/transport/test_request_queue.py`.
+
+| Rule | Result |
+| --- | --- |
+| Count each arrival as a quarter of a request in the estimate | Up to 3.2 refusals for each request |
+| Measure the time between arrivals instead, and space retries closely for the first 0.5 s | Up to 3.6: the retries of a flood returned during the flood |
+| **Space a request's first retry at 0.3 of the estimate, and later ones at about the estimate** | Under 3 in every seed. Hedges, which never return, also reserve little |
+| That, with one bound of 0.5 s, on real servers | The shard on one core took 34 and 26 s, with 5 to 8 refusals and 1 to 2.4 new connections for each site |
+| Bounds of 0.1, 0.5 and 1 s, by a request's earlier refusals | No gain by itself: 39 to 44 s on a slower machine, with as many connections |
+
+**Wrong guess.** The wait in the queue was not what made clients hedge. It was the time for which the server read nothing: a batch of eight
+deliveries took 0.1 s on a third of a core, and full garbage collections and SQLite saves came on top. Each hedge then cost a TLS handshake. Batches now
+end after about 30 ms, the collector runs less often, and a save no longer rewrites each plan. Together these took the new connections for each
+site from 1.2-2.0 to 0.05-0.1, and the refusals from 7 to 2. They were not timed apart under overload.
+
+**One pause poisoned the estimate.** In the model, a pause of 2 s early in a burst of 2 s made it last 25.6 s, because every retry was spaced by
+that one sample. A slow batch now counts in full only if the one before it was as slow. For the same reason an overload begins at 500 waiting
+requests, or after a wait of 1.5 s, and not by the estimate: a night of 340 sites on one saturated machine should have no refusal. The tables above
+precede these two changes.
+
+**Not solved.** With four witnesses on one core, 29% of the sites were unfinished after 60 s under an early version of the queue, and 50% under
+0.2.0 with clients that had no timeouts. Rechecks alone took most of that core. The case was not run again.
+
+## The connection limit
+
+4,250 gates and their auditors exceeded a witness's 8,192 connections. Clients return in turn, so the least recently used connection was the one
+that was needed next: a night caused 0.1 to 1.9 handshakes for each site. The limit is now 65,536, at about 50 kB each, and there are none. Beyond
+the limit a random idle connection is closed, so reconnections grow with the excess.
+
+## A witness after a reboot
+
+Its catch-ups were a second silent queue, behind the first. A request behind more than about 0.5 s of them is refused, while its catch-up stays
+queued. Logs that nobody asks for catch up in the background, but only with a reply from every peer and shard replica: an earlier catch-up must not
+see less evidence than a later one would.
+
+## Logs
+
+A node wrote its log on the event loop, so a full pipe stopped it. `O_NONBLOCK` would change the pipe for every process that shares it, and would
+not cover a file on a hung disk. A thread writes the lines, and they are dropped and counted while 1 MiB waits.
