@@ -3,8 +3,6 @@
 import asyncio
 import contextlib
 import datetime
-import shutil
-import socket
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
@@ -16,11 +14,11 @@ from egressgate.cluster.ports import LOOPBACK_HOST, allocate_ports
 from egressgate.privacy.plan import Plan, Query
 from egressgate.releaser.client import ReleaseClient
 from egressgate.shard.config import ShardConfig
-from egressgate.transport.config import load_config, parse_address
+from egressgate.transport.config import load_config
 from tests.load.proxy_setup import update_node_config
 from tests.support.cluster import SITE, START_TIME, TODAY, RunningCluster, wait_until, write_outcomes
+from tests.support.machines import NGINX, is_listening
 
-NGINX = shutil.which("nginx")
 pytestmark = pytest.mark.skipif(NGINX is None, reason="nginx is not installed")
 
 # 128 KiB a night, from the default outcomes file.
@@ -82,11 +80,6 @@ class ShardProxy:
 
     def count_refusals(self) -> int:
         return (self._directory / "access.log").read_text().count('" 413 ')
-
-
-def is_listening(address: str) -> bool:
-    with socket.socket() as probe:
-        return probe.connect_ex(parse_address(address)) == 0
 
 
 async def log_release(cluster: RunningCluster, age_days: int) -> None:

@@ -59,6 +59,24 @@ def run_release_load(cluster: RunningCluster, site: str = SITE) -> Iterator[Rele
     assert run_cli("verify", bundle, "--trust", cluster.get_config("trust", site), "--json").json["ok"]
 
 
+@contextlib.contextmanager
+def run_audit_load(cluster: RunningCluster, site: str = SITE) -> Iterator[None]:
+    """Audit `site` repeatedly. Each audit must be proven."""
+    is_stopping = threading.Event()
+
+    def audit_until_stopped() -> None:
+        while not is_stopping.is_set():
+            cluster.run_as("auditor", "audit", site=site)
+
+    with ThreadPoolExecutor(1) as executor:
+        outcome = executor.submit(audit_until_stopped)
+        try:
+            yield
+        finally:
+            is_stopping.set()
+    outcome.result()
+
+
 async def _release_until_stopped(cluster: RunningCluster, site: str, load: ReleaseLoad) -> None:
     outcomes = write_outcomes(cluster.directory / f"{site}-load.csv")
     async with ReleaseClient.from_config_file(cluster.get_config("releaser", site)) as client:

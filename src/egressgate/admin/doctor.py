@@ -111,16 +111,22 @@ class _Findings:
         )
         # They come first, because a slow lookup explains the failures of other checks.
         checks = asyncio.run(doctor_checks.check_host_names(hosts)) + checks
+        rules = [
+            FirewallRule(", ".join(target.sources), _format_destination(url), target.purpose)
+            for url, target in self._destinations.items()
+        ]
         return Diagnosis(
             ok=all(check.status != "failed" for check in checks),
             checks=checks,
-            allow_list=[
-                FirewallRule(", ".join(target.sources), urlsplit(url).netloc, target.purpose)
-                for url, target in self._destinations.items()
-            ],
+            allow_list=list(dict.fromkeys(rules)),  # Nodes under a public URL share one destination.
             proxy_url=proxy_url and redact_url(proxy_url),
             not_checked=self.not_checked,
         )
+
+
+def _format_destination(url: str) -> str:
+    parts = urlsplit(url)
+    return parts.netloc if parts.port else f"{parts.netloc}:{443 if parts.scheme == 'https' else 80}"
 
 
 def diagnose_config(config_file: Path) -> Diagnosis:

@@ -98,6 +98,9 @@ class RosterEditor:
     def get_chain(self) -> RosterChain:
         """Return the log's chain, or the owner's copy of it if the log does not answer."""
         self._client.run_operation(self._refresh_chain)
+        return self.read_archived_chain()
+
+    def read_archived_chain(self) -> RosterChain:
         return self._client.archive.read_chain()
 
     def get_member(self, member_id: int | None) -> NodeLayout:

@@ -6,6 +6,7 @@ from typing import Annotated
 import typer
 
 from egressgate.admin import renewal
+from egressgate.admin.public_url import set_public_url
 from egressgate.aggregator.registry_repair import RegistryRepair
 from egressgate.cli import node_options as options
 from egressgate.cli.common import (
@@ -15,6 +16,7 @@ from egressgate.cli.common import (
     TimeoutOption,
     create_app,
     format_example,
+    format_table,
     print_progress,
     print_result,
 )
@@ -22,6 +24,7 @@ from egressgate.cli.option_groups import expand_option_groups
 from egressgate.owner.files import read_json_file
 from egressgate.owner.token_key import load_token_key
 from egressgate.provision import vendor
+from egressgate.provision.balancer import BALANCER_NAME
 from egressgate.provision.enrolment import EnrolmentRequest
 from egressgate.provision.layout import VendorLayout, repeat_groups
 from egressgate.provision.organisation import Organisation
@@ -70,6 +73,9 @@ def initialize_vendor(
     owner_key_file: Annotated[
         Path | None, typer.Option("--owner-key", metavar="FILE.pkcs11", help="The model log's, in a token.")
     ] = None,
+    public_url: Annotated[
+        str | None, typer.Option(metavar="URL", help="Sites reach every node at a path under this URL.")
+    ] = None,
     *,
     node_options: options.NodeOptions,
     is_json: JsonOption = False,
@@ -83,6 +89,7 @@ def initialize_vendor(
         shards=repeat_groups([options.parse_addresses([shard]) for shard in shards], process_count),
         model_log=options.parse_addresses(model_log),
         settings=node_options.build_settings(),
+        public_url=public_url and public_url.removesuffix("/"),
     )
     vendor_key = vendor.initialize_vendor(
         directory,
@@ -93,6 +100,8 @@ def initialize_vendor(
     write_file(directory / vendor.UNSTARTED_FILE_NAME, b"")
     nodes = {node.name: directory / node.directory_name for node in layout.list_nodes()}
     text = f"Created {len(nodes)} node directories in {directory}.\nPublish the vendor key: {vendor_key}"
+    if public_url is not None:
+        text += f"\nServe {layout.public_url} with nginx from {directory / BALANCER_NAME}."
     print_result({"vendor_key": vendor_key, "nodes": nodes}, text, is_json)
 
 
@@ -160,6 +169,27 @@ def add_shard(
     print_result(
         mirror, f"Created {config.parent / mirror.shard}-*. Start them before the next merge.", is_json
     )
+
+
+@app.command(
+    "write-balancer",
+    epilog=format_example(
+        f"egressgate vendor write-balancer --public-url https://gate.vendor.example {_CONFIG}"
+    ),
+)
+def write_balancer(
+    config: ConfigOption,
+    public_url: Annotated[
+        str | None, typer.Option(metavar="URL", help="Adopt this URL, for sites that enrol from now on.")
+    ] = None,
+    is_json: JsonOption = False,
+) -> None:
+    """Write the load balancer's certificate and nginx configuration, and list its routes."""
+    layout = set_public_url(config, public_url and public_url.removesuffix("/"))
+    routes = {node.url: node.address.url for node in layout.list_nodes()}
+    directory = config.parent / BALANCER_NAME
+    text = f"{format_table(('PUBLIC URL', 'NODE'), list(routes.items()))}\nWrote {directory}."
+    print_result({"directory": directory, "routes": routes}, text, is_json)
 
 
 @app.command("renew-certificates", epilog=format_example(f"egressgate vendor renew-certificates {_CONFIG}"))

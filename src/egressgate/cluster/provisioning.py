@@ -67,7 +67,7 @@ def provision_cluster(
     _map_in_parallel(join, site_directories, responses, sites)
 
     set_clock_offset(directory, clock_offset_seconds)
-    nodes = _list_nodes(vendor) + [node for layout in layouts for node in _list_nodes(layout)]
+    nodes = list_topology_nodes(vendor) + [node for layout in layouts for node in list_topology_nodes(layout)]
     topology = Topology(nodes=tuple(nodes), options=dict(options or {}))
     write_json_file(directory / TOPOLOGY_FILE_NAME, topology)
     return topology
@@ -90,7 +90,7 @@ def _map_in_parallel(
         return list(executor.map(function, directories, *arguments))
 
 
-def _list_nodes(layout: SiteLayout | VendorLayout) -> list[Node]:
+def list_topology_nodes(layout: SiteLayout | VendorLayout) -> list[Node]:
     site = layout.name if isinstance(layout, SiteLayout) else None
     parent = f"sites/{site}" if site else "vendor"
     return [

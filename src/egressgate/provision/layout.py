@@ -56,8 +56,7 @@ class Address(Config, frozen=True):
         return f"https://{self.format_socket(0)}"
 
     def format_socket(self, port_offset: int, host: str | None = None) -> str:
-        host = host or self.host
-        return f"[{host}]:{self.port + port_offset}" if ":" in host else f"{host}:{self.port + port_offset}"
+        return format_address(host or self.host, self.port + port_offset)
 
 
 class NodeSettings(Config, frozen=True, kw_only=True):
@@ -175,6 +174,10 @@ class VendorLayout(Config, frozen=True, kw_only=True, omit_defaults=True):
             NodeLayout(f"{group}-{index}", role, f"{group}-{index}", address, group, index, self.public_url)
             for index, address in enumerate(addresses)
         ]
+
+
+def format_address(host: str, port: int) -> str:
+    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
 
 
 def repeat_groups(groups: Sequence[tuple[Address, ...]], copy_count: int) -> tuple[tuple[Address, ...], ...]:

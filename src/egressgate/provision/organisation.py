@@ -93,10 +93,13 @@ class Organisation:
             key_file=directory / certificates.KEY_FILE_NAME,
         )
 
-    def issue_node_certificate(self, node: NodeLayout, serial: int = 0) -> None:
+    def issue_node_certificate(
+        self, node: NodeLayout, serial: int = 0, other_hosts: Sequence[str] = ()
+    ) -> None:
         identity = PeerIdentity(node.role, node.name, serial)
         directory = self.directory / node.directory_name / "tls"
-        certificates.issue_tls_files(self.authority, directory, identity, [node.address.host])
+        hosts = list(dict.fromkeys([node.address.host, *other_hosts]))
+        certificates.issue_tls_files(self.authority, directory, identity, hosts)
 
     def reissue_client_certificate(self, role: str, minimum_serial: int) -> int:
         """Replace the key and certificate of `role`. Return the new serial, which is the highest yet."""

@@ -104,12 +104,7 @@ def renew_certificate(authority: Authority, certificate_file: Path) -> None:
     public_key = certificate.public_key()
     if identity is None or not isinstance(public_key, ec.EllipticCurvePublicKey):
         raise InputError(f"{certificate_file} is not an egressgate certificate")
-    host_names = [
-        str(name.value)
-        for extension in certificate.extensions
-        if isinstance(extension.value, x509.SubjectAlternativeName)
-        for name in extension.value
-    ]
+    host_names = read_host_names(certificate_file)
     renewed = _sign_certificate(authority, public_key, identity, host_names, CERTIFICATE_VALIDITY_DAYS)
     write_file(certificate_file, renewed, is_secret=True)
 
@@ -119,6 +114,15 @@ def load_certificates(path: Path) -> list[x509.Certificate]:
         return x509.load_pem_x509_certificates(read_bounded_file(path, "certificate"))
     except ValueError as error:
         raise InputError(f"{path} does not contain a PEM certificate") from error
+
+
+def read_host_names(certificate_file: Path) -> list[str]:
+    return [
+        str(name.value)
+        for extension in load_certificates(certificate_file)[0].extensions
+        if isinstance(extension.value, x509.SubjectAlternativeName)
+        for name in extension.value
+    ]
 
 
 def read_identity(certificate_file: Path) -> PeerIdentity | None:

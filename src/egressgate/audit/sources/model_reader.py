@@ -44,7 +44,9 @@ class ModelReader(LogReader[ModelCopy, model_log.ModelHead]):
             for witness, (timestamp, report) in relayed_reports.items()
             if time_seconds is not None and abs(time_seconds - timestamp) <= MAX_COSIGNATURE_AGE_SECONDS
         }
-        reports = await read_witnesses(self._peers, self.follower, timeout_seconds, known_reports)
+        reports = await read_witnesses(
+            self._peers, self.follower, timeout_seconds, known_reports, self._get_witness_url
+        )
         await self.reconcile_witnesses(reports, timeout_seconds)
 
     async def read_model(self, manifest: Manifest, timeout_seconds: float) -> bytes:
@@ -81,6 +83,15 @@ class ModelReader(LogReader[ModelCopy, model_log.ModelHead]):
                 key = parse_verifier_key(witness.key)
                 if timestamp := self.follower.add_cosignature(0, head.checkpoint, key):
                     self._relayed_reports[witness] = (timestamp, report)
+
+    def _get_witness_url(self, witness: Witness) -> str:
+        """Reach a vendor's witness under the model log's public URL, even if the roster predates it."""
+        public_url, _, replica_name = self._urls[0].rpartition("/")
+        vendor_name, _, node_name = parse_verifier_key(witness.key).name.partition("/")
+        has_public_url = replica_name.startswith("model-log-") and not public_url.endswith("/")
+        if has_public_url and self.history.anchor.origin.startswith(f"{vendor_name}/"):
+            return witness.url if witness.url.startswith(f"{public_url}/") else f"{public_url}/{node_name}"
+        return witness.url
 
     def _get_signed_client(self) -> tuple[GroupClient, RosterNotes]:
         """Return the client for signed requests, and the site's chain, which authorizes them."""

@@ -1,7 +1,7 @@
 """Asks a log's witnesses what they have cosigned, which exposes forks and entries that the copy lacks."""
 
 import statistics
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any
@@ -46,13 +46,14 @@ async def read_witnesses(
     follower: LogFollower[Any],
     timeout_seconds: float,
     known_reports: Mapping[Witness, LogReport] | None = None,
+    get_url: Callable[[Witness], str] = lambda witness: witness.url,
 ) -> WitnessReports | None:
     """Ask the newest roster's witnesses that have no known report. Ask again if they know a newer roster."""
     history, reports = follower.history, None
     # A chain is bounded, and each further iteration has a longer one.
     while history.chain is not None and (reports is None or reports.roster != history.chain.roster):
         roster = history.chain.roster
-        replies = await _fetch_reports(peers, roster, known_reports or {}, timeout_seconds)
+        replies = await _fetch_reports(peers, roster, known_reports or {}, get_url, timeout_seconds)
         reports = WitnessReports(roster, replies)
         for index, reply in enumerate(replies):
             if isinstance(reply, LogReport) and reply.roster_notes:
@@ -64,12 +65,15 @@ async def read_witnesses(
 
 
 async def _fetch_reports(
-    peers: Peers, roster: Roster, known: Mapping[Witness, LogReport], timeout_seconds: float
+    peers: Peers,
+    roster: Roster,
+    known: Mapping[Witness, LogReport],
+    get_url: Callable[[Witness], str],
+    timeout_seconds: float,
 ) -> list[LogReport | str]:
+    urls = {witness: get_url(witness) for witness in roster.witnesses}
     keys = {
-        witness.url: witness.key
-        for witness in roster.witnesses
-        if not witness.is_standard and witness not in known
+        url: witness.key for witness, url in urls.items() if not witness.is_standard and witness not in known
     }
 
     async def fetch_report(attempt: Attempt[str]) -> LogReport:
@@ -81,7 +85,7 @@ async def _fetch_reports(
         )
 
     def is_enough(answers: Answers[str, LogReport]) -> bool:
-        settled = (each for each in roster.witnesses if each.url in answers.replies or each.url not in keys)
+        settled = (each for each, url in urls.items() if url in answers.replies or url not in keys)
         has_quorum = roster.has_witness_quorum([parse_verifier_key(each.key) for each in settled])
         return has_quorum and bool(answers.replies)  # A known quorum spares no other witness its request.
 
@@ -101,8 +105,8 @@ async def _fetch_reports(
         "a standard witness has no endpoint for signed reports"
         if witness.is_standard
         else known.get(witness)
-        or answers.replies.get(witness.url)
-        or str(answers.errors.get(witness.url, "no reply"))
+        or answers.replies.get(urls[witness])
+        or str(answers.errors.get(urls[witness], "no reply"))
         for witness in roster.witnesses
     ]
 

@@ -1,0 +1,219 @@
+"""Moves a node to another address. It keeps its name, its signing keys and its data."""
+
+from pathlib import Path
+from typing import Any
+from urllib.parse import urlsplit
+
+import msgspec
+from msgspec.structs import replace
+
+from egressgate.admin.config_editor import ConfigEditor, add_item, replace_items
+from egressgate.admin.public_url import list_direct_sites, write_vendor_layout
+from egressgate.admin.retirement import NodeFilesConfig, check_retirement, get_retired_key_file
+from egressgate.admin.roster_changes import RosterEditor
+from egressgate.aggregator.config import OperatorConfig
+from egressgate.audit.config import AuditorConfig
+from egressgate.errors import NotFoundError, RefusedError
+from egressgate.gate.config import GateConfig
+from egressgate.modellog.config import ModelLogConfig
+from egressgate.owner.config import OwnerConfig
+from egressgate.owner.files import hold_lock, write_json_file
+from egressgate.provision import site
+from egressgate.provision.layout import (
+    Address,
+    NodeLayout,
+    NodeRole,
+    SiteLayout,
+    VendorLayout,
+    format_address,
+)
+from egressgate.provision.organisation import Organisation
+from egressgate.releaser.config import ReleaserConfig
+from egressgate.shard.config import ShardConfig
+from egressgate.transport import certificates
+from egressgate.transport.config import NodeConfig, TlsConfig, load_config, parse_address
+from egressgate.witness.config import WitnessConfig
+
+_CONFIG_TYPES: dict[NodeRole, type[NodeConfig]] = {
+    "gate": GateConfig,
+    "witness": WitnessConfig,
+    "shard": ShardConfig,
+    "model-log": ModelLogConfig,
+}
+
+
+class MoveResult(msgspec.Struct, frozen=True, kw_only=True):
+    node: str
+    old_address: str
+    address: str
+    directory: Path
+    changed_files: list[Path]  # The configurations of other nodes and of clients.
+    needs_balancer_reload: bool
+    needs_roster_update: bool  # The roster of the organisation's own log has the old address, unforwarded.
+    direct_sites: list[str]  # They keep the old address.
+
+
+def move_node(
+    config_file: Path,
+    name: str,
+    address: Address,
+    retirement_code: str | None,
+    *,
+    allows_direct_sites: bool = False,
+) -> MoveResult:
+    """Change the files of the organisation whose `owner.toml` or `operator.toml` is `config_file`.
+
+    `retirement_code` is None only if the disk of the node's old machine is destroyed.
+    """
+    chain = RosterEditor(config_file).read_archived_chain()
+    mirror = chain.enrolment.mirror
+    roster_urls = [*(witness.url for witness in chain.roster.witnesses), *(mirror.urls if mirror else ())]
+    with hold_lock(config_file.parent / "lock"):
+        # 1. Check the request, and that the old copy cannot run.
+        organisation = RosterEditor(config_file).organisation
+        old = _find_node(organisation.layout, name)
+        layout = _replace_address(organisation.layout, old.address, address)
+        new = _find_node(layout, name)
+        old_tls = load_config(organisation.get_config_file(old), NodeFilesConfig).tls
+        direct_sites = []
+        if isinstance(layout, VendorLayout):
+            direct_sites = list_direct_sites(load_config(config_file, OperatorConfig), old)
+        if direct_sites and address != old.address and not allows_direct_sites:
+            raise RefusedError(
+                f"{len(direct_sites)} sites, including {direct_sites[0]}, have no public URL for {old.name} "
+                f"and keep its old address; forward {old.address.format_socket(0)} to "
+                f"{address.format_socket(0)} with DNS or a TCP proxy, and pass --allow-direct-sites"
+            )
+        check_retirement(old, old_tls, retirement_code)
+
+        # 2. Write the configurations, and then the layout. After a crash, the same call repeats the edits.
+        editor = ConfigEditor()
+        _edit_own_config(editor, organisation, old, new)
+        _edit_node_configs(editor, organisation, old, new)
+        if isinstance(layout, VendorLayout):
+            operator = editor.open_document(config_file, OperatorConfig)
+            _edit_client_config(operator, old, new)
+            if not direct_sites:
+                replace_items(operator.get("other_witness_urls", []), {old.address.url: new.url})
+            changed_files = write_vendor_layout(config_file, layout, editor)
+        else:
+            changed_files = _write_site_layout(config_file, layout, editor, old, new)
+
+        # 3. The new TLS key is last, because it invalidates `retirement_code`.
+        _issue_certificate(organisation, new, old_tls, keeps_old_hosts=bool(direct_sites))
+    return MoveResult(
+        node=new.name,
+        old_address=old.address.format_socket(0),
+        address=address.format_socket(0),
+        directory=organisation.directory / new.directory_name,
+        changed_files=[path for path in changed_files if path != organisation.get_config_file(new)],
+        needs_balancer_reload=new.public_url is not None,
+        needs_roster_update=address != old.address and old.address.url in roster_urls and not direct_sites,
+        direct_sites=direct_sites,
+    )
+
+
+def _find_node(layout: SiteLayout | VendorLayout, name: str) -> NodeLayout:
+    for node in layout.list_nodes():
+        if name in (node.name, node.directory_name):
+            return node
+    raise NotFoundError(f"{layout.name} has no node named {name!r}; use the name of the node's directory")
+
+
+def _replace_address(
+    layout: SiteLayout | VendorLayout, old: Address, new: Address
+) -> SiteLayout | VendorLayout:
+    def replace_in_group(addresses: tuple[Address, ...]) -> tuple[Address, ...]:
+        return tuple(new if address == old else address for address in addresses)
+
+    if isinstance(layout, SiteLayout):
+        witness = new if layout.witness == old else layout.witness
+        return replace(layout, replicas=replace_in_group(layout.replicas), witness=witness)
+    return replace(
+        layout,
+        witness_groups=tuple(map(replace_in_group, layout.witness_groups)),
+        shards=tuple(map(replace_in_group, layout.shards)),
+        model_log=replace_in_group(layout.model_log),
+    )
+
+
+def _edit_own_config(
+    editor: ConfigEditor, organisation: Organisation, old: NodeLayout, new: NodeLayout
+) -> None:
+    """Change the host and the port of each listening address, where they came from the old address."""
+    document = editor.open_document(organisation.get_config_file(new), _CONFIG_TYPES[new.role])
+    settings = organisation.layout.settings
+    for key, port_offset, shared_host in (
+        ("listen", 0, settings.listen_host),
+        ("peer_listen", 1, settings.listen_host),
+        ("metrics_listen", 2, settings.metrics_host),
+    ):
+        if key in document:
+            host, port = parse_address(document[key])
+            host = new.address.host if host == old.address.host.lower() != shared_host else host
+            port = new.address.port + port_offset if port == old.address.port + port_offset else port
+            document[key] = format_address(host, port)
+    document["tls"]["certificate_file"] = f"tls/{certificates.CERTIFICATE_FILE_NAME}"
+    document["tls"]["key_file"] = f"tls/{certificates.KEY_FILE_NAME}"
+
+
+def _edit_node_configs(
+    editor: ConfigEditor, organisation: Organisation, old: NodeLayout, new: NodeLayout
+) -> None:
+    for node in organisation.layout.list_nodes():
+        if not (path := organisation.get_config_file(node)).exists():
+            continue
+        document = editor.open_document(path, _CONFIG_TYPES[node.role])
+        if new.group is not None and node.group == new.group:
+            document["peer_addresses"][new.member_id] = new.address.format_socket(1)
+        replace_items(document.get("peer_urls", []), {old.address.url: new.url})
+        _edit_direct_hosts(document, old, new)
+
+
+def _edit_client_config(document: dict[str, Any], old: NodeLayout, new: NodeLayout) -> None:
+    url_lists = [shard["urls"] for shard in document.get("shards", []) if shard["shard"] == new.group]
+    if new.role in ("gate", "model-log"):
+        url_lists.append(document["gate_urls" if new.role == "gate" else "model_log_urls"])
+    for urls in url_lists:
+        replace_items(urls, {old.address.url: new.address.url})
+    _edit_direct_hosts(document, old, new)
+
+
+def _edit_direct_hosts(document: dict[str, Any], old: NodeLayout, new: NodeLayout) -> None:
+    """A witness or a shard replica that was reached without the proxy still is."""
+    outbound = document.get("outbound", {})
+    direct_hosts = map(str.lower, outbound.get("direct_hosts", []))
+    if new.role in ("witness", "shard") and old.address.host.lower() in direct_hosts:
+        add_item(outbound, "direct_hosts", str(urlsplit(new.url).hostname))
+
+
+def _write_site_layout(
+    config_file: Path, layout: SiteLayout, editor: ConfigEditor, old: NodeLayout, new: NodeLayout
+) -> list[Path]:
+    directory = config_file.parent
+    for path, config_type in (
+        (config_file, OwnerConfig),
+        (directory / site.RELEASER_CONFIG_FILE_NAME, ReleaserConfig),
+        (directory / site.AUDITOR_CONFIG_FILE_NAME, AuditorConfig),
+    ):
+        if path.exists():
+            _edit_client_config(editor.open_document(path, config_type), old, new)
+    changed_files = editor.write_changes()
+    record = replace(site.load_site_record(directory), layout=layout)
+    if record.witness is not None and new.role == "witness":
+        record = replace(record, witness=replace(record.witness, url=new.url))
+    write_json_file(directory / site.SITE_FILE_NAME, record)
+    return changed_files
+
+
+def _issue_certificate(
+    organisation: Organisation, node: NodeLayout, old_tls: TlsConfig, *, keeps_old_hosts: bool
+) -> None:
+    """Keep the serial, which a replacement may have raised."""
+    identity = certificates.read_identity(old_tls.certificate_file)
+    # With a DNS name among the old hosts, the load balancer no longer matches the common name.
+    other_hosts = (
+        [*certificates.read_host_names(old_tls.certificate_file), node.name] if keeps_old_hosts else []
+    )
+    get_retired_key_file(organisation.get_tls_config(node.directory_name)).unlink(missing_ok=True)
+    organisation.issue_node_certificate(node, identity.serial if identity else 0, other_hosts)

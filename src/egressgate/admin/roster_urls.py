@@ -1,0 +1,49 @@
+"""Replaces the old addresses of moved nodes in the roster of their organisation's own log."""
+
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from egressgate.admin.roster_changes import RosterEditor
+from egressgate.aggregator.config import OperatorConfig
+from egressgate.ledger.chain import RosterChain
+from egressgate.ledger.roster import Enrolment, Roster, Witness
+from egressgate.provision.layout import NodeLayout, SiteLayout, VendorLayout
+from egressgate.provision.vendor import load_vendor_key
+from egressgate.tlog.keys import parse_verifier_key
+from egressgate.transport.config import load_config
+
+
+def update_roster_urls(config_file: Path, timeout_seconds: float) -> Roster:
+    """Log the present URLs of the organisation's witnesses and of the model log's mirror."""
+    editor = RosterEditor(config_file, timeout_seconds)
+    layout, chain = editor.organisation.layout, editor.get_chain()
+    roster = chain.roster
+    if (enrolment := _update_enrolment(layout, chain)) != chain.enrolment:
+        vendor_key = load_vendor_key(load_config(config_file, OperatorConfig))
+        roster = editor.set_enrolment(enrolment.sign_note(vendor_key)).roster
+    if (witnesses := _update_witnesses(layout, chain)) != chain.roster.witnesses:
+        roster = editor.set_witnesses(witnesses, chain.roster.witness_threshold).roster
+    return roster
+
+
+def _update_witnesses(layout: SiteLayout | VendorLayout, chain: RosterChain) -> tuple[Witness, ...]:
+    nodes = {f"{layout.name}/{node.directory_name}": node for node in layout.list_nodes()}  # By key name.
+    return tuple(
+        replace(witness, url=_update_url(witness.url, node))
+        if (node := nodes.get(parse_verifier_key(witness.key).name))
+        else witness
+        for witness in chain.roster.witnesses
+    )
+
+
+def _update_enrolment(layout: SiteLayout | VendorLayout, chain: RosterChain) -> Enrolment:
+    if isinstance(layout, SiteLayout) or (mirror := chain.enrolment.mirror) is None:
+        return chain.enrolment
+    nodes = [node for node in layout.list_nodes() if node.group == mirror.shard]
+    return replace(chain.enrolment, mirror=replace(mirror, urls=tuple(map(_update_url, mirror.urls, nodes))))
+
+
+def _update_url(url: str, node: NodeLayout) -> str:
+    """A direct URL that is still correct stays: the auditors of earlier sites may reach no other."""
+    return url if url == node.address.url else node.url

@@ -1,0 +1,92 @@
+"""`egressgate node`: moving a site's or the vendor's node to another machine."""
+
+from typing import Annotated
+
+import typer
+
+from egressgate.admin import moves, retirement, roster_urls
+from egressgate.cli.common import (
+    DEFAULT_TIMEOUT_SECONDS,
+    ConfigOption,
+    JsonOption,
+    TimeoutOption,
+    create_app,
+    format_example,
+    print_result,
+)
+from egressgate.errors import InputError
+from egressgate.provision.layout import Address
+from egressgate.transport.config import load_config
+
+app = create_app("Move a site's or the vendor's node to another machine: stop it, retire it, then move it.")
+
+
+@app.command("retire", epilog=format_example("egressgate node retire --config witness-0/node.toml"))
+def retire_node(config: ConfigOption, is_json: JsonOption = False) -> None:
+    """Keep a stopped node from starting on this machine again, and print the code for `node move`."""
+    node = load_config(config, retirement.NodeFilesConfig)
+    code = retirement.retire_node(node)
+    text = f"{node.name} can no longer start here. Pass `--retired {code}` to `egressgate node move`."
+    print_result({"node": node.name, "retirement_code": code}, text, is_json)
+
+
+@app.command(
+    "move",
+    epilog=format_example(
+        "egressgate node move witness-0 w4:7400 --retired CODE --config vendor/operator.toml"
+    ),
+)
+def move_node(
+    name: Annotated[str, typer.Argument(metavar="NODE", help="The name of its directory.")],
+    address: Annotated[str, typer.Argument(metavar="HOST:PORT")],
+    config: ConfigOption,
+    retirement_code: Annotated[
+        str | None, typer.Option("--retired", metavar="CODE", help="From `node retire` on the old machine.")
+    ] = None,
+    is_disk_destroyed: Annotated[
+        bool,
+        typer.Option("--disk-destroyed", help="The node's old copy no longer exists, so it has no code."),
+    ] = False,
+    allows_direct_sites: Annotated[
+        bool, typer.Option("--allow-direct-sites", help="Move it although sites keep its old address.")
+    ] = False,
+    is_json: JsonOption = False,
+) -> None:
+    """Change a node's address, issue its certificate, and update the configurations that name it.
+
+    Give it owner.toml or operator.toml. It prints the remaining steps.
+    """
+    if (retirement_code is not None) == is_disk_destroyed:
+        raise InputError("pass either --retired, with the code from `node retire`, or --disk-destroyed")
+    result = moves.move_node(
+        config, name, Address.parse_text(address), retirement_code, allows_direct_sites=allows_direct_sites
+    )
+    print_result(result, _describe_steps(result), is_json)
+
+
+def _describe_steps(result: moves.MoveResult) -> str:
+    steps = [f"Copy {result.directory} and the old machine's data/ to the new machine, and start the node."]
+    if result.needs_balancer_reload:
+        steps.append("Copy balancer/upstreams.conf and locations.conf to each load balancer, and reload it.")
+    if result.direct_sites:
+        steps.append(f"Forward {result.old_address} to it, for {len(result.direct_sites)} sites.")
+    if result.changed_files:
+        files = "".join(f"\n   {path}" for path in result.changed_files)
+        steps.append(
+            f"Copy these files to their machines, and restart what reads them, one at a time:{files}"
+        )
+    if result.needs_roster_update:
+        steps.append("Run `egressgate node update-roster`, because the log's roster has an old address.")
+    lines = (f"{number}. {step}" for number, step in enumerate(steps, 1))
+    return "\n".join([f"The address of {result.node} is now {result.address}.", *lines])
+
+
+@app.command("update-roster", epilog=format_example("egressgate node update-roster --config acme/owner.toml"))
+def update_roster(
+    config: ConfigOption,
+    timeout_seconds: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
+    is_json: JsonOption = False,
+) -> None:
+    """Write the addresses of moved nodes, which must be running, to the gate's or model log's roster."""
+    roster = roster_urls.update_roster_urls(config, timeout_seconds)
+    print_result(roster, f"Roster {roster.epoch} has the present addresses.", is_json)

@@ -1,0 +1,187 @@
+"""The files that a public URL and a move produce. No node runs."""
+
+import random
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from egressgate.admin import moves, renewal
+from egressgate.admin.public_url import set_public_url
+from egressgate.admin.retirement import NodeFilesConfig, retire_node
+from egressgate.aggregator.config import OperatorConfig
+from egressgate.cluster.local import DEFAULT_PLAN
+from egressgate.cluster.provisioning import SiteDefinition, provision_cluster
+from egressgate.errors import InputError, RefusedError
+from egressgate.owner.policy import build_budget
+from egressgate.provision.layout import NodeSettings, SiteLayout, VendorLayout
+from egressgate.provision.organisation import Organisation
+from egressgate.provision.site import load_site_record
+from egressgate.provision.vendor import add_shard, load_vendor_record
+from egressgate.shard.config import ShardConfig
+from egressgate.transport import certificates
+from egressgate.transport.config import load_config
+from tests.support.machines import allocate_addresses
+
+PUBLIC_URL = "https://gate.vendor.example"
+
+
+def provision_directories(directory: Path, public_url: str | None) -> tuple[Path, Path]:
+    """Return `operator.toml` and `owner.toml`."""
+    vendor = VendorLayout(
+        name="vendor.example",
+        witness_groups=(allocate_addresses(11, 12, 13, 14),),
+        shards=(allocate_addresses(11, 12, 13),),
+        model_log=allocate_addresses(12, 13, 14),
+        public_url=public_url,
+    )
+    *replicas, witness = allocate_addresses(21, 22, 23, 24)
+    settings = NodeSettings(proxy_url="http://proxy.acme.example:3128")
+    site = SiteLayout(name="acme", replicas=tuple(replicas), witness=witness, settings=settings)
+    provision_cluster(directory, vendor, [SiteDefinition(site, build_budget(), DEFAULT_PLAN)])
+    return directory / "vendor/operator.toml", directory / "sites/acme/owner.toml"
+
+
+def retire_in_directory(config_file: Path, name: str) -> str:
+    config = load_config(config_file.parent / name / "node.toml", NodeFilesConfig)
+    config.data_directory.mkdir(exist_ok=True)
+    return retire_node(config)
+
+
+def read_files(directory: Path) -> dict[Path, bytes]:
+    return {
+        path: path.read_bytes() for path in directory.rglob("*") if path.is_file() and path.name != "lock"
+    }
+
+
+def test_invalid_public_url_is_refused_and_changes_nothing(tmp_path: Path) -> None:
+    config_file, _ = provision_directories(tmp_path, None)
+    files = read_files(tmp_path)
+    suffixes = (":0", ":65536", "/a b", "/a;b", "/$uri", "/..", "//a", "?a", "#a", "\n", "/" + "a" * 180)
+    for url in (
+        None,
+        "",
+        "host",
+        "http://host",
+        "https://user:secret@host",
+        *(PUBLIC_URL + each for each in suffixes),
+    ):
+        with pytest.raises(InputError, match=r"public.url") as error:
+            set_public_url(config_file, url)
+        assert "secret" not in str(error.value)
+    assert read_files(tmp_path) == files
+    assert b"public_url" not in files[config_file.with_name("vendor.json")]  # 0.2.0 refuses unknown keys.
+
+
+def test_balancer_listens_on_443_routes_an_added_shard_and_is_renewed(tmp_path: Path) -> None:
+    config_file, _ = provision_directories(tmp_path, PUBLIC_URL)
+    directory = config_file.with_name("balancer")
+    add_shard(config_file, allocate_addresses(15, 16, 17))
+    assert "listen 443 ssl" in (directory / "nginx.conf").read_text()
+    assert "location /shard-1-2/ " in (directory / "locations.conf").read_text()
+    vendor = Organisation(config_file.parent, load_vendor_record(config_file.parent).layout)
+    assert directory / "tls/certificate.pem" in renewal.renew_certificates(vendor)
+    assert certificates.read_host_names(directory / "tls/certificate.pem") == ["gate.vendor.example"]
+    with pytest.raises(RefusedError, match="cannot change"):
+        set_public_url(config_file, "https://other.vendor.example")
+
+
+def test_move_keeps_edited_values_comments_and_the_certificate_serial(tmp_path: Path) -> None:
+    _, config_file = provision_directories(tmp_path, None)
+    site = Organisation(config_file.parent, load_site_record(config_file.parent).layout)
+    node, (address,) = site.layout.list_replicas()[1], allocate_addresses(25)
+    site.issue_node_certificate(node, serial=2)
+    paths = [site.get_config_file(node), config_file, config_file.with_name("releaser.toml")]
+    for path in paths:
+        text = path.read_text().replace('\nlisten = "127.0.0.22', '\nlisten = "0.0.0.0')
+        path.write_text("# Edited.\n" + text.replace('",\n', '", # Item.\n'))
+    comment_counts = [path.read_text().count("#") for path in paths]
+
+    result = moves.move_node(config_file, "gate-1", address, retire_in_directory(config_file, "gate-1"))
+    assert {str(path.relative_to(site.directory)) for path in result.changed_files} == {
+        "gate-0/node.toml",
+        "gate-2/node.toml",
+        "owner.toml",
+        "releaser.toml",
+        "auditor.toml",
+    }
+    assert [path.read_text().count("#") for path in paths] == comment_counts
+    assert f'\nlisten = "0.0.0.0:{address.port}"' in paths[0].read_text()
+    assert f'metrics_listen = "127.0.0.1:{address.port + 2}"' in paths[0].read_text()
+    assert all("127.0.0.22" not in path.read_text() for path in site.directory.rglob("*.toml"))
+    identity = certificates.read_identity(site.get_tls_config("gate-1").certificate_file)
+    assert identity is not None and identity.serial == 2
+
+
+def test_moved_site_witness_still_bypasses_the_proxy(tmp_path: Path) -> None:
+    _, config_file = provision_directories(tmp_path, None)
+    code = retire_in_directory(config_file, "witness")
+    moves.move_node(config_file, "witness", allocate_addresses(26)[0], code)
+    for name in ("gate-0/node.toml", "auditor.toml"):
+        assert '"127.0.0.26"' in (config_file.parent / name).read_text()
+
+
+def test_refused_move_changes_no_file(tmp_path: Path) -> None:
+    config_file, _ = provision_directories(tmp_path, PUBLIC_URL)
+    code, (address,) = retire_in_directory(config_file, "shard-0-0"), allocate_addresses(15)
+    used_address = load_vendor_record(config_file.parent).layout.model_log[0]
+    (config_file.parent / "shard-0-2/node.toml").write_text("misspelt = 1")
+    files = read_files(tmp_path)
+    for name, target, message in (
+        ("shard-0-9", address, "no node named"),
+        ("shard-0-0", replace(used_address, port=used_address.port + 1), "both need"),
+        ("shard-0-0", address, "invalid configuration file"),
+    ):
+        with pytest.raises(InputError, match=message):
+            moves.move_node(config_file, name, target, code)
+    assert read_files(tmp_path) == files
+
+
+def test_node_that_sites_reach_directly_moves_only_when_allowed_and_keeps_its_old_host(
+    tmp_path: Path,
+) -> None:
+    config_file, _ = provision_directories(tmp_path, None)
+    set_public_url(config_file, PUBLIC_URL)
+    code, (address,) = retire_in_directory(config_file, "witness-0"), allocate_addresses(15)
+    with pytest.raises(RefusedError, match="acme"):
+        moves.move_node(config_file, "witness-0", address, code)
+    assert moves.move_node(
+        config_file, "witness-0", address, code, allows_direct_sites=True
+    ).direct_sites == ["acme"]
+    hosts = certificates.read_host_names(config_file.parent / "witness-0/tls/certificate.pem")
+    assert {"127.0.0.11", "127.0.0.15"} <= set(hosts)
+
+
+def test_interrupted_moves_can_be_repeated_and_leave_every_file_consistent(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    config_file, _ = provision_directories(tmp_path, PUBLIC_URL)
+    random_source, replace_file = random.Random(0), Path.replace
+    remaining_count = 0
+
+    def replace_or_fail(path: Path, target: Path) -> Path:
+        nonlocal remaining_count
+        remaining_count -= 1
+        if remaining_count == 0:
+            raise InterruptedError
+        return replace_file(path, target)
+
+    monkeypatch.setattr(Path, "replace", replace_or_fail)
+    for write_number in range(1, 10):
+        name, (address,) = f"shard-0-{random_source.randrange(3)}", allocate_addresses(30 + write_number)
+        code, remaining_count = retire_in_directory(config_file, name), write_number
+        with pytest.raises(InterruptedError):
+            moves.move_node(config_file, name, address, code)
+        result = moves.move_node(config_file, name, address, code)
+
+        vendor = Organisation(config_file.parent, layout := load_vendor_record(config_file.parent).layout)
+        members = layout.list_shard_replicas(0)
+        assert address in layout.shards[0] and result.needs_balancer_reload
+        assert load_config(config_file, OperatorConfig).shards[0].urls == tuple(
+            node.address.url for node in members
+        )
+        for node in members:
+            config = load_config(vendor.get_config_file(node), ShardConfig)
+            assert config == replace(config, **vendor.build_node_fields(node, members))
+            assert certificates.read_host_names(config.tls.certificate_file) == [node.address.host]
+            assert config.listen in (vendor.directory / "balancer/upstreams.conf").read_text()
