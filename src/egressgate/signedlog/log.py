@@ -6,6 +6,8 @@ import functools
 from collections.abc import AsyncIterator, Callable, Collection, Coroutine, Iterator, Sequence
 from typing import Any, Generic
 
+from msgspec.structs import replace
+
 from egressgate.api.gate import JournalReply
 from egressgate.api.log import Acknowledgement
 from egressgate.errors import (
@@ -277,8 +279,8 @@ class SignedLog(Generic[State]):
                 raise ConflictError(
                     f"the next roster has epoch {len(state.roster_notes)}, not {roster.epoch}"
                 )
-            if roster.last_witnessed is not None:
-                await self._commit_override(roster_note, roster.last_witnessed)
+            if roster.last_witnessed is not None or self._needs_witness_urls(roster):
+                await self._commit_without_witnesses(roster_note, roster.last_witnessed)
             else:
                 async with self.open_draft(is_time_required=False) as draft:
                     if roster_note not in draft.state.roster_notes:  # A duplicate may have had the lock.
@@ -293,18 +295,31 @@ class SignedLog(Generic[State]):
             raise UnavailableError(self.delay_reason or "the handover is not witnessed yet")
         return await self.acknowledge_leaf(index)
 
-    async def _commit_override(self, roster_note: str, last_witnessed: TreeHead) -> None:
-        """Append an override. It cannot wait for the witnesses, because it replaces a quorum that is lost."""
+    def _needs_witness_urls(self, roster: Roster) -> bool:
+        """Whether `roster` changes only witnesses' URLs, without which the rollback check may never pass."""
+        current = self.store.state.chain.roster
+        urls = {witness.key: witness.url for witness in roster.witnesses}
+        expected = replace(
+            current,
+            epoch=roster.epoch,
+            previous_sha256=roster.previous_sha256,
+            last_witnessed=None,
+            witnesses=tuple(replace(each, url=urls.get(each.key, each.url)) for each in current.witnesses),
+        )
+        return not self.is_checked and self.store.state.outgoing_epoch is None and roster == expected
+
+    async def _commit_without_witnesses(self, roster_note: str, last_witnessed: TreeHead | None) -> None:
+        """Append a roster that restores the witness quorum. Nothing is signed before the rollback check."""
         if self.halt_reason is not None:
             raise RefusedError(self.halt_reason)
-        # New witnesses know nothing, so the mirror, which holds all that left, stands in for them.
+        # The mirror, which holds all that left, stands in for the witnesses.
         chain = self.store.state.chain
         if chain.enrolment.mirror is not None and not await self.get_mirror().inspect_mirror(chain):
             raise RefusedError(
                 f"the mirror has entries that this log lacks; {describe_recovery(chain)} first"
             )
         await self.confirm_leadership()
-        if last_witnessed != self.get_last_witnessed():
+        if last_witnessed not in (None, self.get_last_witnessed()):
             raise ConflictError("the override does not name the last witnessed checkpoint")
         draft = Draft(self.store.state)
         with refuse_invalid_entry():
