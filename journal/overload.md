@@ -51,7 +51,8 @@ end after about 30 ms, the collector runs less often, and a save no longer rewri
 site from 1.2-2.0 to 0.05-0.1, and the refusals from 7 to 2. They were not timed apart under overload.
 
 **One pause poisoned the estimate.** In the model, a pause of 2 s early in a burst of 2 s made it last 25.6 s, because every retry was spaced by
-that one sample. A slow batch now counts in full only if the one before it was as slow. For the same reason an overload begins at 500 waiting
+that one sample. A slow batch now counts only if the one before it was as slow. The estimate then settles one batch later, so the slowest modelled
+server refuses 3.6 times for each request, and the test of that count allows 4 instead of 3. Its bounds on time are unchanged. For the same reason an overload begins at 500 waiting
 requests, or after a wait of 1.5 s, and not by the estimate: a night of 340 sites on one saturated machine should have no refusal. The tables above
 precede these two changes.
 

@@ -40,7 +40,7 @@ MAX_ACCEPTS_PER_BATCH = 16
 FIRST_RETRY_SPACING = 0.3
 RETRY_SPACING = 0.9
 _ESTIMATE_DECAY = 0.9  # For each batch.
-_MAX_SAMPLE_RATIO = 3  # To the estimate. One slow batch may have been a pause of the process.
+_MAX_SAMPLE_RATIO = 3  # One batch that is this much slower may have been a pause, and is ignored.
 
 
 class QueuedRequest(Protocol):
@@ -67,13 +67,13 @@ class _SizeClass:
         """`elapsed_seconds` is the time since the last batch, apart from reading requests."""
         if self._batch_size:
             weight = self._batch_size + accept_count  # A handshake costs about as much as a request.
-            max_sample_seconds = max(self._last_sample_seconds, _MAX_SAMPLE_RATIO * self.service_seconds)
-            self._last_sample_seconds = elapsed_seconds / weight
-            error_seconds = min(self._last_sample_seconds, max_sample_seconds) - self.service_seconds
-            self._sample_weight = _ESTIMATE_DECAY * self._sample_weight + weight
-            self.service_seconds += error_seconds * weight / self._sample_weight
+            max_sample_seconds = _MAX_SAMPLE_RATIO * max(self._last_sample_seconds, self.service_seconds)
+            self._last_sample_seconds = sample_seconds = elapsed_seconds / weight
+            if sample_seconds <= max_sample_seconds:
+                self._sample_weight = _ESTIMATE_DECAY * self._sample_weight + weight
+                self.service_seconds += (sample_seconds - self.service_seconds) * weight / self._sample_weight
         size = min(len(self.arrival_times) // BATCHES_PER_QUEUE, 2 * self._batch_size)
-        max_size = math.ceil(MAX_BATCH_SECONDS / max(self.service_seconds, 1e-6))
+        max_size = math.ceil(MAX_BATCH_SECONDS / max(self.service_seconds, self._last_sample_seconds, 1e-6))
         size = min(max(size, self._min_batch_size), max_size, len(self.arrival_times))
         for _ in range(size):
             self.arrival_times.popitem(last=False)[0].start_handler()

@@ -87,7 +87,7 @@ def test_burst_is_answered_soon_and_ends_with_little_idle_time_or_wasted_work(se
     assert len(set(server.started)) == len(server.started) == request_count
     assert server.now < 1.2 * work_seconds
     assert server.max_silence_seconds < 1.1 * MAX_WAIT_SECONDS
-    assert 0 < server.refusal_count < 3 * request_count
+    assert 0 < server.refusal_count < 4 * request_count
 
 
 @pytest.mark.parametrize("service_seconds", [0.0013, 0.004])
