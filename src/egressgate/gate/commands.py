@@ -14,7 +14,8 @@ from egressgate.ledger.commands import ActivateFormat, Command, Pause, Resume, W
 from egressgate.ledger.entries import CommandEntry
 from egressgate.ledger.statement import parse_statement
 from egressgate.node.backoff import Backoff
-from egressgate.signedlog.log import WAIT_TIMEOUT_SECONDS, refuse_invalid_entry
+from egressgate.signedlog.log import refuse_invalid_entry
+from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
 
 FORMAT_2_FEATURE = "format-2"
 
@@ -52,7 +53,7 @@ async def submit_command(
     await end_stop(log, command_note)
     # A merge reads only the mirror, so a withdrawal binds later merges once the shard has signed for it.
     if isinstance(command.action, Withdraw) and not await log.wait_as_leader(
-        lambda: log.store.heads[generation].delivered_size > index, WAIT_TIMEOUT_SECONDS
+        lambda: log.store.heads[generation].delivered_size > index, CALL_TIMEOUT_SECONDS
     ):
         raise UnavailableError("the withdrawal is logged, but the aggregator has not received it yet")
     return await log.acknowledge_leaf(index)

@@ -13,9 +13,10 @@ from egressgate.ledger.roster import TreeHead
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.ledger.statement import parse_statement
 from egressgate.signedlog.draft import Draft
-from egressgate.signedlog.log import WAIT_TIMEOUT_SECONDS, refuse_invalid_entry
+from egressgate.signedlog.log import refuse_invalid_entry
 from egressgate.signedlog.rollback_check import MIRROR_SOURCE, Rollback, describe_difference
 from egressgate.tlog.merkle import EMPTY_ROOT
+from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
 
 
 async def recover_log(log: GateLog) -> RecoveryReply:
@@ -55,7 +56,7 @@ async def start_successor(log: GateLog, bootstrap: Bootstrap) -> Acknowledgement
         _require_undelivered_withdrawals(log, bootstrap)
         await log.start_generation(draft)
     # The forfeited period is the first to open, so the recovery is not finished until it has.
-    if not await log.wait_as_leader(lambda: not log.store.state.needs_period(0), WAIT_TIMEOUT_SECONDS):
+    if not await log.wait_as_leader(lambda: not log.store.state.needs_period(0), CALL_TIMEOUT_SECONDS):
         raise UnavailableError(log.delay_reason or "the successor log has not opened its period yet")
     return await log.acknowledge_leaf(0)
 
@@ -75,7 +76,7 @@ async def _wait_for_delivery(log: GateLog) -> None:
     """An ended generation delivers nothing new, so its witnessed entries must leave first."""
     store = log.store
     if not await log.wait_as_leader(
-        lambda: store.head.delivered_size >= store.head.witnessed_size, WAIT_TIMEOUT_SECONDS
+        lambda: store.head.delivered_size >= store.head.witnessed_size, CALL_TIMEOUT_SECONDS
     ):
         raise UnavailableError("the log's witnessed entries have not reached the mirror yet")
 

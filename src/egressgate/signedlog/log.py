@@ -42,9 +42,8 @@ from egressgate.signedlog.view import LogView
 from egressgate.tlog.keys import SigningKey
 from egressgate.tlog.merkle import build_inclusion_proof
 from egressgate.transport.interfaces import PeerNetwork
+from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
 
-# A request waits this long for a quorum before its client is told to retry.
-WAIT_TIMEOUT_SECONDS = 5.0
 # Nothing is admitted while this much awaits the witnesses, which keeps each delivery within its size limit.
 _MAX_UNWITNESSED_BYTES = 16 * 2**20
 
@@ -237,7 +236,7 @@ class SignedLog(Generic[State]):
         """Yield a draft under the append lock, and commit its leaves in one record when the block ends."""
         publisher = self._get_publisher()
         async with self._append_lock:
-            if not await self.wait_as_leader(lambda: self._may_admit(publisher), WAIT_TIMEOUT_SECONDS):
+            if not await self.wait_as_leader(lambda: self._may_admit(publisher), CALL_TIMEOUT_SECONDS):
                 raise UnavailableError(publisher.delay_reason or "earlier entries are not witnessed yet")
             if publisher.clock.estimate_time() is None:
                 await publisher.request_round()
@@ -257,7 +256,7 @@ class SignedLog(Generic[State]):
     async def acknowledge_leaf(self, index: int) -> Acknowledgement:
         """Wait until a witnessed checkpoint covers leaf `index` of the newest generation, and prove it."""
         store, generation = self.store, self.store.generation
-        await self.wait_as_leader(lambda: store.head.witnessed_size > index, WAIT_TIMEOUT_SECONDS)
+        await self.wait_as_leader(lambda: store.head.witnessed_size > index, CALL_TIMEOUT_SECONDS)
         checkpoint = store.head.checkpoint
         if checkpoint is None or checkpoint.size <= index or checkpoint.generation != generation:
             raise UnavailableError(self.delay_reason or "the entry is committed but not witnessed yet")
@@ -290,7 +289,7 @@ class SignedLog(Generic[State]):
         if index is None:
             raise ConflictError(f"roster epoch {roster.epoch} belongs to an earlier log")
         if not await self.wait_as_leader(
-            lambda: self.store.state.outgoing_epoch is None, WAIT_TIMEOUT_SECONDS
+            lambda: self.store.state.outgoing_epoch is None, CALL_TIMEOUT_SECONDS
         ):
             raise UnavailableError(self.delay_reason or "the handover is not witnessed yet")
         return await self.acknowledge_leaf(index)

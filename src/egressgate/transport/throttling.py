@@ -9,13 +9,13 @@ from dataclasses import dataclass
 from egressgate.errors import UnavailableError
 from egressgate.transport.error_body import RETRY_AFTER_MS_HEADER
 from egressgate.transport.interfaces import HttpClient, Request, Response
-from egressgate.transport.timing import MIN_BACKOFF_SECONDS
+from egressgate.transport.timing import (
+    MAX_PAUSE_SECONDS,
+    MAX_RETRY_AFTER_SECONDS,
+    MIN_BACKOFF_SECONDS,
+    MIN_PAUSE_SECONDS,
+)
 
-# Without `Retry-After`, the pause doubles from the minimum to the maximum with each consecutive refusal.
-MIN_PAUSE_SECONDS = 1.0
-MAX_PAUSE_SECONDS = 60.0
-# Bounds the delay that one unauthenticated header can cause.
-MAX_RETRY_AFTER_SECONDS = 600.0
 # Clients that were refused together return over this fraction of the pause.
 JITTER_FRACTION = 0.25
 

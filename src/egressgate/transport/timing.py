@@ -8,7 +8,7 @@ MIN_OVERDUE_SECONDS = 0.2
 LIVE_SERVER_OVERDUE_SECONDS = 3.0
 # A transfer counts as progress at this rate. A slower one earns only its share of the time.
 MIN_BYTES_PER_SECOND = 100e3
-# A node gives up a call that gets no sign of life for this long, and reports the reason for its delay.
+# A node waits this long for a sign of life, or for a quorum, and then reports the reason for its delay.
 CALL_TIMEOUT_SECONDS = 5.0
 # The same, for a call whose servers are busy or whose transfer is slow. It covers a burst of the whole fleet.
 MAX_CALL_SECONDS = 60.0
@@ -24,6 +24,11 @@ MAX_BACKOFF_SECONDS = 0.5
 # After about 45 s of failures, a quick return matters less than the load of a whole fleet's retries.
 LONG_OUTAGE_FAILURE_COUNT = 120
 LONG_OUTAGE_BACKOFF_SECONDS = 5.0
+# A proxy's 413 or 429 is a policy, which a quick retry does not change. Its pause doubles between these.
+MIN_PAUSE_SECONDS = 1.0
+MAX_PAUSE_SECONDS = 60.0
+# Bounds the delay that one unauthenticated `Retry-After` can cause.
+MAX_RETRY_AFTER_SECONDS = 600.0
 
 # A stall counts only after four consecutive timers of this length have fired on time.
 STALL_SAMPLE_SECONDS = 0.02

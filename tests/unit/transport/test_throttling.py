@@ -10,12 +10,12 @@ import pytest
 from egressgate.transport.interfaces import Request, Response
 from egressgate.transport.throttling import (
     JITTER_FRACTION,
-    MAX_RETRY_AFTER_SECONDS,
     RequestTooLargeError,
     Throttle,
     ThrottledError,
     parse_retry_after,
 )
+from egressgate.transport.timing import MAX_RETRY_AFTER_SECONDS
 from tests.simulation.runtime.loop import run_simulation
 
 
