@@ -14,6 +14,7 @@ from egressgate.releaser.options import (
     ReadOptions,
     UnitMatching,
 )
+from egressgate.releaser.sources.locations import has_url_component
 from egressgate.transport.config import Config, parse_address
 from egressgate.transport.site_config import SiteClientConfig
 
@@ -33,7 +34,7 @@ class ScheduleConfig(Config, frozen=True, kw_only=True):
         if (self.directory is None) == (self.uri is None):
             raise ValueError("schedule needs exactly one of directory and uri")
         # Messages quote `directory`, and a URL that was mistaken for a relative path may hold a password.
-        if self.directory is not None and any(part.endswith(":") for part in self.directory.parts):
+        if self.directory is not None and has_url_component(self.directory):
             raise ValueError("directory must be a local path; set uri for an object store")
         if self.metrics_listen is not None:
             parse_address(self.metrics_listen)

@@ -2,6 +2,7 @@
 
 import asyncio
 import datetime
+import logging
 from collections import Counter
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -10,6 +11,7 @@ from typing import Literal, get_args
 from prometheus_client.core import CounterMetricFamily, Metric
 from prometheus_client.registry import Collector
 
+from egressgate.errors import EgressGateError
 from egressgate.node.monitoring import METRIC_PREFIX
 from egressgate.releaser.causes import Cause
 from egressgate.releaser.results import Diagnostics, RowStatus
@@ -23,6 +25,8 @@ _CAUSE_NAMES = (
     _UNREGISTERED_UNIT,
     *(item.name.lower() for item in (*RowStatus, *Cause) if item != RowStatus.USED),
 )
+
+logger = logging.getLogger(__name__)
 
 
 def count_skips(diagnostics: Diagnostics) -> Counter[str]:
@@ -69,6 +73,18 @@ class ScheduleMetrics(Collector):
             self.consecutive_failure_count += 1
         else:
             self.consecutive_failure_count, self.is_check_passed = 0, True
+
+    @contextmanager
+    def report_errors(self, context: str) -> Iterator[None]:
+        """Count and log an error of the block, so that it stops neither the other days nor the process."""
+        try:
+            yield
+        except EgressGateError as error:
+            self.error_count += 1
+            logger.error("%s: %s", context, error)
+        except Exception:
+            self.error_count += 1
+            logger.exception("%s: internal error", context)  # The formatter omits text that can quote a row.
 
     def start_reading(self) -> None:
         self._read_start_seconds = self._get_monotonic_seconds()

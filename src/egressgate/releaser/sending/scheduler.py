@@ -10,8 +10,7 @@ import datetime
 import itertools
 import logging
 from collections import Counter
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from collections.abc import Callable
 from dataclasses import dataclass, replace
 from pathlib import Path
 
@@ -25,6 +24,7 @@ from egressgate.releaser.config import ScheduleConfig
 from egressgate.releaser.options import DEFAULT_READ_OPTIONS, ReadOptions
 from egressgate.releaser.results import Diagnostics, Totals
 from egressgate.releaser.sending.estimates import advance_ledger, estimate_charges
+from egressgate.releaser.sending.past_days import PastDayMonitor, is_settled
 from egressgate.releaser.sending.schedule_metrics import DayState, ScheduleMetrics, count_skips
 from egressgate.releaser.sending.sent_days import SentDays
 from egressgate.releaser.sources.day_directories import DayDirectories, FileVersions
@@ -36,7 +36,6 @@ _FINAL_ANNOUNCEMENT_LEAD_SECONDS = VOUCHER_LIFETIME_SECONDS / 2
 _FINAL_LISTING_LEAD_SECONDS = 5.0
 _CLOCK_POLL_INTERVAL_SECONDS = 1.0
 _CHECK_INTERVAL_SECONDS = 10.0
-_MIN_EXPIRY_ALERT_DAYS = 7
 _WITHDRAWN_REASON_PREFIX = "withdrawn: "
 
 _StartedDays = asyncio.Queue[tuple[bytes, datetime.date]]  # Each day's plan and window, as its read starts.
@@ -78,6 +77,7 @@ class Scheduler:
         self._withdrawn_windows: set[datetime.date] = set()
         self._reported_diagnostics: dict[datetime.date, Diagnostics] = {}
         self.metrics = ScheduleMetrics(config.retry_interval_seconds, self._lead_seconds)
+        self._past_days = PastDayMonitor(self._directories, self._sent_days, self.metrics)
 
     async def run(self) -> None:
         """Run until cancelled. An error costs one attempt."""
@@ -113,16 +113,16 @@ class Scheduler:
             await self._sleep_until(start_time_seconds)
             if abs(start_time_seconds - self._get_time_seconds()) > self._lead_seconds:
                 continue  # The clock jumped.
-            with self.metrics.record_attempt(), self._report_errors("the attempt failed"):
+            with self.metrics.record_attempt(), self.metrics.report_errors("the attempt failed"):
                 await asyncio.to_thread(self._directories.check_root)
                 async with self._create_client() as client:
                     ledger = await client.fetch_ledger()
                     windows = self._list_windows(send_time_seconds, self._config.catch_up_days)
-                    sent_windows = [window for window in windows if _is_settled(ledger, window)]
+                    sent_windows = [window for window in windows if is_settled(ledger, window)]
                     await asyncio.to_thread(self._sent_days.retain_days, sent_windows)
                     await self._release_due_days(client, ledger, send_time_seconds)
-                    await self._report_changed_days(sent_windows)
-                    await self._report_expired_days(client, ledger, send_time_seconds)
+                    await self._past_days.report_changed_days(sent_windows)
+                    await self._past_days.report_expired_days(client, ledger, windows)
 
     async def _release_due_days(
         self, client: ReleaseClient, ledger: SiteLedger, send_time_seconds: int
@@ -134,7 +134,7 @@ class Scheduler:
         finally:
             announcer.cancel()
         for day in days:
-            with self._report_errors(f"window {day.window} was not released"):
+            with self.metrics.report_errors(f"window {day.window} was not released"):
                 await self._submit_day(client, day)
 
     async def _announce_first_day(
@@ -213,7 +213,7 @@ class Scheduler:
 
     async def _is_unchanged(self, day: _PreparedDay) -> bool:
         """List the day again, and hold it back if its marker or any file differs."""
-        with self._report_errors(f"window {day.window} is held back"):
+        with self.metrics.report_errors(f"window {day.window} is held back"):
             marker = await asyncio.to_thread(self._directories.read_marker, day.window)
             versions = await asyncio.to_thread(self._directories.list_versions, day.window)
             if (marker, versions) == (day.marker, day.file_versions):
@@ -238,10 +238,10 @@ class Scheduler:
         days = []
         day_counts: Counter[DayState] = Counter()
         for window in sorted(set(windows) - self._withdrawn_windows):
-            if _is_settled(ledger, window):
+            if is_settled(ledger, window):
                 continue
             result: _PreparedDay | DayState | None = "held_back"
-            with self._report_errors(f"window {window} is held back"):
+            with self.metrics.report_errors(f"window {window} is held back"):
                 result = await self._prepare_day(
                     ledger, window, time_seconds, window == windows[0], started_days
                 )
@@ -313,46 +313,6 @@ class Scheduler:
             self.metrics.logged_day_count += 1
             logger.info("window %s is logged", day.window, extra={"withdrawn_queries": list(unlogged)})
 
-    async def _report_changed_days(self, sent_windows: list[datetime.date]) -> None:
-        for window in sent_windows:
-            with self._report_errors(f"window {window} cannot be compared with its release"):
-                versions = await asyncio.to_thread(self._directories.list_versions, window)
-                if await asyncio.to_thread(self._sent_days.record_day, window, versions):
-                    self.metrics.changed_windows.add(window)
-                    logger.error(
-                        "window %s changed after it was sent: its release lacks the files that were added or "
-                        "replaced, and cannot be repeated; write the marker after the last file",
-                        window,
-                    )
-        self.metrics.changed_windows.intersection_update(sent_windows)
-
-    async def _report_expired_days(
-        self, client: ReleaseClient, ledger: SiteLedger, send_time_seconds: int
-    ) -> None:
-        """Report each unreleased day beyond `catch_up_days`, at least while `release` would accept it."""
-        catch_up_days = self._config.catch_up_days
-        lookback_days = ledger.budget.lookback_days if ledger.budget else 0
-        day_count = max(lookback_days, catch_up_days + _MIN_EXPIRY_ALERT_DAYS)
-        schedule = ledger.get_schedule()
-        query_names = set(schedule.charges if schedule else ())
-        expired_windows = set()
-        for window in self._list_windows(send_time_seconds, day_count)[catch_up_days:]:
-            if _is_settled(ledger, window) or not ledger.remembers_window(window):
-                continue
-            if not await asyncio.to_thread(self._directories.has_day, window):
-                continue
-            refusals = await client.fetch_withdrawn_queries(window, query_names)
-            if not refusals or refusals.keys() != query_names:
-                expired_windows.add(window)
-        for window in sorted(expired_windows - self.metrics.expired_windows):
-            logger.warning(
-                "window %s has expired: it has no release, and is older than catch_up_days = %d; "
-                "run `egressgate release` for it, or remove its directory",
-                window,
-                catch_up_days,
-            )
-        self.metrics.expired_windows = expired_windows
-
     def _list_windows(self, send_time_seconds: int, day_count: int) -> list[datetime.date]:
         """Return the last `day_count` windows that are due at `send_time_seconds`, newest first."""
         newest_window = convert_to_date(send_time_seconds - self._send_offset_seconds - SECONDS_PER_DAY)
@@ -370,20 +330,3 @@ class Scheduler:
             if remaining_seconds > 2 * self._config.retry_interval_seconds:
                 return
             await asyncio.sleep(min(max(remaining_seconds, 0.001), _CLOCK_POLL_INTERVAL_SECONDS))
-
-    @contextmanager
-    def _report_errors(self, context: str) -> Iterator[None]:
-        """Count and log an error of the block, so that it stops neither the other days nor the process."""
-        try:
-            yield
-        except EgressGateError as error:
-            self.metrics.error_count += 1
-            logger.error("%s: %s", context, error)
-        except Exception:
-            self.metrics.error_count += 1
-            logger.exception("%s: internal error", context)  # The formatter omits text that can quote a row.
-
-
-def _is_settled(ledger: SiteLedger, window: datetime.date) -> bool:
-    """One release settles a day. Otherwise a new plan would spend its new queries on earlier days."""
-    return any(ledger.is_released(window, query) for query in ledger.query_bits)
