@@ -11,6 +11,7 @@ from egressgate.errors import (
     EgressGateError,
     InputError,
     UnavailableError,
+    UnreachableError,
 )
 from egressgate.transport.call_history import CallHistory, Candidate
 from egressgate.transport.calls import Answers, Attempt, run_call
@@ -173,9 +174,15 @@ async def _call_group(
     if (rejection := find_rejection(answers)) is not None:
         raise rejection
     outcome = "failed" if loop.time() < deadline else f"did not complete within {timeout_seconds:.3g} s"
-    is_too_large = any(isinstance(error, RequestTooLargeError) for error in answers.errors.values())
-    error_type = RequestTooLargeError if is_too_large else UnavailableError
+    error_type = _select_error_type(list(answers.errors.values()))
     raise error_type(f"{path} {outcome}: {answers.describe_errors()}")
+
+
+def _select_error_type(errors: list[EgressGateError]) -> type[UnavailableError]:
+    if any(isinstance(error, RequestTooLargeError) for error in errors):
+        return RequestTooLargeError
+    is_unreachable = all(isinstance(error, UnreachableError | AuthorizationError) for error in errors)
+    return UnreachableError if is_unreachable else UnavailableError
 
 
 def _require_urls(urls: Sequence[str]) -> tuple[str, ...]:

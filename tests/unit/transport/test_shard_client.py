@@ -10,7 +10,7 @@ from typing import Any
 import msgspec
 import pytest
 
-from egressgate.errors import AuthorizationError, RefusedError, UnavailableError
+from egressgate.errors import AuthorizationError, RefusedError, UnavailableError, UnreachableError
 from egressgate.transport.call_history import CallHistory
 from egressgate.transport.error_body import encode_error
 from egressgate.transport.group_client import ShardClient
@@ -163,7 +163,7 @@ async def test_uniformly_slow_group_stops_causing_hedges() -> None:
 async def test_outage_costs_one_request_to_each_member_and_delays_no_later_hedge() -> None:
     shard = ScriptedShard()
     shard.outcomes = [(0.001, UnavailableError("connection refused"))] * 3
-    with pytest.raises(UnavailableError, match="0: connection refused; 1: connection refused; 2: conn"):
+    with pytest.raises(UnreachableError, match="0: connection refused; 1: connection refused; 2: conn"):
         await shard.measure_call_seconds()
     assert sorted(shard.asked_ids) == [0, 1, 2]
     shard.outcomes = [HEALTHY] * 3
