@@ -7,7 +7,14 @@ four witnesses. Those last four serve the whole fleet, and refuse more than 500 
 ## Measurements
 
 `python -m benchmarks.idle_fleet` runs real vendor nodes, real auditors and scripted gates behind such a proxy. Cores are extrapolated from
-the cost of one site. These rounds were on a shared 32-core machine, at a load of 10 to 30.
+the cost of one site. Three alternating runs of 40 s with 1,000 sites, on a quiet 32-core AMD EPYC machine:
+
+| Design | Requests a minute for each site | Cores for 34,000 | The model log's leader at 65,536 |
+| --- | --- | --- | --- |
+| Before | 16.3, 16.5, 16.1 | 12.5, 12.8, 12.8 | 1.4 to 1.5 cores |
+| After | 1.3, 1.7, 1.6 | 2.4, 2.7, 2.5 | 0.6 cores |
+
+**That misses the target by a quarter.** Each change by itself, on a shared machine at a load of 10 to 30:
 
 | Design | Sites | Requests a minute for each | Cores for 34,000 | A model log witness at 65,536 sites | The model log's leader at 65,536 |
 | --- | --- | --- | --- | --- | --- |
@@ -15,8 +22,11 @@ the cost of one site. These rounds were on a shared 32-core machine, at a load o
 | Longer timers alone | 500 | 2.5, 2.6 | 5.2, 4.9 | 262 | 0.8, 0.8 |
 | With relayed cosignatures too (chosen) | 1,000 | 1.6, 1.5 | 3.7, 3.4 | 2 | 0.9, 0.8 |
 
-A first round with 4,250 sites also gave 3.7 cores. What remains is six new connections in 250 s. On that machine, a witness took 1.2 ms for
-a report on an open connection, and 3.1 ms on a new one.
+What remains is six new connections in 250 s. On the shared machine, a witness took 1.2 ms for a report on an open connection, and 3.1 ms
+on a new one. Ending TLS at a load balancer, and a newer OpenSSL, were not measured.
+
+A run of 4,250 sites in three client processes gave 3.7 cores in its first round. Its request rate then collapsed, and audits became incomplete,
+while the vendor's CPU use fell too. The client processes, which also run the proxy, were probably saturated; that was not confirmed.
 
 ## Choices
 
@@ -36,7 +46,7 @@ dishonest or older model log can only withhold one, and then the watch asks dire
 
 | Option | Why not |
 | --- | --- |
-| Close the auditor's connections after each comparison | We guessed that it would spare the server a cold wake-up. Side by side with 700 sites, it took 4.3 ms for each request, against 4.1. |
+| Close the auditor's connections after each comparison | We guessed that it would spare the server a cold wake-up. Side by side with 700 sites, it took 4.3 to 5.2 ms for each request, against 4.1 to 4.7. |
 | Keep connections open with a ping | Not built. It needs four or five more wake-ups for each comparison, and one connection to the model log for every site. |
 | Ask only three of four witnesses | Not built. It saves a sixth, and the fourth may hold the only proof of a fork. |
 | Ask the model log's witnesses only when its head changes | Not built. A model log that hides a fork also keeps its head unchanged. |
