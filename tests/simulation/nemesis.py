@@ -75,6 +75,8 @@ class Nemesis:
             self._slow_disk: 1,
             self._skew_clock: 2 if max_clock_skew_seconds else 0,
         }
+        if len(domains) > 1:
+            base_weights[self._break_paths] = 4
         # Each seed has its own mix, with some faults absent, which reaches more states than an even mix.
         self._faults = list(base_weights)
         self._weights = [weight * self._random.choice((0.01, 0.5, 1.0)) for weight in base_weights.values()]
@@ -152,6 +154,17 @@ class Nemesis:
         links = self._random.choice((outgoing, incoming, outgoing | incoming))
         self._world.network.blocked_links |= links
         self._schedule_undo(self._world.network.blocked_links.difference_update, links)
+
+    def _break_paths(self, domain: FaultDomain, host: Host) -> None:
+        """Break paths to clients and other groups, but not to peers, so that requests go through those."""
+        network = self._world.network
+        names = sorted(network.list_neighbours(host.name) - {peer.name for peer in domain.hosts})
+        fraction = self._random.choice((0.5, 1.0))
+        others = [name for name in names if self._random.random() < fraction]
+        links = {link for other in others for link in ((host.name, other), (other, host.name))}
+        broken_links = self._random.choice((network.blocked_links, network.refused_links))
+        broken_links |= links
+        self._schedule_undo(broken_links.difference_update, links)
 
     def _degrade_network(self, _domain: FaultDomain, _host: Host) -> None:
         loss, duplication, reordering = (self._random.choice((0.0, 0.03, 0.2)) for _ in range(3))

@@ -63,6 +63,10 @@ class Network:
                 if not one_way:
                     self.blocked_links.add((destination, source))
 
+    def list_neighbours(self, name: str) -> set[str]:
+        """Return the hosts and clients that have sent `name` a packet."""
+        return {source for source, destination in self._last_arrival_seconds if destination == name}
+
     def heal_links(self) -> None:
         for links in (self.blocked_links, self.refused_links, self.slow_links):
             links.clear()
