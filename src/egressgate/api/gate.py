@@ -1,5 +1,6 @@
 """The gate's endpoints. They are inside the site, and need a client certificate with the stated role.
 
+A follower forwards a request for an endpoint that is marked "leader only" (`signedlog/forwarding.py`).
 A verified replica also serves C2SP tlog-tiles to the auditor and owner roles: `GET /checkpoint` and
 `GET /tile/...` for the newest generation, and the same below `/logs/<generation>/`.
 """
@@ -155,7 +156,7 @@ class RecoveryReply(Message, frozen=True, kw_only=True):
 
 # Roles releaser, auditor and owner. Any verified replica, for itself.
 GET_ROSTER = Endpoint("/v1/roster", Empty, RosterView)
-# The same roles. Each replica, for itself; one of version 0.1.0 answers 404.
+# The same roles. Each replica, for itself.
 GET_DELIVERY = Endpoint("/v1/delivery", Empty, DeliveryState)
 # Roles releaser, auditor and owner. Leader only.
 GET_PLAN = Endpoint("/v1/plan", Empty, PlanReply)
