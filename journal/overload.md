@@ -26,6 +26,9 @@ Clients of 0.2.0, with one plan. They take a refusal for a failure and try every
 | No limit | 6.3, 5.0, 4.9 | 5.4, 6.0, 5.5: within the spread |
 | No limit, 340 sites, median of six alternating nights | 0.56 | 0.49 |
 
+A backlog of seven nights from 800 sites (`benchmarks.backlog_drain`) drained in 4.8 and 4.9 s, beside 5.5 and 4.9 s for 0.2.0. Each site sent
+it 1.6 to 1.9 times instead of once, because a refusal follows the upload.
+
 ## Refuse, or acknowledge
 
 An interim response, "queued", would need no estimate and no second upload. It was not built, because a proxy need not pass it on, and most
