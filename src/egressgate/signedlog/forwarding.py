@@ -30,6 +30,7 @@ class _ForwardedRequest(msgspec.Struct, frozen=True, array_like=True, tag="forwa
     body: bytes
     headers: dict[str, str]
     peer: PeerIdentity | None  # The subject of the certificate that the client presented to the follower.
+    applied_index: int  # The follower's.
 
     def __repr__(self) -> str:
         return f"_ForwardedRequest(path={self.path})"  # The body may hold totals.
@@ -90,19 +91,30 @@ class Forwarder:
         node = self._replica.node
         self.forwarded_count += 1
         message = _ForwardedRequest(
-            request.method, request.path, request.body, dict(request.headers), request.peer
+            request.method,
+            request.path,
+            request.body,
+            dict(request.headers),
+            request.peer,
+            node.applied_index,
         )
         # 2. The leader's certificate on the link must meet the serial that the client requires.
         data = await node.call_leader(msgspec.msgpack.encode(message), MAX_CALL_SECONDS, minimum_serial)
         if data is None:
             return None
         applied_index, response = msgspec.msgpack.decode(data, type=tuple[int, Response])
-        # 4. This replica catches up first, so that its own later replies never show less than this one.
+        # 5. This replica catches up first, so that its own later replies never show less than this one.
         await node.wait_until_applied(applied_index)
         return Response(response.status, response.body, {**response.headers, LEADER_HEADER: str(leader_id)})
 
     async def _serve_forwarded_request(self, follower_id: int, message: _ForwardedRequest) -> bytes:
-        # 3. The leader checks the client's role and serial against its own roster, and forwards no further.
+        # 3. A leader with a slow disk can lag behind the follower, whose replies must never roll back.
+        try:
+            async with asyncio.timeout(MAX_CALL_SECONDS):
+                await self._replica.node.wait_until_applied(message.applied_index)
+        except TimeoutError:
+            raise UnavailableError(f"entry {message.applied_index} is not applied yet") from None
+        # 4. The leader checks the client's role and serial against its own roster, and forwards no further.
         request = Request(message.method, message.path, message.body, message.headers, message.peer)
         response = await self._serve_as_leader(request)
         self._replica.node.send_commit_notice(follower_id)

@@ -114,12 +114,25 @@ async def test_leader_refuses_a_revoked_client_that_a_stale_follower_accepted(si
 async def test_leader_checks_the_role_and_a_follower_forwards_no_second_hop(site):
     node = site.gates[1].program.log._replica.node
     for member_id, role, expected_status in ((0, "auditor", 403), (2, "owner", 421)):
-        message = ["forward/1", "POST", STOP.path, b"\x80", {}, PeerIdentity(role, role)]
+        message = ["forward/1", "POST", STOP.path, b"\x80", {}, PeerIdentity(role, role), 0]
         _, response = msgspec.msgpack.decode(
             await node.call_member(member_id, msgspec.msgpack.encode(message), 5)
         )
         assert response["status"] == expected_status
     assert not (await site.fetch_ledger()).is_paused
+
+
+@simulate_site()
+async def test_leader_that_lags_on_a_slow_disk_does_not_roll_a_followers_view_back(site):
+    request = site.build_request()
+    await start_release(site, 1, request)
+    leader, follower = (host.program.log.store for host in site.gates[:2])
+    site.gates[0].drive.wait_for_sync = lambda: asyncio.sleep(0.28)
+    other_release = asyncio.create_task(site.release_window(1))
+    await wait_until(lambda: follower.head.witnessed_size > leader.head.witnessed_size)
+    served_checkpoint = follower.head.checkpoint.note
+    assert (await start_release(site, 1, request)).checkpoint == served_checkpoint
+    await other_release
 
 
 @simulate_site()
