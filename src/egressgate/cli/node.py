@@ -65,7 +65,7 @@ def move_node(
 
 
 def _describe_steps(result: moves.MoveResult) -> str:
-    steps = [f"Copy {result.directory} and the old machine's data/ to the new machine, and start the node."]
+    steps = [f"Copy {result.directory}, and any data/ of the old machine, to the new one. Start the node."]
     if result.needs_balancer_reload:
         steps.append("Copy balancer/upstreams.conf and locations.conf to each load balancer, and reload it.")
     if result.direct_sites:
