@@ -62,20 +62,30 @@ def run_command(arguments: Sequence[str]) -> int:
         return _report_signal(arguments, _dispatch_command(arguments))
     except SystemExit as cause:
         return _report_signal(arguments, int(cause.code or 0))
-    except typer.TyperException as cause:
-        error: EgressGateError = InputError(f"{cause.format_message()} (--help shows the usage)")
-    except EgressGateError as cause:
-        error = cause
-    except OSError as cause:
-        error = InputError(str(cause))
     except Exception as cause:
-        print_progress(redact_credentials(traceback.format_exc()))
-        _print_error(arguments, "internal", f"internal error: {type(cause).__name__}")
-        return INTERNAL_ERROR_EXIT_CODE
+        if (error := _convert_error(cause)) is None:
+            print_progress(redact_credentials(traceback.format_exc()))
+            _print_error(arguments, "internal", f"internal error: {type(cause).__name__}")
+            return INTERNAL_ERROR_EXIT_CODE
     _print_error(
         arguments, error.code, str(error), error.check if isinstance(error, VerificationError) else None
     )
     return error.exit_code
+
+
+def _convert_error(cause: BaseException) -> EgressGateError | None:
+    """Return the error to report for `cause`, or None if it is an internal error."""
+    match cause:
+        case typer.TyperException():
+            return InputError(f"{cause.format_message()} (--help shows the usage)")
+        case EgressGateError():
+            return cause
+        case OSError():
+            return InputError(str(cause))
+        case ExceptionGroup():  # From a task group.
+            errors = list(map(_convert_error, cause.exceptions))
+            return None if None in errors else errors[0]
+    return None
 
 
 def _dispatch_command(arguments: Sequence[str]) -> int:

@@ -117,3 +117,14 @@ def test_json_output_escapes_exactly_like_the_standard_library(capsys):
 def test_version_option_prints_the_installed_version(capsys):
     assert main.run_command(["--version"]) == 0
     assert capsys.readouterr().out == f"egressgate {importlib.metadata.version('egressgate')}\n"
+
+
+@pytest.mark.parametrize(
+    ("errors", "exit_code"), [([FileNotFoundError("clock")], 2), ([RefusedError("paused"), KeyError()], 70)]
+)
+def test_error_in_a_task_group_keeps_its_exit_code(monkeypatch, errors, exit_code):
+    def raise_group(_):
+        raise ExceptionGroup("tasks", errors)
+
+    monkeypatch.setattr(main, "_dispatch_command", raise_group)
+    assert main.run_command([]) == exit_code
