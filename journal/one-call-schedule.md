@@ -1,0 +1,65 @@
+# One schedule for every call
+
+**The problem.** Three hedges and seven backoffs each handled one fault. A token bucket kept [hedges](hedged-requests.md) from multiplying an
+overload, so after an outage it also kept them from working: a replica that was cut off then cost 33 s. No client repeated a request on a new
+connection, so a firewall that forgot its connections cost 6 to 19 s. A slow upload looked like silence, and was sent three times.
+
+## Telling a slow server from a bad path
+
+A copy helps against a bad path and harms a slow server. The schedule needs evidence of which it faces.
+
+| Option | Result |
+| --- | --- |
+| A budget of hedges | Removed. It measures the past, not this call. |
+| An allowance for the size of the body | Not built. At 100 kB/s, a hung leader would cost wide totals 5 s. |
+| **The kernel's count of acknowledged bytes** | Kept. It shows progress, unless a relay buffers the upload. |
+| **Interim replies (102) while a server receives a body** | Kept inside an organisation. Across the boundary the request's schema is closed, so a delivery cannot ask for them. |
+| A completed TLS handshake as the sign of life | The first version. It collapsed; see below. |
+| **An accepted TCP connection as the sign of life** | Kept. The kernel accepts even while the process is far behind. A proxy hides it. |
+| Leave a busy server after its third refusal | Each site paid 1.7 handshakes and 7.8 refusals, with servers that were as busy. |
+| **Stay for half of the call's time** | Kept: 0.4 handshakes and 2.8 refusals. A limit must exist, because "busy" is unsigned. |
+
+`python -m benchmarks.vendor_load night --sites 2000`, with all replicas of the overloaded role on one core. These are single runs on a busy machine.
+The times are those of the last site.
+
+| Overloaded role | Without timers | First version | Kept version |
+| --- | --- | --- | --- |
+| A shard of 0.2.0, which is silent | 16.1 s | 41% unfinished after 60 s | 19.3 s, with 1.15 requests for each site |
+| Witnesses of 0.2.0 | 5.7 s | Not run | 8.5 s |
+| A shard that says "busy" | 14.4 s | 22.9 s | 14.7 s, with 1.01 deliveries for each site |
+
+The wrong guess was that copies of requests cause a collapse. Here handshakes did: they took longer than the call's 5 s, so each call discarded
+its handshakes and the next began new ones. Requests for the mirror's head alone started 49,000 repeats. A request now continues the pending
+handshake of an earlier one.
+
+## Forgotten connections
+
+A second connection that is kept open for hedges is forgotten together with the first. So every attempt after silence opens a new one, and the probes that
+kept a second connection open are gone. That costs a hedge two more round trips.
+
+Peer links needed their own rule, because no call owns them. Acknowledgements in the protocol would need a negotiation with 0.2.0, and a saturated
+peer would miss them. The kernel's acknowledgements need neither. They do not reveal a TCP relay that acknowledges and then drops the data.
+The latest frames are repeated on the new link, or a shard's round would wait for its 2 s timeout. They go only to a certificate with the
+same serial, because a frame can hold totals.
+
+## Results on one machine
+
+| Case | Before | After |
+| --- | --- | --- |
+| `nft` drops every established connection, five nights | +8.6 s, and an election each | +0.44 to 0.57 s, no election |
+| A shard replica is cut off 10 s after an outage; the whole command | 33 s | 0.78 s, and 0.85 s without the outage |
+| Every vendor node reboots during a release, five nights | Not run | Delivered before the last node is ready |
+| One shard replica and one witness share 10 Mbit/s, with 340 scripted sites | Not run | p99 +0.33 s in the first night, then +0.11 s and +0.06 s |
+| 512 KiB of totals at 250 kB/s | 3 uploads | 1 upload |
+| The same delivery, through a proxy that buffers | Not run | 1.9 and 2.5 copies, then 1 once the latency is known |
+| Gates restart while each name lookup takes 5 s | No release | 11 s: one lookup for the peers, and one for the vendor |
+| Seven nights of 680 sites after an outage, two runs | 6.3 s and 4.4 s | 4.4 s twice, but 1.5 and 1.7 requests for each site instead of 1 |
+
+With 64 sites on six saturated cores, 1,344 fault-free releases caused 36 extra attempts and no election. A client whose own timers fire late waits
+longer, as the leader's detectors do. A call costs 81 µs of CPU, where the old client of a leader took 12 µs.
+
+## What it gave up
+
+A client no longer polls every 40 ms during an election, because a follower now holds its request. Followers of 0.2.0 do not, so their new leader
+can be found up to 0.5 s later. A shard's rounds between its replicas, and its background repair, keep their own timeouts: a round asks every peer once,
+on the only path there is.
