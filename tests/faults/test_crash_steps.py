@@ -22,6 +22,7 @@ from tests.faults.scenario import (
     WITNESSES,
     Scenario,
 )
+from tests.history.events import inflate_body
 from tests.history.proxy import ProxiedRequest
 from tests.support.cluster import SITE
 
@@ -87,12 +88,15 @@ def test_charged_release_is_delivered_after_its_client_and_leader_die(
     scenario.release()
     leader, batch = scenario.cluster.get_leader(GATE), scenario.take_batch()
     size = scenario.cluster.get_metric(leader, "log_size") + len(batch.query_names)
-    has_crashed = threading.Event()
+    has_crashed, is_killed = threading.Event(), threading.Event()
 
     async def block_leader(request: ProxiedRequest) -> bool:
-        if request.sender != leader or request.path != path or is_forwarded != (request.response is not None):
+        # A follower may relay the leader's request.
+        is_from_leader = request.sender == leader or (request.site == SITE and not is_killed.is_set())
+        if not is_from_leader or request.path != path or is_forwarded != (request.response is not None):
             return True
-        if f"\n{size:.0f}\n".encode() in request.message.body:
+        body = inflate_body(request.message.parse_headers(), request.message.body)
+        if f"\n{size:.0f}\n".encode() in body:
             has_crashed.set()
         return not has_crashed.is_set()
 
@@ -101,6 +105,7 @@ def test_charged_release_is_delivered_after_its_client_and_leader_die(
     assert has_crashed.wait(SUCCESS_TIMEOUT_SECONDS)
     assert client.cancel()
     scenario.cluster.kill_nodes(leader)
+    is_killed.set()
     scenario.wait_for_delivery(size)
     scenario.proxy.interceptors.clear()
     assert all(release.duplicate for release in scenario.release(batch, input_index=1).releases)
