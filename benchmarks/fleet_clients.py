@@ -46,6 +46,7 @@ class Site:
     seed: int
     dimension: int = workload.REFERENCE_DIMENSION
     update_query_count: int | None = None  # None selects the 40-query plan.
+    store_url: str | None = None  # If set, the API reads this instead of `outcome_file`.
 
     def build_plan(self) -> Plan:
         if self.update_query_count is None:
@@ -172,7 +173,10 @@ async def _release_site(
 ) -> list[Call]:
     if payloads is None:
         report = await client.release(
-            site.outcome_file, night.window, wait_for=night.wait_for, timeout_seconds=RELEASE_TIMEOUT_SECONDS
+            site.store_url or site.outcome_file,
+            night.window,
+            wait_for=night.wait_for,
+            timeout_seconds=RELEASE_TIMEOUT_SECONDS,
         )
         return [(night.start_time, time.time(), report)]
     calls = []

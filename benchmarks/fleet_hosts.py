@@ -65,13 +65,15 @@ def provision_hosts(arguments: argparse.Namespace) -> None:
     else:
         budget = build_budget(epsilon="1e6", runs_per_period=MAX_NIGHT_COUNT, lookback_days=MAX_NIGHT_COUNT)
         plan = workload.build_plan()
+    site_hosts = [arguments.gate_hosts] * (arguments.sites - arguments.store_sites)
+    site_hosts += [arguments.store_gate_hosts] * arguments.store_sites
     layouts = [
         SiteLayout(
             name=f"site-{index:04}",
-            replicas=place_group(arguments.gate_hosts, index, arguments.replicas),
+            replicas=place_group(hosts, index, arguments.replicas),
             settings=settings,
         )
-        for index in range(arguments.sites)
+        for index, hosts in enumerate(site_hosts)
     ]
     provision_cluster(arguments.dir, vendor, [SiteDefinition(layout, budget, plan) for layout in layouts])
 
@@ -130,6 +132,10 @@ def main() -> None:
         step.add_argument("--dir", type=Path, required=True)
     provision.add_argument("--sites", type=int, required=True)
     provision.add_argument("--gate-hosts", nargs="+", required=True)
+    provision.add_argument(
+        "--store-sites", type=int, default=0, help="of --sites; see benchmarks.fault_matrix"
+    )
+    provision.add_argument("--store-gate-hosts", nargs="+", help="the gate machines of --store-sites")
     provision.add_argument("--vendor-hosts", nargs="+", required=True)
     provision.add_argument("--witness-hosts", nargs="+", help="default: --vendor-hosts")
     provision.add_argument("--replicas", type=int, choices=(3, 5), default=3, help="of each gate")

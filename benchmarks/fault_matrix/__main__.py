@@ -2,12 +2,15 @@
 
 1. `python -m benchmarks.fleet_hosts provision`, then copy its --dir to every machine.
 2. `run` as root on every machine, with equal options except --host. It starts the local nodes,
-   injects its share of each fault, checks every value and the history, and writes --output. It needs nft, tc
-   and cc, synchronised clocks, and a private network. Add the delay between sites and vendor yourself.
+   injects its share of each fault, checks every value and the history, and writes --output. It needs nft, tc,
+   ss and cc, synchronised clocks, and a private network. Add the delay between sites and vendor yourself.
 3. `report` on all the output files.
 
 Each row is aimed at --turns replicas in turn. Its fault arrives 1 s before one night, and at another's
 peak, after which it stays for the next night. Only gate machines outside --client-hosts are cut off.
+
+With --store-hosts, only the last sites are timed. Each reads 2 million rows from a store, on its own machine.
+Provision them with --store-sites and --store-gate-hosts.
 """
 
 import argparse
@@ -49,8 +52,9 @@ def report_matrix(arguments: argparse.Namespace) -> None:
     if any(record.violation_count is None for record in records):
         sys.exit("a host did not finish the history check")
     violation_count = sum(record.violation_count for record in records)
-    print(f"{violation_count} violations")
-    sys.exit(1 if violation_count else 0)
+    failed_audit_count = sum(night.get("failed_audit_count", 0) for night in nights)
+    print(f"{violation_count} violations, {failed_audit_count} failed audit commands")
+    sys.exit(1 if violation_count or failed_audit_count else 0)
 
 
 def main() -> None:
@@ -78,6 +82,19 @@ def main() -> None:
         "--timeout-seconds", type=float, default=15, help="remove a fault this long into a night"
     )
     run.add_argument("--copies", type=int, default=1, help="repeat the Zipf sizes of a smaller fleet")
+    run.add_argument(
+        "--close-connections", action="store_true", help="to vendor and store, before each night"
+    )
+    run.add_argument("--store-hosts", nargs="+", default=[], help="8-core machines without nodes")
+    run.add_argument(
+        "--store-cases", nargs="+", default=["parquet:1", "parquet:200"], metavar="FORMAT:FILE_COUNT"
+    )
+    run.add_argument(
+        "--store-directory", type=Path, default=Path("build/store"), help="keeps the store's objects"
+    )
+    run.add_argument(
+        "--fleet-delay-seconds", type=float, default=0, help="the reading time of sites without a store"
+    )
     report.set_defaults(function=report_matrix)
     report.add_argument("files", type=Path, nargs="+")
     arguments = parser.parse_args()

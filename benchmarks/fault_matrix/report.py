@@ -13,7 +13,7 @@ from benchmarks.fleet_night import QUERY_COUNT
 FAULT_FREE = "fault-free"
 COLUMNS = (
     *("Row", "Fault arrives", "Nights", "p99, s", "Maximum, s", "Added to p99, s", "Added to maximum, s"),
-    *("Completed", "Elections", "Poll p99, s"),
+    *("Completed", "Elections", "Poll p99, s", "Maximum after restart, s", "Audit, s"),
 )
 
 
@@ -25,6 +25,9 @@ class HostNight:
     timeout_seconds: float  # The fault is removed then. Later deliveries do not count as completed.
     sites: dict[str, tuple[float, int]]  # The seconds and the delivered count of this host's sites.
     election_count: int = 0
+    gate_election_count: int = 0
+    restart_seconds: float = 0  # From `start_time` until this host's rebooted nodes listened.
+    audits: list[tuple[float, int]] = field(default_factory=list)  # Seconds and exit code of each command.
     cpu_seconds: dict[str, float] = field(default_factory=dict)  # By kind of process.
 
 
@@ -32,13 +35,16 @@ class HostNight:
 class HostRecord:
     nights: list[HostNight] = field(default_factory=list)
     polls: list[Poll] = field(default_factory=list)
+    is_store_host: bool = False
     violation_count: int | None = None  # None until the history has been checked.
 
 
-def summarize_night(parts: Sequence[HostNight], polls: Sequence[Poll]) -> dict[str, Any]:
+def summarize_night(
+    parts: Sequence[HostNight], polls: Sequence[Poll], timed_sites: set[str]
+) -> dict[str, Any]:
     night = parts[0]
     results = [result for part in parts for result in part.sites.values()]
-    seconds = [seconds for seconds, _ in results]
+    seconds = [part.sites[site][0] for part in parts for site in timed_sites.intersection(part.sites)]
     completed_count = sum(count for seconds, count in results if seconds < night.timeout_seconds)
     cpu_seconds = sum((collections.Counter(part.cpu_seconds) for part in parts), collections.Counter())
     end_time = night.start_time + max(*seconds, POLL_INTERVAL_SECONDS)
@@ -47,6 +53,12 @@ def summarize_night(parts: Sequence[HostNight], polls: Sequence[Poll]) -> dict[s
         for poll in polls
         if poll.start_time <= end_time and poll.start_time + poll.seconds >= night.start_time
     ]
+    optional_fields: dict[str, Any] = {}
+    if restart_seconds := max(part.restart_seconds for part in parts):
+        optional_fields["after_restart_seconds"] = round(max(seconds) - restart_seconds, 3)
+    if audits := [audit for part in parts for audit in part.audits]:
+        optional_fields["audit_seconds"] = round(max(seconds for seconds, _ in audits), 3)
+        optional_fields["failed_audit_count"] = sum(exit_code != 0 for _, exit_code in audits)
     return {
         "row": night.row,
         "arrival": night.arrival,
@@ -55,15 +67,21 @@ def summarize_night(parts: Sequence[HostNight], polls: Sequence[Poll]) -> dict[s
         "max_seconds": round(max(seconds), 3),
         "completed_fraction": completed_count / (QUERY_COUNT * len(results)),
         "election_count": sum(part.election_count for part in parts),
+        "gate_election_count": sum(part.gate_election_count for part in parts),
         "poll_p99_seconds": round(compute_percentile([poll.seconds for poll in polls] or [0], 0.99), 3),
         "cpu_seconds": {label: round(total, 2) for label, total in sorted(cpu_seconds.items())},
         "poll_states": collections.Counter(poll.state for poll in polls),
+        **optional_fields,
     }
 
 
 def summarize_records(records: Sequence[HostRecord]) -> list[dict[str, Any]]:
+    """If the run had --store-hosts, only their sites are timed."""
     polls = [poll for record in records for poll in record.polls]
-    return [summarize_night(parts, polls) for parts in zip(*(each.nights for each in records), strict=True)]
+    timed_records = [record for record in records if record.is_store_host] or records
+    timed_sites = {site for record in timed_records for site in record.nights[0].sites}
+    nights = zip(*(record.nights for record in records), strict=True)
+    return [summarize_night(parts, polls, timed_sites) for parts in nights]
 
 
 def format_table(nights: Sequence[dict[str, Any]]) -> str:
@@ -77,8 +95,8 @@ def format_table(nights: Sequence[dict[str, Any]]) -> str:
     }
 
     def format_cell(group: list[dict[str, Any]], key: str, style: str, offset: float = 0) -> str:
-        values = [night[key] - offset for night in group]
-        return f"{statistics.median(values):{style}} ({max(values):{style}})"
+        values = [night[key] - offset for night in group if key in night]
+        return f"{statistics.median(values):{style}} ({max(values):{style}})" if values else ""
 
     lines = [COLUMNS, ["---"] * len(COLUMNS)]
     for (row, arrival), group in groups.items():
@@ -90,6 +108,8 @@ def format_table(nights: Sequence[dict[str, Any]]) -> str:
                 f"{min(night['completed_fraction'] for night in group):.1%}",
                 format_cell(group, "election_count", "g"),
                 format_cell(group, "poll_p99_seconds", ".2f"),
+                format_cell(group, "after_restart_seconds", ".2f"),
+                format_cell(group, "audit_seconds", ".2f"),
             ]
         )
     return "\n".join(f"| {' | '.join(line)} |" for line in lines)

@@ -2,7 +2,7 @@
 
 import collections
 from collections.abc import Callable, Collection, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from egressgate.cluster.topology import Node
 
@@ -17,6 +17,7 @@ class PacketLoss:
     other_hosts: frozenset[str]
     percent: int = 100
     ports: frozenset[int] = frozenset()  # If empty, those of all nodes.
+    admits_new_connections: bool = False  # As a firewall that has lost its connection table.
 
 
 @dataclass(frozen=True)
@@ -26,6 +27,11 @@ class Fault:
     stopped_nodes: tuple[Node, ...] = ()
     slow_nodes: tuple[Node, ...] = ()
     sync_seconds: float = 0
+    lookup_seconds: float = 0  # Of every gate's name lookups.
+    refusing_nodes: tuple[Node, ...] = ()  # Their client ports answer with a reset. Replication works.
+    unreachable_nodes: tuple[Node, ...] = ()  # Their client ports drop packets. Replication works.
+    closing_hosts: frozenset[str] = frozenset()  # They reset their connections from the sites.
+    rebooted_hosts: frozenset[str] = frozenset()
 
 
 @dataclass(frozen=True)
@@ -45,6 +51,10 @@ class Fleet:
     def site_hosts(self) -> frozenset[str]:
         return frozenset(node.host for node in self.nodes if node.site) | self.client_hosts
 
+    @property
+    def hosts(self) -> frozenset[str]:
+        return self.site_hosts | self.vendor_hosts
+
     def choose_shard_host(self, *, is_leader: bool) -> str:
         """Return a host of the first shard. `is_leader` applies only to a build whose shards have leaders."""
         replicas = [node for node in self.nodes if node.group == "shard-0"]
@@ -61,15 +71,12 @@ class Fleet:
 
     def choose_gate_leaders(self) -> tuple[Node, ...]:
         """Return the same sites' leaders in every turn, so that each successor is the next one affected."""
-        sites = sorted({node.site for node in self.nodes if node.site})
-        chosen = set(sites[FAULTY_SITE_INTERVAL // 2 :: FAULTY_SITE_INTERVAL])
+        chosen = choose_faulty_sites(self.nodes)
         return tuple(node for node in self.nodes if node.site in chosen and node.name in self.leader_names)
 
     def cut_links(self, hosts: Collection[str], other_hosts: frozenset[str] | None = None) -> Fault:
         """Cut `hosts` off from `other_hosts`, by default from all."""
-        return Fault(
-            losses=(PacketLoss(frozenset(hosts), other_hosts or self.site_hosts | self.vendor_hosts),)
-        )
+        return Fault(losses=(PacketLoss(frozenset(hosts), other_hosts or self.hosts),))
 
     def cut_shards(self) -> Fault:
         """Ports are assigned for each host, so a witness elsewhere may have the port of a shard replica."""
@@ -82,6 +89,37 @@ class Fleet:
                 PacketLoss(frozenset([host]), self.site_hosts, ports=frozenset(ports[host])) for host in ports
             )
         )
+
+
+def choose_faulty_sites(nodes: Sequence[Node]) -> set[str]:
+    sites = sorted({node.site for node in nodes if node.site})
+    return set(sites[FAULTY_SITE_INTERVAL // 2 :: FAULTY_SITE_INTERVAL])
+
+
+def _cut_leaders_from_clients(fleet: Fleet) -> Fault:
+    leaders = [node for node in fleet.nodes if node.role == "model-log" and node.name in fleet.leader_names]
+    return Fault(unreachable_nodes=(*fleet.choose_gate_leaders(), *leaders))
+
+
+def _cut_client_and_vendor_paths(fleet: Fleet) -> Fault:
+    """One machine's leaders cannot reach the vendor, and their clients cannot reach one follower."""
+    host = fleet.choose_gate_host()
+    sites = {node.site for node in fleet.nodes if node.host == host and node.name in fleet.leader_names}
+    groups = [[node for node in fleet.nodes if node.site == site and node.host != host] for site in sites]
+    return replace(
+        fleet.cut_links([host], fleet.vendor_hosts),
+        unreachable_nodes=tuple(followers[fleet.turn % len(followers)] for followers in groups),
+    )
+
+
+def _drop_open_connections(hosts: frozenset[str], other_hosts: frozenset[str]) -> Fault:
+    return Fault(losses=(PacketLoss(hosts, other_hosts, admits_new_connections=True),))
+
+
+def _reboot_second_shard_host(fleet: Fleet) -> Fault:
+    second_host = replace(fleet, turn=fleet.turn + 1).choose_shard_host(is_leader=False)
+    fault = fleet.cut_links([fleet.choose_shard_host(is_leader=False)])
+    return replace(fault, rebooted_hosts=frozenset([second_host]))
 
 
 def _slow_shard_host(fleet: Fleet) -> Fault:
@@ -104,4 +142,16 @@ ROWS: dict[str, Callable[[Fleet], Fault]] = {
     "gate-sync-8s": lambda fleet: Fault(slow_nodes=fleet.choose_gate_leaders(), sync_seconds=8),
     "gate-outside-cut": lambda fleet: fleet.cut_links([fleet.choose_gate_host()], fleet.vendor_hosts),
     "packet-loss": lambda fleet: Fault(losses=(PacketLoss(fleet.site_hosts, fleet.vendor_hosts, percent=2),)),
+    "leader-refuses-clients": lambda fleet: Fault(refusing_nodes=fleet.choose_gate_leaders()),
+    "leader-unreachable": _cut_leaders_from_clients,
+    "client-and-vendor-paths-cut": _cut_client_and_vendor_paths,
+    "shard-cut-after-outage": lambda fleet: fleet.cut_links([fleet.choose_shard_host(is_leader=True)]),
+    "vendor-connections-dropped": lambda fleet: _drop_open_connections(fleet.site_hosts, fleet.vendor_hosts),
+    "all-connections-dropped": lambda fleet: _drop_open_connections(fleet.hosts, fleet.hosts),
+    "vendor-connections-closed": lambda fleet: Fault(closing_hosts=fleet.vendor_hosts),
+    "slow-lookups": lambda fleet: Fault(closing_hosts=fleet.vendor_hosts, lookup_seconds=5),
+    "vendor-reboot": lambda fleet: Fault(rebooted_hosts=fleet.vendor_hosts),
+    "shard-cut-and-reboot": _reboot_second_shard_host,
 }
+AUDITED_ROWS = {"leader-refuses-clients", "leader-unreachable"}  # These also time `egressgate audit`.
+ROWS_AFTER_OUTAGE = {"shard-cut-after-outage"}
