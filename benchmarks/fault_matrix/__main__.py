@@ -15,6 +15,7 @@ Provision them with --store-sites and --store-gate-hosts.
 
 import argparse
 import contextlib
+import itertools
 import json
 import sys
 from pathlib import Path
@@ -39,9 +40,12 @@ def run_matrix(arguments: argparse.Namespace) -> None:
             if row == "drain":
                 run.run_drain()
                 continue
-            for arrival in arguments.arrivals:
-                for turn in range(arguments.turns):
-                    run.run_trial(row, arrival, turn)
+            trials = itertools.product(arguments.arrivals, range(arguments.turns))
+            if row == "two-hosts-cut" and not arguments.store_hosts:
+                # Each trial moves one machine's leaders to --client-hosts, so a second cut would find none.
+                trials = zip(itertools.cycle(arguments.arrivals), range(arguments.turns))
+            for arrival, turn in trials:
+                run.run_trial(row, arrival, turn)
         run.check_history()
 
 
