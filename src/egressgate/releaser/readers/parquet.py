@@ -32,6 +32,8 @@ from egressgate.releaser.sums.layout import Layout
 
 # Without a stream buffer, pyarrow loads a whole column chunk, and memory would grow with the row group.
 _STREAM_BUFFER_SIZE_BYTES = 64 * 1024
+# A smaller row group is prefetched whole, so the buffer would only add copies, under the GIL.
+_MAX_UNBUFFERED_SIZE_BYTES = 16 * 2**20
 # pyarrow passes over a vector's values and levels several times, so a chunk of them should fit the L2 cache.
 # A small row group has smaller chunks, because its time goes on the first touch of the decoder's buffers.
 _MIN_CHUNK_VALUE_COUNT, _MAX_CHUNK_VALUE_COUNT = 2**16, 2**19
@@ -94,6 +96,8 @@ def _read_row_group(
     # Do not ask for the metadata of a column chunk: pyarrow aborts the process if it is damaged or encrypted.
     group_row_count, batch_row_count = metadata.row_group(index).num_rows, get_batch_row_count(layout)
     chunk_row_count = _get_chunk_row_count(group_row_count, layout)
+    group_size_bytes = metadata.row_group(index).total_byte_size
+    is_in_memory = file.prefetched is not None and 0 < group_size_bytes <= _MAX_UNBUFFERED_SIZE_BYTES
 
     def read_batches(
         names: list[str], row_count: int, dictionary_names: list[str]
@@ -102,7 +106,7 @@ def _read_row_group(
             source,
             metadata=metadata,
             read_dictionary=dictionary_names,
-            buffer_size=_STREAM_BUFFER_SIZE_BYTES,
+            buffer_size=0 if is_in_memory else _STREAM_BUFFER_SIZE_BYTES,
             pre_buffer=False,
             page_checksum_verification=True,
         )

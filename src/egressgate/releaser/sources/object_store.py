@@ -1,6 +1,5 @@
 """One bucket or container of S3, Google Cloud Storage or Azure Blob Storage, through the obstore client."""
 
-import asyncio
 import os
 import re
 from collections.abc import Coroutine, Iterator, Sequence
@@ -23,8 +22,6 @@ if TYPE_CHECKING:
 
 Result = TypeVar("Result")
 
-# At 25 ms for each request, this stays just below the 5,500 reads a second that S3 allows for one prefix.
-CONNECTION_COUNT = 128
 _URL_PATTERN = re.compile(r"https?://[^\s)]+")
 
 
@@ -37,7 +34,6 @@ class ObjectStore:
         self._url = url
         with self._convert_errors():
             self._client = build_client(url)
-        self._connections = asyncio.Semaphore(CONNECTION_COUNT)
         self._reads, self._listings = Hedger(), Hedger()
 
     def __eq__(self, other: object) -> bool:
@@ -79,19 +75,18 @@ class ObjectStore:
         options: GetOptions = {"if_match": f'"{entry.version}"'}
         if end - start < entry.size_bytes:
             options["range"] = (start, end)
-        async with self._connections:
-            with self._convert_errors(), suppress(FileNotFoundError, PreconditionError):
-                try:
-                    response = await self._reads.run_request(
-                        lambda: obstore.get_async(self._client, _get_key(entry.path), options=options)
-                    )
-                except BaseError as error:
-                    if "416 Range Not Satisfiable" in str(error):
-                        raise build_change_error(entry.path) from None
-                    raise
-                metadata = response.meta  # Some servers ignore If-Match.
-                if (metadata["size"], _get_version(metadata["e_tag"])) == (entry.size_bytes, entry.version):
-                    return memoryview(await response.bytes_async())
+        with self._convert_errors(), suppress(FileNotFoundError, PreconditionError):
+            try:
+                response = await self._reads.run_request(
+                    lambda: obstore.get_async(self._client, _get_key(entry.path), options=options)
+                )
+            except BaseError as error:
+                if "416 Range Not Satisfiable" in str(error):
+                    raise build_change_error(entry.path) from None
+                raise
+            metadata = response.meta  # Some servers ignore If-Match.
+            if (metadata["size"], _get_version(metadata["e_tag"])) == (entry.size_bytes, entry.version):
+                return memoryview(await response.bytes_async())
         raise build_change_error(entry.path)
 
     def has_latency(self, entries: Sequence[FileEntry]) -> bool:

@@ -7,13 +7,12 @@ import threading
 from bisect import bisect_right
 from collections import deque
 from collections.abc import Iterator, Sequence
-from concurrent.futures import Future
 from dataclasses import dataclass, field
 from operator import attrgetter
 
 import pyarrow as pa
 
-from egressgate.releaser.sources.concurrency import start_request
+from egressgate.releaser.sources.request_queue import RangeRequest, RangeRequestQueue
 from egressgate.releaser.sources.store import FileEntry, Store
 
 MIN_PREFETCH_SIZE_BYTES = 2**26
@@ -36,7 +35,7 @@ class _RangeBlock:
     segment: "_SegmentBlocks"
     stream: "list[_RangeBlock]"  # The consecutive blocks, with this one at `index`, that are read in order.
     index: int
-    request: Future[memoryview] | None = None  # While it is set, the block counts against the capacity.
+    request: RangeRequest | None = None  # While it is set, the block counts against the capacity.
     is_read: bool = False
 
     @property
@@ -92,6 +91,7 @@ class Prefetcher:
         self, segments: Sequence[SegmentRanges], capacity_bytes: int = MIN_PREFETCH_SIZE_BYTES
     ) -> None:
         self._lock = threading.Lock()
+        self._queue = RangeRequestQueue()
         self._free_bytes = capacity_bytes
         self._segment_capacity_bytes = capacity_bytes // min(len(segments) or 1, _MAX_LARGE_SEGMENT_COUNT)
         self._segments: list[_SegmentBlocks] = []
@@ -116,7 +116,7 @@ class Prefetcher:
             if block.index > 1 and (previous_block := block.stream[block.index - 1]).is_read:
                 self._release_block(previous_block)
             self._fill_capacity()
-        return request.result()
+        return request.wait_for_bytes()
 
     def finish_segment(self, index: int) -> None:
         with self._lock:
@@ -125,6 +125,7 @@ class Prefetcher:
 
     def close(self) -> None:
         """Cancel the remaining requests. The readers must have stopped."""
+        self._queue.cancel_requests()
         for segment in self._segments:
             self._release_segment(segment)
         for file in self._files:
@@ -133,10 +134,11 @@ class Prefetcher:
     def _plan_segment(self, ranges: SegmentRanges) -> _SegmentBlocks:
         segment = _SegmentBlocks(self)
         for file, spans in ranges:
-            # Each range needs room for its first block, its current block and the next two.
-            size_bytes = self._segment_capacity_bytes // (4 * len(spans) or 1)
-            size_bytes = min(max(size_bytes, MIN_BLOCK_SIZE_BYTES), MAX_BLOCK_SIZE_BYTES)
-            for span in _coalesce_ranges(spans, size_bytes):
+            total_bytes = sum(map(len, spans))
+            for span in filter(None, _coalesce_ranges(spans)):
+                # The range's share of the capacity must hold its first block, the current one and the next.
+                share_bytes = self._segment_capacity_bytes * len(span) // total_bytes
+                size_bytes = min(max(share_bytes // 4, MIN_BLOCK_SIZE_BYTES), MAX_BLOCK_SIZE_BYTES)
                 stream: list[_RangeBlock] = []
                 for index, start in enumerate(span[::size_bytes]):
                     stream.append(
@@ -157,11 +159,10 @@ class Prefetcher:
             if index == self._first_pending_index and not segment.pending_blocks:
                 self._first_pending_index += 1
 
-    def _request_block(self, block: _RangeBlock) -> Future[memoryview]:
+    def _request_block(self, block: _RangeBlock) -> RangeRequest:
         if block.request is None:
-            block.request = start_request(
-                block.file.store.fetch_range(block.file.entry, block.start, block.end)
-            )
+            block.request = RangeRequest(block.file.store, block.file.entry, block.start, block.end)
+            self._queue.add_request(block.request)
             block.segment.used_bytes += block.cost_bytes
             self._free_bytes -= block.cost_bytes
         return block.request
@@ -169,7 +170,7 @@ class Prefetcher:
     def _release_block(self, block: _RangeBlock) -> None:
         if block.request is not None:
             if not block.is_read:  # Otherwise another thread may be waiting for it.
-                block.request.cancel()
+                block.request.is_cancelled = True
             block.request = None
             block.segment.used_bytes -= block.cost_bytes
             self._free_bytes += block.cost_bytes
@@ -180,13 +181,13 @@ class Prefetcher:
             self._release_block(block)
 
 
-def _coalesce_ranges(spans: Sequence[range], max_size_bytes: int) -> Iterator[range]:
+def _coalesce_ranges(spans: Sequence[range]) -> Iterator[range]:
     current = range(0)
     for span in sorted(spans, key=_get_start):
         if (
             current
             and span.start - current.stop <= _MAX_GAP_BYTES
-            and span.stop - current.start <= max_size_bytes
+            and span.stop - current.start <= MAX_BLOCK_SIZE_BYTES
         ):
             current = range(current.start, max(current.stop, span.stop))
         else:
