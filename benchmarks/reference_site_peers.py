@@ -120,6 +120,7 @@ def compute_with_duckdb(path: str, plan: dict[str, Any]) -> Values:
     if path.startswith("s3://"):
         (extension,) = Path(duckdb.__file__).parents[1].glob("duckdb_extension_httpfs/**/*.duckdb_extension")
         connection.execute(f"LOAD '{extension}'")  # DuckDB verifies its makers' signature.
+        connection.execute("SET ca_cert_file = ?", [os.environ.get("SSL_CERT_FILE", "")])
         scheme, _, host = os.environ["AWS_ENDPOINT_URL"].partition("://")
         connection.execute(
             "CREATE SECRET (TYPE s3, KEY_ID ?, SECRET ?, ENDPOINT ?, USE_SSL ?, URL_STYLE 'path')",

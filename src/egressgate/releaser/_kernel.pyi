@@ -34,9 +34,9 @@ def pack_vectors(
     """
 
 def read_files(paths: bytes, sizes: bytes, output: memoryview, /) -> bool:
-    """Fill `output` with the files at the NUL-separated `paths`, without the GIL.
+    """Fill `output` with files, without the GIL. `paths` has each path and its version, all NUL-separated.
 
-    Return False unless each was read and has its size in `sizes`, which are int64.
+    Return False unless each was read and has its version and its size in `sizes`, which are int64.
     """
 
 def count_byte(text: bytes | memoryview, byte: bytes, /) -> int:

@@ -98,14 +98,11 @@ def compute_file_totals(
     causes = CauseCounter(options.is_unattended)
     register = None if options.unit_register is None else load_register(options.unit_register, layout, causes)
     segments = list_segments(files, layout)
+    is_prefetching = any(segment.prefetched_ranges for segment in segments)
     if thread_count is None:
-        thread_count = choose_thread_count(files, len(segments), options.memory_limit_mib)
-    budget = divide_memory(
-        options.memory_limit_mib,
-        thread_count,
-        len(register.hash_set) if register else 0,
-        is_prefetching=any(segment.prefetched_ranges for segment in segments),
-    )
+        thread_count = choose_thread_count(files, len(segments), options.memory_limit_mib, is_prefetching)
+    register_size_bytes = len(register.hash_set) if register else 0
+    budget = divide_memory(options.memory_limit_mib, thread_count, register_size_bytes, is_prefetching)
 
     def count_units(file: OutcomeFile, limit: int) -> int:
         hashes: set[int] = set()

@@ -19,6 +19,7 @@ from egressgate.releaser.readers._parquet_footer import list_column_chunks
 from egressgate.releaser.sources.concurrency import map_requests
 from egressgate.releaser.sources.local_store import LOCAL_STORE
 from egressgate.releaser.sources.prefetch import MAX_BLOCK_SIZE_BYTES, PrefetchedFile, Prefetcher
+from egressgate.releaser.sources.request_queue import RangeRequest
 from egressgate.releaser.sources.store import FileEntry
 from egressgate.releaser.totals import compute_totals
 from tests.support.object_store import StoreRequest, StoreResponse, serve_object_store
@@ -28,19 +29,15 @@ PLAN = workload.build_plan()
 TIMEOUT_SECONDS = 60
 
 
-class RecordingStore:
+class SingleFileStore:
     def __init__(self, data: bytes) -> None:
-        self.data, self.requested_ranges = data, []
+        self.data = data
 
     def read_file(self, _: FileEntry, start: int, end: int) -> bytes:
         return self.data[start:end]
 
-    def fetch_range(self, _: FileEntry, start: int, end: int) -> object:
-        async def get_slice() -> memoryview:
-            return memoryview(self.data)[start:end]
-
-        self.requested_ranges.append(range(start, end))
-        return get_slice()
+    async def fetch_range(self, _: FileEntry, start: int, end: int) -> memoryview:
+        return memoryview(self.data)[start:end]
 
     def create_file(self) -> PrefetchedFile:
         return PrefetchedFile(self, FileEntry("a", len(self.data), "1"))
@@ -50,6 +47,17 @@ class RecordingStore:
 def bucket(tmp_path: Path) -> Path:
     (tmp_path / "bucket").mkdir()
     return tmp_path / "bucket"
+
+
+@pytest.fixture
+def requested_ranges(monkeypatch: pytest.MonkeyPatch) -> list[range]:
+    def record_request(store: SingleFileStore, entry: FileEntry, start: int, end: int) -> RangeRequest:
+        ranges.append(range(start, end))
+        return RangeRequest(store, entry, start, end)
+
+    ranges = []
+    monkeypatch.setattr("egressgate.releaser.sources.prefetch.RangeRequest", record_request)
+    return ranges
 
 
 def write_files(directory: Path, file_format: str, row_counts: Iterable[int]) -> list[Path]:
@@ -66,7 +74,7 @@ def is_download(request: StoreRequest) -> bool:
 @pytest.mark.parametrize("seed", range(30))
 def test_any_read_returns_its_bytes_whatever_the_forecast(seed: int) -> None:
     generator = random.Random(seed)
-    store = RecordingStore(generator.randbytes(2**21))
+    store = SingleFileStore(generator.randbytes(2**21))
 
     def draw_range() -> range:
         start = generator.randrange(len(store.data))
@@ -81,25 +89,25 @@ def test_any_read_returns_its_bytes_whatever_the_forecast(seed: int) -> None:
             prefetcher.finish_segment(index)
 
 
-def test_requests_stay_one_capacity_ahead_of_each_pass_over_a_range() -> None:
-    store, capacity_bytes = RecordingStore(bytes(2**26)), 8 * MAX_BLOCK_SIZE_BYTES
+def test_requests_stay_one_capacity_ahead_of_each_pass_over_a_range(requested_ranges: list[range]) -> None:
+    store, capacity_bytes = SingleFileStore(bytes(2**26)), 8 * MAX_BLOCK_SIZE_BYTES
     file = store.create_file()
     with closing(Prefetcher([[(file, [range(2**26)])]], capacity_bytes)):
         for _ in range(2):
             for start in range(0, 2**26, 2**20):
                 file.read_range(start, start + 2**20)
                 if MAX_BLOCK_SIZE_BYTES <= start < 2**26 - capacity_bytes:
-                    assert capacity_bytes / 2 < store.requested_ranges[-1].stop - start <= capacity_bytes
-    assert max(Counter(store.requested_ranges).values()) == 2
+                    assert capacity_bytes / 2 < requested_ranges[-1].stop - start <= capacity_bytes
+    assert max(Counter(requested_ranges).values()) == 2
 
 
-def test_finished_segment_frees_its_capacity_for_a_later_one() -> None:
-    store = RecordingStore(bytes(2**16))
+def test_finished_segment_frees_its_capacity_for_a_later_one(requested_ranges: list[range]) -> None:
+    store = SingleFileStore(bytes(2**16))
     segments = [[(store.create_file(), [range(2**16)])] for _ in range(100)]
     with closing(Prefetcher(segments, 10 * 2**16)) as prefetcher:
-        assert len(store.requested_ranges) == 10
+        assert len(requested_ranges) == 10
         prefetcher.finish_segment(0)
-        assert len(store.requested_ranges) == 11
+        assert len(requested_ranges) == 11
 
 
 @pytest.mark.parametrize("file_format", FORMATS)

@@ -4,11 +4,11 @@ import os
 import re
 from collections.abc import Coroutine, Iterator, Sequence
 from contextlib import contextmanager, suppress
-from functools import cache
 from typing import TYPE_CHECKING, TypeVar
 
 import obstore
 from obstore.exceptions import AlreadyExistsError, BaseError, PreconditionError
+from obstore.store import MemoryStore
 
 from egressgate.releaser.sources.concurrency import map_requests, start_request
 from egressgate.releaser.sources.hedging import Hedger
@@ -22,6 +22,8 @@ if TYPE_CHECKING:
 
 Result = TypeVar("Result")
 
+_THREAD_COUNT_VARIABLE = "TOKIO_WORKER_THREADS"
+_CONNECTION_BUFFER_SIZE_BYTES = 2**19
 _URL_PATTERN = re.compile(r"https?://[^\s)]+")
 
 
@@ -86,7 +88,9 @@ class ObjectStore:
                 raise
             metadata = response.meta  # Some servers ignore If-Match.
             if (metadata["size"], _get_version(metadata["e_tag"])) == (entry.size_bytes, entry.version):
-                return memoryview(await response.bytes_async())
+                body = memoryview(await response.bytes_async())
+                # A small body is a slice of a connection's buffer, and would keep all of it in memory.
+                return memoryview(bytes(body)) if len(body) < _CONNECTION_BUFFER_SIZE_BYTES else body
         raise build_change_error(entry.path)
 
     def has_latency(self, entries: Sequence[FileEntry]) -> bool:
@@ -129,7 +133,7 @@ class ObjectStore:
         return FileEntry(path, size_bytes, version, (path, version))
 
     def _run_request(self, request: Coroutine[object, object, Result]) -> Result:
-        if _get_runtime_process_id() != os.getpid():
+        if os.getpid() != _CLIENT_PROCESS_ID:
             request.close()
             raise OSError('the object store client does not survive a fork; use the "spawn" start method')
         with self._convert_errors():
@@ -147,10 +151,21 @@ class ObjectStore:
             raise (FileNotFoundError if isinstance(error, FileNotFoundError) else OSError)(message) from None
 
 
-@cache
-def _get_runtime_process_id() -> int:
-    """Return the process that made the first request, which started the client's threads."""
+def _start_client_threads() -> int:
+    """Return the process in which they run. Their number can only be set through the environment.
+
+    The default is one for each core. Each keeps the peak size of its own malloc arena, which took 135 MiB
+    more on 32 cores, with no gain in speed (journal/object-store.md).
+    """
+    is_preset = _THREAD_COUNT_VARIABLE in os.environ
+    os.environ.setdefault(_THREAD_COUNT_VARIABLE, "2")
+    MemoryStore().list().collect()
+    if not is_preset:
+        del os.environ[_THREAD_COUNT_VARIABLE]
     return os.getpid()
+
+
+_CLIENT_PROCESS_ID = _start_client_threads()
 
 
 def _get_key(path: str) -> str:

@@ -15,12 +15,12 @@ import pyarrow as pa
 from egressgate.releaser.sources.request_queue import RangeRequest, RangeRequestQueue
 from egressgate.releaser.sources.store import FileEntry, Store
 
-MIN_PREFETCH_SIZE_BYTES = 2**26
+DEFAULT_CAPACITY_BYTES = 2**25
 # One connection transfers about 2 MiB in the time that a request waits for its first byte.
 MIN_BLOCK_SIZE_BYTES, MAX_BLOCK_SIZE_BYTES = 2**17, 2**21
 _MAX_GAP_BYTES = 2**15  # Ranges that are closer share one request.
 _MIN_BLOCK_COST_BYTES = 2**14  # The client's buffer, and the objects of a request.
-_MAX_LARGE_SEGMENT_COUNT = 4  # The capacity is divided between this many segments that each could fill it.
+_MIN_SEGMENT_CAPACITY_BYTES = 2**24  # A run of small files is held whole.
 
 _get_start = attrgetter("start")
 
@@ -49,6 +49,7 @@ class _SegmentBlocks:
     blocks: list[_RangeBlock] = field(default_factory=list)
     pending_blocks: deque[_RangeBlock] = field(default_factory=deque)
     used_bytes: int = 0
+    is_finished: bool = False
 
 
 class PrefetchedFile:
@@ -88,12 +89,17 @@ class Prefetcher:
     """
 
     def __init__(
-        self, segments: Sequence[SegmentRanges], capacity_bytes: int = MIN_PREFETCH_SIZE_BYTES
+        self, segments: Sequence[SegmentRanges], capacity_bytes: int = DEFAULT_CAPACITY_BYTES
     ) -> None:
         self._lock = threading.Lock()
         self._queue = RangeRequestQueue()
         self._free_bytes = capacity_bytes
-        self._segment_capacity_bytes = capacity_bytes // min(len(segments) or 1, _MAX_LARGE_SEGMENT_COUNT)
+        # The consumer waits for the first unfinished segment, which therefore leaves room for only one more.
+        self._segment_capacity_bytes = max(capacity_bytes // 4, _MIN_SEGMENT_CAPACITY_BYTES)
+        self._first_capacity_bytes = max(
+            capacity_bytes - self._segment_capacity_bytes, _MIN_SEGMENT_CAPACITY_BYTES
+        )
+        self._first_unfinished_index = 0
         self._segments: list[_SegmentBlocks] = []
         self._first_pending_index = 0  # No earlier segment has pending blocks.
         for ranges in segments:
@@ -121,6 +127,11 @@ class Prefetcher:
     def finish_segment(self, index: int) -> None:
         with self._lock:
             self._release_segment(self._segments[index])
+            while (
+                self._first_unfinished_index + 1 < len(self._segments)
+                and self._segments[self._first_unfinished_index].is_finished
+            ):
+                self._first_unfinished_index += 1
             self._fill_capacity()
 
     def close(self) -> None:
@@ -152,7 +163,9 @@ class Prefetcher:
     def _fill_capacity(self) -> None:
         for index in range(self._first_pending_index, len(self._segments)):
             segment = self._segments[index]
-            while segment.pending_blocks and segment.used_bytes < self._segment_capacity_bytes:
+            is_first = index == self._first_unfinished_index
+            limit_bytes = self._first_capacity_bytes if is_first else self._segment_capacity_bytes
+            while segment.pending_blocks and segment.used_bytes < limit_bytes:
                 if self._free_bytes <= 0:
                     return
                 self._request_block(segment.pending_blocks.popleft())
@@ -176,6 +189,7 @@ class Prefetcher:
             self._free_bytes += block.cost_bytes
 
     def _release_segment(self, segment: _SegmentBlocks) -> None:
+        segment.is_finished = True
         segment.pending_blocks.clear()
         for block in segment.blocks:
             self._release_block(block)

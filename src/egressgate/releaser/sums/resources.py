@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from egressgate.releaser.sources.outcome_file import OutcomeFile
-from egressgate.releaser.sources.prefetch import MIN_PREFETCH_SIZE_BYTES
+from egressgate.releaser.sources.prefetch import DEFAULT_CAPACITY_BYTES
 
 _MIB = 2**20
 _MAX_THREAD_COUNT = 8
@@ -16,23 +16,29 @@ _MIN_THREADED_FILE_SIZE_BYTES = {"parquet": 2**18, "arrow": 2**19, "jsonl": 2**1
 _BASE_SIZE_BYTES, _THREAD_SIZE_BYTES = 128 * _MIB, 72 * _MIB
 _MIB_PER_THREAD = 256
 _MAX_PREFETCH_SIZE_BYTES = 256 * _MIB
+_CLIENT_SIZE_BYTES = 64 * _MIB  # A store's client, with the buffers of its connections.
 
 
 class MemoryBudget(NamedTuple):
     sums_bytes: int
     read_ahead_bytes: int  # For each segment that is being read.
     next_read_ahead_bytes: int  # For the current segment and the next together.
-    prefetch_bytes: int = MIN_PREFETCH_SIZE_BYTES  # For stored bytes that are not decoded yet.
+    prefetch_bytes: int = DEFAULT_CAPACITY_BYTES  # For stored bytes that are not decoded yet.
 
 
-def choose_thread_count(files: Sequence[OutcomeFile], segment_count: int, memory_limit_mib: int) -> int:
+def choose_thread_count(
+    files: Sequence[OutcomeFile], segment_count: int, memory_limit_mib: int, is_prefetching: bool = False
+) -> int:
     # Small files and segments are mostly decoded under the GIL, so threads only add contention.
     size_bytes = sum(file.size_bytes for file in files)
     file_cost_bytes = sum(_MIN_THREADED_FILE_SIZE_BYTES.get(file.format, 0) for file in files)
     if size_bytes < max(_MIN_THREADED_SIZE_BYTES, segment_count * _MIB, file_cost_bytes):
         return 1
     core_count = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
-    return min(core_count, _MAX_THREAD_COUNT, memory_limit_mib // _MIB_PER_THREAD)
+    thread_count = min(core_count, _MAX_THREAD_COUNT, memory_limit_mib // _MIB_PER_THREAD)
+    # If the sums have only their guaranteed share, then reading exceeds the rest.
+    sums_bytes = divide_memory(memory_limit_mib, thread_count, 0, is_prefetching).sums_bytes
+    return thread_count if sums_bytes > memory_limit_mib * _MIB // 4 else thread_count - 1
 
 
 def divide_memory(
@@ -42,7 +48,7 @@ def divide_memory(
     limit_bytes = memory_limit_mib * _MIB
     next_read_ahead_bytes = min(limit_bytes // 12, 192 * _MIB) if thread_count > 1 else 0
     reading_bytes = _BASE_SIZE_BYTES + thread_count * _THREAD_SIZE_BYTES + next_read_ahead_bytes
-    prefetch_bytes = min(max(limit_bytes // 12, MIN_PREFETCH_SIZE_BYTES), _MAX_PREFETCH_SIZE_BYTES)
-    reading_bytes += prefetch_bytes if is_prefetching else 0
+    prefetch_bytes = min(limit_bytes // 12, _MAX_PREFETCH_SIZE_BYTES)
+    reading_bytes += prefetch_bytes + _CLIENT_SIZE_BYTES if is_prefetching else 0
     sums_bytes = max(limit_bytes - reading_bytes - register_size_bytes, limit_bytes // 4)
     return MemoryBudget(sums_bytes, 16 * _MIB, next_read_ahead_bytes, prefetch_bytes)
