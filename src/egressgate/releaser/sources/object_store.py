@@ -23,7 +23,6 @@ if TYPE_CHECKING:
 Result = TypeVar("Result")
 
 _THREAD_COUNT_VARIABLE = "TOKIO_WORKER_THREADS"
-_CONNECTION_BUFFER_SIZE_BYTES = 2**19
 _URL_PATTERN = re.compile(r"https?://[^\s)]+")
 
 
@@ -88,9 +87,7 @@ class ObjectStore:
                 raise
             metadata = response.meta  # Some servers ignore If-Match.
             if (metadata["size"], _get_version(metadata["e_tag"])) == (entry.size_bytes, entry.version):
-                body = memoryview(await response.bytes_async())
-                # A small body is a slice of a connection's buffer, and would keep all of it in memory.
-                return memoryview(bytes(body)) if len(body) < _CONNECTION_BUFFER_SIZE_BYTES else body
+                return memoryview(await response.bytes_async())
         raise build_change_error(entry.path)
 
     def has_latency(self, entries: Sequence[FileEntry]) -> bool:

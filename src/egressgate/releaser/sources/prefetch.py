@@ -15,7 +15,7 @@ import pyarrow as pa
 from egressgate.releaser.sources.request_queue import RangeRequest, RangeRequestQueue
 from egressgate.releaser.sources.store import FileEntry, Store
 
-DEFAULT_CAPACITY_BYTES = 2**25
+DEFAULT_CAPACITY_BYTES = 42 * 2**20  # That of the lowest memory limit.
 # One connection transfers about 2 MiB in the time that a request waits for its first byte.
 MIN_BLOCK_SIZE_BYTES, MAX_BLOCK_SIZE_BYTES = 2**17, 2**21
 _MAX_GAP_BYTES = 2**15  # Ranges that are closer share one request.
@@ -92,7 +92,7 @@ class Prefetcher:
         self, segments: Sequence[SegmentRanges], capacity_bytes: int = DEFAULT_CAPACITY_BYTES
     ) -> None:
         self._lock = threading.Lock()
-        self._queue = RangeRequestQueue()
+        self._queue = RangeRequestQueue(capacity_bytes)
         self._free_bytes = capacity_bytes
         # The consumer waits for the first unfinished segment, which therefore leaves room for only one more.
         self._segment_capacity_bytes = max(capacity_bytes // 4, _MIN_SEGMENT_CAPACITY_BYTES)

@@ -12,7 +12,8 @@ from egressgate.releaser.sources.concurrency import start_request
 from egressgate.releaser.sources.store import FileEntry, Store
 
 # At 25 ms for each request, this stays just below the 5,500 reads a second that S3 allows for one prefix.
-CONNECTION_COUNT = 128
+_MAX_CONNECTION_COUNT = 128
+_CONNECTION_SIZE_BYTES = 640 * 2**10  # The buffers of the connections may be as large as the capacity.
 
 
 class RangeRequest:
@@ -40,7 +41,8 @@ class RangeRequest:
 
 
 class RangeRequestQueue:
-    def __init__(self) -> None:
+    def __init__(self, capacity_bytes: int) -> None:
+        self._max_worker_count = min(capacity_bytes // _CONNECTION_SIZE_BYTES + 1, _MAX_CONNECTION_COUNT)
         self._lock = threading.Lock()  # Guards `_requests` and `_worker_count`.
         self._requests: deque[RangeRequest] = deque()
         self._worker_count = 0
@@ -49,7 +51,7 @@ class RangeRequestQueue:
     def add_request(self, request: RangeRequest) -> None:
         with self._lock:
             self._requests.append(request)
-            if self._worker_count < CONNECTION_COUNT:
+            if self._worker_count < self._max_worker_count:
                 self._worker_count += 1
                 self._workers.add(worker := start_request(self._run_worker()))
                 worker.add_done_callback(self._workers.discard)
