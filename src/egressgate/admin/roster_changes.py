@@ -211,6 +211,22 @@ class RosterEditor:
             if (pending := self._read_pending_change()) is not None and pending.description == description:
                 self.cancel_change()
 
+    def set_services(
+        self, enrolment_note: str, witnesses: tuple[Witness, ...], description: str
+    ) -> RosterResult:
+        """Log both in one roster, with the same threshold. If the newest roster has them, await its proof."""
+
+        def prepare_services(chain: RosterChain, _: TreeHead | None) -> Roster:
+            if (chain.roster.enrolment, chain.roster.witnesses) == (enrolment_note, witnesses):
+                return chain.roster
+            return build_next_roster(chain, enrolment=enrolment_note, witnesses=witnesses)
+
+        chain = self.read_archived_chain()
+        roster = prepare_services(chain, None)
+        if roster.epoch == 0 or chain.rosters[roster.epoch - 1].generation != roster.generation:
+            return RosterResult(roster=roster, index=0, is_resumed=True)  # It is in the log's genesis entry.
+        return self._change_roster(description, prepare_services, False)
+
     def cancel_change(self) -> str | None:
         """Forget the unfinished change and return its description. The log may still have committed it."""
         pending = self._read_pending_change()

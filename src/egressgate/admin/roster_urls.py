@@ -8,9 +8,9 @@ from egressgate.admin.roster_changes import RosterEditor
 from egressgate.aggregator.config import OperatorConfig
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.roster import Enrolment, Roster, Witness
+from egressgate.ledger.service_proposal import get_key_name
 from egressgate.provision.layout import NodeLayout, SiteLayout, VendorLayout
-from egressgate.provision.vendor import load_vendor_key
-from egressgate.tlog.keys import parse_verifier_key
+from egressgate.provision.vendor import load_vendor_key, load_vendor_record
 from egressgate.transport.config import load_config
 
 
@@ -22,7 +22,12 @@ def update_roster_urls(config_file: Path, timeout_seconds: float) -> Roster:
     if (enrolment := _update_enrolment(layout, chain)) != chain.enrolment:
         vendor_key = load_vendor_key(load_config(config_file, OperatorConfig))
         roster = editor.set_enrolment(enrolment.sign_note(vendor_key)).roster
-    if (witnesses := _update_witnesses(layout, chain)) != chain.roster.witnesses:
+    witnesses = _update_witnesses(layout, chain)
+    if isinstance(layout, VendorLayout):  # `vendor replace-witness` changes a key.
+        groups = load_vendor_record(config_file.parent).witness_groups
+        keys = {get_key_name(witness): witness.key for group in groups for witness in group}
+        witnesses = tuple(replace(each, key=keys.get(get_key_name(each), each.key)) for each in witnesses)
+    if witnesses != chain.roster.witnesses:
         roster = editor.set_witnesses(witnesses, chain.roster.witness_threshold).roster
     return roster
 
@@ -31,7 +36,7 @@ def _update_witnesses(layout: SiteLayout | VendorLayout, chain: RosterChain) -> 
     nodes = {f"{layout.name}/{node.directory_name}": node for node in layout.list_nodes()}  # By key name.
     return tuple(
         replace(witness, url=_update_url(witness.url, node))
-        if (node := nodes.get(parse_verifier_key(witness.key).name))
+        if (node := nodes.get(get_key_name(witness)))
         else witness
         for witness in chain.roster.witnesses
     )

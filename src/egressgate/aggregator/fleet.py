@@ -10,7 +10,7 @@ from typing import Literal
 import msgspec
 from msgspec.structs import asdict, replace
 
-from egressgate.aggregator.inventory import publish_proposal
+from egressgate.aggregator.inventory import locate_sites, publish_proposal
 from egressgate.aggregator.mirror_heads import HeadReader, SiteRead, batch_by_shard
 from egressgate.aggregator.session import Session
 from egressgate.api import vendor
@@ -71,7 +71,7 @@ def summarize_arrivals(sites: Sequence[FleetSite]) -> ArrivalSummary | None:
 
 async def fetch_fleet_status(session: Session, window: datetime.date) -> list[FleetSite]:
     """Return each enrolled site's state for `window`. It needs only the shards to answer."""
-    enrolments, history = session.load_enrolments(), None
+    enrolments, history = await locate_sites(session), None
     with contextlib.suppress(UnavailableError, TimeoutError):
         async with asyncio.timeout(session.witness_timeout_seconds):
             history = await session.model_log_client.fetch_history()

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import asdict, replace
 
+from egressgate.aggregator.inventory import locate_sites
 from egressgate.aggregator.mirror_heads import SiteRead
 from egressgate.aggregator.model_log_client import History
 from egressgate.aggregator.registry import REBUILD_ADVICE
@@ -146,7 +147,7 @@ async def _fetch_previous(session: Session, history: History, logged: LoggedVers
 async def _read_listed_ranges(
     session: Session, payload: VersionPayload, previous: VersionPayload | None, store: ReleaseStore
 ) -> MergeInput:
-    enrolments = session.load_enrolments()
+    enrolments = await locate_sites(session)
     earlier = {usage.slot: usage for usage in (previous.sites if previous else ())}
     cursors, reads = [], []
     for usage in payload.sites:

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import random
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping, Sequence
 
 from egressgate.aggregator.config import OperatorConfig
 from egressgate.aggregator.registry import get_enrolment_path
@@ -11,6 +11,7 @@ from egressgate.aggregator.session import Session
 from egressgate.api import vendor
 from egressgate.api.log import Empty
 from egressgate.errors import NotFoundError, UnavailableError
+from egressgate.ledger.chain import RosterChain, verify_chain
 from egressgate.ledger.commands import PlanProposal
 from egressgate.ledger.roster import Enrolment, Mirror
 from egressgate.ledger.statement import parse_statement
@@ -39,21 +40,62 @@ async def fetch_inventory(session: Session, shard: Mirror, timeout_seconds: floa
     if len(replies := answers.replies.values()) < majority_count:
         raise UnavailableError(f"no majority of {shard.shard} listed its sites: {answers.describe_errors()}")
     return vendor.Inventory(
-        enrolments={note: epoch for reply in replies for note, epoch in reply.enrolments.items()},
+        enrolments=merge_epochs(replies),
         proposal=find_newest_proposal(replies),
     )
 
 
+async def fetch_reachable_inventories(
+    session: Session, shards: Iterable[Mirror], timeout_seconds: float
+) -> list[vendor.Inventory]:
+    inventories = []
+
+    async def fetch_from_shard(shard: Mirror) -> None:
+        with contextlib.suppress(UnavailableError):
+            inventories.append(await fetch_inventory(session, shard, timeout_seconds))
+
+    await asyncio.gather(*map(fetch_from_shard, shards))
+    return inventories
+
+
+def merge_epochs(inventories: Iterable[vendor.Inventory]) -> dict[str, int]:
+    """Return each enrolment's highest epoch. A site that has moved back has an earlier enrolment again."""
+    return dict(
+        sorted((item for each in inventories for item in each.enrolments.items()), key=lambda item: item[1])
+    )
+
+
+async def locate_sites(session: Session) -> Mapping[int, Enrolment]:
+    """Return the registry's enrolments by slot, with the newer one of each site that has moved since."""
+    enrolments = dict(session.load_enrolments())
+    if session.config is None or len(session.config.shards) == 1:
+        return enrolments
+    shards = session.config.shards
+    epochs = merge_epochs(await fetch_reachable_inventories(session, shards, session.witness_timeout_seconds))
+    for note in sorted(filter(epochs.__getitem__, epochs), key=epochs.__getitem__):  # Epoch 0 is no move.
+        signed = parse_statement(note, Enrolment)
+        registered = enrolments.get(slot := signed.body.slot or 0)
+        if registered is not None and registered.origin == signed.body.origin and registered != signed.body:
+            enrolments[slot] = signed.verify_signer(registered.vendor_key)
+    return enrolments
+
+
+async def fetch_chains(
+    session: Session, shard: Mirror, origins: Sequence[str], timeout_seconds: float
+) -> dict[str, RosterChain]:
+    """Return the newest chain of each of `origins` that `shard` mirrors."""
+    group, chains = ShardClient(session.http, session.get_shard_urls(shard)), dict[str, RosterChain]()
+    for start in range(0, len(origins), vendor.MAX_BATCH_SITE_COUNT):
+        request = vendor.SitesRequest(origins=list(origins[start : start + vendor.MAX_BATCH_SITE_COUNT]))
+        for log in (await group.call(vendor.READ_MIRRORED_LOGS, request, timeout_seconds)).logs:
+            chains[log.origin] = verify_chain(log.roster_notes)  # Generations are in increasing order.
+    return chains
+
+
 async def find_unregistered_sites(session: Session, config: OperatorConfig) -> list[str]:
     """Return the sites that a reachable shard mirrors and that no merge reads, as the registry lacks them."""
-    sites: set[str] = set()
-
-    async def collect_sites(shard: Mirror) -> None:
-        with contextlib.suppress(UnavailableError):
-            inventory = await fetch_inventory(session, shard, session.shard_timeout_seconds)
-            sites.update(parse_statement(note, Enrolment).body.site for note in inventory.enrolments)
-
-    await asyncio.gather(*map(collect_sites, config.shards))
+    inventories = await fetch_reachable_inventories(session, config.shards, session.shard_timeout_seconds)
+    sites = {parse_statement(note, Enrolment).body.site for each in inventories for note in each.enrolments}
     return sorted(site for site in sites if not get_enrolment_path(config.registry_directory, site).exists())
 
 

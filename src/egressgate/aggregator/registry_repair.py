@@ -6,17 +6,21 @@ from collections.abc import Collection, Mapping, Sequence
 import msgspec
 
 from egressgate.aggregator.config import OperatorConfig
-from egressgate.aggregator.inventory import fetch_inventory, find_newest_proposal, publish_proposal
+from egressgate.aggregator.inventory import (
+    fetch_chains,
+    fetch_inventory,
+    find_newest_proposal,
+    merge_epochs,
+    publish_proposal,
+)
 from egressgate.aggregator.registry import get_enrolment_path, read_verified_files
 from egressgate.aggregator.session import Session
 from egressgate.api import vendor
 from egressgate.errors import UnavailableError
-from egressgate.ledger.chain import verify_chain
 from egressgate.ledger.roster import Enrolment, Mirror
 from egressgate.ledger.statement import parse_statement
 from egressgate.lineage.model_ledger import SiteUsage
 from egressgate.storage.files import write_file
-from egressgate.transport.group_client import ShardClient
 
 UNSTARTED_TIMEOUT_SECONDS = 5.0  # For a service that may never have been started.
 
@@ -25,6 +29,7 @@ _NO_REPLY = vendor.Inventory(enrolments={}, proposal=None)
 
 class RegistryRepair(msgspec.Struct, frozen=True, kw_only=True):
     restored_sites: list[str] = []
+    moved_sites: list[str] = []  # Their files now name the shard and the URLs that their owners accepted.
     rejected_sites: list[str] = []  # Another site has their slot, so they must enrol again.
     # A version lists them, and neither the registry nor a mirror has their enrolment.
     unrecovered_sites: list[str] = []
@@ -49,12 +54,14 @@ async def rebuild_registry(
     inventories = await _fetch_inventories(
         session, config.shards, () if requires_unused_shards else unused_shards
     )
-    epochs = {note: epoch for inventory in inventories for note, epoch in inventory.enrolments.items()}
+    epochs = merge_epochs(inventories)
     # A shard of 0.2.0 has no inventory, but answers for an origin that a version names.
     lost_origins = [usage.origin for usage in usages if usage.origin not in registered]
     for shard, inventory in zip(config.shards, inventories, strict=True):
         if inventory is not _NO_REPLY:
-            epochs |= await _fetch_enrolments(session, shard, lost_origins)
+            for chain in (await fetch_chains(session, shard, lost_origins, session.timeout_seconds)).values():
+                roster = chain.roster
+                epochs[roster.enrolment] = max(roster.epoch, epochs.get(roster.enrolment, 0))
 
     # A site that has moved is on two shards, and its later roster has the current enrolment.
     notes = {
@@ -71,7 +78,13 @@ async def rebuild_registry(
         if selected.get(enrolment.site) is not enrolment:
             path.rename(path.with_suffix(f".slot-{enrolment.slot}.rejected"))
     restored = [enrolment for enrolment in lost if selected.get(enrolment.site) is enrolment]
-    for enrolment in restored:
+    moved = [
+        enrolment
+        for enrolment in selected.values()
+        if epochs.get(note := notes.get(enrolment.origin, ""))
+        and parse_statement(note, Enrolment).verify_signer(config.vendor_key) != enrolment
+    ]
+    for enrolment in (*restored, *moved):
         write_file(
             get_enrolment_path(config.registry_directory, enrolment.site), notes[enrolment.origin].encode()
         )
@@ -84,6 +97,7 @@ async def rebuild_registry(
     slots = [*(enrolment.slot or 0 for enrolment in candidates), *(usage.slot for usage in usages)]
     return RegistryRepair(
         restored_sites=sorted(enrolment.site for enrolment in restored),
+        moved_sites=sorted(enrolment.site for enrolment in moved),
         rejected_sites=sorted({enrolment.site for enrolment in candidates} - selected.keys()),
         unrecovered_sites=sorted({usage.site for usage in usages} - selected.keys()),
         next_slot=max(slots, default=-1) + 1,
@@ -119,14 +133,3 @@ async def _fetch_inventories(
             return _NO_REPLY
 
     return await asyncio.gather(*map(fetch_from_shard, shards))
-
-
-async def _fetch_enrolments(session: Session, shard: Mirror, origins: list[str]) -> dict[str, int]:
-    """Return the same as `Inventory.enrolments`, for those of `origins` that `shard` mirrors."""
-    group, epochs = ShardClient(session.http, shard.urls), {}
-    for start in range(0, len(origins), vendor.MAX_BATCH_SITE_COUNT):
-        request = vendor.SitesRequest(origins=origins[start : start + vendor.MAX_BATCH_SITE_COUNT])
-        for log in (await group.call(vendor.READ_MIRRORED_LOGS, request, session.timeout_seconds)).logs:
-            roster = verify_chain(log.roster_notes).roster
-            epochs[roster.enrolment] = roster.epoch
-    return epochs

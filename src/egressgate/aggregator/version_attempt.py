@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import asdict
 
+from egressgate.aggregator.inventory import locate_sites
 from egressgate.aggregator.model_log_client import History
 from egressgate.aggregator.registry import REBUILD_ADVICE
 from egressgate.aggregator.results import VersionResult, summarize_version
@@ -82,7 +83,7 @@ async def start_attempt(session: Session, history: History) -> VersionAttempt:
     previous = (
         await session.model_log_client.fetch_payload(history.versions[-1]) if history.versions else None
     )
-    enrolments = session.load_enrolments()
+    enrolments = await locate_sites(session)
     cursors = {usage.slot: usage for usage in (previous.sites if previous else ())}
     for slot, enrolment in enrolments.items():
         cursor = cursors.setdefault(slot, SiteUsage(slot=slot, site=enrolment.site, origin=enrolment.origin))

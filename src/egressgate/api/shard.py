@@ -69,7 +69,7 @@ class LogFormat(Message, frozen=True, kw_only=True):
     log_format: int  # The newest format of site logs that this member can replay.
 
 
-# Any key. Each member answers for itself. Only owners of version 0.2.0 ask.
+# Any key. Each member answers for itself. An owner probes a proposed shard with it.
 READ_LOG_FORMAT = Endpoint("/v1/log-format", Empty, LogFormat)
 # Replica keys only.
 DELIVER = Endpoint("/v1/deliver", Delivery, MirrorHead, MAX_BATCH_BYTES + MAX_ROSTER_CHAIN_BYTES)

@@ -24,7 +24,7 @@ from egressgate.audit.checks.periods import assess_lifetime_cap, assess_recoveri
 from egressgate.audit.checks.receipts import ReceiptIndex
 from egressgate.audit.checks.usage import assess_usage, find_merged_position, list_versions
 from egressgate.audit.config import AuditorConfig
-from egressgate.audit.findings import Assessment, AuditState, Coverage, Finding
+from egressgate.audit.findings import Assessment, AuditState, Coverage, Finding, PendingProposal
 from egressgate.audit.reports.builder import VerifiedRecords, build_report, build_summary
 from egressgate.audit.reports.release_detail import ReleaseDetail, describe_release
 from egressgate.audit.reports.report import AuditReport
@@ -32,6 +32,7 @@ from egressgate.audit.reports.warnings import assess_conditions
 from egressgate.audit.sources.journal_reader import JournalReader
 from egressgate.audit.sources.model_reader import ModelReader
 from egressgate.audit.sources.peers import Peers
+from egressgate.audit.sources.proposal_reader import ProposalReader
 from egressgate.audit.sources.site_reader import SiteReader
 from egressgate.audit.sources.witness_reader import WitnessReports, read_witnesses
 from egressgate.audit.store import AuditStore
@@ -68,6 +69,7 @@ class AuditStatus(msgspec.Struct, frozen=True, kw_only=True):
     undelivered_release_count: int
     model_version: int
     unread_entry_count: int
+    proposals: list[PendingProposal] | None = None
 
 
 class Auditor:
@@ -96,6 +98,7 @@ class Auditor:
         self._site = SiteReader(site, receipts, self._store, self._peers, config.gate_urls)
         self._model = ModelReader(trust.model_log, site, self._store, self._peers, config.model_log_urls)
         self._journals = JournalReader(self._site, self._store, self._peers, config.gate_urls)
+        self._proposals = ProposalReader(site, self._peers, self._model.client)
         self._records = VerifiedRecords(site, receipts, self._model.history)
         self._verified_versions: set[int] = set()
         self._lock = asyncio.Lock()  # Held by a cross-check, and by `pull_model`.
@@ -160,15 +163,17 @@ class Auditor:
 
     def build_report(self) -> AuditReport:
         """Return what has been verified so far, without any request."""
-        return build_report(
+        report = build_report(
             self._records, self._collect_findings(), self._get_coverage(), self._journals.traffic
         )
+        return msgspec.structs.replace(report, proposals=self._proposals.list_pending())
 
     def build_summary(self) -> AuditReport:
         """Like `build_report`, but with no `releases` and no `versions`."""
-        return build_summary(
+        summary = build_summary(
             self._records, self._collect_findings(), self._get_coverage(), self._journals.traffic
         )
+        return msgspec.structs.replace(summary, proposals=self._proposals.list_pending())
 
     def describe_release(self, index: int, generation: int | None = None) -> ReleaseDetail:
         """Return one verified release. `generation` defaults to the newest."""
@@ -289,6 +294,8 @@ class Auditor:
             await model_check
         finally:
             model_check.cancel()
+        if findings.state == "ok" and self._model.has_quorum:
+            await self._proposals.refresh_proposals(timeout_seconds, is_periodic)
         return reports, findings
 
     def _collect_findings(self) -> Assessment:
@@ -330,6 +337,7 @@ class Auditor:
             ),
             model_version=len(list_versions(self._records.model)),
             unread_entry_count=self._get_coverage().unread_entry_count,
+            proposals=self._proposals.list_pending(),
         )
 
 

@@ -41,6 +41,7 @@ class _Cursor(msgspec.Struct, kw_only=True):
     version_count: int = 0
     state: str | None = None
     checks: list[str] = []
+    proposal_digests: list[str] = []  # Of the pending proposals that have an event.
 
 
 class EventStream:
@@ -98,6 +99,7 @@ def _list_events(records: VerifiedRecords, summary: AuditReport, cursor: _Cursor
         yield from _list_entry_events(generation, log, summary, cursor)
         yield from _list_delivery_events(generation, records, cursor)
     yield from _list_version_events(records, cursor)
+    yield from _list_proposal_events(summary, cursor)
     checks = sorted({finding.check for finding in summary.violations + summary.warnings})
     if (summary.state, checks) != (cursor.state, cursor.checks):
         previous_state, cursor.state, cursor.checks = cursor.state, summary.state, checks
@@ -177,3 +179,19 @@ def _list_version_events(records: VerifiedRecords, cursor: _Cursor) -> Iterator[
                 for generation, span in enumerate(usage.ranges)
             ],
         }
+
+
+def _list_proposal_events(summary: AuditReport, cursor: _Cursor) -> Iterator[Event]:
+    if summary.proposals is None:
+        return
+    digests = [proposal.sha256 for proposal in summary.proposals]
+    cursor.proposal_digests = [digest for digest in cursor.proposal_digests if digest in digests]
+    for proposal in summary.proposals:
+        if proposal.sha256 not in cursor.proposal_digests:
+            cursor.proposal_digests.append(proposal.sha256)
+            yield {
+                "type": "proposal",
+                # The vendor may propose the same again after a later change of the policy or the roster.
+                "id": f"{summary.origin}/proposal/{proposal.sha256}/{len(summary.policy_changes)}",
+                "time": datetime.datetime.now(datetime.UTC).replace(microsecond=0),
+            } | msgspec.structs.asdict(proposal)

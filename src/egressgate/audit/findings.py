@@ -32,6 +32,15 @@ class View(msgspec.Struct, frozen=True, kw_only=True):
     detail: str | None = None  # Why the view is missing or incomplete.
 
 
+class PendingProposal(msgspec.Struct, frozen=True):
+    """A proposal of the vendor that the site has not accepted. It is not a finding."""
+
+    kind: Literal["plan", "services"]
+    sha256: str
+    changes: list[str]
+    command: str  # The owner's next step.
+
+
 class Coverage(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """Whether the verified copies are complete. What a copy that is not current lacks is unknown."""
 

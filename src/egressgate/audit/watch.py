@@ -50,6 +50,7 @@ def _derive_metrics(status: AuditStatus, report: AuditReport) -> dict[str, float
     metrics |= {
         "audit_violations": len(status.violations),
         "audit_warnings": len(status.warnings),
+        "audit_pending_proposals": len(status.proposals or ()),
         "audit_unread_entries": status.unread_entry_count,
         "audit_stale_views": sum(finding.check == "stale-view" for finding in status.warnings),
         "audit_generation": status.generation,

@@ -30,6 +30,10 @@ def format_verdict(report: AuditReport) -> str:
         for finding in findings:
             evidence = f" (evidence: {finding.evidence_file})" if finding.evidence_file else ""
             lines.append(escape_text(f"{kind} [{finding.check}] {finding.detail}{evidence}"))
+    lines += [
+        escape_text(f"proposal [{proposal.kind}] {' '.join(proposal.changes)} Next step: {proposal.command}")
+        for proposal in report.proposals or ()
+    ]
     return "\n".join(lines)
 
 

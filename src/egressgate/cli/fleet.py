@@ -10,6 +10,7 @@ import typer
 from egressgate.aggregator.config import OperatorConfig
 from egressgate.aggregator.fleet import ArrivalSummary, FleetSite, fetch_fleet_status, summarize_arrivals
 from egressgate.aggregator.inventory import find_unregistered_sites
+from egressgate.aggregator.proposals import fetch_acceptances
 from egressgate.aggregator.registry import REBUILD_ADVICE
 from egressgate.aggregator.session import run_operation
 from egressgate.cli.common import (
@@ -29,7 +30,7 @@ from egressgate.ledger.period import convert_to_date
 from egressgate.transport.config import load_config
 from egressgate.transport.site_config import read_time_seconds
 
-app = create_app("Show the vendor which sites have delivered.")
+app = create_app("Show the vendor which sites have delivered, and which have accepted its proposals.")
 
 _INCOMPLETE_STATES = ("missing", "partial", "behind")
 
@@ -99,6 +100,22 @@ def show_status(
         raise UnavailableError(
             f"{counts['behind']} mirrors are behind the witnesses; their gates must deliver the rest"
         )
+
+
+@app.command("proposals", epilog=format_example("egressgate fleet proposals --config operator.toml"))
+def show_proposals(
+    config: ConfigOption,
+    timeout_seconds: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
+    is_json: JsonOption = False,
+) -> None:
+    """Show which sites have accepted `plan propose` and `vendor propose`, according to their logs."""
+    operator_config = load_config(config, OperatorConfig)
+    today = convert_to_date(int(read_time_seconds(operator_config.clock_file)))
+    sites = run_operation(
+        config, lambda session: fetch_acceptances(session, operator_config.shards, today), timeout_seconds
+    )
+    rows = [(site.site, site.shard, site.plan, site.services) for site in sites]
+    print_result({"sites": sites}, format_table(("SITE", "SHARD", "PLAN", "SERVICES"), rows), is_json)
 
 
 def warn_unchecked_sites(sites: list[str]) -> None:

@@ -61,11 +61,12 @@ def move_node(
     result = moves.move_node(
         config, name, Address.parse_text(address), retirement_code, allows_direct_sites=allows_direct_sites
     )
-    print_result(result, _describe_steps(result), is_json)
+    print_result(result, describe_steps(result), is_json)
 
 
-def _describe_steps(result: moves.MoveResult) -> str:
-    steps = [f"Copy {result.directory}, and any data/ of the old machine, to the new one. Start the node."]
+def describe_steps(result: moves.MoveResult, *, keeps_data: bool = True) -> str:
+    data = ", and any data/ of the old machine," if keeps_data else ""
+    steps = [f"Copy {result.directory}{data} to the new machine. Start the node."]
     if result.needs_balancer_reload:
         steps.append("Copy balancer/upstreams.conf and locations.conf to each load balancer, and reload it.")
     if result.direct_sites:
@@ -76,7 +77,9 @@ def _describe_steps(result: moves.MoveResult) -> str:
             f"Copy these files to their machines, and restart what reads them, one at a time:{files}"
         )
     if result.needs_roster_update:
-        steps.append("Run `egressgate node update-roster`, because the log's roster has an old address.")
+        steps.append(
+            "Run `egressgate node update-roster`, because the log's roster has an old address or key."
+        )
     lines = (f"{number}. {step}" for number, step in enumerate(steps, 1))
     return "\n".join([f"The address of {result.node} is now {result.address}.", *lines])
 

@@ -5,9 +5,11 @@ from dataclasses import asdict
 from pathlib import Path
 from typing import Annotated, Any
 
+import msgspec
 import typer
 
 from egressgate.admin.owner_audit import audit_earlier_rho
+from egressgate.admin.site_proposals import fetch_pending_proposals
 from egressgate.cli import policy_keys, policy_releases
 from egressgate.cli.budget_options import BudgetOptions, MaxQueryCountOption
 from egressgate.cli.common import (
@@ -22,7 +24,7 @@ from egressgate.cli.common import (
 )
 from egressgate.cli.option_groups import expand_option_groups
 from egressgate.cli.policy_text import EXAMPLE_CONFIG, describe_change, format_policy, print_change
-from egressgate.errors import ConflictError, InputError
+from egressgate.errors import ConflictError, EgressGateError, InputError
 from egressgate.ledger import plan_text
 from egressgate.ledger.site_ledger import LOG_FORMAT
 from egressgate.ledger.weakening import list_weakenings
@@ -52,9 +54,15 @@ def show_policy(
     timeout_seconds: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
     is_json: JsonOption = False,
 ) -> None:
-    """Show the budget, the plan and the state of the gate."""
+    """Show the budget, the plan, the state of the gate, and the vendor's pending proposals."""
     policy = Owner(config, timeout_seconds).get_policy()
-    print_result(policy, format_policy(policy), is_json)
+    try:
+        proposals = fetch_pending_proposals(config, policy, timeout_seconds)
+        lines = [line for each in proposals for line in (*each.changes, f"Next step: {each.command}")]
+    except EgressGateError as error:
+        proposals, lines = None, [f"unknown: {error}"]
+    result = msgspec.structs.asdict(policy) | {"proposals": proposals}
+    print_result(result, format_policy(policy, lines), is_json)
 
 
 @app.command(

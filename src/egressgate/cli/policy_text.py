@@ -1,6 +1,7 @@
 """The text output of `egressgate policy`."""
 
 import datetime
+from collections.abc import Sequence
 
 from egressgate.admin.withdrawal import WithdrawalEffect
 from egressgate.api.log import Acknowledgement
@@ -81,7 +82,7 @@ def _describe_state(policy: Policy) -> str:
     return "; ".join(reasons) or "releasing"
 
 
-def format_policy(policy: Policy) -> str:
+def format_policy(policy: Policy, proposal_lines: Sequence[str] = ()) -> str:
     rows = {
         "Site": f"{policy.site} ({policy.origin}, roster {policy.roster_epoch})",
         "State": _describe_state(policy),
@@ -108,6 +109,8 @@ def format_policy(policy: Policy) -> str:
         rows["Next budget"] = _format_budget(policy.next_budget)
     if policy.next_plan_sha256 is not None:
         rows["Next plan"] = f"sha256:{policy.next_plan_sha256}"
+    if proposal_lines:
+        rows["Proposals"] = f"\n{'':13}".join(proposal_lines)
     return "\n".join(f"{label:12} {value}" for label, value in rows.items())
 
 

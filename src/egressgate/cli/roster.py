@@ -7,6 +7,7 @@ import msgspec
 import tomli_w
 import typer
 
+from egressgate.admin import site_proposals
 from egressgate.admin.roster_changes import KeyKind, RosterEditor, RosterResult
 from egressgate.cli.common import (
     DEFAULT_TIMEOUT_SECONDS,
@@ -161,6 +162,23 @@ def set_witnesses(
     _print_change(
         editor.set_witnesses(contents.witness, contents.threshold, is_override=is_override), "", is_json
     )
+
+
+@app.command("accept-proposal", epilog=format_example(f"egressgate roster accept-proposal SHA256 {_CONFIG}"))
+def accept_proposal(
+    sha256: Annotated[str, typer.Argument(metavar="SHA256", help="The digest from `policy show`.")],
+    config: ConfigOption,
+    timeout_seconds: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
+    is_json: JsonOption = False,
+) -> None:
+    """Use the shard, witnesses and URLs that the vendor proposes, if each new one answers a probe.
+
+    The site's own witnesses and its threshold stay as they are.
+    """
+    result = site_proposals.accept_proposal(config, sha256, timeout_seconds)
+    lines = [*result.changes, f"Roster {result.roster.epoch} is in force, and its shard holds the log."]
+    lines += [f"Copy {path} to its machine, and restart what reads it." for path in result.changed_files]
+    print_result(result, "\n".join(lines), is_json)
 
 
 @app.command("cancel", epilog=format_example(f"egressgate roster cancel {_CONFIG}"))

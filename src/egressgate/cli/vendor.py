@@ -5,7 +5,7 @@ from typing import Annotated
 
 import typer
 
-from egressgate.admin import renewal
+from egressgate.admin import renewal, vendor_proposals, vendor_witnesses
 from egressgate.admin.public_url import set_public_url
 from egressgate.aggregator.registry_repair import RegistryRepair
 from egressgate.cli import node_options as options
@@ -20,13 +20,14 @@ from egressgate.cli.common import (
     print_progress,
     print_result,
 )
+from egressgate.cli.node import describe_steps
 from egressgate.cli.option_groups import expand_option_groups
 from egressgate.owner.files import read_json_file
 from egressgate.owner.token_key import load_token_key
 from egressgate.provision import vendor
 from egressgate.provision.balancer import BALANCER_NAME
 from egressgate.provision.enrolment import EnrolmentRequest
-from egressgate.provision.layout import VendorLayout, repeat_groups
+from egressgate.provision.layout import Address, VendorLayout, repeat_groups
 from egressgate.provision.organisation import Organisation
 from egressgate.storage.files import write_file
 
@@ -150,6 +151,7 @@ def rebuild_registry(
 def _describe_repair(repair: RegistryRepair) -> list[str]:
     findings = (
         ("Restored to the registry, which the machine that merges needs too", repair.restored_sites),
+        ("The registry now has their new shard or URLs", repair.moved_sites),
         ("Another site has their slot, so they must enrol again from `site init`", repair.rejected_sites),
         ("No shard mirrors them; rebuild the registry once they have delivered", repair.unrecovered_sites),
     )
@@ -164,11 +166,76 @@ def add_shard(
     config: ConfigOption,
     is_json: JsonOption = False,
 ) -> None:
-    """Create the node directories of one more shard, for sites that enrol from now on."""
+    """Create the node directories of one more shard, for new sites and for `vendor propose`."""
     mirror = vendor.add_shard(config, options.parse_addresses(addresses))
     print_result(
         mirror, f"Created {config.parent / mirror.shard}-*. Start them before the next merge.", is_json
     )
+
+
+@app.command(
+    "add-witness-group",
+    epilog=format_example(f"egressgate vendor add-witness-group x0:7400,x1:7400,x2:7400,x3:7400 {_CONFIG}"),
+)
+def add_witness_group(
+    addresses: Annotated[list[str], typer.Argument(metavar=_ADDRESSES)],
+    config: ConfigOption,
+    is_json: JsonOption = False,
+) -> None:
+    """Create the node directories of one more witness group, for new sites and for `vendor propose`."""
+    index, nodes = vendor_witnesses.add_witness_group(config, options.parse_addresses(addresses))
+    directories = {node.name: config.parent / node.directory_name for node in nodes}
+    text = (
+        f"Created witness group {index}: {', '.join(directories)} in {config.parent}.\n"
+        f"Start them before the next enrolment, and copy {config} to the machine that merges."
+    )
+    if nodes[0].public_url is not None:
+        text += "\nCopy balancer/upstreams.conf and locations.conf to each load balancer, and reload it."
+    print_result({"witness_group": index, "nodes": directories}, text, is_json)
+
+
+@app.command(
+    "replace-witness", epilog=format_example(f"egressgate vendor replace-witness witness-2 w4:7400 {_CONFIG}")
+)
+def replace_witness(
+    name: Annotated[str, typer.Argument(metavar="WITNESS", help="The name of its directory.")],
+    address: Annotated[str, typer.Argument(metavar="HOST:PORT")],
+    config: ConfigOption,
+    is_json: JsonOption = False,
+) -> None:
+    """Create a witness with a new key in place of a lost one. It prints the remaining steps."""
+    result = vendor_witnesses.replace_witness(config, name, Address.parse_text(address))
+    text = f"{describe_steps(result, keeps_data=False)}\nThen run `egressgate vendor propose`."
+    print_result(result, text, is_json)
+
+
+@app.command(
+    "propose", epilog=format_example(f"egressgate vendor propose --site acme --shard shard-1 {_CONFIG}")
+)
+def propose_services(
+    config: ConfigOption,
+    sites: Annotated[
+        list[str] | None, typer.Option("--site", help="Repeat for more sites. [default: every site]")
+    ] = None,
+    shard: Annotated[str | None, typer.Option(help="Move the sites to this shard.")] = None,
+    witness_group: Annotated[int | None, typer.Option(help="Move the sites to this group, from 0.")] = None,
+    timeout_seconds: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
+    is_json: JsonOption = False,
+) -> None:
+    """Propose the present witness keys and URLs to sites, or another shard or witness group.
+
+    Nothing changes until a site's owner accepts. `fleet proposals` shows who has.
+    """
+    result = vendor_proposals.propose_services(
+        config, set(sites or ()), shard, witness_group, timeout_seconds
+    )
+    if result.skipped_sites:
+        print_progress(
+            f"warning: no shard showed the roster of {', '.join(result.skipped_sites)}; "
+            "propose again after their first delivery"
+        )
+    table = format_table(("SITE", "PENDING PROPOSAL"), list(result.pending_sites.items()))
+    print_result(result, table if result.pending_sites else "No roster needs a change.", is_json)
 
 
 @app.command(

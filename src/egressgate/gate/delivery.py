@@ -15,6 +15,7 @@ from egressgate.errors import (
 )
 from egressgate.gate.periods import GateLog
 from egressgate.ledger.log_state import Leaf
+from egressgate.ledger.roster import Mirror
 from egressgate.node.backoff import Backoff
 from egressgate.signedlog.records import StoreCheckpoint
 from egressgate.transport.throttling import RequestTooLargeError
@@ -35,6 +36,7 @@ class Deliverer:
         # By generation. A leader keeps them for its term, because a shard that cannot answer a read may still
         # take a delivery, and the reply to a delivery corrects them.
         self._mirror_sizes: dict[int, int] = {}
+        self._sized_mirror: Mirror | None = None  # The shard that `_mirror_sizes` describes.
         self._is_recheck = False  # The current attempt started with no backlog.
         self._attempted_size = 0  # The witnessed size when the current attempt started.
         self._is_unreachable = False  # The last delivery got no reply, so a small request precedes the next.
@@ -60,6 +62,10 @@ class Deliverer:
 
     async def _attempt_delivery(self) -> None:
         mirror = self._log.get_mirror()
+        if (enrolled_mirror := self._log.store.state.chain.enrolment.mirror) != self._sized_mirror:
+            self._sized_mirror = enrolled_mirror
+            self._mirror_sizes.clear()
+            self._abandoned_generations.clear()
         self._is_recheck, self._attempted_size = not self._has_backlog(), self._log.store.head.witnessed_size
         try:
             await self._complete_mirrors()
@@ -87,7 +93,15 @@ class Deliverer:
         )
 
     def _may_send(self, generation: int, mirror_size: int) -> bool:
-        return mirror_size < get_deliverable_size(self._log, generation) and self._log.may_deliver
+        log = self._log
+        return (
+            mirror_size < get_deliverable_size(log, generation) and log.may_deliver and not self._is_moving()
+        )
+
+    def _is_moving(self) -> bool:
+        """Whether no witnessed roster names the shard yet, so that no client could verify its receipt."""
+        chain, checkpoint = self._log.store.state.chain, self._log.store.head.checkpoint
+        return checkpoint is not None and chain.rosters[checkpoint.epoch].enrolment != chain.roster.enrolment
 
     async def _complete_mirrors(self) -> None:
         log = self._log

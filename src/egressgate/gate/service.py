@@ -8,6 +8,7 @@ import msgspec
 from egressgate.api import gate
 from egressgate.api.announcement import ANNOUNCE, CHECK_PATHS
 from egressgate.api.log import CHANGE_ROSTER, Empty
+from egressgate.api.proposals import PROBE_PROPOSAL
 from egressgate.api.serial_reports import REPORT_SERIALS
 from egressgate.api.shard import Proposal
 from egressgate.api.stop import GET_STOP, STOP, StopReply
@@ -24,9 +25,11 @@ from egressgate.gate.commands import (
 )
 from egressgate.gate.config import GateConfig
 from egressgate.gate.delivery import Deliverer
+from egressgate.gate.former_mirrors import notify_former_mirrors_forever
 from egressgate.gate.noise_supply import NoiseSupply
 from egressgate.gate.path_check import PathChecker
 from egressgate.gate.periods import GateLog
+from egressgate.gate.proposal_probe import probe_proposal
 from egressgate.gate.reads import ReadEndpoints
 from egressgate.gate.release import run_release
 from egressgate.gate.sequencer import Sequencer
@@ -96,6 +99,7 @@ class GateService:
         router.add_endpoint(GET_STOP, lambda *_: read_stop_state(log), ("auditor", "owner"))
         router.add_endpoint(CHANGE_ROSTER, lambda message, _: log.change_roster(message.roster), owner)
         router.add_endpoint(gate.GET_PROPOSAL, self._get_proposal, owner)
+        router.add_endpoint(PROBE_PROPOSAL, lambda message, _: probe_proposal(log, message), owner)
         router.add_endpoint(gate.RECOVER, lambda *_: recovery.recover_log(log), owner)
         router.add_endpoint(
             gate.START_SUCCESSOR, lambda message, _: recovery.start_successor(log, message), owner
@@ -111,6 +115,7 @@ class GateService:
                 self._noise_supply.draw_forever,
                 self._deliverer.deliver_forever,
                 self._path_checker.check_forever,
+                functools.partial(notify_former_mirrors_forever, self.log),
             ]
         )
 

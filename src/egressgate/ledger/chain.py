@@ -5,10 +5,11 @@ from dataclasses import dataclass
 
 import msgspec
 
-from egressgate.errors import AuthorizationError, SequenceError, VerificationError
-from egressgate.ledger.roster import Enrolment, Roster
+from egressgate.errors import AuthorizationError, SequenceError, SignatureError, VerificationError
+from egressgate.ledger.commands import Receipt
+from egressgate.ledger.roster import Enrolment, Mirror, Roster
 from egressgate.ledger.statement import parse_statement
-from egressgate.tlog.keys import VerifierKey
+from egressgate.tlog.keys import VerifierKey, parse_verifier_key
 
 MAX_EPOCH_COUNT = 256
 _CACHED_CHAIN_COUNT = 2**17  # A witness or shard holds one chain for each of its sites.
@@ -46,6 +47,20 @@ class RosterChain:
     @property
     def anchor(self) -> TrustAnchor:
         return TrustAnchor(self.enrolment.origin, self.enrolment.owner_key)
+
+    def list_mirrors(self) -> list[Mirror]:
+        """Return the mirror of each roster that has one, by epoch."""
+        return [mirror for roster in self.rosters if (mirror := roster.mirror) is not None]
+
+    def verify_receipt(self, note: str) -> Receipt:
+        """Accept the signature of a former shard too: a move does not revoke its receipts."""
+        signed = parse_statement(note, Receipt)
+        line = signed.note.signatures[0]
+        for mirror in reversed(self.list_mirrors()):
+            key = parse_verifier_key(mirror.key)
+            if (key.name, key.key_id) == (line.name, line.key_id):
+                return signed.verify_signer(mirror.key)
+        raise SignatureError("receipt-signature", f"not signed by a shard of {self.enrolment.site}")
 
     def verify_anchor(self, anchor: TrustAnchor) -> "RosterChain":
         if self.anchor != anchor:

@@ -8,7 +8,7 @@ import msgspec
 
 from egressgate.errors import VerificationError
 from egressgate.ledger.canonical import Count, Digest, Name
-from egressgate.ledger.statement import Statement
+from egressgate.ledger.statement import Statement, parse_statement
 from egressgate.tlog.checkpoint import Checkpoint, parse_checkpoint
 from egressgate.tlog.keys import KeyType, VerifierKey, parse_verifier_key
 from egressgate.tlog.note import Note, verify_signatures
@@ -62,6 +62,10 @@ class Roster(Statement, frozen=True, kw_only=True, dict=True):
     @functools.cached_property
     def origin(self) -> str:
         return parse_verifier_key(self.log_key).name
+
+    @functools.cached_property
+    def mirror(self) -> "Mirror | None":
+        return parse_statement(self.enrolment, Enrolment).body.mirror
 
     @property
     def replica_majority(self) -> int:

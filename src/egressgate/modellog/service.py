@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from egressgate.api import model_log, vendor
 from egressgate.api.admission import SiteAdmission
 from egressgate.api.log import CHANGE_ROSTER, Acknowledgement, Empty
+from egressgate.api.proposals import UPDATE_PROPOSAL_PAGE
 from egressgate.api.serial_reports import REPORT_SERIALS
 from egressgate.errors import AuthorizationError, ConflictError, NotFoundError, UnavailableError
 from egressgate.ledger.canonical import encode_canonical
@@ -24,6 +25,7 @@ from egressgate.lineage.model_ledger import (
 )
 from egressgate.lineage.site_lineage import LineageItem
 from egressgate.modellog.mirror import GENERATION, ModelMirror
+from egressgate.modellog.proposals import ProposalEndpoints
 from egressgate.modellog.slots import reserve_slot
 from egressgate.node.environment import Environment
 from egressgate.signedlog.log import SignedLog, refuse_invalid_entry
@@ -62,7 +64,13 @@ class ModelLogService:
         self._routes = self._build_routes(self._first_chain.roster.log_key)
         self._forwarder = self.log.create_forwarder(
             lambda request: self._get_router().handle_request(request),
-            (vendor.SUBMIT_VERSION, vendor.RESERVE_SLOT, vendor.RECOVER_MODEL_LOG, CHANGE_ROSTER),
+            (
+                vendor.SUBMIT_VERSION,
+                vendor.RESERVE_SLOT,
+                vendor.RECOVER_MODEL_LOG,
+                CHANGE_ROSTER,
+                UPDATE_PROPOSAL_PAGE,
+            ),
             vendor.SUBMIT_VERSION,  # It holds the usage records of all sites.
         )
         self._usage_trees: dict[str, UsageTree] = {}  # By manifest digest, least recently used first.
@@ -113,6 +121,7 @@ class ModelLogService:
             CHANGE_ROSTER, lambda message, _: self._mirror.change_roster(message.roster), roles
         )
         router.add_endpoint(model_log.READ_MODEL_HEAD, self._read_head, None)
+        ProposalEndpoints(self.log).add_routes(router)
         if (reply_key := self.log.find_signing_key(log_key)) is not None:
             options = (self._first_chain.anchor.origin, reply_key, self._admission)
             router.add_signed(model_log.READ_LINEAGE, self._read_lineage, *options)

@@ -6,7 +6,7 @@ a virtual-time loop, so both run the same node code.
 """
 
 import random
-from collections.abc import Callable, Mapping
+from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import dataclass
 from typing import Protocol
 
@@ -17,6 +17,10 @@ from egressgate.transport.interfaces import (
     Response,
     Worker,
 )
+
+
+async def _assume_connection(base_url: str, timeout_seconds: float) -> None:
+    """The default for an `http` that has no connections."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -30,6 +34,8 @@ class Environment:
     run_in_worker: Worker
     # Starts a connection of `http` to a base URL, unless it has one. It sends no request, and raises nothing.
     open_connection: Callable[[str], None] = lambda _: None
+    # Raises unless `http` can connect to a base URL within a timeout, in seconds. It sends no request.
+    check_connection: Callable[[str, float], Awaitable[None]] = _assume_connection
 
 
 class Service(Protocol):

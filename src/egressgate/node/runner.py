@@ -150,7 +150,13 @@ async def _serve_node(
         http = await stack.enter_async_context(create_outbound_client(config.outbound))
         network = TlsPeerNetwork(config, binding.identity) if isinstance(config, ReplicaConfig) else None
         environment = Environment(
-            get_time_seconds, random.SystemRandom(), disk, http, workers.run_job, http.open_connection
+            get_time_seconds,
+            random.SystemRandom(),
+            disk,
+            http,
+            workers.run_job,
+            http.open_connection,
+            http.check_connection,
         )
         service = create_service(environment, network)
         state.contexts += [context, http.context]

@@ -85,6 +85,9 @@ class Organisation:
     def get_key_directory(self, node: NodeLayout) -> Path:
         return self.directory / node.directory_name / "keys"
 
+    def get_witness_key_file(self, node: NodeLayout) -> Path:
+        return self.get_key_directory(node) / "witness.key"
+
     def get_tls_config(self, directory_name: str) -> TlsConfig:
         directory = self.directory / directory_name / "tls"
         return TlsConfig(
@@ -156,12 +159,12 @@ class Organisation:
     def create_witness(self, node: NodeLayout, *, is_mandatory: bool) -> Witness:
         """Create a witness's key and certificate, and return its roster entry."""
         self.issue_node_certificate(node)
-        key_file = self.get_key_directory(node) / "witness.key"
+        key_file = self.get_witness_key_file(node)
         key = create_key_file(key_file, f"{self.layout.name}/{node.directory_name}", KeyType.COSIGNATURE)
         return Witness(key, node.url, self.layout.name, is_mandatory)
 
     def write_witness_config(self, node: NodeLayout, **fields: Any) -> None:
-        key_file = self.get_key_directory(node) / "witness.key"
+        key_file = self.get_witness_key_file(node)
         config = WitnessConfig(key_file=key_file, **fields, **self.build_node_fields(node))
         write_config(self.get_config_file(node), config)
 

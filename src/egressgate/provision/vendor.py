@@ -68,6 +68,11 @@ def list_enrolled_mirrors(layout: VendorLayout, shards: Sequence[Mirror]) -> lis
     return [msgspec.structs.replace(shard, urls=tuple(urls[shard.shard])) for shard in shards]
 
 
+def list_model_log_urls(layout: VendorLayout, config: OperatorConfig) -> tuple[str, ...]:
+    """Return the URLs for sites."""
+    return tuple(node.url for node in layout.list_replicas() if node.public_url) or config.model_log_urls
+
+
 def load_vendor_key(config: OperatorConfig) -> MessageSigner:
     key = load_message_signer(config.vendor_key_file)
     if key.verifier.encode() != config.vendor_key:
@@ -103,8 +108,7 @@ def initialize_vendor(
         vendor.signer.register_key(owner_token_key) if owner_token_key else vendor.ensure_owner_key(epoch=0)
     )
     witness_groups = tuple(
-        _create_witness_group(vendor, layout, index, vendor_key)
-        for index in range(len(layout.witness_groups))
+        create_witness_group(vendor, layout, index, vendor_key) for index in range(len(layout.witness_groups))
     )
     shards = tuple(_create_shard(vendor, layout, index, vendor_key) for index in range(len(layout.shards)))
     mirror = list_enrolled_mirrors(layout, shards)[0]
@@ -206,7 +210,7 @@ def enrol_sites(
     config = load_config(config_file, OperatorConfig)
     record = load_vendor_record(config_file.parent)
     key = load_vendor_key(config)
-    public_urls = tuple(node.url for node in record.layout.list_replicas() if node.public_url)
+    model_log_urls = list_model_log_urls(record.layout, config)
     responses = []
     with hold_lock(config_file.parent / "lock"):
         registry = _Registry(config, record.layout, shard)
@@ -218,7 +222,7 @@ def enrol_sites(
                 enrolment=note,
                 witnesses=record.witness_groups[(enrolment.slot or 0) % len(record.witness_groups)],
                 model_log=config.model_log,
-                model_log_urls=public_urls or config.model_log_urls,
+                model_log_urls=model_log_urls,
                 ca_certificate=read_bounded_text(config.tls.ca_file, "certificate"),
             )
             responses.append(response.sign_note(key))
@@ -270,7 +274,7 @@ def _generate_origin(vendor_name: str, log_name: str) -> str:
     return f"{vendor_name}/{log_name}/{secrets.token_hex(ORIGIN_SUFFIX_BYTES)}"
 
 
-def _create_witness_group(
+def create_witness_group(
     vendor: Organisation, layout: VendorLayout, group_index: int, vendor_key: str
 ) -> tuple[Witness, ...]:
     nodes = layout.list_witnesses(group_index)

@@ -2,9 +2,13 @@
 
 import functools
 import itertools
+from collections.abc import Iterator
 from pathlib import Path
 
 from egressgate.errors import UpgradeNeededError
+from egressgate.ledger.log_state import RosterEntry
+from egressgate.ledger.roster import Enrolment
+from egressgate.ledger.unverified import parse_unverified_enrolment
 from egressgate.raft.inspection import iterate_stored_records
 from egressgate.shard.record_log import ENTRY_FILE_NAME
 from egressgate.shard.records import MirrorLeaves, decode_record
@@ -22,8 +26,11 @@ def _build_identity(shard: str, vendor_key: str) -> GroupIdentity:
 
 
 def _find_foreign_shard(identity: GroupIdentity, directory: Path) -> str | None:
-    """The content is foreign if it mirrors sites, and none of them was enrolled on this shard."""
-    owner = None
+    """The first record that names its shard decides. Release 0.2.0 wrote no such record.
+
+    Its content is this shard's if one log was enrolled here, or if every log has moved here.
+    """
+    foreign_owners: dict[str, GroupIdentity] = {}  # By origin.
     for data in itertools.chain(
         iterate_stored_records(directory, ENTRY_FILE_NAME), iterate_stored_records(directory)
     ):
@@ -31,10 +38,27 @@ def _find_foreign_shard(identity: GroupIdentity, directory: Path) -> str | None:
             record = decode_record(data)
         except UpgradeNeededError:
             return "a gate or the model log"
-        if isinstance(record, MirrorLeaves) and record.start == 0:
+        if not isinstance(record, MirrorLeaves):
+            continue
+        if record.start == 0:
             enrolment = parse_genesis_enrolment(record.leaves[0])
-            if enrolment.mirror is not None:
-                owner = _build_identity(enrolment.mirror.shard, enrolment.vendor_key)
-            if owner == identity:
+            if record.shard is not None:
+                owner = _build_identity(record.shard, enrolment.vendor_key)
+                return None if owner == identity else str(owner)
+            if (enrolled_owner := _find_enrolled_identity(enrolment)) == identity:
                 return None
-    return None if owner is None else str(owner)
+            if enrolled_owner is not None:
+                foreign_owners[record.origin] = enrolled_owner
+        if identity in map(_find_enrolled_identity, _iterate_later_enrolments(record)):
+            foreign_owners.pop(record.origin, None)
+    return next(map(str, foreign_owners.values()), None)
+
+
+def _find_enrolled_identity(enrolment: Enrolment) -> GroupIdentity | None:
+    return _build_identity(enrolment.mirror.shard, enrolment.vendor_key) if enrolment.mirror else None
+
+
+def _iterate_later_enrolments(record: MirrorLeaves) -> Iterator[Enrolment]:
+    for leaf in record.leaves:
+        if isinstance(entry := record.ledger_type.decode_entry(leaf.entry), RosterEntry):
+            yield parse_unverified_enrolment(entry.roster)

@@ -32,6 +32,9 @@ class MissingSiteCounter:
         replica, now_seconds = self._replica, self._replica.get_time_seconds()
         replica.log.require_loaded()
         mirrors = replica.store.get_snapshot(key).list_site_mirrors()
+        enrolled_mirror = mirrors[-1].ledger.chain.enrolment.mirror if mirrors else None
+        if enrolled_mirror is not None and enrolled_mirror.shard != replica.settings.shard:
+            return False  # The site has moved.
         window, previous_window = (convert_to_date(now_seconds) - datetime.timedelta(days) for days in (1, 2))
 
         def has_release(window: datetime.date) -> bool:

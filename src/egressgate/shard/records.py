@@ -11,7 +11,7 @@ from egressgate.shard.log_kinds import MirroredLedger, ModelLogCopy
 from egressgate.storage.records import create_record_decoder
 
 
-class MirrorLeaves(msgspec.Struct, frozen=True, array_like=True, tag="mirror/1"):
+class MirrorLeaves(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, tag="mirror/1"):
     """Leaves up to a checkpoint whose signatures a replica has verified. Known leaves are skipped."""
 
     ledger_type: ClassVar[type[MirroredLedger]] = SiteLedger
@@ -21,6 +21,9 @@ class MirrorLeaves(msgspec.Struct, frozen=True, array_like=True, tag="mirror/1")
     time: int  # Of the receipt: when the replica that took the delivery stored it.
     checkpoint: bytes
     leaves: list[Leaf]
+    # The shard that took the delivery, if `start` is 0. The genesis entry of a site that has moved names
+    # another one. Release 0.2.0 ignores the field.
+    shard: str | None = None
 
 
 class AppendModelLeaves(MirrorLeaves, frozen=True, tag="model-mirror/1"):

@@ -84,7 +84,8 @@ class SiteEndpoints:
         if not _continues_mirror(delivery, self._store.find_mirror(origin)):
             return None
         record_type = AppendModelLeaves if chain.enrolment.is_model_log else MirrorLeaves
-        record = record_type(origin, delivery.start, 0, delivery.checkpoint, delivery.leaves)
+        shard_name = None if delivery.start else self._replica.settings.shard
+        record = record_type(origin, delivery.start, 0, delivery.checkpoint, delivery.leaves, shard_name)
         # 1. The leaves obey the ledger's rules, and lead to the checkpoint's root.
         replay = self._store.replay_leaves(record)
         # 2. The log's quorums signed the checkpoint.

@@ -1,4 +1,4 @@
-"""The leader's operations on the log's mirror. Each head that they return is a prefix of the log."""
+"""The leader's operations on the log's mirror. Each head of the present mirror is a prefix of the log."""
 
 from collections.abc import Callable
 from typing import Any
@@ -10,7 +10,6 @@ from egressgate.ledger.commands import Receipt
 from egressgate.ledger.log_state import Leaf, LogState
 from egressgate.ledger.statement import parse_statement
 from egressgate.signedlog.mirror_check import MirrorCheck
-from egressgate.signedlog.outbound import get_mirror
 from egressgate.signedlog.publisher import Publisher
 from egressgate.signedlog.records import StoreCheckpoint, StoreReceipt
 from egressgate.signedlog.replica import LogReplica
@@ -53,6 +52,16 @@ class MirrorLink:
         await self._check.verify_head(witnessed.generation, head)
         return head
 
+    async def read_former_head(self, former_chain: RosterChain) -> MirrorHead:
+        """Return the unverified head of the shard that the site left after `former_chain`."""
+        return await self._replica.outbound.fetch_former_head(former_chain)
+
+    async def send_former_leaves(
+        self, former_chain: RosterChain, start: int, leaves: list[Leaf], witnessed: StoreCheckpoint
+    ) -> MirrorHead:
+        frontier = read_frontier(start, self._replica.store.get_subtree_reader(witnessed.generation))
+        return await self._replica.outbound.send_leaves(frontier, leaves, witnessed, former_chain)
+
     async def send_model_leaves(self, state: LogState, start: int, leaves: list[Leaf]) -> MirrorHead:
         """Deliver the model log's `leaves` from index `start`, cosigned by the replicas of `state`."""
         replica = self._replica
@@ -71,7 +80,7 @@ class MirrorLink:
         signed = parse_statement(receipt_note, Receipt)
         if not head.delivered_size < signed.body.size <= head.witnessed_size:
             return
-        receipt = signed.verify_signer(get_mirror(store.state.chain).key)
+        receipt = store.state.chain.verify_receipt(receipt_note)
         origin = store.state.chain.enrolment.format_origin(generation)
         root = compute_root(receipt.size, store.get_subtree_reader(generation))
         if (receipt.origin, receipt.root) != (origin, root.hex()):

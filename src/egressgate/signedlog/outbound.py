@@ -107,7 +107,7 @@ class Outbound:
         """Return the client for a request of the leader. A follower is no proxy to any other destination."""
         chain = self._get_chain()
         approved_urls = {each.url for roster in chain.rosters[-2:] for each in roster.witnesses}
-        approved_urls.update(chain.enrolment.mirror.urls if chain.enrolment.mirror else ())
+        approved_urls.update(url for mirror in chain.list_mirrors() for url in mirror.urls)
         if base_url not in approved_urls or path not in _OUTBOUND_PATHS:
             raise UnavailableError(f"no roster of member {self._member_id} approves this destination")
         return self._create_client(via, **description)
@@ -206,6 +206,13 @@ class Outbound:
             self._keyring.refused_keys.add(signing_key.verifier)
             raise
 
+    async def fetch_former_head(self, former_chain: RosterChain) -> shard.MirrorHead:
+        """Unlike in `fetch_mirror_head`, a refusal is expected, and says nothing about the signing key."""
+        message = shard.MirrorRequest(
+            roster_notes=former_chain.notes, generation=former_chain.roster.generation
+        )
+        return await self._call_mirror(shard.READ_MIRROR_HEAD, message)
+
     async def fetch_mirror_page(self, chain: RosterChain, generation: int, start: int) -> shard.MirrorPage:
         """Read from the mirror that `chain` names, which may be newer than a restored log's own chain."""
         message = shard.MirrorReadRequest(roster_notes=chain.notes, generation=generation, start=start)
@@ -217,13 +224,25 @@ class Outbound:
         return await self._call_mirror(shard.READ_PROPOSAL, message)
 
     async def send_leaves(
-        self, frontier: Frontier, leaves: list[Leaf], witnessed: StoreCheckpoint
+        self,
+        frontier: Frontier,
+        leaves: list[Leaf],
+        witnessed: StoreCheckpoint,
+        former_chain: RosterChain | None = None,
     ) -> shard.MirrorHead:
-        """Deliver `leaves`, which follow `frontier` and end at the checkpoint `witnessed`."""
+        """Deliver `leaves`, which follow `frontier` and end at the checkpoint `witnessed`.
+
+        With `former_chain`, a prefix of the log's chain, they go to the shard that it names.
+        """
         with self._rebuild_on_failure():
             checkpoint = _verify_leaves(self._get_chain(), frontier, leaves, witnessed)
         return await self._send_delivery(
-            witnessed.generation, frontier.size, leaves, checkpoint, witnessed.note
+            former_chain or self._get_chain(),
+            witnessed.generation,
+            frontier.size,
+            leaves,
+            checkpoint,
+            witnessed.note,
         )
 
     async def send_model_leaves(self, frontier: Frontier, leaves: list[Leaf], note: Note) -> shard.MirrorHead:
@@ -234,7 +253,7 @@ class Outbound:
         checkpoint = chain.roster.verify_replica_signatures(note)
         with self._rebuild_on_failure():
             _verify_root(frontier, leaves, checkpoint)
-        return await self._send_delivery(0, frontier.size, leaves, checkpoint, note.encode())
+        return await self._send_delivery(chain, 0, frontier.size, leaves, checkpoint, note.encode())
 
     @contextlib.contextmanager
     def _rebuild_on_failure(self) -> Iterator[None]:
@@ -246,9 +265,14 @@ class Outbound:
             ) from error
 
     async def _send_delivery(
-        self, generation: int, start: int, leaves: list[Leaf], checkpoint: Checkpoint, note: bytes
+        self,
+        chain: RosterChain,
+        generation: int,
+        start: int,
+        leaves: list[Leaf],
+        checkpoint: Checkpoint,
+        note: bytes,
     ) -> shard.MirrorHead:
-        chain = self._get_chain()
         delivery = shard.Delivery(
             roster_notes=chain.notes, generation=generation, start=start, leaves=leaves, checkpoint=note
         )

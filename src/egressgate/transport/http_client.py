@@ -300,6 +300,17 @@ class PooledHttpClient:
                 handshake.task = asyncio.create_task(resolve_and_connect())
                 _keep_handshake(server, handshake)
 
+    async def check_connection(self, base_url: str, timeout_seconds: float) -> None:
+        """Open a connection and close it, or raise `UnavailableError`."""
+        deadline = asyncio.get_running_loop().time() + timeout_seconds
+        server = self._servers.get(base_url) or self._add_server(base_url)
+        try:
+            connection = await self._acquire_connection(server, deadline, RequestMonitor(), is_repeat=True)
+        except OSError as error:
+            cause = error.strerror or str(error) or type(error).__name__
+            raise UnavailableError(f"the connection to {base_url} failed: {cause}") from None
+        connection.transport.abort()
+
     def close_connections(self) -> None:
         for server in self._servers.values():
             if server.spare_handshake is not None:

@@ -7,7 +7,6 @@ from egressgate.audit.checks.log_copy import SiteHistory
 from egressgate.audit.store import AuditStore
 from egressgate.errors import VerificationError
 from egressgate.ledger.commands import Receipt
-from egressgate.ledger.roster import Enrolment, Mirror
 from egressgate.ledger.statement import parse_statement
 from egressgate.tlog.keys import parse_verifier_key
 
@@ -17,12 +16,6 @@ class VerifiedReceipt:
     size: int
     time: int
     note: str
-
-
-def list_mirrors(enrolment_notes: list[str]) -> list[Mirror]:
-    """Return the mirror of each distinct enrolment in a verified roster chain."""
-    enrolments = (parse_statement(note, Enrolment).body for note in dict.fromkeys(enrolment_notes))
-    return [enrolment.mirror for enrolment in enrolments if enrolment.mirror is not None]
 
 
 class ReceiptIndex:
@@ -91,7 +84,7 @@ class ReceiptIndex:
     def _find_mirror_key(self, name: str, key_id: bytes) -> str | None:
         """Search witnessed rosters only, so that a stored receipt always verifies from the stored log."""
         if (name, key_id) not in self._mirror_keys and (log := self._history.newest_copy) is not None:
-            for mirror in list_mirrors([roster.enrolment for roster in log.state.chain.rosters]):
+            for mirror in log.state.chain.list_mirrors():
                 key = parse_verifier_key(mirror.key)
                 self._mirror_keys[key.name, key.key_id] = mirror.key
         return self._mirror_keys.get((name, key_id))

@@ -11,7 +11,6 @@ import msgspec
 from egressgate.api import shard, witness
 from egressgate.api.gate import JournalReply, SendRecord
 from egressgate.audit.checks.log_copy import Position, SiteHistory
-from egressgate.audit.checks.receipts import list_mirrors
 from egressgate.audit.findings import Finding
 from egressgate.audit.store import AuditStore
 from egressgate.errors import VerificationError
@@ -74,7 +73,7 @@ class SendChecker:
             for path in witness_paths
         } | {
             url.rstrip("/") + endpoint.path: endpoint.path
-            for mirror in list_mirrors([roster.enrolment for roster in chain.rosters])
+            for mirror in chain.list_mirrors()
             for url in mirror.urls
             for endpoint in shard_endpoints
         }

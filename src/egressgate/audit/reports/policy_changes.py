@@ -3,7 +3,6 @@
 from msgspec.structs import replace
 
 from egressgate.audit.checks.log_copy import SiteHistory
-from egressgate.audit.checks.receipts import list_mirrors
 from egressgate.audit.reports.report import PlanRow, PolicyChange, convert_to_datetime
 from egressgate.ledger import commands
 from egressgate.ledger.canonical import compute_digest
@@ -181,7 +180,7 @@ def _list_members(roster: Roster) -> list[str]:
         ),
         *(
             f"the shard {_format_key(mirror.key)} at {', '.join(mirror.urls)}"
-            for mirror in list_mirrors([roster.enrolment])
+            for mirror in filter(None, [roster.mirror])
         ),
     ]
 

@@ -8,7 +8,7 @@ import msgspec
 
 from egressgate.audit.checks.log_copy import Position
 from egressgate.audit.checks.periods import PeriodRow
-from egressgate.audit.findings import AuditState, Finding, Verdict, View
+from egressgate.audit.findings import AuditState, Finding, PendingProposal, Verdict, View
 from egressgate.ledger.remaining_runs import Cap
 from egressgate.lineage.usage import ExclusionReason
 from egressgate.privacy.plan import Plan
@@ -128,6 +128,7 @@ class AuditReport(msgspec.Struct, frozen=True, kw_only=True):
     violations: list[Finding]
     warnings: list[Finding]
     acknowledged: list[Finding] = []  # Former warnings that the owner has signed for.
+    proposals: list[PendingProposal] | None = None  # None if unknown, as in a bundle.
     # The file given to `verify` failed a check itself, so it is evidence of nothing and against no one.
     is_file_invalid: bool = False
     site: str | None = None

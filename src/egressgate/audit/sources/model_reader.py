@@ -33,7 +33,7 @@ class ModelReader(LogReader[ModelCopy, model_log.ModelHead]):
         self._urls = urls
         # The new cosignatures that came with a head: each one's timestamp, and the report that it amounts to.
         self._relayed_reports: dict[Witness, tuple[int, LogReport]] = {}
-        self._client = GroupClient(peers.outbound_http, urls, history=peers.history)
+        self.client = GroupClient(peers.outbound_http, urls, history=peers.history)
 
     async def cross_check(self, timeout_seconds: float, time_seconds: int | None = None) -> None:
         """With `time_seconds`, skip each witness whose cosignature in the head is new, and of that time."""
@@ -63,7 +63,7 @@ class ModelReader(LogReader[ModelCopy, model_log.ModelHead]):
             known_size=self.history.get_size(0),
             is_linearizable=is_linearizable,
         )
-        return await await_reply(self._client.call(model_log.READ_MODEL_HEAD, request, timeout_seconds))
+        return await await_reply(self.client.call(model_log.READ_MODEL_HEAD, request, timeout_seconds))
 
     async def _follow_head(
         self, head: model_log.ModelHead, findings: Assessment, timeout_seconds: float

@@ -4,10 +4,8 @@ from egressgate.api.gate import ReleaseOutcome, ReleaseReply, ReleaseRequest
 from egressgate.errors import VerificationError
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.chain import RosterChain, TrustAnchor, verify_chain
-from egressgate.ledger.commands import Receipt
 from egressgate.ledger.entries import ReleaseEntry
 from egressgate.ledger.site_ledger import SiteLedger
-from egressgate.ledger.statement import parse_statement
 from egressgate.privacy.accounting import get_grid_step
 from egressgate.privacy.payload import decode_values
 from egressgate.privacy.plan import decode_plan
@@ -72,9 +70,7 @@ def _verify_release(
 
 
 def _verify_receipt(note: str, chain: RosterChain, checkpoint: Checkpoint, last_index: int) -> None:
-    if chain.enrolment.mirror is None:
-        raise VerificationError("receipt", "the site's enrolment names no mirror")
-    receipt = parse_statement(note, Receipt).verify_signer(chain.enrolment.mirror.key)
+    receipt = chain.verify_receipt(note)
     if receipt.origin != checkpoint.origin or receipt.size <= last_index:
         raise VerificationError("receipt", f"the receipt does not cover entry {last_index} of this log")
     if receipt.size == checkpoint.size and receipt.root != checkpoint.root.hex():

@@ -1,0 +1,205 @@
+"""The owner's side of the vendor's proposals. It reaches the vendor with the auditor's settings."""
+
+import asyncio
+import contextlib
+import random
+from collections.abc import Awaitable, Callable, Collection, Iterator
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+
+from egressgate.admin.config_editor import ConfigEditor
+from egressgate.admin.owner_audit import load_auditor_config
+from egressgate.admin.roster_changes import RosterEditor
+from egressgate.api import shard
+from egressgate.api.log import Empty
+from egressgate.api.model_log import READ_MODEL_HEAD, ModelHeadRequest
+from egressgate.api.proposals import PROBE_PROPOSAL, ProbeRequest
+from egressgate.api.witness import REPORT_LOG, LogQuery
+from egressgate.audit.config import AuditorConfig
+from egressgate.audit.findings import PendingProposal
+from egressgate.audit.sources import proposal_reader
+from egressgate.audit.sources.peers import NODE_TIMEOUT_SECONDS, Peers
+from egressgate.errors import (
+    ConflictError,
+    EgressGateError,
+    NotFoundError,
+    UnavailableError,
+    UpgradeNeededError,
+)
+from egressgate.ledger.chain import RosterChain, Trust
+from egressgate.ledger.roster import Roster, Witness
+from egressgate.ledger.service_proposal import (
+    ServiceProposal,
+    describe_changes,
+    get_key_name,
+    substitute_witnesses,
+    verify_service_proposal,
+)
+from egressgate.owner.client import Owner
+from egressgate.owner.policy import Policy
+from egressgate.provision.site import AUDITOR_CONFIG_FILE_NAME
+from egressgate.transport.config import load_config, load_signing_key
+from egressgate.transport.group_client import GroupClient, ShardClient
+from egressgate.transport.http_client import create_outbound_client
+from egressgate.transport.rpc import Endpoint, Message, Reply
+from egressgate.transport.signed import Credentials
+from egressgate.witness.config import WitnessConfig
+
+Result = TypeVar("Result")
+
+_POLL_INTERVAL_SECONDS = 0.1
+
+
+class AcceptedProposal(msgspec.Struct, frozen=True, kw_only=True):
+    roster: Roster
+    changes: list[str]  # Empty if an earlier call made them.
+    changed_files: list[Path]
+
+
+def fetch_pending_proposals(
+    config_file: Path, policy: Policy, timeout_seconds: float
+) -> list[PendingProposal]:
+    config, chain = load_auditor_config(config_file), Owner(config_file).archive.read_chain()
+    proposals = _call_vendor(
+        config,
+        lambda peers: proposal_reader.fetch_proposals(
+            peers.get_shard_client(chain.list_mirrors()[-1]),
+            GroupClient(peers.outbound_http, config.model_log_urls),
+            chain,
+            min(timeout_seconds, NODE_TIMEOUT_SECONDS),
+        ),
+    )
+    plan_digests = (policy.plan_sha256, policy.next_plan_sha256)
+    return proposal_reader.list_pending_proposals(proposals, chain, plan_digests, config.model_log_urls)
+
+
+def accept_proposal(config_file: Path, sha256: str, timeout_seconds: float) -> AcceptedProposal:
+    """Apply the service proposal with the digest `sha256`. The same call resumes after any failure."""
+    config, editor = load_auditor_config(config_file), RosterEditor(config_file, timeout_seconds)
+    chain = editor.get_chain()
+
+    # 1. The vendor's newest proposal is the one that the owner reviewed.
+    note = _call_vendor(
+        config,
+        lambda peers: proposal_reader.fetch_service_note(
+            GroupClient(peers.outbound_http, config.model_log_urls), chain, timeout_seconds
+        ),
+    )
+    if note is None:
+        raise NotFoundError(f"the vendor has no service proposal for {config.site}")
+    proposal = verify_service_proposal(note, chain)
+    if proposal.compute_sha256() != sha256:
+        raise ConflictError(f"the vendor's newest proposal is not {sha256}; see `egressgate policy show`")
+    changes = describe_changes(proposal, chain, config.model_log_urls)
+    witnesses = substitute_witnesses(chain, proposal.witnesses)
+
+    # 2. Every new target replies, under its proposed key, and the gate can connect to it.
+    new_witnesses = [witness for witness in witnesses if witness not in chain.roster.witnesses]
+    failures = _call_vendor(
+        config, lambda peers: _probe_targets(peers, config, chain, proposal, new_witnesses)
+    )
+    if failures := failures or _probe_from_gate(config_file, note, timeout_seconds):
+        raise UnavailableError(
+            f"nothing was changed, because {len(failures)} of the proposed URLs failed a probe; check the "
+            f"firewall and the proxy, then ask the vendor: {'; '.join(failures)}"
+        )
+
+    # 3. One roster makes all the changes. The old and the new quorum both cosign it.
+    result = editor.set_services(proposal.enrolment, witnesses, f"accept-proposal {sha256}")
+    changed_files = _edit_configs(editor, proposal)
+
+    # 4. The gate has reached the shard itself.
+    new_chain = editor.read_archived_chain()
+    _call_vendor(config, lambda peers: _wait_for_mirror(peers, new_chain, result.index or 0, timeout_seconds))
+    return AcceptedProposal(roster=result.roster, changes=changes, changed_files=changed_files)
+
+
+def _call_vendor(config: AuditorConfig, operation: Callable[[Peers], Awaitable[Result]]) -> Result:
+    async def run_operation() -> Result:
+        async with create_outbound_client(config.outbound) as http:
+            return await operation(
+                Peers(http, http, load_signing_key(config.key_file), random.SystemRandom())
+            )
+
+    return asyncio.run(run_operation())
+
+
+async def _probe_targets(
+    peers: Peers,
+    config: AuditorConfig,
+    chain: RosterChain,
+    proposal: ServiceProposal,
+    new_witnesses: Collection[Witness],
+) -> list[str]:
+    """Return a description of each new URL that gives no valid reply."""
+
+    async def find_failure(
+        url: str, endpoint: Endpoint[Message, Reply], message: Message, credentials: Credentials | None
+    ) -> str | None:
+        client = ShardClient(peers.outbound_http, [url], credentials)
+        try:
+            await client.call(endpoint, message, NODE_TIMEOUT_SECONDS)
+        except EgressGateError as error:
+            return f"{url} ({error})"
+        return None
+
+    def iterate_probes() -> Iterator[Awaitable[str | None]]:
+        if (mirror := proposal.parse_mirror()) != chain.enrolment.mirror:
+            credentials = peers.create_credentials(mirror.shard, mirror.key)
+            yield from (find_failure(url, shard.READ_LOG_FORMAT, Empty(), credentials) for url in mirror.urls)
+        for witness in new_witnesses:
+            credentials = peers.create_credentials(get_key_name(witness), witness.key)
+            yield find_failure(witness.url, REPORT_LOG, LogQuery(origin=chain.roster.origin), credentials)
+        request = ModelHeadRequest(origin=load_config(config.trust_file, Trust).model_log.origin)
+        for url in proposal.model_log_urls:
+            if url not in config.model_log_urls:
+                yield find_failure(url, READ_MODEL_HEAD, request, None)
+
+    return list(filter(None, await asyncio.gather(*iterate_probes())))
+
+
+def _probe_from_gate(config_file: Path, note: str, timeout_seconds: float) -> list[str]:
+    owner, request = Owner(config_file, timeout_seconds), ProbeRequest(proposal=note)
+    try:
+        return owner.run_operation(lambda session: session.call_endpoint(PROBE_PROPOSAL, request)).failures
+    except NotFoundError:
+        # Such a gate would not tell its former shard of a move either.
+        raise UpgradeNeededError("upgrade needed: a gate of 0.2.0 cannot accept a service proposal") from None
+
+
+def _edit_configs(roster_editor: RosterEditor, proposal: ServiceProposal) -> list[Path]:
+    """Write the model log's URLs for the auditor, and the peers of the site's own witness."""
+    site, editor = roster_editor.organisation, ConfigEditor()
+    auditor = editor.open_document(site.directory / AUDITOR_CONFIG_FILE_NAME, AuditorConfig)
+    if auditor["model_log_urls"] != list(proposal.model_log_urls):
+        auditor["model_log_urls"] = list(proposal.model_log_urls)
+    chain = roster_editor.read_archived_chain()
+    current_urls = {witness.url for witness in chain.roster.witnesses}
+    former_urls = {witness.url for roster in chain.rosters for witness in roster.witnesses} - current_urls
+    for node in site.layout.list_nodes():
+        if node.role == "witness" and (path := site.get_config_file(node)).exists():
+            document = editor.open_document(path, WitnessConfig)
+            if former_urls.intersection(peer_urls := document.get("peer_urls", [])):
+                urls = [str(url) for url in peer_urls if url not in former_urls]
+                urls += [witness.url for witness in proposal.witnesses if witness.url in current_urls]
+                document["peer_urls"] = list(dict.fromkeys(urls))
+    return editor.write_changes()
+
+
+async def _wait_for_mirror(
+    peers: Peers, chain: RosterChain, roster_index: int, timeout_seconds: float
+) -> None:
+    client = peers.get_shard_client(mirror := chain.list_mirrors()[-1])
+    request = shard.MirrorRequest(roster_notes=chain.notes, generation=chain.roster.generation)
+    with contextlib.suppress(TimeoutError, UnavailableError):
+        async with asyncio.timeout(timeout_seconds):
+            while True:
+                if (await client.call(shard.READ_MIRROR_HEAD, request, timeout_seconds)).size > roster_index:
+                    return
+                await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+    raise UnavailableError(
+        f"roster {chain.roster.epoch} is in force, but the gate has not delivered it to {mirror.shard} yet; "
+        "it keeps trying, so check its firewall and proxy, and run this command again"
+    )

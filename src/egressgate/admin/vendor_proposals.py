@@ -1,0 +1,126 @@
+"""Proposes the vendor's present shards, witnesses and URLs to sites that are already enrolled."""
+
+from collections.abc import Collection, Sequence
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import replace
+
+from egressgate.aggregator.config import OperatorConfig
+from egressgate.aggregator.proposals import (
+    fetch_service_proposals,
+    fetch_site_chains,
+    publish_service_proposals,
+)
+from egressgate.aggregator.registry_repair import rebuild_registry
+from egressgate.aggregator.session import Session, run_operation
+from egressgate.errors import InputError, NotFoundError, RefusedError
+from egressgate.ledger.chain import RosterChain
+from egressgate.ledger.roster import Witness
+from egressgate.ledger.service_proposal import ServiceProposal, describe_changes, get_key_name
+from egressgate.owner.files import hold_lock
+from egressgate.provision.vendor import (
+    list_enrolled_mirrors,
+    list_model_log_urls,
+    load_vendor_key,
+    load_vendor_record,
+)
+from egressgate.transport.config import load_config
+
+
+class PublishedProposals(msgspec.Struct, frozen=True, kw_only=True):
+    pending_sites: dict[str, str] = {}  # The digest of each proposal that would change its site's roster.
+    skipped_sites: list[str] = []  # No shard showed their roster.
+
+
+def propose_services(
+    config_file: Path,
+    sites: Collection[str],
+    shard: str | None,
+    witness_group: int | None,
+    timeout_seconds: float,
+) -> PublishedProposals:
+    """Sign and publish a proposal for each of `sites`, or for every site if it is empty.
+
+    Without `shard` or `witness_group`, a site keeps the one of its previous proposal, or else of its roster.
+    """
+    if not sites and (shard is not None or witness_group is not None):
+        raise InputError("--shard and --witness-group need at least one --site")
+    load_vendor_record(config_file.parent)  # Names the cause if this is not the vendor's directory.
+    with hold_lock(config_file.parent / "lock"):
+        proposer = _ServiceProposer(config_file, shard, witness_group)
+        return run_operation(
+            config_file, lambda session: proposer.publish_proposals(session, sites), timeout_seconds
+        )
+
+
+class _ServiceProposer:
+    def __init__(self, config_file: Path, shard: str | None, group_index: int | None) -> None:
+        record = load_vendor_record(config_file.parent)
+        self._config = config = load_config(config_file, OperatorConfig)
+        self._key = load_vendor_key(config)
+        self._mirrors = {each.shard: each for each in list_enrolled_mirrors(record.layout, config.shards)}
+        self._model_log_urls = list_model_log_urls(record.layout, config)
+        groups = record.witness_groups
+        if shard is not None and shard not in self._mirrors:
+            raise NotFoundError(f"the vendor has no shard named {shard}")
+        if group_index is not None and not 0 <= group_index < len(groups):
+            raise NotFoundError(f"the witness groups are 0 to {len(groups) - 1}, not {group_index}")
+        self._shard = shard
+        self._group = None if group_index is None else groups[group_index]
+        self._witnesses = {get_key_name(witness): witness for group in groups for witness in group}
+        self._group_sizes = {witness: len(group) for group in groups for witness in group}
+
+    async def publish_proposals(self, session: Session, sites: Collection[str]) -> PublishedProposals:
+        # This records earlier moves, and gives a new shard the plan proposal.
+        await rebuild_registry(session, self._config)
+        enrolments = {
+            slot: each for slot, each in session.load_enrolments().items() if not sites or each.site in sites
+        }
+        if unknown_sites := set(sites).difference(each.site for each in enrolments.values()):
+            raise NotFoundError(f"the registry has no site named {', '.join(sorted(unknown_sites))}")
+        chains = await fetch_site_chains(session, enrolments)
+        previous_proposals = await fetch_service_proposals(session, chains)
+        result, notes = PublishedProposals(), {}
+        for slot, enrolment in enrolments.items():
+            if (chain := chains.get(slot)) is None:
+                result.skipped_sites.append(enrolment.site)
+                continue
+            proposal = self._build_proposal(chain, previous_proposals.get(slot))
+            if describe_changes(proposal, chain, proposal.model_log_urls):
+                result.pending_sites[enrolment.site] = proposal.compute_sha256()
+            if proposal != previous_proposals.get(slot):
+                notes[slot] = proposal.sign_note(self._key)
+        await publish_service_proposals(session, notes)
+        return result
+
+    def _build_proposal(self, chain: RosterChain, previous: ServiceProposal | None) -> ServiceProposal:
+        site = chain.enrolment.site
+        shard = self._shard or (previous.parse_mirror() if previous else chain.list_mirrors()[-1]).shard
+        if shard not in self._mirrors:
+            raise NotFoundError(f"the shard of {site} is {shard}, which the operator's configuration lacks")
+        witnesses = self._find_live_witnesses(chain.roster.witnesses)
+        if self._group is not None:
+            # A witness catches up from half of its group, which must meet every quorum of the site.
+            if any(self._group_sizes[witness] != len(self._group) for witness in witnesses):
+                raise RefusedError(
+                    f"the group has {len(self._group)} witnesses, and that of {site} has another size; "
+                    "a proposal cannot change a quorum"
+                )
+            witnesses = self._group
+        elif previous is not None and len(previous.witnesses) >= len(witnesses):
+            witnesses = self._find_live_witnesses(previous.witnesses)
+        enrolment = replace(chain.enrolment, mirror=self._mirrors[shard])
+        return ServiceProposal(
+            enrolment=chain.roster.enrolment
+            if enrolment == chain.enrolment
+            else enrolment.sign_note(self._key),
+            witnesses=witnesses,
+            model_log_urls=self._model_log_urls,
+        )
+
+    def _find_live_witnesses(self, witnesses: Sequence[Witness]) -> tuple[Witness, ...]:
+        """Return the present key and URL of each of `witnesses` that is the vendor's."""
+        return tuple(
+            self._witnesses[name] for name in map(get_key_name, witnesses) if name in self._witnesses
+        )

@@ -1,0 +1,48 @@
+"""The endpoints for service proposals, of the model log and of a gate. The leader answers them."""
+
+from typing import Annotated
+
+import msgspec
+
+from egressgate.api.log import Empty, Message
+from egressgate.ledger.canonical import Count
+from egressgate.transport.rpc import Endpoint
+
+PAGE_SLOT_COUNT = 32  # The page with index `slot // PAGE_SLOT_COUNT` holds a site's proposal.
+
+
+class SiteProposalRequest(Message, frozen=True, kw_only=True):
+    slot: Count
+    origin: str  # `Enrolment.origin`. Its random suffix is the capability to read the proposal.
+
+
+class SiteProposalReply(Message, frozen=True, kw_only=True):
+    proposal: str | None  # A vendor-signed `ServiceProposal`.
+
+
+class ProposalPageRequest(Message, frozen=True, kw_only=True):
+    index: Count
+
+
+class ProposalPage(Message, frozen=True, kw_only=True):
+    index: Count
+    proposals: Annotated[dict[int, str], msgspec.Meta(max_length=PAGE_SLOT_COUNT)]  # By slot.
+
+
+class ProbeRequest(Message, frozen=True, kw_only=True):
+    proposal: str  # A vendor-signed `ServiceProposal`, so that the gate connects to no other destination.
+
+
+class ProbeFailures(Message, frozen=True, kw_only=True):
+    failures: list[str]
+
+
+# A gate. Role owner.
+PROBE_PROPOSAL = Endpoint("/v1/probe-proposal", ProbeRequest, ProbeFailures)
+
+# The model log. Unsigned, because the caller verifies the contents.
+READ_SERVICE_PROPOSAL = Endpoint("/v1/service-proposal", SiteProposalRequest, SiteProposalReply)
+# Role operator.
+READ_PROPOSAL_PAGE = Endpoint("/v1/service-proposals", ProposalPageRequest, ProposalPage)
+# Role operator. Idempotent. The page's other slots keep their proposals.
+UPDATE_PROPOSAL_PAGE = Endpoint("/v1/publish-service-proposals", ProposalPage, Empty, 2**20)

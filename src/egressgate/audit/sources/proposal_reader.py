@@ -1,0 +1,101 @@
+"""Reads what the vendor proposes to a site. A proposal is no evidence, so it never affects a verdict."""
+
+from collections.abc import Collection
+from contextlib import suppress
+
+from egressgate.api import shard
+from egressgate.api.proposals import READ_SERVICE_PROPOSAL, SiteProposalRequest
+from egressgate.audit.checks.log_copy import SiteHistory
+from egressgate.audit.findings import PendingProposal
+from egressgate.audit.sources.peers import NODE_TIMEOUT_SECONDS, Peers
+from egressgate.errors import EgressGateError, NotFoundError, VerificationError
+from egressgate.ledger.canonical import compute_digest
+from egressgate.ledger.chain import RosterChain
+from egressgate.ledger.commands import PlanProposal
+from egressgate.ledger.service_proposal import ServiceProposal, describe_changes, verify_service_proposal
+from egressgate.ledger.statement import parse_statement
+from egressgate.transport.group_client import GroupClient, ShardClient
+
+Proposals = tuple[PlanProposal | None, ServiceProposal | None]
+
+# A watch reads the proposals in one of this many cross-checks, which by default is about once an hour.
+CROSS_CHECKS_PER_READ = 14
+
+
+class ProposalReader:
+    """Reads during a cross-check, on the connections that it has just used."""
+
+    def __init__(self, site: SiteHistory, peers: Peers, model_log: GroupClient) -> None:
+        self._site = site
+        self._peers = peers
+        self._model_log = model_log
+        self._proposals: Proposals | None = None
+        self._remaining_check_count = 0
+
+    async def refresh_proposals(self, timeout_seconds: float, is_periodic: bool) -> None:
+        """After a failure, the previous proposals are kept."""
+        self._remaining_check_count -= 1
+        if (chain := self._site.chain) is None or (is_periodic and self._remaining_check_count > 0):
+            return
+        # Auditors that start together spread their later reads.
+        self._remaining_check_count = self._peers.random.randint(
+            CROSS_CHECKS_PER_READ if is_periodic else 1, CROSS_CHECKS_PER_READ
+        )
+        if (mirror := chain.enrolment.mirror) is not None:
+            client, timeout_seconds = (
+                self._peers.get_shard_client(mirror),
+                min(timeout_seconds, NODE_TIMEOUT_SECONDS),
+            )
+            with suppress(EgressGateError):
+                self._proposals = await fetch_proposals(client, self._model_log, chain, timeout_seconds)
+
+    def list_pending(self) -> list[PendingProposal] | None:
+        """Return the proposals that the verified log has not accepted, or None if they are unknown."""
+        if self._proposals is None or (log := self._site.newest_copy) is None:
+            return None
+        digests = [compute_digest(plan) for plan in (log.state.plan, log.state.next_plan) if plan]
+        try:
+            return list_pending_proposals(self._proposals, log.state.chain, digests, self._model_log.urls)
+        except VerificationError:  # `policy show` gives the reason.
+            return None
+
+
+async def fetch_service_note(
+    model_log: GroupClient, chain: RosterChain, timeout_seconds: float
+) -> str | None:
+    """Return the site's signed `ServiceProposal`, which the caller must verify."""
+    request = SiteProposalRequest(slot=chain.enrolment.slot or 0, origin=chain.enrolment.origin)
+    try:
+        return (await model_log.call(READ_SERVICE_PROPOSAL, request, timeout_seconds)).proposal
+    except NotFoundError:  # A model log of 0.2.0.
+        return None
+
+
+async def fetch_proposals(
+    mirror: ShardClient, model_log: GroupClient, chain: RosterChain, timeout_seconds: float
+) -> Proposals:
+    request = shard.MirrorRequest(roster_notes=chain.notes, generation=chain.roster.generation)
+    note = (await mirror.call(shard.READ_PROPOSAL, request, timeout_seconds)).proposal
+    plan = parse_statement(note, PlanProposal).verify_signer(chain.enrolment.vendor_key) if note else None
+    note = await fetch_service_note(model_log, chain, timeout_seconds)
+    return plan, verify_service_proposal(note, chain) if note else None
+
+
+def list_pending_proposals(
+    proposals: Proposals,
+    chain: RosterChain,
+    approved_plan_digests: Collection[str | None],
+    model_log_urls: tuple[str, ...],
+) -> list[PendingProposal]:
+    (plan, services), pending = proposals, []
+    if plan is not None and plan.plan_sha256 not in approved_plan_digests:
+        changes = ["The vendor proposes another plan."]
+        pending.append(
+            PendingProposal("plan", plan.plan_sha256, changes, "egressgate policy review-proposal")
+        )
+    if services is not None and (changes := describe_changes(services, chain, model_log_urls)):
+        sha256 = services.compute_sha256()
+        pending.append(
+            PendingProposal("services", sha256, changes, f"egressgate roster accept-proposal {sha256}")
+        )
+    return pending

@@ -1,0 +1,103 @@
+"""The vendor's proposal of another shard, other witnesses or other URLs, and its effect on a roster."""
+
+import re
+from collections.abc import Sequence
+from typing import Annotated
+
+import msgspec
+from msgspec.structs import replace
+
+from egressgate.errors import VerificationError
+from egressgate.ledger.canonical import compute_digest
+from egressgate.ledger.chain import RosterChain
+from egressgate.ledger.roster import MAX_WITNESS_COUNT, Enrolment, Mirror, Url, Witness
+from egressgate.ledger.statement import Statement, parse_statement
+from egressgate.tlog.keys import parse_verifier_key
+
+
+class ServiceProposal(Statement, frozen=True, kw_only=True):
+    """The services that the vendor asks one site to use. It has no effect until the owner accepts it."""
+
+    kind = "service-proposal"
+
+    enrolment: str  # A vendor-signed `Enrolment`, which names the site and its shard.
+    witnesses: Annotated[tuple[Witness, ...], msgspec.Meta(max_length=MAX_WITNESS_COUNT)]
+    model_log_urls: Annotated[tuple[Url, ...], msgspec.Meta(min_length=1, max_length=5)]
+
+    def compute_sha256(self) -> str:
+        return compute_digest(self.encode_text())
+
+    def parse_enrolment(self) -> Enrolment:
+        return parse_statement(self.enrolment, Enrolment).body
+
+    def parse_mirror(self) -> Mirror:
+        if (mirror := self.parse_enrolment().mirror) is None:
+            raise VerificationError("service-proposal", "the proposed enrolment names no mirror")
+        return mirror
+
+
+def verify_service_proposal(note: str, chain: RosterChain) -> ServiceProposal:
+    # 1. The site's vendor signed the proposal and its enrolment.
+    vendor_key = chain.enrolment.vendor_key
+    proposal = parse_statement(note, ServiceProposal).verify_signer(vendor_key)
+    enrolment = parse_statement(proposal.enrolment, Enrolment).verify_signer(vendor_key)
+    # 2. The enrolment is this site's, apart from its mirror.
+    if enrolment != replace(chain.enrolment, mirror=proposal.parse_mirror()):
+        raise VerificationError("service-proposal", f"the proposal is not for {chain.enrolment.site}")
+    # 3. No proposed witness has the name of another operator's.
+    for witness in proposal.witnesses:
+        if not is_vendor_witness(witness, vendor_key):
+            raise VerificationError("service-proposal", f"{get_key_name(witness)} is not a vendor's witness")
+    return proposal
+
+
+def get_key_name(witness: Witness) -> str:
+    return parse_verifier_key(witness.key).name
+
+
+def is_vendor_witness(witness: Witness, vendor_key: str) -> bool:
+    pattern = rf"{re.escape(parse_verifier_key(vendor_key).name)}/witness-[0-9]+"
+    return re.fullmatch(pattern, get_key_name(witness)) is not None
+
+
+def substitute_witnesses(chain: RosterChain, proposed: Sequence[Witness]) -> tuple[Witness, ...]:
+    """Return the roster's witnesses, with the key and URL of one of `proposed` for each of the vendor's.
+
+    Nothing is added or removed, and every flag stays, so the vendor's share of each quorum cannot change.
+    Witnesses are paired by name, and otherwise in order.
+    """
+    witnesses, vendor_key = chain.roster.witnesses, chain.enrolment.vendor_key
+    names = [get_key_name(witness) for witness in witnesses if is_vendor_witness(witness, vendor_key)]
+    successors = {get_key_name(witness): witness for witness in proposed}
+    unpaired = (witness for witness in proposed if get_key_name(witness) not in names)
+
+    def substitute_witness(witness: Witness) -> Witness:
+        if (successor := successors.get(get_key_name(witness)) or next(unpaired, None)) is None:
+            raise VerificationError(
+                "service-proposal",
+                f"{len(proposed)} witnesses cannot replace the {len(names)} of the vendor that "
+                f"{chain.enrolment.site} uses; only `roster set-witnesses` changes a quorum",
+            )
+        return replace(witness, key=successor.key, url=successor.url)
+
+    return tuple(
+        substitute_witness(witness) if is_vendor_witness(witness, vendor_key) else witness
+        for witness in witnesses
+    )
+
+
+def describe_changes(
+    proposal: ServiceProposal, chain: RosterChain, model_log_urls: Sequence[str]
+) -> list[str]:
+    """Return a sentence for each change that `proposal` would make. An accepted one makes none."""
+    changes = []
+    if (mirror := proposal.parse_mirror()) != chain.enrolment.mirror:
+        changes.append(f"Releases would go to {mirror.shard} at {', '.join(mirror.urls)}.")
+    for old, new in zip(chain.roster.witnesses, substitute_witnesses(chain, proposal.witnesses), strict=True):
+        if old.key != new.key:
+            changes.append(f"The witness {get_key_name(old)} would be replaced by {new.key} at {new.url}.")
+        elif old.url != new.url:
+            changes.append(f"The witness {get_key_name(old)} would keep its key, at {new.url}.")
+    if proposal.model_log_urls != tuple(model_log_urls):
+        changes.append(f"The auditor would read the model log at {', '.join(proposal.model_log_urls)}.")
+    return changes

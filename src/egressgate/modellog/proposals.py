@@ -1,0 +1,59 @@
+"""Stores each site's newest service proposal in a replicated setting, outside the model log's tree."""
+
+import zlib
+
+import msgspec
+
+from egressgate.api import proposals
+from egressgate.api.log import Empty
+from egressgate.api.proposals import PAGE_SLOT_COUNT, ProposalPage, ProposalPageRequest
+from egressgate.api.vendor import OPERATOR_ROLES
+from egressgate.errors import InputError
+from egressgate.ledger.service_proposal import ServiceProposal
+from egressgate.ledger.statement import parse_statement
+from egressgate.lineage.model_ledger import ModelLedger
+from egressgate.signedlog.log import SignedLog
+from egressgate.transport.interfaces import Request
+from egressgate.transport.router import Router
+
+# The value is compressed, because the proposals of one page repeat the same keys and URLs.
+_PAGE_SETTING = "service-proposals/1/{}"
+
+
+class ProposalEndpoints:
+    def __init__(self, log: SignedLog[ModelLedger]) -> None:
+        self._log = log
+
+    def add_routes(self, router: Router) -> None:
+        router.add_endpoint(proposals.READ_SERVICE_PROPOSAL, self._read_proposal, None)
+        router.add_endpoint(proposals.READ_PROPOSAL_PAGE, self._read_page, OPERATOR_ROLES)
+        router.add_endpoint(proposals.UPDATE_PROPOSAL_PAGE, self._update_page, OPERATOR_ROLES)
+
+    async def _read_proposal(
+        self, request: proposals.SiteProposalRequest, _: Request
+    ) -> proposals.SiteProposalReply:
+        note = (await self._load_notes(request.slot // PAGE_SLOT_COUNT)).get(request.slot)
+        if note and parse_statement(note, ServiceProposal).body.parse_enrolment().origin != request.origin:
+            note = None
+        return proposals.SiteProposalReply(proposal=note)
+
+    async def _read_page(self, request: ProposalPageRequest, _: Request) -> ProposalPage:
+        return ProposalPage(index=request.index, proposals=await self._load_notes(request.index))
+
+    async def _update_page(self, page: ProposalPage, _: Request) -> Empty:
+        notes = await self._load_notes(page.index)
+        vendor_key = self._log.store.state.chain.enrolment.vendor_key
+        for slot, note in page.proposals.items():
+            enrolment = parse_statement(note, ServiceProposal).verify_signer(vendor_key).parse_enrolment()
+            if (enrolment.slot, slot // PAGE_SLOT_COUNT) != (slot, page.index):
+                raise InputError(
+                    f"the proposal for {enrolment.site} is not for slot {slot} of page {page.index}"
+                )
+        value = zlib.compress(msgspec.msgpack.encode(notes | page.proposals))
+        await self._log.commit_setting(_PAGE_SETTING.format(page.index), value)
+        return Empty()
+
+    async def _load_notes(self, page_index: int) -> dict[int, str]:
+        await self._log.confirm_leadership()
+        value = self._log.store.settings.get(_PAGE_SETTING.format(page_index))
+        return msgspec.msgpack.decode(zlib.decompress(value), type=dict[int, str]) if value else {}
