@@ -8,6 +8,7 @@ from typing import Any
 import pytest
 from msgspec.structs import replace
 
+from egressgate.admin.roster_changes import RosterEditor
 from egressgate.aggregator.config import OperatorConfig
 from egressgate.aggregator.registry import load_enrolments
 from egressgate.api import shard
@@ -23,7 +24,7 @@ from egressgate.owner.client import Owner
 from egressgate.provision.enrolment import EnrolmentResponse
 from egressgate.provision.layout import SiteLayout
 from egressgate.provision.site import REQUEST_FILE_NAME, initialize_site
-from egressgate.provision.vendor import load_vendor_record
+from egressgate.provision.vendor import load_vendor_key, load_vendor_record
 from egressgate.tlog.keys import SigningKey
 from egressgate.transport.config import load_config, load_signing_key, write_config
 from egressgate.transport.http_client import create_outbound_client
@@ -212,6 +213,39 @@ def test_former_shard_that_was_down_during_the_move_learns_of_it_later(tmp_path:
         cluster.start_nodes(cluster.list_members("shard-0"))
         wait_until(lambda: not is_mirror_served(cluster, chain, key))
         check_merge(cluster, "first", SITE)
+
+
+def test_retry_verifies_the_former_shards_receipt_while_the_new_shard_is_down(tmp_path: Path) -> None:
+    with provision_machines(tmp_path, [DEFAULT_PLAN]) as cluster:
+        cluster.restart_nodes()
+        first = cluster.run_release()["releases"]
+        cluster.run_as("operator", "vendor", "add-shard", format_addresses(15, 16, 17))
+        config = load_config(cluster.operator_config, OperatorConfig)
+        enrolment = replace(read_chain(cluster).enrolment, mirror=config.shards[1])
+        # This is the state after an acceptance whose target stopped right after the probe.
+        RosterEditor(cluster.get_config("owner")).set_enrolment(enrolment.sign_note(load_vendor_key(config)))
+
+        assert cluster.run_release()["releases"] == [release | {"duplicate": True} for release in first]
+
+
+def test_gate_that_loses_every_disk_after_a_move_recovers_from_its_new_shard(tmp_path: Path) -> None:
+    with provision_machines(tmp_path, [DEFAULT_PLAN]) as cluster:
+        cluster.restart_nodes()
+        cluster.run_release()
+        add_shard(cluster)
+        add_witness_group(cluster)
+        propose_services(cluster, "--site", SITE, "--shard", "shard-1", "--witness-group", 1)
+        accept_proposal(cluster)
+        cluster.run_release(1)
+
+        cluster.erase_disks(
+            *cluster.list_members(f"{SITE}-gate")
+        )  # The bootstrap file names the old services.
+        cluster.start_nodes(cluster.list_members(f"{SITE}-gate"))
+        cluster.run_as("owner", "gate", "recover")
+        cluster.run_release(2)
+        report = cluster.run_as("auditor", "audit")
+        assert (report["generation"], len(report["releases"])) == (0, 6)
 
 
 def test_lost_witness_is_replaced_and_a_site_changes_its_group_under_load(tmp_path: Path) -> None:

@@ -124,6 +124,7 @@ class FakeSite:
         self.journals: list[list[gate.SendRecord]] = [[], [], []]
         self.journal_id = "first"
         self.has_quorum = True
+        self.plan_proposal: str | None = None
         self.merged_epoch_count = 0  # The model log refuses a shorter chain than the last merge saw.
         self.stopped_urls: set[str] = set()
         self.requests: list[tuple[str, str]] = []
@@ -333,7 +334,11 @@ class FakeSite:
             leaves, receipts = view.leaves[message.start :], view.list_receipts(message.start)
             return shard.MirrorPage(leaves=leaves, checkpoint=view.checkpoint, receipts=receipts)
 
+        async def read_proposal(*_):
+            return shard.Proposal(proposal=self.plan_proposal, plan=None)
+
         router = Router()
+        router.add_signed(shard.READ_PROPOSAL, read_proposal, "shard-0", SHARD_KEY)
         router.add_signed(shard.READ_MIRROR_HEAD, read_head, "shard-0", SHARD_KEY)
         router.add_signed(shard.READ_MIRROR, read_page, "shard-0", SHARD_KEY)
         return router

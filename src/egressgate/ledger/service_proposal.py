@@ -89,15 +89,15 @@ def substitute_witnesses(chain: RosterChain, proposed: Sequence[Witness]) -> tup
 def describe_changes(
     proposal: ServiceProposal, chain: RosterChain, model_log_urls: Sequence[str]
 ) -> list[str]:
-    """Return a sentence for each change that `proposal` would make. An accepted one makes none."""
+    """Return a line for each change that `proposal` would make. An accepted one makes none."""
     changes = []
     if (mirror := proposal.parse_mirror()) != chain.enrolment.mirror:
-        changes.append(f"Releases would go to {mirror.shard} at {', '.join(mirror.urls)}.")
+        changes.append(f"New destination of releases: {mirror.shard} at {', '.join(mirror.urls)}.")
     for old, new in zip(chain.roster.witnesses, substitute_witnesses(chain, proposal.witnesses), strict=True):
         if old.key != new.key:
-            changes.append(f"The witness {get_key_name(old)} would be replaced by {new.key} at {new.url}.")
+            changes.append(f"New witness in place of {get_key_name(old)}: {new.key} at {new.url}.")
         elif old.url != new.url:
-            changes.append(f"The witness {get_key_name(old)} would keep its key, at {new.url}.")
+            changes.append(f"New URL of {get_key_name(old)}: {new.url}.")
     if proposal.model_log_urls != tuple(model_log_urls):
-        changes.append(f"The auditor would read the model log at {', '.join(proposal.model_log_urls)}.")
+        changes.append(f"New URLs of the model log: {', '.join(proposal.model_log_urls)}.")
     return changes

@@ -11,10 +11,11 @@ import pytest
 from msgspec.structs import asdict
 
 from egressgate.audit import Auditor, AuditorConfig, AuditStatus
+from egressgate.ledger.commands import PlanProposal
 from egressgate.transport.timing import COSIGNATURE_REFRESH_SECONDS
 from tests.simulation.runtime.loop import get_loop_seconds, run_simulation
 from tests.support.audit_site import GATE_URLS, MODEL_URL, WITNESS_URLS, FakeSite, LogView, ModelLogBuilder
-from tests.support.site_log import SiteLogBuilder
+from tests.support.site_log import VENDOR_KEY, SiteLogBuilder
 
 POLL_INTERVAL_SECONDS = 1
 
@@ -80,6 +81,7 @@ def test_idle_watch_asks_only_the_model_witnesses_without_a_recent_cosignature(
         site.requests.clear()
         assert not await poll_while_proven(1200)
         counts = collections.Counter(path for url, path in site.requests if url not in GATE_URLS)
+        assert counts.pop("/v1/proposal", 0) == counts.pop("/v1/service-proposal", 0) <= 1
         assert 4 <= (check_count := counts["/v1/model-head"]) <= 5
         assert counts["/v1/report"] == report_count * check_count == counts.total() - 2 * check_count
 
@@ -128,3 +130,19 @@ def test_watch_notices_the_end_of_a_short_outage_in_about_a_minute(site: FakeSit
         assert await watch.poll_until(lambda status: status.state == "ok", 70)
 
     watch.run_scenario(end_outage)
+
+
+def test_watch_finds_a_proposal_with_one_read_an_hour(site: FakeSite) -> None:
+    watch = IdleWatch(site)
+
+    async def find_proposals() -> None:
+        for sha256 in ("0" * 64, "1" * 64):  # The second is published right after a read.
+            site.requests.clear()
+            site.plan_proposal = PlanProposal(plan_sha256=sha256, time=1).sign_note(VENDOR_KEY)
+            assert await watch.poll_until(
+                lambda status, expected=sha256: [each.sha256 for each in status.proposals] == [expected], 3700
+            )
+        counts = collections.Counter(path for url, path in site.requests if url not in GATE_URLS)
+        assert (counts["/v1/model-head"], counts.total()) == (14, 14 * 6 + 2)
+
+    watch.run_scenario(find_proposals)
