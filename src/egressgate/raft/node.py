@@ -238,6 +238,9 @@ class RaftNode:
         """Return the followers that have synced every record that this leader has applied."""
         return self._require_leadership()[1].list_current_followers(self.applied_index)
 
+    def has_link(self, member_id: int) -> bool:
+        return self._peers.get_link_serial(member_id) is not None
+
     def is_follower_silent(self, member_id: int) -> bool:
         return self.is_leader and self._require_leadership()[1].is_follower_silent(member_id)
 

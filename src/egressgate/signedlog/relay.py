@@ -57,7 +57,7 @@ class _CancelNotice(msgspec.Struct, frozen=True, array_like=True, tag="relay-can
 class _PendingRelay:
     follower_id: int
     size_bytes: int
-    progress: RequestProgress | None = None
+    progress: RequestProgress
 
 
 class RelayClient:
@@ -91,11 +91,14 @@ class RelayClient:
         # A silent follower may be cut off from this leader alone, so another one passes the request on.
         next_ids = self._node.list_current_followers() if self._node.is_follower_silent(relay_id) else []
         follower_id = self._random.choice(next_ids or [relay_id])
+        if not self._node.has_link(follower_id):
+            raise UnavailableError(f"there is no link to member {follower_id}")
         sizes = (each.size_bytes for each in self._pending.values() if each.follower_id == follower_id)
         if sum(sizes) > MAX_PENDING_BYTES:
             raise UnavailableError(f"member {follower_id} is relaying over {MAX_PENDING_BYTES} bytes already")
         request_id = self._random.getrandbits(63)
-        pending = self._pending[request_id] = _PendingRelay(follower_id, len(request.body))
+        progress = RequestProgress(None, pending_step=f"member {follower_id} did not answer")
+        pending = self._pending[request_id] = _PendingRelay(follower_id, len(request.body), progress)
         monitor = request.monitor or RequestMonitor()
         monitor.read_progress = lambda: pending.progress
         message = _RelayRequest(
@@ -126,7 +129,7 @@ class RelayClient:
 
     async def _record_progress(self, _follower_id: int, notice: _ProgressNotice) -> bytes:
         if (pending := self._pending.get(notice.request_id)) is not None:
-            send_time = pending.progress.send_time if pending.progress else None
+            send_time = pending.progress.send_time
             if send_time is None and notice.progress.send_time is not None:
                 send_time = asyncio.get_running_loop().time()
             pending.progress = notice.progress._replace(send_time=send_time)
