@@ -168,9 +168,7 @@ def parse_plan_toml(data: bytes, max_query_count: int = DEFAULT_MAX_QUERY_COUNT)
         raise InputError(f"invalid plan: {error}") from None
     if len(plan_file.query) > max_query_count:
         raise InputError(f"the plan has {len(plan_file.query)} queries; the limit is {max_query_count}")
-    plan = Plan(privacy_unit=plan_file.privacy_unit, queries=plan_file.query)
-    _validate_plan_size(encode_plan(plan))
-    return plan
+    return Plan(privacy_unit=plan_file.privacy_unit, queries=plan_file.query)
 
 
 def encode_plan(plan: Plan) -> bytes:
@@ -242,6 +240,7 @@ def _validate_plan(plan: Plan) -> None:
             raise InputError(
                 f"query {query.name!r}: denominator {query.denominator[:80]!r} is not a count query"
             )
+    _validate_plan_size(encode_plan(plan))
 
 
 def _validate_query(query: Query) -> None:

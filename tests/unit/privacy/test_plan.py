@@ -9,7 +9,7 @@ import pytest
 from egressgate.errors import FormatError, InputError, UpgradeNeededError
 from egressgate.privacy.accounting import GRID_BOUND
 from egressgate.privacy.payload import decode_values, encode_grid_values
-from egressgate.privacy.plan import decode_plan, encode_plan, parse_plan_toml
+from egressgate.privacy.plan import Plan, Query, decode_plan, encode_plan, parse_plan_toml
 
 PLAN_TOML = """
 privacy_unit = "contract_id"
@@ -160,3 +160,10 @@ def test_payload_decodes_to_query_units_and_has_a_fixed_size() -> None:
 def test_verifiers_can_import_plans_and_payloads_without_numpy() -> None:
     program = "import sys, egressgate.privacy.payload; sys.exit('numpy' in sys.modules)"
     assert subprocess.run([sys.executable, "-c", program], check=False).returncode == 0
+
+
+def test_plan_whose_encoding_cannot_be_decoded_cannot_be_constructed() -> None:
+    categories = tuple(f"{index:0200}" for index in range(1400))
+    query = Query(name="q", kind="histogram", column="label", categories=categories, clip_norm=1)
+    with pytest.raises(InputError, match="the limit is 262144"):
+        Plan(privacy_unit="unit", queries=(query,))
