@@ -74,7 +74,7 @@ def find_irregular_row(
     """
 
 def split_delimited_rows(
-    text: bytes, dialect: _Dialect, fields: tuple[tuple[int, bool], ...], /
+    text: bytes, dialect: _Dialect, fields: tuple[tuple[int, str], ...], /
 ) -> list[tuple[bytes, bytes, bytes]]:
     """Return the validity, offsets and cells of each DelimitedColumn of row_scan.h."""
 

@@ -17,7 +17,7 @@ DEFAULT_MEMORY_LIMIT_MIB, MIN_MEMORY_LIMIT_MIB = 1024, 512
 class ReadOptions:
     """`is_unattended` selects what follows from a `causes.Cause`: a warning if true, else an InputError.
 
-    Without `unit_matching`, unit labels that differ only in case, padding or composition are ambiguous.
+    Without `unit_matching`, unit labels such as C-17 and c-17, or 1.1 and 1.10, are ambiguous.
     `field_quoting` and `decimal_mark` are the dialect of delimited files. With `unit_register`, a table that
     lists the site's units, the rows of any other unit are skipped.
     """

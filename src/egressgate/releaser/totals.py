@@ -104,7 +104,7 @@ def compute_file_totals(
     register_size_bytes = len(register.hash_set) if register else 0
     budget = divide_memory(options.memory_limit_mib, thread_count, register_size_bytes, is_prefetching)
 
-    def count_units(file: OutcomeFile, limit: int) -> int:
+    def read_unit_hashes(file: OutcomeFile, limit: int) -> set[int]:
         hashes: set[int] = set()
         with closing(read_segments(list_segments([file], layout), 1, budget)) as batches:
             for batch, _ in batches:
@@ -113,7 +113,7 @@ def compute_file_totals(
                 )
                 if len(hashes) >= limit:
                     break
-        return len(hashes)
+        return hashes
 
     # Batches arrive in file order, so each unit's rows are added in the same order in every run.
     counts = _RowCounts()
@@ -133,7 +133,7 @@ def compute_file_totals(
             pa.default_memory_pool().release_unused()  # The next pass has new threads, with new buffers.
     results = accumulator.get_results()
     with convert_file_errors("cannot compare the outcome files"):
-        causes.add_anomalies(find_equal_files(counts.by_file, counts.boundary_unit_hashes, count_units))
+        causes.add_anomalies(find_equal_files(counts.by_file, counts.boundary_unit_hashes, read_unit_hashes))
     query_diagnostics = {query.name: results[query.name][1] for query in layout.queries}
     causes.add_anomalies(_list_table_anomalies(layout, accumulator.ambiguous_unit_count, query_diagnostics))
     return Totals(

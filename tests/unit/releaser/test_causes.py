@@ -43,7 +43,7 @@ CASES = [
     (
         Cause.NESTED_UNIT,
         "json",
-        json.dumps({"unit": {"0": SECRET, "1": "b"}, "x": {"0": 1, "1": 2}}).encode() + b"\n",
+        json.dumps({"unit": [SECRET, "b"], "x": [1, 2]}).encode() + b"\n",
         0,
     ),
     *((Cause.DISPLAY_FORMAT, "csv", build_csv(f"c,{x},"), 3) for x in ("5%", "(5)", "10-20", "1.2.3")),

@@ -20,7 +20,7 @@ from tests.unit.releaser.outcomes import build_plan, write_row_part, write_table
 QUERY = Query(name="q", kind="sum", column="x", clip_norm=1024)
 HEADER = "unit,x,note\n"
 JSON_ROW = '{"unit": "a", "x": 1}'
-MAX_ROW_SIZE_BYTES = 200
+MAX_ROW_SIZE_BYTES = 250
 LONG_TEXT = "y" * 3 * MAX_ROW_SIZE_BYTES
 SPARK_NAME = "part-00000-0b7c6f0e-5d1c-4b53-9a0e-2f4a8f1f6a11-c000.csv"
 
@@ -44,6 +44,9 @@ def compute_total(path: Path, text: str | None = None, **options: Any) -> float:
     [
         ("a.csv", HEADER + 'a,1,"7\\""\nb,2,\n', 2, FramingFault.BACKSLASH_QUOTE),
         ("a.csv", HEADER + 'a,1,"7\\"\nb,2,\nc,4,end"\n', 4, FramingFault.BACKSLASH_QUOTE),
+        ("a.csv", HEADER + 'a,1,"the \\"cap\\", as agreed"\n', 2, FramingFault.BACKSLASH_QUOTE),
+        ("a.csv", HEADER + 'a,1,"5\\", wide"\nb,2,"5\\""\n', 2, FramingFault.BACKSLASH_QUOTE),
+        ("a.tsv", '"unit"\tx\tnote\na\t1\t"open\nc\t4\ta 5" margin\n', 2, FramingFault.STRAY_QUOTE),
         ("a.csv", HEADER + 'a,1,"open\nb,2,\nc,4,a 5" margin\n', 2, FramingFault.STRAY_QUOTE),
         ("a.csv", HEADER + 'a,1,\nb,2,"open\nc,4,\n', 3, FramingFault.STRAY_QUOTE),
         ("a.csv", HEADER + 'a,1,"Cap" clause\n', 2, FramingFault.STRAY_QUOTE),
@@ -53,10 +56,13 @@ def compute_total(path: Path, text: str | None = None, **options: Any) -> float:
         ("a.csv", HEADER + "a,1,\nunit,note,x\nb,,2\n", 3, FramingFault.OTHER_HEADER),
         ("a.csv", HEADER + 'a,1,\n\ufeff"X","Unit","other"\n2,b,\n', 3, FramingFault.OTHER_HEADER),
         ("a.jsonl", f"{JSON_ROW}\n{JSON_ROW * 2}\n", 2, FramingFault.MALFORMED_JSON),
+        ("a.csv", "unit,x,0\na,1,\n0,unit,x\n,b,2\n", 3, FramingFault.OTHER_HEADER),
         ("a.jsonl", JSON_ROW * 99, 1, FramingFault.MALFORMED_JSON),
         ("a.jsonl", f'{{"unit": "a", "note": "\n{JSON_ROW}\n"}}\n', 1, FramingFault.MALFORMED_JSON),
         ("a.jsonl", f"{JSON_ROW}\n7\n", 2, FramingFault.MALFORMED_JSON),
         ("a.json", '{"unit": {"0": "a"}, "x": {"0": 1}}', None, FramingFault.JSON_DOCUMENT),
+        ("a.json", '{"unit":{"0":"a","1":"b"},"x":{"0":1,"1":2}}\n', None, FramingFault.JSON_DOCUMENT),
+        ("a.jsonl", f'{{"x":[],"unit":[{"1," * 99}1]}}', None, FramingFault.JSON_DOCUMENT),
     ],
     ids=lambda value: value.name if isinstance(value, FramingFault) else "",
 )
@@ -108,6 +114,8 @@ def test_spark_part_needs_a_declaration_whatever_its_rows(tmp_path: Path) -> Non
 
 def test_declared_quoting_applies_to_commas(tmp_path: Path) -> None:
     assert compute_total(tmp_path / "a.csv", HEADER + 'a,1,"as\nb,2,\nc,4,5"\n', field_quoting="none") == 7
+    with pytest.raises(InputError, match="differ in field count"):
+        compute_total(tmp_path / "a.csv", HEADER + 'a,1,"x,y"\nb,2,\n', field_quoting="none")
 
 
 @pytest.mark.parametrize(
@@ -117,7 +125,7 @@ def test_quoted_cells_keep_their_text(quoting: Quoting, escapes: dict[str, str])
     generator = random.Random(1)
     cells = ["".join(generator.choices('a"\\,\r\n ', k=generator.randrange(6))) for _ in range(2000)]
     text = "".join(f',"{cell.translate(str.maketrans(escapes))}"\n' for cell in cells)
-    columns = split_columns(text.encode(), Dialect(b",", quoting, False, 2), [(1, False), (0, False)])
+    columns = split_columns(text.encode(), Dialect(b",", quoting, False, 2), [(1, ""), (0, "")])
     assert [column.to_pylist() for column in columns] == [cells, [None] * len(cells)]
 
 
@@ -151,3 +159,45 @@ def test_equal_files_are_a_repeated_export_from_100_units(tmp_path: Path, file_f
     export_twice(100)
     with pytest.raises(InputError, match="same content"):
         compute_total(tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("part_count", "unit_count", "stride", "is_refused"),
+    [(10, 10, 10, True), (2, 99, 99, True), (9, 11, 11, False), (20, 9, 9, False), (20, 10, 1, False)],
+)
+def test_repeated_export_counts_the_distinct_units_of_all_its_parts(
+    tmp_path: Path, part_count: int, unit_count: int, stride: int, is_refused: bool
+) -> None:
+    for start in range(0, part_count * stride, stride):
+        for attempt in "ab":
+            units = range(start, start + unit_count)
+            write_table(tmp_path / f"{attempt}{start}.parquet", {"unit": units, "x": [1] * unit_count})
+    if is_refused:
+        with pytest.raises(InputError, match="same content"):
+            compute_total(tmp_path)
+    else:
+        assert compute_total(tmp_path) == 2 * part_count * unit_count
+
+
+@pytest.mark.parametrize(("row", "expected_total"), [("1,2,0,0", 3), ("0,2,x,1", 3), ("1,x,5,unit", 1)])
+def test_unit_that_equals_a_numeric_column_name_cannot_hold_the_day_back(
+    tmp_path: Path, row: str, expected_total: int
+) -> None:
+    assert compute_total(tmp_path / "a.csv", f"unit,x,0,1\n7,1,,\n{row}\n") == expected_total
+
+
+@pytest.mark.parametrize(
+    ("units", "decimal_mark", "unit_count"),
+    [
+        (("1", "1,0"), None, 1),
+        (("1", "1,000"), None, 2),
+        (("1", "1,000"), ",", 1),
+        (("1000", "1000,000"), None, 1),
+        (("1", "1,2345678901234568e+16"), None, 1),
+    ],
+)
+def test_comma_in_a_unit_follows_the_rule_of_values(
+    tmp_path: Path, units: tuple[str, str], decimal_mark: str | None, unit_count: int
+) -> None:
+    text = "unit;x\n" + "".join(f"{unit};{QUERY.clip_norm:.0f}\n" for unit in units)
+    assert compute_total(tmp_path / "a.csv", text, decimal_mark=decimal_mark) == unit_count * QUERY.clip_norm

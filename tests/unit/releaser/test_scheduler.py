@@ -114,6 +114,8 @@ def test_catches_up_waits_for_markers_and_releases_empty_days(tmp_path: Path) ->
     ("text", "message"),
     [
         (CSV + "SECRET-MARKER", "truncated"),
+        (CSV + 'c,"SECRET-MARKER\n', "stray quote"),
+        (CSV + "c,1,2,SECRET-MARKER\n", "differ in field count"),
         (CSV.replace("update", "other") + "SECRET-MARKER,1\n", "missing column 'update'"),
     ],
 )

@@ -20,11 +20,11 @@ from egressgate.privacy.payload import decode_values
 from egressgate.privacy.plan import Query, encode_plan
 from egressgate.releaser.options import ReadOptions, UnitMatching
 from egressgate.releaser.sums.keys import convert_to_text
-from egressgate.releaser.sums.layout import compile_layout
+from egressgate.releaser.sums.layout import LabelColumn, compile_layout
 from egressgate.releaser.sums.units import _FOLD_CACHE, _build_fold_table, encode_units
 from egressgate.releaser.totals import compute_totals
 from egressgate.releaser.writer import OutcomeWriter
-from tests.unit.releaser.outcomes import FORMATS, build_plan, write_table
+from tests.unit.releaser.outcomes import FORMATS, build_plan, compute_values, write_table
 from tests.unit.releaser.unit_model import NULL_MARKERS, SUMMARY_LABELS, read_unit
 
 QUERY = Query(name="q", kind="count", clip_norm=1)
@@ -65,7 +65,7 @@ def test_spellings_of_one_number_are_one_unit(tmp_path: Path, file_format: str, 
         ["0", "-0.0"],
         ["100000", "1e+05", "1.0E5"],
         ["007"],
-        ["7.5", "7.50", "7.5e0"],
+        ["7.5", "7.5e0", "7,5e+00"],
         ["0.00001", "1e-05", "1.0E-5"],
         ["1e-5"],
         ["1.10.0"],
@@ -81,10 +81,18 @@ def test_spellings_of_one_number_are_one_unit(tmp_path: Path, file_format: str, 
 
 @pytest.mark.parametrize(
     "labels",
-    [("C-17", "c-17"), ("c-17", " c-17\u00a0"), ("é", "e\u0301"), ("STRASSE", "straße"), ("7", "7.0 ")],
+    [
+        ("C-17", "c-17"),
+        ("c-17", " c-17\u00a0"),
+        ("é", "e\u0301"),
+        ("STRASSE", "straße"),
+        ("7", "7.0 "),
+        ("1.1", "1.10"),
+        ("-0.50", "-0,50"),
+    ],
 )
 @pytest.mark.parametrize("file_format", FORMATS)
-def test_labels_that_differ_in_case_padding_or_composition_need_unit_matching(
+def test_labels_that_may_name_one_unit_or_two_need_unit_matching(
     tmp_path: Path, file_format: str, labels: tuple[str, str]
 ) -> None:
     write_table(tmp_path / "a.parquet", {"unit": [labels[0], "Other", "Other"]})
@@ -121,11 +129,21 @@ def test_nested_units_are_distinct_unless_their_canonical_json_is_equal(
     assert count_units(write_table(tmp_path / f"a.{file_format}", {"unit": units * 2})) == 5
 
 
-def test_decimal_unit_is_one_unit_in_every_format(tmp_path: Path) -> None:
+@pytest.mark.parametrize("unit_matching", [None, "exact", "normalized"])
+def test_decimal_unit_is_one_unit_in_every_format(tmp_path: Path, unit_matching: str) -> None:
     (tmp_path / "a.jsonl").write_text('{"unit": 7.50}\n{"unit": 70.00}\n')
+    units = pa.array([Decimal("7.50"), Decimal("70.00")])
     for file_format in set(FORMATS) - {"jsonl"}:
-        write_table(tmp_path / f"{file_format}.{file_format}", {"unit": [Decimal("7.50"), Decimal("70.00")]})
-    assert count_units(tmp_path) == 2
+        write_table(tmp_path / f"{file_format}.{file_format}", {"unit": units})
+    write_table(tmp_path / "dictionary.arrow", {"unit": units.dictionary_encode()})
+    assert count_units(tmp_path, unit_matching=unit_matching) == 2
+
+
+@pytest.mark.parametrize("file_format", ["parquet", "egrows"])
+def test_decimal_label_loses_its_scale(tmp_path: Path, file_format: str) -> None:
+    plan = build_plan(Query(name="q", kind="count", clip_norm=1, where={"rate": ("7.5",)}))
+    path = write_table(tmp_path / f"a.{file_format}", {"unit": ["a"], "rate": [Decimal("7.50")]})
+    assert compute_values(plan, path) == {"q": [1]}
 
 
 def test_unknown_unit_matching_is_an_error(tmp_path: Path) -> None:
@@ -139,7 +157,7 @@ def test_unknown_unit_matching_is_an_error(tmp_path: Path) -> None:
         (b"C-17", pa.array([b"C-17"])),
         (b"\xffA ", pa.array([b"\xffA "], pa.binary(3))),
         (Decimal("7.00"), pa.array([Decimal("7")], pa.decimal128(9, 3))),
-        (Decimal("7.5"), pa.array([Decimal("7.5")], pa.decimal128(9, 3))),
+        (Decimal("7.500"), pa.array([Decimal("7.5")], pa.decimal128(9, 3))),
         (Decimal("1E+20"), pa.array([Decimal(10**20)])),
         (Decimal("1E+400"), pa.array([str(10**400)])),
         (TIMESTAMP, pa.array([TIMESTAMP], pa.timestamp("ns"))),
@@ -204,7 +222,7 @@ def check_keys(labels: list[bytes | None]) -> None:
 
 def test_random_bytes_and_numbers_agree_with_the_model() -> None:
     generator = random.Random(1)
-    pieces = ["0", "0", "1", "7", "50", ".", "1.", "-", "e", "E+", "e-", "e-0", "15", "007199254740992"]
+    pieces = ["0", "0", "1", "7", "50", ".", ",", "1.", "-", "e", "E+", "e-", "e-0", "15", "007199254740992"]
     labels = [generator.randbytes(generator.randrange(5)) for _ in range(20_000)]
     numbers = ["".join(generator.choices(pieces, k=generator.randint(1, 5))).encode() for _ in range(50_000)]
     check_keys([*labels, *(b"\\x" + label.hex().encode() for label in labels), *numbers])
@@ -237,3 +255,27 @@ def test_parquet_dictionary_of_units_is_decoded_once_per_row_group(
     ) as spy:
         assert compute_totals(build_plan(query), tmp_path / "b.parquet") == expected
     assert [call.args[1] for call in spy.call_args_list if "unit" in call.args[3]] == [30, 20]
+
+
+@pytest.mark.parametrize("text_type", [pa.string(), pa.string_view()])
+def test_label_of_a_shared_dictionary_is_converted_only_for_the_batches_that_use_it(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, text_type: pa.DataType
+) -> None:
+    long_label = "y" * 2**16
+    labels = pa.DictionaryArray.from_arrays([0, None, *[1] * 98], pa.array([long_label, "a"], text_type))
+    path = write_table(tmp_path / "a.arrow", {"unit": range(100), "label": labels})
+    monkeypatch.setattr("egressgate.releaser.readers.base.BATCH_VALUE_COUNT", 20)
+    plan = build_plan(Query(name="q", kind="count", clip_norm=1, where={"label": ("a",)}))
+    with mock.patch.object(LabelColumn, "get_code", autospec=True, side_effect=LabelColumn.get_code) as spy:
+        assert compute_totals(plan, path, thread_count=1).diagnostics.queries["q"].unit_count == 98
+    assert sum(call.args[1] == long_label for call in spy.call_args_list) == 1
+
+
+@pytest.mark.parametrize("row_count", [2, 3])
+def test_dictionary_of_views_is_read_whatever_the_row_count(tmp_path: Path, row_count: int) -> None:
+    """Polars writes a categorical column in this form."""
+    cells = pa.DictionaryArray.from_arrays(range(row_count), pa.array(["1", "2", "3"], pa.string_view()))
+    for index, units in enumerate((cells, pa.StructArray.from_arrays([cells], ["id"]))):
+        write_table(tmp_path / f"{index}.arrow", {"unit": units, "label": cells, "x": cells})
+    plan = build_plan(Query(name="q", kind="sum", column="x", clip_norm=4, where={"label": (1, 2)}))
+    assert compute_values(plan, tmp_path) == {"q": [6]}

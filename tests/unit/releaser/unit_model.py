@@ -19,17 +19,18 @@ def read_unit(label: bytes) -> tuple[bytes, bytes] | None:
     except UnicodeError:
         return label, label
     normalized = normalize_label(text)
-    key = _canonicalize_text(normalized)
+    key = _canonicalize_text(normalized, is_normalized=True)
     if key is None or text.strip() in NULL_MARKERS or normalized in SUMMARY_LABELS or "\ufffd" in text:
         return None
-    return _canonicalize_text(text) or label, key
+    return _canonicalize_text(text, is_normalized=False) or label, key
 
 
-def _canonicalize_text(text: str) -> bytes | None:
-    if re.fullmatch(r"-?(0|[1-9][0-9]*)(\.[0-9]+)?", text):
-        return format_cell(Decimal(text))
-    if re.fullmatch(r"-?[1-9]((\.[0-9]+[eE][+-]?|[eE]\+)[0-9]{1,3}|[eE]-0[0-9]{0,2})", text):
-        number = Decimal(text)
+def _canonicalize_text(text: str, is_normalized: bool) -> bytes | None:
+    fraction_pattern = r"\.0+|[.,][0-9]*[1-9]0*" if is_normalized else r"\.0+"
+    if re.fullmatch(rf"-?(0|[1-9][0-9]*)({fraction_pattern})?", text):
+        return format_cell(Decimal(text.replace(",", ".")))
+    if re.fullmatch(r"-?[1-9](([.,][0-9]+[eE][+-]?|[eE]\+)[0-9]{1,3}|[eE]-0[0-9]{0,2})", text):
+        number = Decimal(text.replace(",", "."))
         limit = 10**11 if "+" in text and len(number.as_tuple().digits) <= 6 else 2**53
         if number.adjusted() >= -40:
             return format_cell(number) if abs(int(number)) < limit else None

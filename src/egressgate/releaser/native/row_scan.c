@@ -159,10 +159,11 @@ static void append_quoted_text(const Dialect *dialect, Span field, ByteVector *c
     append_bytes(cells, start, (size_t)(end - start));
 }
 
-static void replace_comma_of_integer(char *text, const char *end) {
+static void replace_comma_of_integer(char *text, const char *end, bool is_declared) {
     const char *digits = text += *text == '-';
     while (text < end && is_digit(*text)) text++;
     if (text == digits || end - text < 2 || *text != ',') return;
+    if (end - text == 4 && text - digits <= 3 && *digits != '0' && !is_declared) return; /* As in 1,000. */
     while (end[-1] == '0') end--;
     if (end == text + 1) *text = '.';
 }
@@ -176,7 +177,7 @@ static void append_cell(const Dialect *dialect, Span field, size_t row_index, De
         append_bytes(cells, field.start, field.size_bytes);
     }
     if (column->has_decimal_comma && cells->size_bytes > offset)
-        replace_comma_of_integer(cells->data + offset, cells->data + cells->size_bytes);
+        replace_comma_of_integer(cells->data + offset, cells->data + cells->size_bytes, !column->has_decimal_point);
     append_offset(&column->text);
     if (row_index % 8 == 0) append_bytes(&column->validity, "", 1);
     if (!column->validity.has_failed)

@@ -53,6 +53,7 @@ typedef struct {
 typedef struct {
     size_t field_index;
     bool has_decimal_comma; /* If so, an integer such as 7,0 is copied as 7.0. */
+    bool has_decimal_point; /* With both marks, a comma that could separate thousands is neither. */
     TextColumn text;
     ByteVector validity; /* An Arrow bitmap. An empty field without quotes is null. */
 } DelimitedColumn;

@@ -111,13 +111,15 @@ PyObject *scan_rows(PyObject *Py_UNUSED(module), PyObject *arguments) {
 static DelimitedColumn *parse_fields(PyObject *fields, Arena *arena, const Dialect *dialect) {
     DelimitedColumn *columns = allocate_array(arena, (size_t)PyTuple_GET_SIZE(fields), sizeof *columns);
     for (Py_ssize_t index = 0; columns != NULL && index < PyTuple_GET_SIZE(fields); index++) {
-        int field_index, has_decimal_comma;
-        if (!PyArg_Parse(PyTuple_GET_ITEM(fields, index), "(ip)", &field_index, &has_decimal_comma) ||
+        int field_index;
+        const char *marks;
+        if (!PyArg_Parse(PyTuple_GET_ITEM(fields, index), "(is)", &field_index, &marks) ||
             !require((size_t)field_index < dialect->field_count, "a field index is out of range")) {
             return NULL;
         }
         columns[index].field_index = (size_t)field_index;
-        columns[index].has_decimal_comma = has_decimal_comma;
+        columns[index].has_decimal_comma = strchr(marks, ',') != NULL;
+        columns[index].has_decimal_point = strchr(marks, '.') != NULL;
     }
     return columns;
 }

@@ -111,12 +111,9 @@ static UnitFault read_unit(UnitReader *reader, Span label, Span *spelling, Span 
     Span normalized = *key = normalize_label(reader, label, is_ascii);
     if (is_ascii && !may_be_special(normalized)) return UNIT_USABLE;
     char *output = reserve_output(reader, &reader->key, normalized);
-    if (output == NULL || !canonicalize_text(key, output)) return UNIT_ROUNDED;
-    if (is_equal(label, normalized)) {
-        *spelling = *key;
-    } else if ((output = reserve_output(reader, &reader->spelling, label)) != NULL) {
-        canonicalize_text(spelling, output);
-    }
+    if (output == NULL || !canonicalize_text(key, true, output)) return UNIT_ROUNDED;
+    if (!is_equal(label, *key) && (output = reserve_output(reader, &reader->spelling, label)) != NULL)
+        canonicalize_text(spelling, false, output);
     if (is_ascii && is_digit(*normalized.start)) return UNIT_USABLE;
     UnitFault fault = find_marker(label, normalized);
     return reader->allows_markers && fault <= UNIT_SUMMARY ? UNIT_USABLE : fault;

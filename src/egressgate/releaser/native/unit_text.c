@@ -84,7 +84,20 @@ static bool expand_exponent(Span *text, const char *digit, const char *letter, c
     return true;
 }
 
-bool canonicalize_text(Span *text, char *output) {
+/* `point` is the end of the integer digits of `number`, which has no exponent. */
+static Span canonicalize_fraction(Span number, const char *point, bool is_normalized, char *output) {
+    Span trimmed = trim_fraction(number, point);
+    size_t point_index = (size_t)(point - trimmed.start);
+    if (trimmed.size_bytes == point_index) return trimmed;
+    /* Only the file's dialect can show that 1,000 is the integer 1. */
+    if (!is_normalized || trimmed.size_bytes == point_index + 1) return number;
+    if (*point == '.') return trimmed;
+    trimmed.start = memcpy(output, trimmed.start, trimmed.size_bytes);
+    output[point_index] = '.';
+    return trimmed;
+}
+
+bool canonicalize_text(Span *text, bool is_normalized, char *output) {
     if (text->size_bytes == 0) return true;
     if (*text->start == '\\') {
         *text = unescape_bytes(*text, output);
@@ -93,9 +106,9 @@ bool canonicalize_text(Span *text, char *output) {
     const char *end = text->start + text->size_bytes, *digit = text->start + (*text->start == '-');
     const char *point = skip_digits(digit, end);
     if (point == digit || (*digit == '0' && point > digit + 1)) return true;
-    const char *letter = point < end && *point == '.' ? skip_digits(point + 1, end) : point;
+    const char *letter = point < end && (*point == '.' || *point == ',') ? skip_digits(point + 1, end) : point;
     if (letter == point + 1) return true;
-    if (letter == end) *text = trim_fraction(*text, point);
+    if (letter == end) *text = canonicalize_fraction(*text, point, is_normalized, output);
     bool has_exponent = end - letter > 1 && (*letter == 'e' || *letter == 'E');
     return !has_exponent || point != digit + 1 || *digit == '0' || expand_exponent(text, digit, letter, output);
 }

@@ -37,9 +37,10 @@ static inline bool may_be_special(Span text) {
 
 /* Replace `text` with its canonical text, which is a part of it or is written to `output`.
  *
- * A decimal number loses its exponent and the trailing zeros of its fraction, and escaped bytes such as \xff01
- * become those bytes. Return false for a number that may have been rounded. */
-bool canonicalize_text(Span *text, char *output);
+ * A number loses its exponent and a fraction of zeros, and escaped bytes such as \xff01 become those bytes.
+ * 1.1, 1.10 and 1,1 may be one number or three identifiers, so they share a text only if `is_normalized`.
+ * Return false for a number that may have been rounded. */
+bool canonicalize_text(Span *text, bool is_normalized, char *output);
 
 /* Judge a UTF-8 `label`. `normalized` is that label without letter case, padding and Unicode composition. */
 UnitFault find_marker(Span label, Span normalized);

@@ -104,6 +104,8 @@ def _convert_cell(cell: Any) -> Any:
         return spell_bytes(bytes(cell))
     if isinstance(cell, Decimal) and (cell.is_nan() or abs(cell.adjusted()) > _MAX_DECIMAL_EXPONENT):
         return msgspec.Raw("NaN") if cell.is_nan() else str(cell)
+    if isinstance(cell, Decimal) and cell != cell.to_integral_value() and cell.as_tuple().digits[-1] == 0:
+        return msgspec.Raw(f"{cell:f}")  # A number keeps its scale as a unit, and loses it as a label.
     if isinstance(cell, Decimal | datetime.date | datetime.time | datetime.timedelta):
         # pandas.NaT is a datetime that differs from itself.
         text = format_cell(cell) if cell == cell else None

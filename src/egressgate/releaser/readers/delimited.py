@@ -79,9 +79,9 @@ def _split_file(file: OutcomeFile, layout: Layout) -> Iterator[tuple[Block, _Blo
             raise InputError(f"{error}; the first row must be the header, with no title above it") from None
         quoting = _choose_quoting(header, delimiter.encode(), file, layout.options)
         dialect = Dialect(delimiter.encode(), quoting, header_line.endswith(b"\r"), len(names))
-        marks = layout.options.decimal_mark or (".," if delimiter == ";" else ".")
+        marks: str = layout.options.decimal_mark or (".," if delimiter == ";" else ".")
         value_names = {column.name for column in layout.value_columns}
-        fields = {name: (index, "," in marks and name not in value_names) for name, index in indexes.items()}
+        fields = {name: (index, "" if name in value_names else marks) for name, index in indexes.items()}
         parse_block = partial(_parse_block, dialect=dialect, fields=fields, decimal_marks=marks)
         blocks = splitter.read_blocks(dialect, names, indexes.get(layout.unit_column))
         yield from ((block, parse_block) for block in blocks)
@@ -140,13 +140,13 @@ def _split_header(header: str, delimiter: str) -> list[str]:
 
 
 def _parse_block(
-    block: Block, dialect: Dialect, fields: dict[str, tuple[int, bool]], decimal_marks: str
+    block: Block, dialect: Dialect, fields: dict[str, tuple[int, str]], decimal_marks: str
 ) -> pa.Table:
     """Return the columns of `fields`, and then a null column whose name is a space and `decimal_marks`.
 
     No column of a plan has such a name. Files whose marks differ get different schemas, and are not joined.
     """
     text = repair_encoding(b"".join(block.pieces), block.first_line_number, block.anomalies)
-    arrays = split_columns(text, dialect, fields.values() or [(0, False)])
+    arrays = split_columns(text, dialect, fields.values() or [(0, "")])
     columns = dict(zip(fields, arrays, strict=False)) | {f" {decimal_marks}": pa.nulls(len(arrays[0]))}
     return pa.Table.from_arrays(list(columns.values()), list(columns))

@@ -32,8 +32,10 @@ _NESTED_DECODER = json.JSONDecoder(parse_int=Decimal, strict=False)
 # How a JSON document starts if it is an array of rows, or is indented.
 _DOCUMENT_PATTERN = re.compile(rb"\s*(?:[\[{][ \t]*[\r\n]|\[\s*\{)")
 
-# An integer, or a string without escapes, is its own text.
-_PLAIN_KEY_PATTERN = r'^("[^\\]*"|0|-?[1-9][0-9]*)$'
+# A string without escapes, an integer, or a number such as 7.50, whose scale a float would lose, is its text.
+_PLAIN_KEY_PATTERN = r'^("[^\\]*"|0|-?[1-9][0-9]*|-?[0-9]+\.[0-9]*[1-9]0+)$'
+# A column of a column-oriented document: an object whose keys are row numbers, or 100 or more values.
+_COLUMN_PATTERN = re.compile(rb'\{\s*"[0-9]+"\s*:|(?:[^,]*+,){99}')
 
 
 def list_segments(file: OutcomeFile, layout: Layout) -> list[Segment]:
@@ -109,13 +111,17 @@ class FileScanner:
         )
         self._missing_names, self._row_counts = set(self._names) - set(values), list[int]()
         self._required_names, self.has_absent_keys = frozenset(self._missing_names), False
-        self._may_be_document, self._has_unit_collection = file.format == "jsonl", False
+        self._may_be_document, self._only_unit = file.format == "jsonl", b""
 
     def list_file_anomalies(self) -> list[Anomaly]:
+        """Raises InputError if the unit of the only row is a whole column. No other cell decides that."""
         row_count = sum(self._row_counts)
         names = sorted(self._missing_names) if row_count else []
         anomalies = [Anomaly(Cause.MISSING_KEY, f"missing column {name!r}") for name in names]
-        if row_count == 1 and self._may_be_document and self._has_unit_collection:
+        unit = self._only_unit if row_count == 1 and self._may_be_document else b""
+        if unit.startswith((b"[", b"{")) and b"," in unit:
+            if _COLUMN_PATTERN.match(unit):
+                raise InputError(f"no rows with {self._names[0]!r}: {FramingFault.JSON_DOCUMENT}")
             anomalies.append(Anomaly(Cause.NESTED_UNIT, f"column {self._names[0]!r}"))
         return anomalies
 
@@ -151,8 +157,7 @@ class FileScanner:
                 anomalies.append(Anomaly(Cause.DUPLICATE_KEY, f"column {name!r}", duplicate_count))
             columns.append(build_text_array(offsets, data))
         if row_count == 1:
-            unit = scanned_columns[0][1]
-            self._has_unit_collection = unit.startswith((b"[", b"{")) and b"," in unit
+            self._only_unit = scanned_columns[0][1]
         return pa.Table.from_arrays(columns, self._names), statuses
 
 

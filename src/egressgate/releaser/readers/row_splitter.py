@@ -63,8 +63,8 @@ class Block(NamedTuple):
     anomalies: list[Anomaly]
 
 
-def split_columns(text: bytes, dialect: Dialect, fields: Iterable[tuple[int, bool]]) -> list[pa.Array]:
-    """Return a column of well-formed rows for each field index. With its flag, 7,0 is read as 7.0."""
+def split_columns(text: bytes, dialect: Dialect, fields: Iterable[tuple[int, str]]) -> list[pa.Array]:
+    """Return a column of well-formed rows for each field index. Its decimal marks may turn 7,0 into 7.0."""
     columns = split_delimited_rows(text, dialect, tuple(fields))
     return [build_text_array(offsets, cells, validity) for validity, offsets, cells in columns]
 
@@ -162,6 +162,8 @@ class _Header:
 
     def __init__(self, dialect: Dialect, names: Sequence[str], unit_index: int | None) -> None:
         self.dialect, self.unit_index, self._names = dialect, unit_index, list(map(_normalize_name, names))
+        # pandas names columns 0, 1, 2 by default, and such names are ordinary units and cells too.
+        self._distinctive_names = {name for name in self._names if any(map(str.isalpha, name))}
         self._repeated_row: bytes | None = None  # A writer that appends may repeat the header for each row.
         self.encoded_names = tuple(name.strip(' "').encode() for name in names if name.strip(' "'))
 
@@ -169,17 +171,19 @@ class _Header:
         """Judge a row that has a column's name as its unit. Raises InputError for a different header."""
         if row == self._repeated_row:
             return False
-        columns = split_columns(row, self.dialect, ((index, False) for index in range(len(self._names))))
+        columns = split_columns(row, self.dialect, ((index, "") for index in range(len(self._names))))
         cells = [_normalize_name(bytes(column.buffers()[2]).decode(errors="replace")) for column in columns]
         if cells == self._names:
             self._repeated_row = row
             return False
-        is_header = len(set(cells) & set(self._names) - {""}) > 1
+        name_count = len(self._distinctive_names.intersection(cells))
         # Without a unit field, the cells of any unit can spell a header, so it must not hold the day back.
+        is_header = name_count > 1
         if self.unit_index is not None:
-            if is_header:
+            unit, unit_name = cells[self.unit_index], self._names[self.unit_index]
+            if (is_header and unit in self._distinctive_names) or sorted(cells) == sorted(self._names):
                 raise InputError(f"{location}: {FramingFault.OTHER_HEADER}")
-            is_header = cells[self.unit_index] == self._names[self.unit_index]
+            is_header = unit_name in cells
         if is_header:
             anomalies.append(Anomaly(Cause.HEADER_ROW, location))
         return not is_header

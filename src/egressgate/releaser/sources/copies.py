@@ -18,7 +18,7 @@ _SAMPLE_SIZE_BYTES = 4096
 # Separate calls of OutcomeWriter can write the same few rows. It gives each such part a random name.
 _GENERATED_NAME_PATTERN = re.compile(r"[0-9a-f]{32}\.(egrows|egtable|jsonl|parquet)")
 _MAX_COINCIDENT_ROW_COUNT = 9
-_MIN_REPEATED_EXPORT_UNIT_COUNT = 100
+_MIN_REPEATED_PART_UNIT_COUNT, _MIN_REPEATED_EXPORT_UNIT_COUNT = 10, 100
 
 
 def check_copy_names(files: Sequence[OutcomeFile]) -> None:
@@ -30,13 +30,13 @@ def check_copy_names(files: Sequence[OutcomeFile]) -> None:
 def find_equal_files(
     row_counts: Mapping[OutcomeFile, int],
     boundary_unit_hashes: Mapping[OutcomeFile, Hashable],
-    count_units: Callable[[OutcomeFile, int], int],
+    read_unit_hashes: Callable[[OutcomeFile, int], set[int]],
 ) -> Iterator[Anomaly]:
     """Yield an Anomaly for each group of files that have rows and the same bytes.
 
     One unit's rows can decide whether two files of a few units are equal, so an unattended pass can neither
     refuse the day nor leave one of the files out. Equal files of many units are an export that was repeated,
-    and raise InputError. `count_units` counts the units of a file, up to a limit.
+    and raise InputError, also if the export has many small parts. `read_unit_hashes` may stop at a limit.
     """
 
     def get_key(file: OutcomeFile) -> Hashable:
@@ -58,9 +58,12 @@ def find_equal_files(
     for hash_files in (_hash_samples, _hash_contents):
         files = [file for group in groups for file in group]
         groups = _group_files(groups, dict(zip(files, hash_files(files), strict=True)).get)
+    repeated_hashes: set[int] = set()
     for group in groups:
-        limit = _MIN_REPEATED_EXPORT_UNIT_COUNT
-        if row_counts[group[0]] >= limit and count_units(group[0], limit) >= limit:
+        if row_counts[group[0]] >= _MIN_REPEATED_PART_UNIT_COUNT:
+            hashes = read_unit_hashes(group[0], _MIN_REPEATED_EXPORT_UNIT_COUNT)
+            repeated_hashes |= hashes if len(hashes) >= _MIN_REPEATED_PART_UNIT_COUNT else set()
+        if len(repeated_hashes) >= _MIN_REPEATED_EXPORT_UNIT_COUNT:
             raise InputError(f"{_join_paths(group)}: {Cause.EQUAL_FILES.value}")
         yield Anomaly(Cause.EQUAL_FILES, _join_paths(group), len(group) - 1)
 

@@ -18,16 +18,19 @@ from egressgate.releaser.sums.cell_text import (
     format_unit,
 )
 from egressgate.releaser.sums.layout import NULL_CODE, UNLISTED_CODE, LabelColumn
-from egressgate.releaser.sums.rows import TEXT_OFFSET_TYPES, Labels, view_values
+from egressgate.releaser.sums.rows import TEXT_OFFSET_TYPES, Labels, take_values, view_values
 
 _INTEGER_LIMITS = {pa.float16(): 2**11, pa.float32(): 2**24, pa.float64(): FLOAT64_INTEGER_LIMIT}
 _NANOSECONDS_BY_UNIT = {"s": 10**9, "ms": 10**6, "us": 10**3, "ns": 1}
 _NANOSECONDS_BY_DATE_TYPE = {pa.date32(): 86_400 * 10**9, pa.date64(): 10**6}
+# Batches share a dictionary. Of a larger one, each converts only the labels that its own rows use.
+_MAX_SHARED_DICTIONARY_SIZE_BYTES = 1024
 
 
 def encode_labels(array: pa.Array, column: LabelColumn, anomalies: list[Anomaly]) -> Labels:
-    if pa.types.is_dictionary(array.type) and len(array.dictionary) > len(array):
-        array = array.dictionary_decode()
+    if pa.types.is_dictionary(array.type) and array.dictionary.nbytes > _MAX_SHARED_DICTIONARY_SIZE_BYTES:
+        used = array.indices.dictionary_encode()
+        array = pa.DictionaryArray.from_arrays(used.indices, take_values(array.dictionary, used.dictionary))
     if not pa.types.is_dictionary(array.type):
         if not pa.types.is_integer(array.type) and not pa.types.is_boolean(array.type):
             array = convert_to_text(array, column.name)
@@ -55,7 +58,7 @@ def convert_to_text(array: pa.Array, name: str) -> pa.Array:
         return array
     if pa.types.is_dictionary(array.type):
         if len(array.dictionary) > len(array):
-            return convert_to_text(array.dictionary_decode(), name)
+            return convert_to_text(take_values(array.dictionary, array.indices), name)
         return convert_to_text(array.dictionary, name).take(array.indices)
     if pa.types.is_integer(array.type):
         return array.cast(pa.large_string())
@@ -67,13 +70,22 @@ def convert_to_text(array: pa.Array, name: str) -> pa.Array:
 
 
 def convert_to_unit_text(array: pa.Array, name: str) -> pa.Array:
-    """Like `convert_to_text`, with the rules of `format_unit`."""
-    if pa.types.is_dictionary(array.type) and array.type.value_type in _INTEGER_LIMITS:
-        array = array.dictionary_decode()
-    if integer_limit := _INTEGER_LIMITS.get(array.type):
-        return pa.array([format_unit(cell, integer_limit) for cell in array.to_pylist()], pa.large_binary())
+    """Like `convert_to_text`, with the rules of `format_unit`. A decimal keeps its scale, as in CSV."""
     if pa.types.is_nested(array.type):
         return pa.array(list(map(format_unit, _convert_values(array, name))), pa.large_binary())
+    if pa.types.is_decimal(_get_value_type(array)):
+        texts = [None if cell is None else f"{cell:f}" for cell in array.to_pylist()]
+        return pa.array(texts, pa.large_binary())
+    return _convert_scalars(array, name)
+
+
+def _get_value_type(array: pa.Array) -> pa.DataType:
+    return array.type.value_type if pa.types.is_dictionary(array.type) else array.type
+
+
+def _convert_scalars(array: pa.Array, name: str) -> pa.Array:
+    if integer_limit := _INTEGER_LIMITS.get(_get_value_type(array)):
+        return pa.array([format_unit(cell, integer_limit) for cell in array.to_pylist()], pa.large_binary())
     return convert_to_text(array, name)
 
 
@@ -94,7 +106,7 @@ def _convert_values(array: pa.Array, name: str) -> Sequence[object]:
         items = iter(_convert_values(array.flatten(), name))
         values = (list(islice(items, length or 0)) for length in array.value_lengths().to_pylist())
     else:
-        return list(convert_to_unit_text(array, name).cast(pa.large_binary()).to_pylist())
+        return list(_convert_scalars(array, name).cast(pa.large_binary()).to_pylist())
     return [
         value if is_valid else None
         for value, is_valid in zip(values, array.is_valid().to_pylist(), strict=True)
@@ -124,7 +136,7 @@ def _format_cells(array: pa.Array, name: str) -> list[bytes | None]:
     if isinstance(array, pa.ExtensionArray) and array.type not in (pa.uuid(), pa.bool8()):
         return _format_cells(array.storage, name)
     if pa.types.is_dictionary(array.type):
-        return _format_cells(array.dictionary_decode(), name)
+        return _format_cells(take_values(array.dictionary, array.indices), name)
     if pa.types.is_nested(array.type):
         raise InputError(f"column {name!r} has type {array.type}; a label must be a single value")
     if is_counted_time(array.type):

@@ -16,6 +16,7 @@ from egressgate.releaser.sums.rows import (
     Rows,
     build_statuses,
     build_text_array,
+    take_values,
     view_texts,
     view_values,
 )
@@ -94,7 +95,9 @@ def _mark_unreadable_rows(statuses: bytearray, offsets: memoryview | int, elemen
 def _unwrap_array(array: pa.Array) -> pa.Array:
     if isinstance(array, pa.ExtensionArray):
         return _unwrap_array(array.storage)
-    return _unwrap_array(array.dictionary_decode()) if isinstance(array, pa.DictionaryArray) else array
+    if isinstance(array, pa.DictionaryArray):
+        return _unwrap_array(take_values(array.dictionary, array.indices))
+    return array
 
 
 def _flatten_rows(array: pa.Array) -> tuple[pa.Array, memoryview | int]:

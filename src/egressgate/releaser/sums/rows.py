@@ -71,3 +71,12 @@ def build_statuses(array: pa.Array) -> bytes | None:
     if not array.null_count:
         return None
     return bytes(array.is_null().cast(pa.uint8()).buffers()[1][: len(array)])
+
+
+def take_values(array: pa.Array, indexes: pa.Array) -> pa.Array:
+    """Like `take`, which rejects the views of text that Polars writes as a categorical's dictionary."""
+    if array.type not in (pa.string_view(), pa.binary_view()):
+        return array.take(indexes)
+    buffers = array.buffers()
+    views = pa.Array.from_buffers(pa.binary(16), len(array), buffers[:2], offset=array.offset).take(indexes)
+    return pa.Array.from_buffers(array.type, len(views), views.buffers() + buffers[2:])

@@ -1,4 +1,4 @@
-"""Converts the privacy-unit column to the kernel's keys., as native/unit_text.h defines them."""
+"""Converts the privacy-unit column to the kernel's keys, as native/unit_text.h defines them."""
 
 import operator
 import struct
