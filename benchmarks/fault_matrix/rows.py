@@ -62,12 +62,13 @@ class Fleet:
         return matching[self.turn % len(matching)].host
 
     def choose_gate_host(self) -> str:
-        """Return the host without clients that has the most gate leaders. The fault moves them to another."""
+        """Return a host without clients, and not one whose gate leaders an earlier fault has moved away."""
         leaders = [node for node in self.nodes if node.site and node.name in self.leader_names]
         counts = collections.Counter(node.host for node in leaders if node.host not in self.client_hosts)
         if not counts:
             raise ValueError("the row needs a gate host that has leaders and is not in --client-hosts")
-        return counts.most_common(1)[0][0]
+        hosts = sorted(host for host, count in counts.items() if 2 * count > max(counts.values()))
+        return hosts[self.turn % len(hosts)]
 
     def choose_gate_leaders(self) -> tuple[Node, ...]:
         """Return the same sites' leaders in every turn, so that each successor is the next one affected."""
