@@ -67,5 +67,19 @@ def test_table_shows_the_worst_night_and_deliveries_after_the_timeout() -> None:
     records = [create_record("a", [1, 1.5, 2, 12], polls), create_record("b", [0.5] * 4, [])]
     assert format_table(summarize_records(records)).splitlines()[-1] == (
         "| cut | peak | 3 | 2.00 (12.00) | 2.00 (12.00) | +1.00 (+11.00) | +1.00 (+11.00) | 50.0% | 4 (6) "
-        "| 0.10 (6.00) |"
+        "| 0.10 (6.00) |  |  |"
     )
+
+
+def test_client_and_vendor_miss_different_replicas_of_the_same_sites() -> None:
+    fault = ROWS["client-and-vendor-paths-cut"](create_fleet(1))
+    assert fault.losses[0].hosts == {"gate-2"}
+    assert {node.name for node in fault.unreachable_nodes} == {"site-17-1", "site-18-1", "site-19-1"}
+
+
+def test_only_store_sites_are_timed_but_every_site_must_deliver() -> None:
+    store_night = HostNight("reboot", "peak", 0, 10, {"store": (4, 40)}, audits=[(1.5, 0), (0.5, 75)])
+    other_night = HostNight("reboot", "peak", 0, 10, {"other": (9, 0)}, restart_seconds=3)
+    (night,) = summarize_records([HostRecord([store_night], is_store_host=True), HostRecord([other_night])])
+    assert (night["max_seconds"], night["after_restart_seconds"], night["completed_fraction"]) == (4, 1, 0.5)
+    assert (night["audit_seconds"], night["failed_audit_count"]) == (1.5, 1)
