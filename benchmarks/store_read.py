@@ -88,7 +88,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--text-bytes", type=int, default=500, help="the mean size of the unread column")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--cores", type=int, default=4)
-    parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--repeats", type=int, default=3, help="0 only fills --data-directory")
     parser.add_argument(
         "--timeout", type=float, default=300, help="seconds, after which a contender is dropped"
     )
@@ -212,7 +212,7 @@ def main(directory: Path) -> None:
                 workload.check_values(
                     query, runs[name][-1]["values"][query.name], reference[query.name], unit_count
                 )
-        for name, own_runs in runs.items():
+        for name, own_runs in runs.items() if arguments.repeats else ():
             print(f"  {name:8} {format_runs(own_runs)}", flush=True)
 
     for case in arguments.cases:

@@ -131,7 +131,7 @@ def test_small_objects_take_one_request_each_all_at_once(
 
 @pytest.mark.parametrize("file_format", FORMATS)
 @pytest.mark.parametrize("thread_count", [1, 3])
-@mock.patch("egressgate.releaser.sources.prefetch.MAX_BLOCK_SIZE_BYTES", 300_001)
+@mock.patch("egressgate.releaser.sources.prefetch.MAX_BLOCK_SIZE_BYTES", 270_001)
 def test_large_objects_give_the_local_totals_under_throttling(
     bucket: Path, file_format: str, thread_count: int
 ) -> None:

@@ -18,6 +18,8 @@ from egressgate.releaser.sources.store import FileEntry, Store
 DEFAULT_CAPACITY_BYTES = 42 * 2**20  # That of the lowest memory limit.
 # One connection transfers about 2 MiB in the time that a request waits for its first byte.
 MIN_BLOCK_SIZE_BYTES, MAX_BLOCK_SIZE_BYTES = 2**17, 2**21
+_DECODER_LEAD_BYTES = 2**21  # A Parquet decoder holds a dictionary and a page, of about 1 MiB each.
+_MAX_UNDIVIDED_BLOCK_COUNT = 4
 _MAX_GAP_BYTES = 2**15  # Ranges that are closer share one request.
 _MIN_BLOCK_COST_BYTES = 2**14  # The client's buffer, and the objects of a request.
 _MIN_SEGMENT_CAPACITY_BYTES = 2**24  # A run of small files is held whole.
@@ -37,6 +39,12 @@ class _RangeBlock:
     index: int
     request: RangeRequest | None = None  # While it is set, the block counts against the capacity.
     is_read: bool = False
+
+    @property
+    def progress(self) -> float:
+        """The fraction of its segment that is decoded when the block is needed."""
+        start, end = self.stream[0].start, self.stream[-1].end
+        return max(0, self.start - start - _DECODER_LEAD_BYTES) / (end - start)
 
     @property
     def cost_bytes(self) -> int:
@@ -145,11 +153,7 @@ class Prefetcher:
     def _plan_segment(self, ranges: SegmentRanges) -> _SegmentBlocks:
         segment = _SegmentBlocks(self)
         for file, spans in ranges:
-            total_bytes = sum(map(len, spans))
-            for span in filter(None, _coalesce_ranges(spans)):
-                # The range's share of the capacity must hold its first block, the current one and the next.
-                share_bytes = self._segment_capacity_bytes * len(span) // total_bytes
-                size_bytes = min(max(share_bytes // 4, MIN_BLOCK_SIZE_BYTES), MAX_BLOCK_SIZE_BYTES)
+            for span, size_bytes in self._choose_block_sizes(spans):
                 stream: list[_RangeBlock] = []
                 for index, start in enumerate(span[::size_bytes]):
                     stream.append(
@@ -157,8 +161,23 @@ class Prefetcher:
                     )
                 file.blocks += stream
                 segment.blocks += stream
-        segment.pending_blocks += sorted(segment.blocks, key=lambda block: block.index / len(block.stream))
+        segment.pending_blocks += sorted(segment.blocks, key=attrgetter("progress"))
         return segment
+
+    def _choose_block_sizes(self, spans: Sequence[range]) -> Iterator[tuple[range, int]]:
+        """Yield the coalesced ranges of one file, each with the size of its blocks."""
+        total_bytes = sum(map(len, spans))
+        # Other segments keep the connections busy, and a reader gets a whole range without a copy.
+        is_small = total_bytes <= _MAX_UNDIVIDED_BLOCK_COUNT * MAX_BLOCK_SIZE_BYTES
+        for span in filter(
+            None, _coalesce_ranges(spans, self._segment_capacity_bytes if is_small else MAX_BLOCK_SIZE_BYTES)
+        ):
+            # The range's share of the capacity holds its first and current blocks, and those in flight.
+            size_bytes = self._first_capacity_bytes * len(span) // total_bytes // 4
+            yield (
+                span,
+                len(span) if is_small else min(max(size_bytes, MIN_BLOCK_SIZE_BYTES), MAX_BLOCK_SIZE_BYTES),
+            )
 
     def _fill_capacity(self) -> None:
         for index in range(self._first_pending_index, len(self._segments)):
@@ -195,13 +214,13 @@ class Prefetcher:
             self._release_block(block)
 
 
-def _coalesce_ranges(spans: Sequence[range]) -> Iterator[range]:
+def _coalesce_ranges(spans: Sequence[range], max_size_bytes: int) -> Iterator[range]:
     current = range(0)
     for span in sorted(spans, key=_get_start):
         if (
             current
             and span.start - current.stop <= _MAX_GAP_BYTES
-            and span.stop - current.start <= MAX_BLOCK_SIZE_BYTES
+            and span.stop - current.start <= max_size_bytes
         ):
             current = range(current.start, max(current.stop, span.stop))
         else:
