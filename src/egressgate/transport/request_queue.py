@@ -63,8 +63,8 @@ class _SizeClass:
         self._sample_weight = 1.0
         self._last_retry_time = 0.0  # The latest that any refused request was given.
 
-    def start_batch(self, now: float, elapsed_seconds: float, accept_count: int) -> None:
-        """`elapsed_seconds` is the time since the last batch, apart from reading requests."""
+    def start_batch(self, now: float, elapsed_seconds: float, accept_count: int) -> int:
+        """Return its size. `elapsed_seconds` is since the last batch, apart from reading excess requests."""
         if self._batch_size:
             weight = self._batch_size + accept_count  # A handshake costs about as much as a request.
             max_sample_seconds = _MAX_SAMPLE_RATIO * max(self._last_sample_seconds, self.service_seconds)
@@ -81,6 +81,7 @@ class _SizeClass:
         self._batch_size = size
         if not self.arrival_times:
             self._batch_size, self._last_retry_time = 0, now
+        return size
 
     def refuse_excess(self, now: float) -> None:
         while len(self.arrival_times) > 1:
@@ -116,8 +117,9 @@ class RequestQueue:
         self._classes: dict[int, _SizeClass] = {}
         self._is_scheduled = False
         self._batch_time = 0.0
+        self._start_count = 0  # In the last batch.
         # These are since the last batch.
-        self._accept_count = 0
+        self._accept_count = self._arrival_count = 0
         self._reading_seconds = 0.0
         self._arrival_time: float | None = None
 
@@ -134,6 +136,7 @@ class RequestQueue:
         if self._arrival_time is not None:  # A gap that is longer than a request's service held other work.
             self._reading_seconds += min(now - self._arrival_time, size_class.service_seconds)
         self._arrival_time = now
+        self._arrival_count += 1
         if not self._is_scheduled:
             self._is_scheduled, self._accept_count = True, 0
             self._loop.call_soon(self._start_batches, 0)
@@ -154,11 +157,15 @@ class RequestQueue:
         """Run once in each loop iteration, until no request waits."""
         if not previous_accept_count < self._accept_count < MAX_ACCEPTS_PER_BATCH:
             now = self._get_time_seconds()
-            elapsed_seconds = now - self._batch_time - self._reading_seconds
-            for size_class in self._classes.values():
-                size_class.start_batch(now, elapsed_seconds, self._accept_count)
+            # Reading as many requests as were started is part of their service time.
+            excess_fraction = max(0.0, 1 - self._start_count / max(self._arrival_count, 1))
+            elapsed_seconds = now - self._batch_time - excess_fraction * self._reading_seconds
+            self._start_count = sum(
+                each.start_batch(now, elapsed_seconds, self._accept_count) for each in self._classes.values()
+            )
             self._batch_time = self._get_time_seconds()
-            self._accept_count, self._reading_seconds, self._arrival_time = 0, 0.0, None
+            self._accept_count = self._arrival_count = 0
+            self._reading_seconds, self._arrival_time = 0.0, None
             self._is_scheduled = len(self) > 0
         if self._is_scheduled:
             self._loop.call_soon(self._start_batches, self._accept_count)

@@ -147,7 +147,7 @@ def test_refused_client_keeps_its_connection_and_departed_client_is_not_served(m
             clients = [await asyncio.open_connection("127.0.0.1", server.port) for _ in range(10)]
             with monkeypatch.context() as patch:  # The queue then holds one request, and never starts it.
                 patch.setattr(request_queue, "USUAL_SERVICE_SECONDS", 10.0)
-                patch.setattr(request_queue._SizeClass, "start_batch", lambda *_: None)
+                patch.setattr(request_queue._SizeClass, "start_batch", lambda *_: 0)
                 for count, (_, writer) in enumerate(clients, 1):
                     writer.write(GET_ROOT)
                     await wait_until(lambda count=count: server.request_count == count)
