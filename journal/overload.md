@@ -74,6 +74,16 @@ Its catch-ups were a second silent queue, behind the first. A request behind mor
 queued. Logs that nobody asks for catch up in the background, but only with a reply from every peer and shard replica: an earlier catch-up must not
 see less evidence than a later one would.
 
+With 340 sites, and a night that starts as soon as the rebooted nodes listen, on a busy machine:
+
+| Fault | 64 catch-ups at once, each waiting for silent servers | 16 at once, and a silent server is left out for 5 s |
+| --- | --- | --- |
+| A witness and a shard replica hang, and one more of each has rebooted | 4.1, 4.6, 4.2 s | 2.4, 2.2, 2.3 s |
+| Every witness and shard replica has rebooted | 5.4, 6.0, 5.3 s | 4.8, 6.3, 3.3 s; 3.9, 4.9, 3.1 s once equal replies are verified once |
+
+The second row is bound by each witness's CPU: 0.65 s for the gates' handshakes, then about 6 ms for each log, which has six requests of its own
+and answers three. One request for many logs would remove most of that, and was not built.
+
 ## Logs
 
 A node wrote its log on the event loop, so a full pipe stopped it. `O_NONBLOCK` would change the pipe for every process that shares it, and would

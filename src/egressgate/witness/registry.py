@@ -15,17 +15,16 @@ from egressgate.node.environment import Environment
 from egressgate.tlog.keys import SigningKey
 from egressgate.tlog.note import NoteSignature, cosign_text, parse_note
 from egressgate.tlog.witness_protocol import hash_origin
-from egressgate.transport.call_history import CallHistory
 from egressgate.transport.error_body import OverloadedError
 from egressgate.transport.request_queue import MAX_EXPECTED_WAIT_SECONDS
 from egressgate.witness import rules
 from egressgate.witness.config import WitnessConfig
-from egressgate.witness.peers import fetch_known_checkpoints
+from egressgate.witness.peers import PeerClient
 from egressgate.witness.store import ChainRecord, LogRecord, WitnessStore
 
-MAX_RUNNING_CATCH_UPS = 64
+MAX_RUNNING_CATCH_UPS = 16  # Each needs its own connection, and so a handshake, with every server.
 MAX_QUEUED_CATCH_UPS = 2**14
-CATCH_UP_SECONDS = 0.002  # About the CPU time of one, with its requests.
+CATCH_UP_SECONDS = 0.003  # About the CPU time of one, with its requests.
 # This long after a start, the witness catches up on the logs that nobody has asked for.
 IDLE_CATCH_UP_DELAY_SECONDS = 5.0
 MAX_NOTES_PER_REPLY = 2
@@ -47,7 +46,7 @@ class LogRegistry:
         self._environment = environment
         self._catch_ups: dict[str, asyncio.Task[EgressGateError | None]] = {}
         self._catch_up_slots = asyncio.Semaphore(MAX_RUNNING_CATCH_UPS)
-        self._history = CallHistory(environment.random)
+        self._peers = PeerClient(environment.http, environment.random)
         self.store = WitnessStore(environment)
         self.sites: dict[str, Site] = {}  # By the origin of each generation.
         self.origins_by_hash: dict[str, str] = {}
@@ -191,10 +190,9 @@ class LogRegistry:
     async def _fetch_and_add_chains(
         self, origin: str, peer_urls: tuple[str, ...], shard_urls: tuple[str, ...]
     ) -> dict[str, KnownCheckpoints]:
-        replies = await fetch_known_checkpoints(
-            self._environment.http, self._history, origin, peer_urls, shard_urls
-        )
-        for reply in replies.values():
+        replies = await self._peers.fetch_known_checkpoints(origin, peer_urls, shard_urls)
+        known_notes = self.sites[origin].chain.notes if origin in self.sites else ()
+        for reply in (each for each in replies.values() if each.roster_notes != known_notes):
             with contextlib.suppress(EgressGateError):
                 self.add_chain(reply.roster_notes)
         return replies

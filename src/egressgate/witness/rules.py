@@ -81,7 +81,7 @@ def merge_peer_notes(record: LogRecord, peer_notes: Iterable[bytes], chain: Rost
     """Remember the largest checkpoint on which the cosignatures in all the notes together reach a quorum."""
     own_notes = [note.encode() for note in (record.cosigned, record.witnessed) if note is not None]
     merged: dict[bytes, Note] = {}
-    for data in (*own_notes, *peer_notes):
+    for data in dict.fromkeys((*own_notes, *peer_notes)):
         with contextlib.suppress(VerificationError):
             note = select_valid_signatures(parse_note(data), chain)
             parse_checkpoint(note.text)

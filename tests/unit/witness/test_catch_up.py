@@ -168,3 +168,17 @@ def test_request_behind_many_catch_ups_is_told_when_its_log_will_be_ready(monkey
         assert fleet.services[0].collect_metrics()["witness_unverified_logs"] == 0
 
     run_simulation(run_scenario())
+
+
+def test_silent_peer_and_shard_replica_delay_only_the_first_catch_ups() -> None:
+    async def run_scenario() -> None:
+        logs = [SubmittingLog(f"site-{index}") for index in range(5 * registry.MAX_RUNNING_CATCH_UPS)]
+        fleet, loop = await start_with_rebooted_witness(logs), asyncio.get_running_loop()
+        fleet.paused_urls, start_time = {WITNESS_URLS[1], SHARD_URL}, loop.time()
+        responses = await asyncio.gather(
+            *(fleet.submit_checkpoint(0, log.build_submission(5, 6)) for log in logs)
+        )
+        assert {response.status for response in responses} == {200}
+        assert loop.time() - start_time < 0.6
+
+    run_simulation(run_scenario())
