@@ -17,6 +17,13 @@ Seconds until the last receipt, for each of three nights, with plans that differ
 | Four witnesses on two cores | 6.9, 6.9, 6.1 | 7.3, 6.6, 7.7 | 1.05 | 1.01 |
 | No limit | Not run | 8.0, 8.4, 7.5 | | 1.00 |
 
+**A sharper burst misses the aim of 1.2.** Above, the deliveries reached the shard over several seconds, because the clients and witnesses shared
+seven cores. On a busy 32-vCPU machine they arrived within about 2 s. The shard on one core then took 23.3 and 25.8 s, beside a simultaneous baseline
+of 13.0 and 15.0 s, and one earlier night took 45 s. Each delivery was still processed once. The excess is CPU time for two to three refusals of a
+20 kB body for each site, and for 0.2 new connections. A first retry spacing of 0.5 gave 17.3 and 21.3 s. It was not adopted: with 34,008 sites
+on separate machines, which their network kept busy at first, the shards were already partly idle for the last 9 s of a night of 28 s. Retry times
+that overshoot are the suspected cause; it was not traced.
+
 Clients of 0.2.0, with one plan. They take a refusal for a failure and try every replica, so they gain less.
 
 | Vendor | Servers of 0.2.0 | New servers |
@@ -56,7 +63,7 @@ site from 1.2-2.0 to 0.05-0.1, and the refusals from 7 to 2. They were not timed
 **One pause poisoned the estimate.** In the model, a pause of 2 s early in a burst of 2 s made it last 25.6 s, because every retry was spaced by
 that one sample. A slow batch now counts only if the one before it was as slow. The estimate then settles one batch later, so the slowest modelled
 server refuses 3.6 times for each request, and the test of that count allows 4 instead of 3. Its bounds on time are unchanged. For the same reason an overload begins at 500 waiting
-requests, or after a wait of 1.5 s, and not by the estimate: a night of 340 sites on one saturated machine should have no refusal. The tables above
+requests, or after a wait of 1.5 s, and not by the estimate: a night of 340 sites on one saturated machine should have no refusal. The tables of results
 precede these two changes.
 
 **Not solved.** With four witnesses on one core, 29% of the sites were unfinished after 60 s under an early version of the queue, and 50% under

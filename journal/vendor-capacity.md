@@ -48,7 +48,7 @@ No Python function has more than about 5%. A witness could not halve its time ev
 
 **The verification thread is gone.** It called libsodium through a pointer from PyNaCl's private module, and PyNaCl has no public call that verifies
 several signatures without the GIL. A night of 340 sites is no slower without it ([overload](overload.md)). One shard process under single-release
-deliveries had gained about a quarter from it; that case was not timed again.
+deliveries loses 9%: 1,650 a second against 1,820 side by side, with 5% less CPU time for each.
 
 ## Refilling an empty replica
 
