@@ -15,6 +15,15 @@ ended generation delivers nothing new. With the gate restored, and with gate and
 
 The gate also refuses a successor that omits an undelivered withdrawal, which covers an owner's command line of 0.2.0.
 
+## The order of generations
+
+A withdrawal applies only within the version that reads it. A leader that remembered the ended generation's size refilled an emptied shard with the
+successor alone, and sent the predecessor at its next recheck. A merge in between consumed the successor's withdrawal, and the following merge used the
+withdrawn releases. A new leader did the same when its rollback check ended between the two generations.
+
+A predecessor's range is now final once a version has read its successor, which is safe with any gate. That alone would leave releases unused that nobody
+withdrew, so a gate also starts a generation's mirror only after it has seen the earlier ones complete.
+
 ## The witness check
 
 The check took the second longest reply, which is right only for 3 of 4. With 4 of 6, two of them the site's own, a quorum has just two of the

@@ -151,5 +151,7 @@ def _select_heads(read: SiteRead, logs: Sequence[vendor.MirroredLog]) -> None:
     read.heads = [mirrored.get(generation, (0, EMPTY_ROOT)) for generation in range(generation_count)]
     for generation, cursor in enumerate(read.cursors):
         # A log with a successor may never be refilled. Its range stays empty; it never goes back.
-        if read.heads[generation][0] < cursor.size:
+        # Nor does it grow after a version has read the successor, whose withdrawals no later version sees.
+        is_final = any(successor.size for successor in read.cursors[generation + 1 :])
+        if is_final or read.heads[generation][0] < cursor.size:
             read.heads[generation] = (cursor.size, cursor.compute_root())

@@ -37,6 +37,7 @@ class Deliverer:
         # take a delivery, and the reply to a delivery corrects them.
         self._mirror_sizes: dict[int, int] = {}
         self._sized_mirror: Mirror | None = None  # The shard that `_mirror_sizes` describes.
+        self._observed_generations: set[int] = set()  # Those whose size the current attempt has received.
         self._is_recheck = False  # The current attempt started with no backlog.
         self._attempted_size = 0  # The witnessed size when the current attempt started.
         self._is_unreachable = False  # The last delivery got no reply, so a small request precedes the next.
@@ -66,6 +67,7 @@ class Deliverer:
             self._sized_mirror = enrolled_mirror
             self._mirror_sizes.clear()
             self._abandoned_generations.clear()
+        self._observed_generations.clear()
         self._is_recheck, self._attempted_size = not self._has_backlog(), self._log.store.head.witnessed_size
         try:
             await self._complete_mirrors()
@@ -126,11 +128,24 @@ class Deliverer:
             head = await log.get_mirror().recheck_head(generation, self._has_new_backlog)
             mirror_size = mirror_size if head is None else await self._accept_head(generation, head)
         while self._may_send(generation, mirror_size):
+            if mirror_size == 0 and not self._confirm_predecessors(generation):
+                return
             if (reply := await self._send_range(generation, mirror_size)) is None:
                 continue
             previous_size, mirror_size = mirror_size, await self._accept_head(generation, reply)
             if mirror_size == previous_size:
                 raise UnavailableError(f"the shard stored nothing beyond size {mirror_size}")
+
+    def _confirm_predecessors(self, generation: int) -> bool:
+        """Return whether this attempt found the earlier generations complete. If not, the next reads them.
+
+        A merge that has read a successor takes nothing more from its predecessors, so they must arrive first.
+        """
+        predecessors = set(range(generation)) - self._abandoned_generations
+        if not predecessors <= self._observed_generations:
+            for predecessor in predecessors:
+                self._mirror_sizes.pop(predecessor, None)
+        return not any(self._may_send(each, self._mirror_sizes.get(each, 0)) for each in predecessors)
 
     async def _send_range(self, generation: int, start: int) -> MirrorHead | None:
         """Return None if the range was too large for a proxy, and a smaller one can be sent."""
@@ -189,6 +204,7 @@ class Deliverer:
                     "mirror-size", f"this log has no checkpoint of size {mirror.size} yet"
                 )
             raise VerificationError("receipt", f"the shard reported size {mirror.size} without a receipt")
+        self._observed_generations.add(generation)
         self._mirror_sizes[generation] = min(mirror.size, head.delivered_size)
         return self._mirror_sizes[generation]
 

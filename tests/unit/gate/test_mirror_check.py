@@ -196,8 +196,8 @@ async def test_restored_log_that_still_holds_its_revoked_keys_reads_the_mirror(s
     await verify_refill_without_witnesses(site, backups)
 
 
-@simulate_site()
-async def test_successor_that_only_the_mirror_knows_halts_a_complete_predecessor(site: SimulatedSite) -> None:
+async def force_successor(site: SimulatedSite) -> list[Any]:
+    """Lose an undelivered release, recover, and skip the forfeited period. Return the gates' backups."""
     backups = take_backups(site.gates)
     for host in site.shards:
         host.kill_process()
@@ -207,6 +207,12 @@ async def test_successor_that_only_the_mirror_knows_halts_a_complete_predecessor
         host.start_process()
     await recover_with_successor(site)
     site.world.time_offset_seconds += 60 * 86_400
+    return backups
+
+
+@simulate_site()
+async def test_successor_that_only_the_mirror_knows_halts_a_complete_predecessor(site: SimulatedSite) -> None:
+    backups = await force_successor(site)
     original = await site.release_window(-60)
     await restore_without_evidence(site, backups)
     await start_shard_until_halted(site)
