@@ -78,10 +78,11 @@ class RelayClient:
         return [member_id for member_id in member_ids if member_id != node.member_id]
 
     def create_client(self, member_id: int, **description: Any) -> HttpClient:
-        return _RelayPath(self, member_id, description)
+        return _RelayPath(self, self._node.term, member_id, description)
 
     async def send_request(
         self,
+        term: int,
         relay_id: int,
         description: dict[str, Any],
         base_url: str,
@@ -102,7 +103,7 @@ class RelayClient:
         monitor = request.monitor or RequestMonitor()
         monitor.read_progress = lambda: pending.progress
         message = _RelayRequest(
-            self._node.term,
+            term,
             request_id,
             relay_id,
             base_url,
@@ -139,12 +140,13 @@ class RelayClient:
 @dataclass(frozen=True, slots=True)
 class _RelayPath:
     client: RelayClient
+    term: int  # When the call started. A deposed leader's later attempts must not carry its successor's term.
     relay_id: int
     description: dict[str, Any]
 
     async def send_request(self, base_url: str, request: Request, timeout_seconds: float) -> Response:
         return await self.client.send_request(
-            self.relay_id, self.description, base_url, request, timeout_seconds
+            self.term, self.relay_id, self.description, base_url, request, timeout_seconds
         )
 
 

@@ -75,6 +75,19 @@ async def test_follower_refuses_another_term_and_an_unapproved_destination(site)
 
 
 @simulate_site()
+async def test_deposed_leader_cannot_relay_in_its_successors_term(site):
+    replica, requests = site.gates[0].program.log._replica, record_requests(site)
+    clients = [replica.outbound.relays.create_client(member_id, generation=0) for member_id in (1, 2)]
+    await replica.node.transfer_leadership()
+    await asyncio.sleep(1)
+    requests.clear()
+    for client in clients:
+        with pytest.raises(UnavailableError, match="not in term"):
+            await client.send_request(site.shards[0].url, Request("POST", shard.READ_MIRROR_HEAD.path), 5)
+    assert requests == []
+
+
+@simulate_site()
 async def test_unverified_follower_relays_nothing(site):
     site.gates[2].kill_process()
     site.gates[1].cut_power()
