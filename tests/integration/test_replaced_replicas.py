@@ -186,7 +186,8 @@ def test_second_replacement_is_unfinished_until_the_client_reports_its_serials(
         cluster.run_release(1)
     else:
         cluster.run_as(role, "model", "merge", "--label", "first")
-    assert cluster.run_as(role, "roster", "replace-replica", 2)["is_resumed"]
+    result = cluster.run_as(role, "roster", "replace-replica", 2)
+    assert result["is_resumed"] and result["is_check_only"]
     roster = cluster.run_as(role, "roster", "show")
     assert (roster["epoch"], [each["serial"] for each in roster["replicas"]]) == (3, [0, 1, 1])
     replace_member(cluster, group, 0, is_file_copied=False)

@@ -66,6 +66,7 @@ class RosterResult(msgspec.Struct, frozen=True, kw_only=True):
     roster: Roster
     index: int | None  # Of the log entry; None if the change was only prepared.
     is_resumed: bool  # An earlier call prepared this roster and its keys.
+    is_check_only: bool = False  # `replace_replica` only repeated the check of an earlier replacement.
 
 
 class _PendingChange(msgspec.Struct, frozen=True, kw_only=True):
@@ -124,7 +125,7 @@ class RosterEditor:
             return build_next_roster(chain, replicas=tuple(replicas))
 
         if result_file.exists():
-            result = read_json_file(result_file, _UnreportedReplacement).result
+            result = replace(read_json_file(result_file, _UnreportedReplacement).result, is_check_only=True)
         else:
             result = self._change_roster(f"replace-replica {member_id}", prepare_replacement, is_prepare_only)
             if is_prepare_only:

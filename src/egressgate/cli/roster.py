@@ -83,6 +83,13 @@ def replace_replica(
     """
     editor = RosterEditor(config, timeout_seconds)
     result = editor.replace_replica(member_id, is_prepare_only=is_prepare_only)
+    if result.is_check_only:
+        text = (
+            f"This call replaced nothing: the replacement in roster {result.roster.epoch} is now complete. "
+            f"If member {member_id} has been lost again since, run this command again to revoke it."
+        )
+        print_result(result, text, is_json)
+        return
     directory = config.parent / editor.get_member(member_id).directory_name
     serials_file = editor.organisation.serials_file
     instruction = (
