@@ -67,6 +67,9 @@ DAYS = {
     # One contract must count as one unit.
     "float units": Day({"a.csv": CSV, "b.csv": CSV.replace(",accepted", ".0,accepted")}, (10, 40)),
     "units that differ in case": Day(CASE_VARIANTS, (10, 20), "ambiguous_unit"),
+    "units that differ in trailing zeros": Day(
+        {"a.csv": CSV + "1.1,accepted,2,\n1.10,accepted,2,\n"}, (10, 20), "ambiguous_unit"
+    ),
     # Rows must not be misread.
     "stray quotes": Day({"a.csv": STRAY_QUOTES}, "line 2: a field starts with a stray quote"),
     "null markers": Day({"a.csv": CSV + "\\N,accepted,2,\nNULL,accepted,2,\n"}, (10, 20), "null_marker_unit"),

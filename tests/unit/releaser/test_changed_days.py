@@ -12,6 +12,7 @@ from egressgate.ledger.commands import Pause, Resume
 from egressgate.privacy.payload import decode_values
 from egressgate.privacy.plan import decode_plan
 from egressgate.releaser.client import ReleaseClient
+from egressgate.releaser.options import ReadOptions
 from tests.unit.releaser.site import CSV, ClientSite, run_scenario
 from tests.unit.releaser.test_scheduler import (
     INTERVAL_SECONDS,
@@ -50,10 +51,9 @@ CHANGES: dict[str, Callable[[Path], object]] = {
 }
 
 
-@pytest.mark.parametrize("change", CHANGES)
-def test_change_after_reading_moves_the_day_to_the_next_attempt(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, caplog: pytest.LogCaptureFixture, change: str
-) -> None:
+@pytest.fixture
+def submissions(monkeypatch: pytest.MonkeyPatch) -> list[tuple[int, int | None]]:
+    """The unit count and the base version of each submitted day."""
     submissions = []
     submit_totals = ReleaseClient.submit_totals
 
@@ -64,6 +64,14 @@ def test_change_after_reading_moves_the_day_to_the_next_attempt(
         submissions.append((round(unit_count), options["base_version"]))
         return await submit_totals(client, plan, payloads, window, **options)
 
+    monkeypatch.setattr(ReleaseClient, "submit_totals", record_submission)
+    return submissions
+
+
+@pytest.mark.parametrize("change", CHANGES)
+def test_change_after_reading_moves_the_day_to_the_next_attempt(
+    tmp_path: Path, submissions: list[tuple[int, int | None]], caplog: pytest.LogCaptureFixture, change: str
+) -> None:
     async def scenario(site: ClientSite) -> None:
         async with run_scheduler(site, tmp_path) as scheduler:
             await sleep_until_offset(site, -3)
@@ -74,12 +82,46 @@ def test_change_after_reading_moves_the_day_to_the_next_attempt(
         assert site.release_times == [pytest.approx(SEND_TIME_SECONDS + INTERVAL_SECONDS, abs=0.01)]
         assert not scheduler.metrics.changed_windows
 
-    monkeypatch.setattr(ReleaseClient, "submit_totals", record_submission)
     day_directory = publish_unlisted_day(tmp_path)
     run_scenario(scenario)
     expected = {"added": (3, None), "replaced": (1, None), "removed": (0, None), "marker": (2, 0)}
     assert submissions == [expected[change]]
     assert "its files changed after they were read" in caplog.text
+
+
+@pytest.mark.parametrize(
+    ("location", "written_name", "text", "expected_unit_count", "is_changed"),
+    [
+        ("register/a.csv", "a.csv", "contract_id\nz\n", 0, True),
+        ("register", "b.csv", "contract_id\nb\n", 2, True),
+        ("register", "README", "Exported nightly.", 1, False),
+    ],
+    ids=["replaced", "added", "ignored"],
+)
+def test_register_that_changes_after_reading_moves_the_day_to_the_next_attempt(
+    tmp_path: Path,
+    submissions: list[tuple[int, int | None]],
+    caplog: pytest.LogCaptureFixture,
+    location: str,
+    written_name: str,
+    text: str,
+    expected_unit_count: int,
+    is_changed: bool,
+) -> None:
+    async def scenario(site: ClientSite) -> None:
+        async with run_scheduler(site, tmp_path, read_options=ReadOptions(unit_register=tmp_path / location)):
+            await sleep_until_offset(site, -3)
+            replace_file(tmp_path / "register" / written_name, text)
+            assert await list_released_ages(site, 2) == [1]
+        expected_time_seconds = SEND_TIME_SECONDS + is_changed * INTERVAL_SECONDS
+        assert site.release_times == [pytest.approx(expected_time_seconds, abs=0.01)]
+
+    (tmp_path / "register").mkdir()
+    (tmp_path / "register/a.csv").write_text("contract_id\na\n")
+    publish_day(tmp_path, 1)
+    run_scenario(scenario)
+    assert submissions == [(expected_unit_count, None)]
+    assert ("unit_register changed after it was read" in caplog.text) == is_changed
 
 
 @pytest.mark.parametrize(
