@@ -34,6 +34,7 @@ from egressgate.transport.sliced_write import write_message
 from egressgate.transport.sockets import (
     discard_unsent_data,
     enable_keepalive,
+    limit_packet_loss,
     race_addresses,
     read_transfer_state,
 )
@@ -373,14 +374,7 @@ class PooledHttpClient:
         server.connecting_count += 1
         try:
             async with asyncio.timeout(MAX_CALL_SECONDS):
-                tcp_socket = await race_addresses(addresses)
-                # A handshake is not repeated, so the kernel must notice soon if the server has lost it.
-                enable_keepalive(tcp_socket, 1)
-                if server.proxy_url is None:
-                    handshake.is_accepted = True
-                    connection = await self._wrap_socket(server, tcp_socket, _Connection)
-                else:
-                    connection = await self._connect_through_proxy(server, server.proxy_url, tcp_socket)
+                connection = await self._complete_handshake(server, addresses, handshake)
         finally:
             server.connecting_count -= 1
         if connection.transport.is_closing():
@@ -390,6 +384,24 @@ class PooledHttpClient:
         enable_keepalive(connection.transport.get_extra_info("socket"), HTTP_KEEPALIVE_INTERVAL_SECONDS)
         server.connections.add(connection)
         return connection
+
+    async def _complete_handshake(
+        self, server: _Server, addresses: list[SocketAddress], handshake: _Handshake
+    ) -> _Connection:
+        """Connect again whenever the path loses the connection, because no caller repeats a handshake.
+
+        Each further connection tolerates one more lost packet, so that one completes on a lossy link.
+        """
+        max_loss_count = 0
+        while True:
+            tcp_socket = await race_addresses(addresses)
+            with suppress(TimeoutError):
+                async with limit_packet_loss(tcp_socket, max_loss_count):
+                    if server.proxy_url is not None:
+                        return await self._connect_through_proxy(server, server.proxy_url, tcp_socket)
+                    handshake.is_accepted = True
+                    return await self._wrap_socket(server, tcp_socket, _Connection)
+            handshake.is_accepted, max_loss_count = False, max_loss_count + 1
 
     def _check_server_role(self, server: _Server, transport: asyncio.Transport) -> None:
         """A host name does not identify the service: a witness on a gate's host has the same one."""

@@ -8,20 +8,26 @@ import ssl
 import struct
 from asyncio.staggered import staggered_race
 from asyncio.trsock import TransportSocket
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable
 from typing import Any, NamedTuple
 
 from egressgate.errors import InputError
 from egressgate.transport.config import parse_address
 from egressgate.transport.resolver import SocketAddress
-from egressgate.transport.timing import CONNECTION_ATTEMPT_DELAY_SECONDS, HANDSHAKE_TIMEOUT_SECONDS
+from egressgate.transport.timing import (
+    CONNECTION_ATTEMPT_DELAY_SECONDS,
+    HANDSHAKE_TIMEOUT_SECONDS,
+    MIN_OVERDUE_SECONDS,
+)
 
 # A dropped SYN costs its client a second, so the backlog must hold every site connecting at once.
 LISTEN_BACKLOG = 4096
 KEEPALIVE_PROBE_COUNT = 3
 # Of Linux's `struct tcp_info`: unacked, last_data_sent, last_data_recv, last_ack_recv, bytes_acked and
 # bytes_received.
-_TCP_INFO = struct.Struct("=24xI16xI4xII60xQQ")
+_TRANSFER_INFO = struct.Struct("=24xI16xI4xII60xQQ")
+# Of the same: retransmits, probes, rto and last_ack_recv.
+_LOSS_INFO = struct.Struct("=2xBB4xI44xI")
 
 # A transport can lose its socket before it tells its protocol. So the functions for an established connection
 # accept None and a closed socket, and leave it to the transport to report the failure.
@@ -97,17 +103,49 @@ class TransferState(NamedTuple):
     idle_seconds: float  # Since either count last grew.
 
 
-def read_transfer_state(tcp_socket: ConnectionSocket) -> TransferState:
+def _read_tcp_info(tcp_socket: ConnectionSocket, fields: struct.Struct) -> tuple[int, ...]:
     info = b""
     if tcp_socket is not None:
         with contextlib.suppress(OSError, ValueError):
-            info = tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
-    segment_count, sent_ms, received_ms, acknowledged_ms, acknowledged_bytes, received_bytes = (
-        _TCP_INFO.unpack(info.ljust(_TCP_INFO.size, b"\0"))
+            info = tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, fields.size)
+    return fields.unpack(info.ljust(fields.size, b"\0"))
+
+
+def read_transfer_state(tcp_socket: ConnectionSocket) -> TransferState:
+    segment_count, sent_ms, received_ms, acknowledged_ms, acknowledged_bytes, received_bytes = _read_tcp_info(
+        tcp_socket, _TRANSFER_INFO
     )
     # Neither a retransmission nor the acknowledgement of a window probe is progress by itself.
     idle_seconds = min(max(sent_ms, acknowledged_ms), received_ms) / 1000
     return TransferState(acknowledged_bytes, received_bytes, segment_count > 0, idle_seconds)
+
+
+@contextlib.asynccontextmanager
+async def limit_packet_loss(tcp_socket: socket.socket, max_loss_count: int) -> AsyncIterator[None]:
+    """Raise `TimeoutError` after more than `max_loss_count` consecutive packets get no acknowledgement.
+
+    The kernel of an overloaded server still acknowledges segments and keepalive probes. A firewall that has
+    forgotten the connection drops both.
+    """
+
+    def check_losses() -> None:
+        nonlocal timer
+        retransmission_count, probe_count, timeout_us, silence_ms = _read_tcp_info(tcp_socket, _LOSS_INFO)
+        lost_probe_count = min(probe_count, int(silence_ms / 1e3 - timeout_us / 1e6))
+        if max(retransmission_count, lost_probe_count) > max_loss_count:
+            discard_unsent_data(tcp_socket)
+            timeout.reschedule(0)
+        else:
+            timer = loop.call_later(MIN_OVERDUE_SECONDS / 2, check_losses)
+
+    loop = asyncio.get_running_loop()
+    enable_keepalive(tcp_socket, 1)  # The kernel's minimum: one probe for each second of silence.
+    async with asyncio.timeout(None) as timeout:
+        timer = loop.call_later(MIN_OVERDUE_SECONDS, check_losses)
+        try:
+            yield
+        finally:
+            timer.cancel()
 
 
 def discard_unsent_data(tcp_socket: ConnectionSocket) -> None:

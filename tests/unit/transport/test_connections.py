@@ -15,7 +15,7 @@ from cryptography.hazmat.primitives import hashes, serialization
 
 from egressgate.admin import doctor_checks
 from egressgate.errors import AuthorizationError, UnavailableError
-from egressgate.transport import resolver
+from egressgate.transport import http_client, resolver
 from egressgate.transport.certificates import create_authority
 from egressgate.transport.config import OutboundConfig
 from egressgate.transport.group_client import ShardClient
@@ -24,7 +24,7 @@ from egressgate.transport.http_server import serve_http
 from egressgate.transport.interfaces import Request, RequestMonitor
 from egressgate.transport.router import Router
 from egressgate.transport.rpc import call_endpoint
-from egressgate.transport.sockets import create_listener
+from egressgate.transport.sockets import create_listener, race_addresses, read_transfer_state
 from egressgate.transport.timing import MIN_OVERDUE_SECONDS
 from egressgate.transport.tls import create_server_context
 from tests.unit.transport.support import ECHO, WAIT_TIMEOUT_SECONDS, Organisation, Text, echo_text, wait_until
@@ -176,6 +176,36 @@ def test_call_replaces_forgotten_connections_and_none_is_used_again(organisation
             await wait_until(lambda: http._servers[url].connections.isdisjoint(forgotten_connections))
 
     uvloop.run(run())
+
+
+@pytest.mark.parametrize("is_hello_acknowledged", [False, True])
+def test_connection_that_is_forgotten_in_its_handshake_is_replaced(
+    organisation: Organisation, monkeypatch: pytest.MonkeyPatch, is_hello_acknowledged: bool
+) -> None:
+    async def connect_first_to_listener(addresses: list[resolver.SocketAddress]) -> socket.socket:
+        tcp_socket = await race_addresses(
+            addresses if sockets else [(listener.family, listener.getsockname())]
+        )
+        sockets.append(stack.enter_context(tcp_socket.dup()))
+        if len(sockets) == 1 and not is_hello_acknowledged:
+            drop_incoming_packets(tcp_socket)
+        return tcp_socket
+
+    async def run() -> None:
+        async with serve_echo(organisation) as (http, url):
+            task = asyncio.create_task(call_endpoint(http, url, ECHO, Text("a"), WAIT_TIMEOUT_SECONDS))
+            if is_hello_acknowledged:
+                await wait_until(lambda: sockets and read_transfer_state(sockets[0]).acknowledged_bytes > 1)
+                # A server that is only slow answers the keepalive probes, and keeps its one handshake.
+                await asyncio.wait([task], timeout=1.6)
+                assert len(sockets) == 1
+                drop_incoming_packets(sockets[0])
+            assert (await task, len(sockets)) == (Text("a"), 2)
+
+    sockets: list[socket.socket] = []
+    monkeypatch.setattr(http_client, "race_addresses", connect_first_to_listener)
+    with socket.create_server(("127.0.0.1", 0)) as listener, contextlib.ExitStack() as stack:
+        uvloop.run(run())
 
 
 def test_slow_reply_shows_progress() -> None:
