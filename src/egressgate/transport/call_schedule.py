@@ -2,10 +2,12 @@
 
 1. A call keeps as many timely attempts running as it needs answers.
 2. An attempt that is overdue keeps running, and the next candidate starts, on a new connection. The delay
-   begins at twice the usual latency and doubles. Progress of a transfer postpones it.
+   begins at twice the usual latency and doubles. Progress of a transfer postpones it. A target whose kernel
+   has acknowledged the request gets no copy while the request may be in its queue.
 3. The next candidate shares the least with those that failed: another target, then another path.
 4. A candidate that failed is tried again after a backoff.
-5. A busy target counts as a timely attempt, and is asked again when it said.
+5. A busy target is asked again when it said. It counts as a timely attempt, but for a long wait only if a
+   second target is busy too.
 6. Once a server has shown that it is alive and slow, the delay is long, because a copy only adds to its load.
 
 Safety depends on none of this, because every request is idempotent.
@@ -21,7 +23,12 @@ from egressgate.errors import AuthorizationError, EgressGateError, NotLeaderErro
 from egressgate.transport.call_history import PATH_FAILURE_COUNT, CallHistory, Candidate, Target
 from egressgate.transport.interfaces import RequestProgress
 from egressgate.transport.throttling import ServerBusyError
-from egressgate.transport.timing import LIVE_SERVER_OVERDUE_SECONDS, MIN_OVERDUE_SECONDS, draw_backoff_seconds
+from egressgate.transport.timing import (
+    LIVE_SERVER_OVERDUE_SECONDS,
+    MIN_OVERDUE_SECONDS,
+    MIN_REPEAT_SECONDS,
+    draw_backoff_seconds,
+)
 
 # Which attempts start beside the needed ones:
 # - needed: none.
@@ -104,8 +111,13 @@ class CallSchedule(Generic[Target]):
     def get_retry_time(self, now: float) -> float:
         """Return the next time after `now` at which `start_due_attempts` may have more to start."""
         times = [state.retry_time for state in self._targets.values()]
-        times += map(_get_repeat_time, self.running)
+        times += [*map(_get_repeat_time, self.running), *map(_get_queue_end_time, self.running)]
         return min((time for time in times if time > now), default=math.inf)
+
+    def has_packet_loss(self, now: float) -> bool:
+        """Return whether every attempt that is due lacks an acknowledgement, which needs no process to run."""
+        due_attempts = [each for each in self.running if self._get_due_time(each) <= now]
+        return {each.progress and each.progress.is_acknowledged for each in due_attempts} == {False}
 
     def is_exhausted(self) -> bool:
         """Return whether every candidate of an unanswered target has failed, and none may still answer."""
@@ -176,7 +188,10 @@ class CallSchedule(Generic[Target]):
             self._history.clear_suspicion(candidate)
             state.retry_time, state.busy_candidate = now + error.retry_after_seconds, candidate
             # "Busy" carries no signature, so the other targets get the second half of the call's time.
-            state.is_awaited = state.retry_time < (self._start_time + self._deadline) / 2
+            wait_seconds = (self._deadline - self._start_time) / 2
+            if sum(each.busy_candidate is not None for each in self._targets.values()) == 1:
+                wait_seconds = min(wait_seconds, LIVE_SERVER_OVERDUE_SECONDS)  # It alone may be faulty.
+            state.is_awaited = state.retry_time < self._start_time + wait_seconds
             if not state.is_awaited:
                 self._record_silence(candidate)
             self.has_live_server = True
@@ -214,6 +229,7 @@ class CallSchedule(Generic[Target]):
         awaited_targets = {
             target for target, state in self._targets.items() if state.busy_candidate and state.is_awaited
         }
+        queued_targets = {each.candidate.target for each in self.running if now < _get_queue_end_time(each)}
 
         def may_start(index: int) -> bool:
             candidate = self._candidates[index]
@@ -225,6 +241,8 @@ class CallSchedule(Generic[Target]):
             if self._has_failed(candidate) and now < state.retry_time and index != self._redirect_index:
                 return False
             if any(each.candidate == candidate and now < _get_repeat_time(each) for each in self.running):
+                return False
+            if candidate.target in queued_targets:
                 return False
             rivals = timely_targets if candidate.target in silent_targets else promising_targets
             return len(rivals | awaited_targets) < needed_count
@@ -261,7 +279,15 @@ class CallSchedule(Generic[Target]):
         is_hedge = self._has_overdue_attempt and candidate not in self._ended_candidates
         self._ended_candidates.discard(candidate)
         self._history.hedge_count += is_hedge
-        self.running.append(attempt := ScheduledAttempt(candidate, now, needs_new_connection=is_hedge))
+        # A leader that is only slow says nothing against the open connections to its followers.
+        may_reuse_connection = self._fan_out == "leader" and all(
+            each.candidate != candidate and each.progress and each.progress.is_acknowledged
+            for each in self.running
+            if each.is_overdue
+        )
+        self.running.append(
+            attempt := ScheduledAttempt(candidate, now, is_hedge and not may_reuse_connection)
+        )
         return attempt
 
     def _start_extra_attempts(self, now: float) -> None:
@@ -304,6 +330,12 @@ class CallSchedule(Generic[Target]):
 
 def _is_unconnected(attempt: ScheduledAttempt[Target]) -> bool:
     return attempt.progress is not None and not attempt.has_connected
+
+
+def _get_queue_end_time(attempt: ScheduledAttempt[Target]) -> float:
+    if (progress := attempt.progress) is None or progress.send_time is None or not progress.is_acknowledged:
+        return -math.inf
+    return progress.send_time + MIN_REPEAT_SECONDS
 
 
 def _get_repeat_time(attempt: ScheduledAttempt[Target]) -> float:

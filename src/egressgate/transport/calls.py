@@ -126,7 +126,8 @@ async def run_call(
             if now >= (deadline := max_deadline if schedule.has_live_server else deadline):
                 schedule.record_timeout()
                 break
-            if now >= stall_timer.get_confirmation_time(schedule.get_overdue_time()):
+            confirmation_time = stall_timer.get_confirmation_time(schedule.get_overdue_time())
+            if now >= confirmation_time or schedule.has_packet_loss(now):
                 schedule.mark_overdue_attempts(now)
             for scheduled in schedule.start_due_attempts(now):
                 # The timeout of hedges bounds their number in a call of any length.

@@ -132,7 +132,12 @@ class _Connection(MessageReader[HttpResponseParser]):
             moved_bytes = state.acknowledged_bytes - start.acknowledged_bytes
             moved_bytes += state.received_bytes - start.received_bytes
             active_seconds = max(0.0, loop.time() - state.idle_seconds - send_time)
-            return RequestProgress(send_time, min(active_seconds, moved_bytes / MIN_BYTES_PER_SECOND))
+            is_acknowledged = not state.has_unacknowledged_data
+            return RequestProgress(
+                send_time,
+                min(active_seconds, moved_bytes / MIN_BYTES_PER_SECOND),
+                is_acknowledged=None if is_acknowledged and self._server.proxy_url else is_acknowledged,
+            )
 
         return read_progress
 

@@ -53,9 +53,10 @@ class RequestProgress(NamedTuple):
     send_time: float | None  # When it was written to a connection, in loop time; None until then.
     transfer_seconds: float = 0.0  # For how long after that its bytes, or its reply's, kept moving.
     pending_step: str = "no reply"  # For an error message.
-    is_in_handshake: bool = (
-        False  # The server's kernel has accepted the connection, but TLS has not finished.
-    )
+    # The server's kernel has accepted the connection, but TLS has not finished.
+    is_in_handshake: bool = False
+    # Whether the server's kernel has acknowledged every byte that was sent; None if that is unknown.
+    is_acknowledged: bool | None = None
 
 
 @dataclass(slots=True)

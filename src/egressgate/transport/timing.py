@@ -4,6 +4,8 @@ import random
 
 # An attempt is overdue after twice its usual latency. Below this minimum, scheduling noise would count.
 MIN_OVERDUE_SECONDS = 0.2
+# A server that has received a request gets no copy for this long, which exceeds its queue in a usual night.
+MIN_REPEAT_SECONDS = 0.6
 # A server that is known to be alive gets this long, which exceeds its queue and its wait for its own peers.
 LIVE_SERVER_OVERDUE_SECONDS = 3.0
 # A transfer counts as progress at this rate. A slower one earns only its share of the time.

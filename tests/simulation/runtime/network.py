@@ -182,12 +182,15 @@ class FakeHttpClient:
         """A handshake takes no time, but a client can tell that one has not completed."""
         loop, network, link = asyncio.get_running_loop(), self._network, (self._process.name, destination)
         server, _ = network.services.get(destination, (None, None))
-        is_silent = bool({link, link[::-1]} & network.blocked_links) or (server and server.is_paused)
+        is_blocked = bool({link, link[::-1]} & network.blocked_links)
+        is_silent = is_blocked or (server and server.is_paused)
         if request.needs_new_connection:
             self._connect_times.pop(destination, None)
         if not is_silent:
             self._connect_times.setdefault(destination, loop.time())
-        progress = RequestProgress(loop.time() if destination in self._connect_times else None)
+        progress = RequestProgress(None)
+        if destination in self._connect_times:
+            progress = RequestProgress(loop.time(), is_acknowledged=False)
         if request.monitor is not None:
             request.monitor.read_progress = lambda: progress
         reply: asyncio.Future[Response | None] = loop.create_future()
@@ -208,6 +211,8 @@ class FakeHttpClient:
                     progress = RequestProgress(progress.send_time, seconds)
             finally:
                 self._upload_counts[destination] -= 1
+        if progress.send_time is not None:
+            progress = progress._replace(is_acknowledged=not is_blocked)
         for arrival_seconds in network.draw_arrival_times(*link):
             network.pending_request_count += 1
             loop.call_at(arrival_seconds, self._accept, destination, request, reply, context=network.context)

@@ -14,7 +14,12 @@ from egressgate.transport.calls import Answers, Attempt, run_call
 from egressgate.transport.error_body import RETRY_AFTER_MS_HEADER
 from egressgate.transport.interfaces import Request, RequestProgress, Response, StaleConnectionError
 from egressgate.transport.stall import StallTimer
-from egressgate.transport.timing import LIVE_SERVER_OVERDUE_SECONDS, MAX_BACKOFF_SECONDS, MIN_OVERDUE_SECONDS
+from egressgate.transport.timing import (
+    LIVE_SERVER_OVERDUE_SECONDS,
+    MAX_BACKOFF_SECONDS,
+    MIN_OVERDUE_SECONDS,
+    MIN_REPEAT_SECONDS,
+)
 from tests.simulation.runtime.loop import get_loop_seconds, run_simulation
 
 LATENCY_SECONDS = 0.01
@@ -28,6 +33,7 @@ class Behaviour:
     outcome: Response | Exception | None = None  # By default a reply.
     handshake_seconds: float = 0.0
     transfer_seconds: float = 0.0
+    is_acknowledged: bool | None = None
 
 
 HEALTHY, DROPPED = Behaviour(), Behaviour(NEVER, handshake_seconds=NEVER)
@@ -53,7 +59,8 @@ class Path:
         def read_progress() -> RequestProgress:
             if (elapsed_seconds := get_loop_seconds() - send_time) < 0:
                 return RequestProgress(None, is_in_handshake=behaviour.handshake_seconds < NEVER)
-            return RequestProgress(send_time, min(elapsed_seconds, behaviour.transfer_seconds))
+            transfer_seconds = min(elapsed_seconds, behaviour.transfer_seconds)
+            return RequestProgress(send_time, transfer_seconds, is_acknowledged=behaviour.is_acknowledged)
 
         if request.monitor and self.via is None:
             request.monitor.read_progress = read_progress
@@ -90,8 +97,7 @@ class Network:
             send,
             timeout_seconds,
             needed_count=self.needed_count,
-            fan_out="needed" if self.needed_count == 1 else "all",
-            **options,
+            **{"fan_out": "needed" if self.needed_count == 1 else "all"} | options,
         )
         await asyncio.sleep(0)
         assert len(asyncio.all_tasks()) == task_count
@@ -163,6 +169,41 @@ def test_forgotten_connections_cost_one_delay(needed_count: int) -> None:
     assert network.run_call() < MIN_OVERDUE_SECONDS + LATENCY_SECONDS + SLACK_SECONDS
 
 
+def test_witnesses_that_have_queued_a_request_get_no_copy() -> None:
+    network = Network(lambda *_: Behaviour(0.99 * MIN_REPEAT_SECONDS, is_acknowledged=True), 3)
+    network.run_call()
+    assert sorted(network.requests) == [(Candidate(each), False) for each in "abcd"]
+
+
+@pytest.mark.parametrize(
+    ("needed_count", "delay_seconds"), [(1, MIN_OVERDUE_SECONDS), (3, MIN_REPEAT_SECONDS)]
+)
+def test_lost_replies_cost_one_delay(needed_count: int, delay_seconds: float) -> None:
+    lost = Behaviour(NEVER, is_acknowledged=True)
+    network = Network(lambda _, request: HEALTHY if request.needs_new_connection else lost, needed_count)
+    assert network.run_call() == pytest.approx(delay_seconds + LATENCY_SECONDS, abs=SLACK_SECONDS)
+
+
+@pytest.mark.parametrize("is_acknowledged", [True, False, None])
+def test_followers_get_new_connections_unless_the_leader_acknowledged(is_acknowledged: bool | None) -> None:
+    silent = Behaviour(NEVER, is_acknowledged=is_acknowledged)
+    network = Network(lambda candidate, _: silent if candidate.target == "a" else HEALTHY)
+    network.candidates = network.candidates[:3]
+    assert network.run_call(fan_out="leader") < MIN_OVERDUE_SECONDS + LATENCY_SECONDS + SLACK_SECONDS
+    assert network.requests[1:] == [(Candidate(each), not is_acknowledged) for each in "bc"]
+
+
+@pytest.mark.parametrize(("is_acknowledged", "extension_seconds"), [(False, 0), (True, 1)])
+def test_saturation_of_the_client_does_not_excuse_lost_packets(
+    monkeypatch: pytest.MonkeyPatch, is_acknowledged: bool, extension_seconds: float
+) -> None:
+    record_wakeup = StallTimer.record_wakeup
+    monkeypatch.setattr(StallTimer, "record_wakeup", lambda timer, _, now: record_wakeup(timer, now - 1, now))
+    silent = Behaviour(NEVER, is_acknowledged=is_acknowledged)
+    network = Network(lambda candidate, _: silent if candidate.target == "a" else HEALTHY)
+    assert network.run_call() == pytest.approx(MIN_OVERDUE_SECONDS + extension_seconds, abs=0.04)
+
+
 def test_connection_that_was_reset_while_idle_is_replaced_at_once() -> None:
     reset = Behaviour(outcome=StaleConnectionError("reset"))
     network = Network(lambda _, request: HEALTHY if request.needs_new_connection else reset)
@@ -201,16 +242,22 @@ def test_end_of_an_outage_is_noticed_within_the_backoff(needed_count: int) -> No
         assert seconds < end_seconds + MAX_BACKOFF_SECONDS + 4 * LATENCY_SECONDS, seed
 
 
-def test_busy_server_is_asked_again_when_it_said_and_no_other_is() -> None:
-    network = Network(lambda *_: reply_busy(9000) if get_loop_seconds() < 25 else Behaviour(1.0))
-    assert network.run_call(5, fails_fast=True, max_timeout_seconds=60) == pytest.approx(28.03, abs=0.01)
+def test_briefly_busy_server_is_asked_again_when_it_said_and_no_other_is() -> None:
+    network = Network(lambda *_: reply_busy(900) if get_loop_seconds() < 2.5 else Behaviour(1.0))
+    assert network.run_call(5, fails_fast=True, max_timeout_seconds=60) == pytest.approx(3.73, abs=0.01)
     assert network.requests == [(Candidate("a"), False)] * 4
 
 
-@pytest.mark.parametrize("milliseconds", [0, 1000, 10**400])
+def test_two_busy_servers_are_asked_again_when_they_said_and_one_serves_the_request() -> None:
+    network = Network(lambda *_: reply_busy(9000) if get_loop_seconds() < 25 else Behaviour(1.0))
+    assert network.run_call(5, fails_fast=True, max_timeout_seconds=60) == pytest.approx(28.03, abs=0.01)
+    assert network.requests == [(Candidate(target), False) for target in "abababa"]
+
+
+@pytest.mark.parametrize("milliseconds", [0, 1000, 2900, 29_000, 10**400])
 def test_server_that_is_always_busy_does_not_block_a_call(milliseconds: int) -> None:
     network = Network(lambda candidate, _: reply_busy(milliseconds) if candidate.target == "a" else HEALTHY)
-    assert network.run_call() < 60 / 2 + 0.1
+    assert network.run_call() < LIVE_SERVER_OVERDUE_SECONDS + 0.1
     assert network.run_call() == pytest.approx(LATENCY_SECONDS)
     assert list(network.answers.replies) == ["b"]
 
