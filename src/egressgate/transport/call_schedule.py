@@ -97,6 +97,12 @@ class CallSchedule(Generic[Target]):
 
     def start_due_attempts(self, now: float) -> list[ScheduledAttempt[Target]]:
         first_new_index = len(self.running)
+        if self._start_time == math.inf and not (self._history.suspects or self._history.working_relays):
+            # Without a failure the rank is the caller's order, so a usual call does not compute it.
+            preferred = [*self._candidates[self._first_index :][:1], *self._candidates]
+            direct = [each for each in dict.fromkeys(preferred) if each.via is None]
+            for candidate in direct[: self._needed_count]:
+                self._start_attempt(candidate, now)
         while (index := self._select_candidate(now)) is not None:
             self._start_attempt(self._candidates[index], now)
         if self._start_time == math.inf:
@@ -111,7 +117,8 @@ class CallSchedule(Generic[Target]):
     def get_retry_time(self, now: float) -> float:
         """Return the next time after `now` at which `start_due_attempts` may have more to start."""
         times = [state.retry_time for state in self._targets.values()]
-        times += [*map(_get_repeat_time, self.running), *map(_get_queue_end_time, self.running)]
+        for attempt in self.running:
+            times += (_get_repeat_time(attempt), _get_queue_end_time(attempt)) if attempt.is_overdue else ()
         return min((time for time in times if time > now), default=math.inf)
 
     def has_packet_loss(self, now: float) -> bool:

@@ -164,13 +164,16 @@ class _RunningCall(Generic[Target, Answer]):
         self.last_latency_seconds = 0.0
         self._history = history
         self._send = send
+        self._wakeup: asyncio.Future[None] = self.loop.create_future()
         self._attempts: dict[
             asyncio.Task[Answer | EgressGateError], tuple[ScheduledAttempt[Target], RequestMonitor]
         ] = {}
 
     def start_attempt(self, scheduled: ScheduledAttempt[Target], timeout_seconds: float) -> None:
         attempt = Attempt(scheduled, timeout_seconds, self._history.throttle)
-        self._attempts[self.loop.create_task(self._run_attempt(attempt))] = scheduled, attempt.monitor
+        task = self.loop.create_task(self._run_attempt(attempt))
+        task.add_done_callback(self._end_wait)
+        self._attempts[task] = scheduled, attempt.monitor
 
     def report_progress(self, schedule: CallSchedule[Target]) -> None:
         for scheduled, monitor in self._attempts.values():
@@ -178,12 +181,14 @@ class _RunningCall(Generic[Target, Answer]):
 
     async def collect_outcomes(self, schedule: CallSchedule[Target], wakeup_time: float) -> float:
         """Wait until an attempt has ended or until `wakeup_time`, and return the time."""
-        # uvloop's timers have a resolution of 1 ms; a shorter wait would spin and not advance loop time.
-        wait_seconds = max(wakeup_time - self.loop.time(), 0.001)
-        if self._attempts:
-            await asyncio.wait(self._attempts, timeout=wait_seconds, return_when=asyncio.FIRST_COMPLETED)
-        else:
-            await asyncio.sleep(wait_seconds)
+        if not any(task.done() for task in self._attempts):
+            self._wakeup = self.loop.create_future()
+            # uvloop's timers have a resolution of 1 ms; a shorter wait would spin and not advance loop time.
+            timer = self.loop.call_later(max(wakeup_time - self.loop.time(), 0.001), self._end_wait)
+            try:
+                await self._wakeup
+            finally:
+                timer.cancel()
         now, replies, errors = self.loop.time(), self.answers.replies, self.answers.errors
         for task in [task for task in self._attempts if task.done()]:
             scheduled, _ = self._attempts.pop(task)
@@ -211,6 +216,8 @@ class _RunningCall(Generic[Target, Answer]):
         """Move the running attempts to a new object, so that `answers` no longer changes."""
         remainder = _RunningCall(self._history, self._send)
         remainder._attempts, self._attempts = self._attempts, {}
+        for task in remainder._attempts:
+            task.add_done_callback(remainder._end_wait)
         return remainder
 
     async def finish_attempts(self, schedule: CallSchedule[Target], deadline: float) -> None:
@@ -225,6 +232,10 @@ class _RunningCall(Generic[Target, Answer]):
         for task, (_, monitor) in self._attempts.items():
             monitor.closes_on_cancel = closes_connections
             task.cancel()
+
+    def _end_wait(self, *_: object) -> None:
+        if not self._wakeup.done():
+            self._wakeup.set_result(None)
 
     async def _run_attempt(self, attempt: Attempt[Target]) -> Answer | EgressGateError:
         try:
