@@ -106,6 +106,31 @@ def test_one_faulty_shard_replica_adds_at_most_300_ms(fault: str, member_id: int
     run_scenario(scenario)
 
 
+@pytest.mark.parametrize("uses_relay", [False, True])
+def test_deliveries_return_to_a_healed_path_within_seconds(uses_relay: bool) -> None:
+    async def scenario(site: SimulatedSite, paths: list[Path]) -> None:
+        def count_relayed_requests() -> float:
+            return sum(host.program.collect_metrics()["relayed_requests_total"] for host in site.gates)
+
+        await measure_release_seconds(site, 0)
+        usual_paths = [path for path in paths if count_deliveries([path])]
+        leader_names = [host.name for host in site.gates if host.program.collect_metrics()["raft_is_leader"]]
+        blocked_paths = paths if uses_relay else usual_paths
+        site.world.network.block_links(leader_names, [path.host.name for path in blocked_paths])
+        await measure_release_seconds(site, 1)
+        site.world.network.blocked_links.clear()
+        await asyncio.sleep(4)
+        relayed_count, delivery_count = count_relayed_requests(), count_deliveries(usual_paths)
+        assert bool(relayed_count) == uses_relay
+        await measure_release_seconds(site, 2)
+        assert (count_relayed_requests(), count_deliveries(usual_paths)) == (
+            relayed_count,
+            delivery_count + 1,
+        )
+
+    run_scenario(scenario)
+
+
 @pytest.mark.parametrize("member_id", range(3))
 def test_new_leader_does_not_wait_for_an_unreachable_shard_replica(member_id: int) -> None:
     async def measure_failover_seconds(site: SimulatedSite) -> float:

@@ -189,7 +189,9 @@ class SignedLog(Generic[State]):
         recheck_count = self._requested_recheck_count
         await self.wait_as_leader(
             lambda: is_satisfied() or self._requested_recheck_count > recheck_count,
-            self._replica.draw_recheck_delay_seconds(),
+            self._replica.draw_recheck_delay_seconds(
+                has_suspects=self._replica.outbound.has_suspect_mirror()
+            ),
         )
         return is_satisfied()
 

@@ -120,6 +120,12 @@ class Outbound:
                 min(urls, key=lambda url: Candidate(url) in self._history.suspects)
             )
 
+    def has_suspect_mirror(self) -> bool:
+        """Return whether deliveries avoid the direct path to any replica of the shard."""
+        mirror, history = self._get_chain().enrolment.mirror, self._history
+        urls = mirror.urls if mirror else ()
+        return any(Candidate(url) in history.suspects or url in history.working_relays for url in urls)
+
     async def call_witnesses(
         self,
         state: LogState,

@@ -132,9 +132,11 @@ class LogReplica(Generic[State]):
     def schedule_rebuild(self, detail: str) -> CorruptStateError:
         return schedule_rebuild(self.node, detail)
 
-    def draw_recheck_delay_seconds(self) -> float:
+    def draw_recheck_delay_seconds(self, *, has_suspects: bool = False) -> float:
         idle_seconds = self.environment.get_time_seconds() - self._checkpoint_time_seconds
-        return draw_recheck_seconds(idle_seconds, self.recheck_interval_seconds, self.environment.random)
+        return draw_recheck_seconds(
+            idle_seconds, self.recheck_interval_seconds, self.environment.random, has_suspects=has_suspects
+        )
 
     def _handle_change(self) -> None:
         state, witnessed_size = self.store.state, self.store.head.witnessed_size

@@ -57,9 +57,15 @@ COSIGNATURE_REFRESH_SECONDS = 10.0
 MAX_COSIGNATURE_AGE_SECONDS = 20
 
 
-def draw_recheck_seconds(idle_seconds: float, max_seconds: float, random_source: random.Random) -> float:
-    """Return the delay until the next recheck of a log that has not changed for `idle_seconds`."""
-    return min(max_seconds, max(FIRST_RECHECK_SECONDS, idle_seconds)) * random_source.uniform(0.5, 1.0)
+def draw_recheck_seconds(
+    idle_seconds: float, max_seconds: float, random_source: random.Random, *, has_suspects: bool = False
+) -> float:
+    """Return the delay until the next recheck of a log that has not changed for `idle_seconds`.
+
+    Only a recheck finds that a server has recovered, and until then the fleet loads the others.
+    """
+    min_seconds = LIVE_SERVER_OVERDUE_SECONDS if has_suspects else FIRST_RECHECK_SECONDS
+    return min(max_seconds, max(min_seconds, idle_seconds)) * random_source.uniform(0.5, 1.0)
 
 
 def draw_backoff_seconds(failure_count: int, random_source: random.Random) -> float:

@@ -87,7 +87,7 @@ def record_outside_requests(site: ClientSite) -> list[tuple[float, str]]:
 
 @pytest.fixture
 def no_idle_rechecks(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(LogReplica, "draw_recheck_delay_seconds", lambda _: 3600)
+    monkeypatch.setattr(LogReplica, "draw_recheck_delay_seconds", lambda _, **options: 3600)
 
 
 @pytest.mark.usefixtures("no_idle_rechecks")
