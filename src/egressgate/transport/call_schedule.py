@@ -122,7 +122,7 @@ class CallSchedule(Generic[Target]):
         return min((time for time in times if time > now), default=math.inf)
 
     def has_packet_loss(self, now: float) -> bool:
-        """Return whether every attempt that is due lacks an acknowledgement, which needs no process to run."""
+        """Return whether each due attempt lacks an acknowledgement, which needs no process to run."""
         due_attempts = [each for each in self.running if self._get_due_time(each) <= now]
         return {each.progress and each.progress.is_acknowledged for each in due_attempts} == {False}
 

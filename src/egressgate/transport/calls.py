@@ -20,7 +20,7 @@ from egressgate.transport.interfaces import (
 )
 from egressgate.transport.stall import StallTimer
 from egressgate.transport.throttling import Throttle, ThrottledError
-from egressgate.transport.timing import MAX_CALL_SECONDS, MAX_CONFIRMATION_SECONDS
+from egressgate.transport.timing import MAX_CALL_SECONDS, MAX_CONFIRMATION_SECONDS, MIN_OVERDUE_SECONDS
 
 Answer = TypeVar("Answer")
 Spawn = Callable[[Coroutine[Any, Any, None]], object]
@@ -135,16 +135,16 @@ async def run_call(
                 call.start_attempt(scheduled, min(max_deadline - now, limit_seconds))
             if fails_fast and schedule.is_exhausted():
                 break
-            sample_time = stall_timer.get_wakeup_time(schedule.get_overdue_time(), now)
-            wakeup_time = min(sample_time, schedule.get_retry_time(now), deadline)
-            now = await call.collect_outcomes(schedule, wakeup_time)
-            stall_timer.record_wakeup(wakeup_time, now)
+            wakeup_time = min(schedule.get_retry_time(now), deadline)
+            await call.sample_stalls(stall_timer, schedule.get_overdue_time(), wakeup_time)
+            now = call.collect_outcomes(schedule)
         else:
             schedule.record_success(call.last_latency_seconds, now)
             if straggler_seconds is not None:
                 end_time = min(now + call.last_latency_seconds + straggler_seconds, deadline)
                 while now < end_time and schedule.has_stragglers():
-                    now = await call.collect_outcomes(schedule, end_time)
+                    await call.wait_for_outcome(end_time)
+                    now = call.collect_outcomes(schedule)
             if spawn is not None and schedule.running:
                 call.describe_silence()
                 spawn(call.detach_attempts().finish_attempts(schedule, deadline))
@@ -179,9 +179,20 @@ class _RunningCall(Generic[Target, Answer]):
         for scheduled, monitor in self._attempts.values():
             schedule.record_progress(scheduled, monitor.read_progress())
 
-    async def collect_outcomes(self, schedule: CallSchedule[Target], wakeup_time: float) -> float:
-        """Wait until an attempt has ended or until `wakeup_time`, and return the time."""
-        if not any(task.done() for task in self._attempts):
+    async def sample_stalls(self, stall_timer: StallTimer, overdue_time: float, end_time: float) -> None:
+        """Wait until the schedule may have to act. Running it for each sample would add to a saturation."""
+        now = self.loop.time()
+        end_time = min(end_time, overdue_time if now < overdue_time else now + MIN_OVERDUE_SECONDS)
+        while True:
+            sample_time = min(stall_timer.get_wakeup_time(overdue_time, now), end_time)
+            await self.wait_for_outcome(sample_time)
+            stall_timer.record_wakeup(sample_time, now := self.loop.time())
+            if self._has_outcome() or now >= min(end_time, stall_timer.get_confirmation_time(overdue_time)):
+                return
+
+    async def wait_for_outcome(self, wakeup_time: float) -> None:
+        """Wait until an attempt has ended, or until `wakeup_time`."""
+        if not self._has_outcome():
             self._wakeup = self.loop.create_future()
             # uvloop's timers have a resolution of 1 ms; a shorter wait would spin and not advance loop time.
             timer = self.loop.call_later(max(wakeup_time - self.loop.time(), 0.001), self._end_wait)
@@ -189,6 +200,9 @@ class _RunningCall(Generic[Target, Answer]):
                 await self._wakeup
             finally:
                 timer.cancel()
+
+    def collect_outcomes(self, schedule: CallSchedule[Target]) -> float:
+        """Record the attempts that have ended, and return the time."""
         now, replies, errors = self.loop.time(), self.answers.replies, self.answers.errors
         for task in [task for task in self._attempts if task.done()]:
             scheduled, _ = self._attempts.pop(task)
@@ -222,8 +236,8 @@ class _RunningCall(Generic[Target, Answer]):
 
     async def finish_attempts(self, schedule: CallSchedule[Target], deadline: float) -> None:
         try:
-            while self._attempts and await self.collect_outcomes(schedule, deadline) < deadline:
-                pass
+            while self.collect_outcomes(schedule) < deadline and self._attempts:
+                await self.wait_for_outcome(deadline)
         finally:
             self.cancel_attempts(closes_connections=True)
 
@@ -232,6 +246,9 @@ class _RunningCall(Generic[Target, Answer]):
         for task, (_, monitor) in self._attempts.items():
             monitor.closes_on_cancel = closes_connections
             task.cancel()
+
+    def _has_outcome(self) -> bool:
+        return any(task.done() for task in self._attempts)
 
     def _end_wait(self, *_: object) -> None:
         if not self._wakeup.done():

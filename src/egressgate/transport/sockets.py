@@ -127,6 +127,7 @@ async def limit_packet_loss(tcp_socket: socket.socket, max_loss_count: int) -> A
     The kernel of an overloaded server still acknowledges segments and keepalive probes. A firewall that has
     forgotten the connection drops both.
     """
+    timer: asyncio.TimerHandle
 
     def check_losses() -> None:
         nonlocal timer
