@@ -122,6 +122,9 @@ class NoiseSupply:
         if schedule is None or schedule.plan_sha256 != announcement.plan_sha256 or get_stop(self._log):
             return {}
         time_seconds = max(ledger.time, self._log.estimate_time() or 0)
+        with contextlib.suppress(VerificationError):  # Usually all are admissible, which one pass shows.
+            all_charges, _ = ledger.verify_admissions(announcement.window, announcement.queries, time_seconds)
+            return dict(zip(announcement.queries, all_charges, strict=True))
         charges = {}
         for query in announcement.queries:
             with contextlib.suppress(VerificationError):

@@ -1,6 +1,7 @@
 """Step 2 of a release: checks the budget, draws noise, and commits charge, entry and payload together."""
 
 import collections
+import contextlib
 from dataclasses import dataclass, field
 
 from egressgate.api.gate import ReleaseRequest
@@ -163,6 +164,9 @@ def _admit_queries(
     draft: Draft[SiteLedger], request: ReleaseRequest, queries: list[str]
 ) -> tuple[dict[str, Charge], dict[str, str]]:
     """Return the charge of each query that the ledger admits after the earlier ones, and each refusal."""
+    with contextlib.suppress(VerificationError):  # Usually all are admitted, which one pass shows.
+        all_charges, _ = draft.state.verify_admissions(request.window, queries, draft.time_seconds)
+        return dict(zip(queries, all_charges, strict=True)), {}
     ledger, time_seconds = draft.state.copy_state(), draft.time_seconds
     charges: dict[str, Charge] = {}
     refusals: dict[str, str] = {}
