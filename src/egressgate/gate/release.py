@@ -12,7 +12,7 @@ from egressgate.gate.event_log import log_release
 from egressgate.gate.periods import GateLog
 from egressgate.gate.sequencer import Sequencer
 from egressgate.ledger.entries import ReleaseEntry, format_plan_key, format_release_key
-from egressgate.tlog.merkle import build_inclusion_proof
+from egressgate.tlog.merkle import build_inclusion_proofs
 
 _RELEASE_DECODER = msgspec.json.Decoder(ReleaseEntry)
 
@@ -101,7 +101,7 @@ def _build_reply(
         for query, position in positions.items()
         if position.generation == generation and position.index < witnessed_size
     }
-    read_subtree = store.get_subtree_reader(generation)
+    proofs = build_inclusion_proofs(indexes.values(), witnessed_size, store.get_subtree_reader(generation))
     outcomes = []
     for query in _sort_in_plan_order(log, request.totals):
         if (index := indexes.get(query)) is not None:
@@ -113,7 +113,7 @@ def _build_reply(
                 index=index,
                 entry=leaf.entry,
                 payload=leaf.payload,
-                proof=build_inclusion_proof(index, witnessed_size, read_subtree),
+                proof=proofs[index],
                 reason=None if index < receipted_size else delay_reason,
             )
         elif query in refusals and query not in positions:

@@ -122,9 +122,21 @@ def compute_root(size: int, read: SubtreeReader) -> bytes:
 
 
 def build_inclusion_proof(index: int, size: int, read: SubtreeReader) -> list[bytes]:
-    if not 0 <= index < size:
-        raise ValueError(f"leaf index {index} is outside a tree of size {size}")
-    return _read_siblings(index, index + 1, size, read)
+    return build_inclusion_proofs([index], size, read)[index]
+
+
+def build_inclusion_proofs(indexes: Iterable[int], size: int, read: SubtreeReader) -> dict[int, list[bytes]]:
+    """Return the proof of each index. It shares with the previous proof the hashes above their junction."""
+    proofs: dict[int, list[bytes]] = {}
+    siblings = [b""] * size.bit_length()  # By level.
+    previous_index = 1 << len(siblings)
+    for index in indexes:
+        if not 0 <= index < size:
+            raise ValueError(f"leaf index {index} is outside a tree of size {size}")
+        levels = range((index ^ previous_index).bit_length())
+        siblings[: len(levels)] = [_read_sibling(level, index, size, read) for level in levels]
+        proofs[index], previous_index = list(filter(None, siblings)), index
+    return proofs
 
 
 def build_consistency_proof(old_size: int, new_size: int, read: SubtreeReader) -> list[bytes]:
@@ -136,7 +148,8 @@ def build_consistency_proof(old_size: int, new_size: int, read: SubtreeReader) -
     # The subtree is omitted if it is the whole old tree, whose root the verifier has.
     start = old_size & (old_size - 1)
     first_hashes = _read_range(start, old_size, read) if start else []
-    return first_hashes + _read_siblings(start, old_size, new_size, read)
+    levels = range((old_size - start).bit_length() - 1, new_size.bit_length())
+    return [*first_hashes, *filter(None, (_read_sibling(level, start, new_size, read) for level in levels))]
 
 
 def verify_inclusion(index: int, size: int, leaf_hash: bytes, proof: Sequence[bytes], root: bytes) -> None:
@@ -211,15 +224,13 @@ def _list_siblings(start: int, end: int, size: int) -> list[tuple[int, int]]:
     return siblings
 
 
-def _read_siblings(start: int, end: int, size: int, read: SubtreeReader) -> list[bytes]:
-    hashes = []
-    for sibling_start, sibling_end in _list_siblings(start, end, size):
-        level = (sibling_end - sibling_start).bit_length() - 1
-        if sibling_start + (1 << level) == sibling_end:
-            hashes.append(read(level, sibling_start >> level))
-        else:  # Only the sibling at the right edge can be incomplete.
-            hashes.append(_fold_subtrees(_read_range(sibling_start, sibling_end, read)))
-    return hashes
+def _read_sibling(level: int, leaf_index: int, size: int, read: SubtreeReader) -> bytes:
+    """Return the hash of the sibling of the leaf's ancestor at `level`, or b"" if it has none."""
+    index = (leaf_index >> level) ^ 1
+    if (index + 1) << level <= size:
+        return read(level, index)
+    hashes = _read_range(index << level, size, read)  # Only the sibling at the right edge can be incomplete.
+    return _fold_subtrees(hashes) if hashes else b""
 
 
 def _read_range(start: int, end: int, read: SubtreeReader) -> list[bytes]:

@@ -1,3 +1,4 @@
+import random
 from base64 import b64decode
 from collections.abc import Callable
 
@@ -96,6 +97,16 @@ def test_every_inclusion_proof_verifies_only_for_its_own_leaf_and_index() -> Non
             merkle.verify_inclusion(index, size, LEAF_HASHES[index], proof, root)
             assert not is_accepted(merkle.verify_inclusion, index ^ 1, size, LEAF_HASHES[index], proof, root)
             assert not is_accepted(merkle.verify_inclusion, index, size, hash_leaf(b"other"), proof, root)
+
+
+def test_proofs_that_are_built_together_verify_for_any_order_of_indexes() -> None:
+    tree, generator = build_tree(LEAF_HASHES), random.Random(1)
+    for size in range(1, tree.size + 1):
+        for indexes in (range(size), generator.choices(range(size), k=size)):
+            proofs = merkle.build_inclusion_proofs(indexes, size, tree.read_subtree)
+            assert proofs.keys() == set(indexes)
+            for index, proof in proofs.items():
+                merkle.verify_inclusion(index, size, LEAF_HASHES[index], proof, tree.compute_root(size))
 
 
 def test_consistency_holds_exactly_for_prefixes_before_a_fork() -> None:
