@@ -84,14 +84,17 @@ class _Link(asyncio.Protocol):
         self._parser = FrameParser()
         # The frames of the previous and of the current interval between checks. Empty if no check is due.
         self._recent_frames: list[list[bytes]] = []
+        self._acknowledged_bytes = 0  # At the last check. The count is constant while no check is due.
         self._stall_position: int | None = None  # The acknowledged bytes, when a check last found no growth.
 
     def send_frame(self, frame: bytes) -> bool:
         """Return whether the link took `frame`."""
         if self.transport.is_closing() or self.transport.get_write_buffer_size() > MAX_WRITE_BUFFER_BYTES:
             return False
+        if not self._acknowledged_bytes:
+            self._acknowledged_bytes = read_transfer_state(self._socket).acknowledged_bytes
         if not self._recent_frames:
-            self._schedule_check(read_transfer_state(self._socket).acknowledged_bytes)
+            self._schedule_check()
         self._recent_frames[-1].append(frame)
         write_message(self.transport, encode_frame_header(frame), frame)
         return True
@@ -106,21 +109,22 @@ class _Link(asyncio.Protocol):
             interval.clear()
         return frames if read_transfer_state(self._socket).has_unacknowledged_data else []
 
-    def _schedule_check(self, acknowledged_bytes: int) -> None:
+    def _schedule_check(self) -> None:
         self._recent_frames.append([])
-        asyncio.get_running_loop().call_later(MIN_OVERDUE_SECONDS, self._check_delivery, acknowledged_bytes)
+        asyncio.get_running_loop().call_later(MIN_OVERDUE_SECONDS, self._check_delivery)
 
-    def _check_delivery(self, earlier_acknowledged_bytes: int) -> None:
-        state = read_transfer_state(self._socket) if self.is_established else None
-        if state is None or not state.has_unacknowledged_data:
+    def _check_delivery(self) -> None:
+        state = read_transfer_state(self._socket if self.is_established else None)
+        earlier_bytes, self._acknowledged_bytes = self._acknowledged_bytes, state.acknowledged_bytes
+        if not state.has_unacknowledged_data:
             self._recent_frames.clear()
             return
-        if state.acknowledged_bytes == earlier_acknowledged_bytes:
+        if state.acknowledged_bytes == earlier_bytes:
             self._stall_position = state.acknowledged_bytes
             self._network.report_stall(self.member_id)
         else:
             del self._recent_frames[:-1]
-        self._schedule_check(state.acknowledged_bytes)
+        self._schedule_check()
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
