@@ -67,9 +67,11 @@ async def race_addresses(addresses: list[SocketAddress]) -> socket.socket:
 
     winner = None
     try:
-        winner, _, errors = await staggered_race(
-            [functools.partial(connect_socket, *each) for each in addresses], CONNECTION_ATTEMPT_DELAY_SECONDS
-        )
+        if len(addresses) == 1:  # A race would cost two tasks and a timer.
+            winner = await connect_socket(*addresses[0])
+        else:
+            attempts = [functools.partial(connect_socket, *each) for each in addresses]
+            winner, _, errors = await staggered_race(attempts, CONNECTION_ATTEMPT_DELAY_SECONDS)
     finally:
         for tcp_socket in sockets:
             if tcp_socket is not winner:
