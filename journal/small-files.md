@@ -32,7 +32,7 @@ perfectly used cores, before listing and summing, which is the whole allowance. 
 
 ## Formats of the writer's own
 
-The writer may choose its format, so it now writes [frames](../docs/releasing.md#parts) that the reader takes 16 MiB at a time: one native call
+The writer may choose its format, so it now writes [frames](../docs/outcome-files.md#parts) that the reader takes 16 MiB at a time: one native call
 reads the files, one `zlib.crc32` verifies them all, and one `take` joins their pieces. The CRC starts from its own residue, so a valid frame
 returns it to that state. Without that, each file would release and wait for the GIL.
 

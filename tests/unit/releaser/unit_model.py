@@ -1,4 +1,4 @@
-"""A model of the unit rules in docs/releasing.md, against which the native definition is tested."""
+"""A model of the unit rules in docs/outcome-files.md, against which the native definition is tested."""
 
 import re
 from decimal import Decimal

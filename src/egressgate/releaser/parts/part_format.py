@@ -1,4 +1,4 @@
-"""The container of OutcomeWriter's parts. It needs no pyarrow. docs/releasing.md has the layout.
+"""The container of OutcomeWriter's parts. It needs no pyarrow. docs/outcome-files.md has the layout.
 
 A part is a sequence of frames. Each has a header, metadata, a body and a CRC-32, and is a multiple of 8
 bytes. In a row part, the metadata is JSON Lines, and the body holds their vectors as float64. In a table

@@ -159,7 +159,7 @@ def _take_common_settings(options: _Options, endpoint: str | None) -> dict[str, 
         raise ValueError("retry_limit_seconds must be a number below 1000000")
     if options:
         raise ValueError(
-            "the query has an option that is unknown for this store; docs/releasing.md lists them"
+            "the query has an option that is unknown for this store; docs/outcome-files.md lists them"
         )
     backoff = {"init_backoff": timedelta(milliseconds=25), "max_backoff": timedelta(seconds=2), "base": 3}
     retry_timeout = timedelta(seconds=float(retry_seconds))
