@@ -46,3 +46,7 @@ that the vendor has signed.
 | A retry fails on its receipt | Holding the reply until the new shard has signed | A receipt verifies under any shard of the chain. The gate delivers to a new shard only once its roster is witnessed, because a reply carries only witnessed rosters |
 
 The old shard is told by a separate task with a backoff of up to an hour, so that it can be down, or removed, without delaying a release.
+
+It was first told as soon as the roster was witnessed. A gate that lost its disks before the new shard was filled then had no copy that it could read: recovery
+started a successor, and the site's history was missing from audits and merges. The old shard is now told only after the new one's receipt for the roster, and
+recovery reads it if the new shard lacks that roster. A successor also used to wait without end for deliveries to a former shard that had been removed.

@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+import shutil
 from pathlib import Path
 from typing import Any
 
@@ -29,6 +30,7 @@ from egressgate.tlog.keys import SigningKey
 from egressgate.transport.config import load_config, load_signing_key, write_config
 from egressgate.transport.http_client import create_outbound_client
 from egressgate.witness.config import WitnessConfig
+from tests.integration.test_recovery import back_up_gate
 from tests.support.cluster import SITE, run_cli, wait_until
 from tests.support.machines import NGINX, Balancer, MachineCluster, allocate_addresses, provision_machines
 from tests.support.release_load import LOAD_PLAN, run_audit_load, run_release_load
@@ -94,6 +96,13 @@ def list_acceptances(cluster: MachineCluster, field: str = "services") -> list[s
 
 def read_chain(cluster: MachineCluster, site: str = SITE) -> RosterChain:
     return Owner(cluster.get_config("owner", site)).archive.read_chain()
+
+
+def move_without_probe(cluster: MachineCluster) -> None:
+    """Produce the state after an acceptance whose target, shard-1, stopped right after the probe."""
+    config = load_config(cluster.operator_config, OperatorConfig)
+    enrolment = replace(read_chain(cluster).enrolment, mirror=config.shards[1])
+    RosterEditor(cluster.get_config("owner")).set_enrolment(enrolment.sign_note(load_vendor_key(config)))
 
 
 def is_mirror_served(cluster: MachineCluster, chain: RosterChain, key: SigningKey) -> bool:
@@ -220,10 +229,7 @@ def test_retry_verifies_the_former_shards_receipt_while_the_new_shard_is_down(tm
         cluster.restart_nodes()
         first = cluster.run_release()["releases"]
         cluster.run_as("operator", "vendor", "add-shard", format_addresses(15, 16, 17))
-        config = load_config(cluster.operator_config, OperatorConfig)
-        enrolment = replace(read_chain(cluster).enrolment, mirror=config.shards[1])
-        # This is the state after an acceptance whose target stopped right after the probe.
-        RosterEditor(cluster.get_config("owner")).set_enrolment(enrolment.sign_note(load_vendor_key(config)))
+        move_without_probe(cluster)
 
         assert cluster.run_release()["releases"] == [release | {"duplicate": True} for release in first]
 
@@ -246,6 +252,39 @@ def test_gate_that_loses_every_disk_after_a_move_recovers_from_its_new_shard(tmp
         cluster.run_release(2)
         report = cluster.run_as("auditor", "audit")
         assert (report["generation"], len(report["releases"])) == (0, 6)
+
+
+def test_gate_that_loses_every_disk_during_a_move_recovers_from_its_former_shard(tmp_path: Path) -> None:
+    with provision_machines(tmp_path, [DEFAULT_PLAN]) as cluster:
+        cluster.restart_nodes()
+        cluster.run_release()
+        cluster.kill_nodes(*(new_names := add_shard(cluster)))
+        move_without_probe(cluster)
+        cluster.run_release()
+
+        cluster.erase_disks(*(gate_names := cluster.list_members(f"{SITE}-gate")))
+        cluster.start_nodes([*gate_names, *new_names])
+        cluster.run_as("owner", "gate", "recover")
+        assert len(cluster.run_as("auditor", "audit", expected_exit_code=None)["releases"]) == 2
+        assert cluster.run_as("operator", "model", "merge", "--label", "first")["release_count"] == 2
+
+
+def test_recovery_during_a_move_does_not_wait_for_a_removed_former_shard(tmp_path: Path) -> None:
+    with provision_machines(tmp_path, [DEFAULT_PLAN]) as cluster:
+        cluster.restart_nodes()
+        cluster.run_release()
+        cluster.kill_nodes(*cluster.list_members("shard-0"), *(new_names := add_shard(cluster)))
+        cluster.run_as("owner", "policy", "pause")  # It is witnessed, and no shard has it.
+        gate_names = back_up_gate(cluster, tmp_path / "backup")
+        move_without_probe(cluster)
+
+        cluster.erase_disks(*gate_names)
+        for name in gate_names:
+            shutil.copytree(tmp_path / "backup" / name, cluster.get_node(name).data_dir, dirs_exist_ok=True)
+        cluster.start_nodes([*gate_names, *new_names])
+        cluster.run_as("owner", "gate", "recover")
+        key = load_signing_key(load_config(cluster.get_config("auditor"), AuditorConfig).key_file)
+        wait_until(lambda: is_mirror_served(cluster, read_chain(cluster), key))
 
 
 def test_lost_witness_is_replaced_and_a_site_changes_its_group_under_load(tmp_path: Path) -> None:

@@ -1,6 +1,7 @@
 """Delivers the roster that moved the site to the shard that it left, which then refuses every site key.
 
-That shard never sees a later revocation, so it would otherwise serve its copy to a revoked key.
+That shard never sees a later revocation, so it would otherwise serve its copy to a revoked key. It is told
+only after the new shard's receipt for the roster, because a recovery needs its copy until then.
 """
 
 import functools
@@ -63,6 +64,9 @@ async def _deliver_roster(log: GateLog, epoch: int, index: int) -> None:
     """Send leaves up to `index`, until the shard of the roster before `epoch` refuses or has no copy."""
     store, mirror = log.store, log.get_mirror()
     generation, former_chain = store.generation, verify_chain(store.state.roster_notes[:epoch])
+    await log.wait_as_leader(lambda: store.head.delivered_size > index or store.generation != generation)
+    if store.generation != generation:
+        return
     try:
         size = (await mirror.read_former_head(former_chain)).size
         while 0 < size <= index and (checkpoints := store.list_checkpoints(generation, after_size=size)):

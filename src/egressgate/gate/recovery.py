@@ -51,7 +51,8 @@ async def start_successor(log: GateLog, bootstrap: Bootstrap) -> Acknowledgement
             raise ConflictError(
                 "the successor does not name the newest roster and the last witnessed checkpoint"
             )
-        if not rollback.blocks_delivery:
+        # A log that has lost the roster of a move knows only the former shard, which may be removed.
+        if not rollback.blocks_delivery and chain.roster.mirror == log.store.state.chain.roster.mirror:
             await _wait_for_delivery(log)
         _require_undelivered_withdrawals(log, bootstrap)
         await log.start_generation(draft)

@@ -1,12 +1,13 @@
 """Copies back from the mirror what a log has lost. `gate recover` and `model recover` both start here."""
 
 import contextlib
+import logging
 from collections.abc import Callable
 from typing import Any
 
 from egressgate.api.shard import MirrorPage
-from egressgate.errors import UnavailableError, VerificationError
-from egressgate.ledger.chain import MAX_EPOCH_COUNT, RosterChain
+from egressgate.errors import AuthorizationError, UnavailableError, UnreachableError, VerificationError
+from egressgate.ledger.chain import MAX_EPOCH_COUNT, RosterChain, verify_chain
 from egressgate.ledger.log_state import LogState
 from egressgate.signedlog.draft import Draft
 from egressgate.signedlog.mirror_link import MirrorLink
@@ -15,6 +16,8 @@ from egressgate.signedlog.records import StoreCheckpoint
 from egressgate.signedlog.replica import LogReplica
 from egressgate.signedlog.rollback_check import Report, Rollback, find_own_checkpoint
 from egressgate.tlog.note import parse_note
+
+logger = logging.getLogger(__name__)
 
 
 class Refiller:
@@ -48,6 +51,7 @@ class Refiller:
             chain = self.select_chain()
             for generation in range(first_generation, chain.roster.generation + 1):
                 refilled_count += await self._refill_generation(chain, generation)
+                refilled_count += await self._refill_from_former_mirror(chain, generation)
             if self._replica.store.generation == first_generation:
                 break
         return refilled_count
@@ -73,6 +77,20 @@ class Refiller:
         for report in rollback.reports if rollback else ():
             chain = chain.select_longer(report.chain)
         return chain
+
+    async def _refill_from_former_mirror(self, chain: RosterChain, generation: int) -> int:
+        """Until the new shard has the roster of a move, the shard that the site left may hold more."""
+        keys = [roster.mirror and roster.mirror.key for roster in chain.rosters]
+        move_epoch = max(
+            (epoch for epoch, key in enumerate(keys, 1) if key not in (None, keys[-1])), default=0
+        )
+        if move_epoch < len(self._replica.store.state.roster_notes):
+            return 0
+        try:
+            return await self._refill_generation(verify_chain(chain.notes[:move_epoch]), generation)
+        except (AuthorizationError, UnreachableError) as error:  # The vendor may have removed that shard.
+            logger.warning("the shard that the site left refills nothing: %s", error)
+            return 0
 
     async def _refill_generation(self, chain: RosterChain, generation: int) -> int:
         store, refilled_count = self._replica.store, 0

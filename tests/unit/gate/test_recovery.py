@@ -183,6 +183,31 @@ async def test_override_cannot_refund_the_budget_of_a_restored_site(site):
 
 
 @simulate_site()
+async def test_new_witness_urls_let_a_restored_site_halt_and_sign_nothing(site):
+    backups = [host.drive.take_backup() for host in site.gates]
+    for host in site.shards:
+        host.kill_process()
+    assert list_statuses(await site.release_window()) == ["logged"] * 2
+    for host in site.witnesses:
+        host.kill_process()
+    await site.restore_gates(backups, is_halt_expected=False)
+    paths = set()
+    site.world.network.request_observers.append(lambda _source, _host, request: paths.add(request.path))
+    for host in site.shards:
+        host.start_process()
+    first, *others = site.keys.ledger.chain.roster.witnesses
+    roster = site.keys.sign_roster(witnesses=(replace(first, url="https://moved"), *others))
+    with pytest.raises(UnavailableError):
+        await site.call_gate("owner", CHANGE_ROSTER, RosterChange(roster=roster), timeout_seconds=10)
+    assert site.find_leader().program.log.store.state.roster_notes[-1] == roster
+    for host in site.witnesses[1:]:
+        host.start_process()
+    await wait_until(lambda: site.find_leader().program.log.halt_reason)
+    assert (await site.call_gate("owner", gate.RECOVER, Empty())).last_witnessed.size == 6
+    assert not paths & {"/add-checkpoint", "/v1/deliver"}
+
+
+@simulate_site()
 async def test_refill_adopts_the_checkpoint_of_leaves_that_the_backup_held_unwitnessed(site):
     for host in site.shards:
         host.kill_process()
