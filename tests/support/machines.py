@@ -77,7 +77,7 @@ class MachineCluster(RunningCluster):
         return str(result.json["retirement_code"])
 
     def move_node(self, name: str, machine_number: int, *options: str) -> Any:
-        """Follow docs/operations.md until the node listens on its new machine. Return `node move`'s JSON."""
+        """Follow docs/addresses.md until the node listens on its new machine. Return `node move`'s JSON."""
         (old,), (address,) = self.topology.select_by_name([name]), allocate_addresses(machine_number)
         arguments = ("node", "move", name, address.format_socket(0), "--retired", self.retire_node(name))
         result = self.run_as("owner" if old.site else "operator", *arguments, *options, site=old.site or "")

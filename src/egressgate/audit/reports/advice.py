@@ -1,4 +1,4 @@
-"""What each finding means and what to do about it, as in the runbooks of `docs/operations.md`."""
+"""What each finding means and what to do about it, as in the runbooks of `docs/runbooks.md`."""
 
 from dataclasses import dataclass
 
