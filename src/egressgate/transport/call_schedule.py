@@ -87,6 +87,8 @@ class CallSchedule(Generic[Target]):
         self._latencies_seconds = history.get_latencies_seconds(operation)
         # The smaller of two latencies counts, so that the end of an outage does not become the usual one.
         self._delay_seconds = max(MIN_OVERDUE_SECONDS, 2 * min(self._latencies_seconds or [0.0]))
+        # The delay of an attempt without a connection. A slow server on another path does not raise it.
+        self._path_delay_seconds = self._delay_seconds
         self._targets: dict[Target, _TargetState] = defaultdict(_TargetState)
         self._failure_counts: Counter[Candidate[Target]] = Counter()  # Of attempts that got no response.
         self._path_setback_counts: Counter[int | None] = Counter()
@@ -165,11 +167,14 @@ class CallSchedule(Generic[Target]):
             attempt.is_overdue = True
             self._record_silence(attempt.candidate)
         self._has_overdue_attempt = self._awaits_connection = True
-        grown_seconds = self._delay_seconds * self._history.random.uniform(1.5, 2)
+        growth_factor = self._history.random.uniform(1.5, 2)
         # Without a sign of life, a copy loads no server, and finds a path that has healed.
         is_load = self.has_live_server and not all(map(_is_unconnected, attempts))
         limit_seconds = math.inf if is_load else LIVE_SERVER_OVERDUE_SECONDS
-        self._delay_seconds = max(self._delay_seconds, min(grown_seconds, limit_seconds))
+        self._delay_seconds = max(
+            self._delay_seconds, min(growth_factor * self._delay_seconds, limit_seconds)
+        )
+        self._path_delay_seconds = min(growth_factor * self._path_delay_seconds, self._delay_seconds)
         if self._fan_out == "leader":
             self._needed_count = len(self._candidates) - 1
 
@@ -312,8 +317,8 @@ class CallSchedule(Generic[Target]):
     def _get_due_time(self, attempt: ScheduledAttempt[Target]) -> float:
         if attempt.is_overdue or self._targets[attempt.candidate.target].is_answered:
             return math.inf
-        if _is_unconnected(attempt):  # A slow server on another path says nothing about this one.
-            return attempt.start_time + min(self._delay_seconds, LIVE_SERVER_OVERDUE_SECONDS)
+        if _is_unconnected(attempt):
+            return attempt.start_time + min(self._path_delay_seconds, LIVE_SERVER_OVERDUE_SECONDS)
         if (progress := attempt.progress) is None or progress.send_time is None:
             return attempt.start_time + self._delay_seconds
         # A copy would take as long again to get as far.

@@ -204,6 +204,15 @@ def test_saturation_of_the_client_does_not_excuse_lost_packets(
     assert network.run_call() == pytest.approx(MIN_OVERDUE_SECONDS + extension_seconds, abs=0.04)
 
 
+def test_connection_to_one_witness_does_not_prolong_the_wait_for_a_dropped_path() -> None:
+    def get_behaviour(candidate: Candidate[str], request: Request) -> Behaviour:
+        return HEALTHY if request.needs_new_connection and candidate.target != "a" else DROPPED
+
+    network = Network(get_behaviour, 3)
+    network.candidates = network.candidates[:4]
+    assert network.run_call() < 3 * MIN_OVERDUE_SECONDS + LATENCY_SECONDS + SLACK_SECONDS
+
+
 def test_connection_that_was_reset_while_idle_is_replaced_at_once() -> None:
     reset = Behaviour(outcome=StaleConnectionError("reset"))
     network = Network(lambda _, request: HEALTHY if request.needs_new_connection else reset)
