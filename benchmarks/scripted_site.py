@@ -227,7 +227,14 @@ class ScriptedSite:
 
 def disable_timers() -> None:
     """Make this process's clients send each request once, with no timeout or hedge."""
-    names = {"MIN_OVERDUE", "CALL_TIMEOUT", "MAX_CALL", "NODE_TIMEOUT", "QUORUM_TIMEOUT"}
+    names = {
+        "MIN_OVERDUE",
+        "LIVE_SERVER_OVERDUE",
+        "CALL_TIMEOUT",
+        "MAX_CALL",
+        "NODE_TIMEOUT",
+        "QUORUM_TIMEOUT",
+    }
     for module_name, module in sys.modules.items():
         if module_name.startswith(("egressgate.", __name__)):
             for name in vars(module).keys() & {f"{name}_SECONDS" for name in names}:
