@@ -8,7 +8,7 @@ import asyncio
 import math
 import random
 import time
-from collections import OrderedDict
+from collections import OrderedDict, deque
 from collections.abc import Callable
 from typing import Protocol
 
@@ -35,10 +35,16 @@ SMALLEST_CLASS_BYTES = 32 * 2**10
 # uvloop accepts one connection in each iteration. A batch lets up to this many go first; otherwise they would
 # wait in the kernel's accept queue, where nothing answers them.
 MAX_ACCEPTS_PER_BATCH = 16
-# Retries are this fraction of a service time apart. An early retry costs one more refusal, whereas a late one
-# leaves the server idle. A request that is refused for the first time may be a hedge, and never return.
-FIRST_RETRY_SPACING = 0.3
+# Near retries are this fraction of a service time apart. An early retry costs one more refusal, whereas a
+# late one leaves the server idle.
 RETRY_SPACING = 0.9
+# Retries this far ahead are twice as dense, twice as far ahead three times, and so on. So the longest delay,
+# which bounds the idle time after a wrong estimate, grows only with the square root of the estimated work.
+RETRY_DENSITY_SECONDS = 6.0
+# A flood precedes any estimate. Its retries are at least this many times as far apart as its arrivals, or
+# they would return as a second flood.
+FLOOD_RETRY_SPACING = 6
+_FLOOD_ARRIVAL_COUNT = 32  # Since the last sample of the service time.
 _ESTIMATE_DECAY = 0.9  # For each batch.
 _MAX_SAMPLE_RATIO = 3  # One batch that is this much slower may have been a pause, and is ignored.
 
@@ -61,6 +67,8 @@ class _SizeClass:
         self.service_seconds = self._usual_service_seconds = USUAL_SERVICE_SECONDS * 2**index
         self._last_sample_seconds = 0.0
         self._sample_weight = 1.0
+        # The shortest held no other work, so it is the time to read a request. It is 0 except in a flood.
+        self.arrival_gaps_seconds = deque([0.0], maxlen=_FLOOD_ARRIVAL_COUNT)
         self._last_retry_time = 0.0  # The latest that any refused request was given.
 
     def start_batch(self, now: float, elapsed_seconds: float, accept_count: int) -> int:
@@ -72,6 +80,7 @@ class _SizeClass:
             if sample_seconds <= max_sample_seconds:
                 self._sample_weight = _ESTIMATE_DECAY * self._sample_weight + weight
                 self.service_seconds += (sample_seconds - self.service_seconds) * weight / self._sample_weight
+                self.arrival_gaps_seconds.append(0.0)
         size = min(len(self.arrival_times) // BATCHES_PER_QUEUE, 2 * self._batch_size)
         max_size = math.ceil(MAX_BATCH_SECONDS / max(self.service_seconds, self._last_sample_seconds, 1e-6))
         size = min(max(size, self._min_batch_size), max_size, len(self.arrival_times))
@@ -98,9 +107,10 @@ class _SizeClass:
 
     def _refuse_request(self, request: QueuedRequest, now: float) -> None:
         """Its retry follows those of the requests that were refused earlier."""
-        spacing = RETRY_SPACING if request.refusal_count else FIRST_RETRY_SPACING
         delay_seconds = max(self._last_retry_time - now, OVERLOADED_WAITS_SECONDS[0])
-        delay_seconds += spacing * self.service_seconds
+        spacing = RETRY_SPACING / (1 + delay_seconds / RETRY_DENSITY_SECONDS)
+        min_spacing_seconds = FLOOD_RETRY_SPACING * min(self.arrival_gaps_seconds)
+        delay_seconds += max(spacing * self.service_seconds, min_spacing_seconds)
         if delay_seconds > MAX_RETRY_DELAY_SECONDS:
             delay_seconds = MAX_RETRY_DELAY_SECONDS * random.uniform(0.5, 1)
         else:
@@ -135,6 +145,7 @@ class RequestQueue:
         size_class.refuse_excess(now)
         if self._arrival_time is not None:  # A gap that is longer than a request's service held other work.
             self._reading_seconds += min(now - self._arrival_time, size_class.service_seconds)
+            size_class.arrival_gaps_seconds.append(now - self._arrival_time)
         self._arrival_time = now
         self._arrival_count += 1
         if not self._is_scheduled:

@@ -20,8 +20,10 @@ GET_ROOT = b"GET / HTTP/1.1\r\n\r\n"
 class ModelServer(asyncio.SelectorEventLoop):
     """An event loop whose time passes only while it works, or while it would otherwise sleep."""
 
-    def __init__(self, service_seconds: float) -> None:
+    def __init__(self, service_seconds: float, round_trip_seconds: float = 0.0) -> None:
         super().__init__()
+        self.round_trip_seconds = round_trip_seconds
+        self.idle_seconds = 0.0
         self.now = 0.0
         self.service_seconds = service_seconds
         self.started: list[ModelClient] = []
@@ -42,6 +44,7 @@ class ModelServer(asyncio.SelectorEventLoop):
 
     def _skip_sleep(self, timeout_seconds: float) -> list[object]:
         self.now += timeout_seconds
+        self.idle_seconds += timeout_seconds
         return []
 
 
@@ -67,7 +70,7 @@ class ModelClient:
         self._record_reply()
         self.refusal_count += 1
         self._server.refusal_count += 1
-        self._server.call_later(retry_delay_seconds, self.send_request)
+        self._server.call_later(retry_delay_seconds + self._server.round_trip_seconds, self.send_request)
 
     def _run_handler(self) -> None:
         self._server.now += self._server.service_seconds
@@ -87,7 +90,7 @@ def test_burst_is_answered_soon_and_ends_with_little_idle_time_or_wasted_work(se
     assert len(set(server.started)) == len(server.started) == request_count
     assert server.now < 1.2 * work_seconds
     assert server.max_silence_seconds < 1.1 * MAX_WAIT_SECONDS
-    assert 0 < server.refusal_count < 4 * request_count
+    assert 0 < server.refusal_count < 3 * request_count
 
 
 @pytest.mark.parametrize("service_seconds", [0.0013, 0.004])
@@ -95,6 +98,17 @@ def test_night_of_340_sites_has_no_refusal(service_seconds: float) -> None:
     server = ModelServer(service_seconds)
     server.serve_burst([NIGHT_BYTES] * 340)
     assert server.refusal_count == 0
+
+
+@pytest.mark.parametrize(("slowdown", "max_idle_fraction"), [(2, 0.1), (3, 0.2), (5, 0.3)])
+@pytest.mark.parametrize("slow_seconds", [4, 12])
+def test_estimate_from_a_slow_start_leaves_the_server_idle_only_briefly(
+    slow_seconds: float, slowdown: float, max_idle_fraction: float
+) -> None:
+    server = ModelServer(0.004 * slowdown, round_trip_seconds=0.08)
+    server.call_later(slow_seconds, setattr, server, "service_seconds", 0.004)
+    server.serve_burst([NIGHT_BYTES] * 4250)
+    assert server.idle_seconds < max_idle_fraction * server.now
 
 
 def test_pause_of_the_server_does_not_lengthen_the_retry_delays() -> None:
@@ -154,7 +168,7 @@ def test_refused_client_keeps_its_connection_and_departed_client_is_not_served(m
                 reader, writer = clients[9]
                 head = await reader.readuntil(b"}")
                 assert head.startswith(b"HTTP/1.1 503") and b"connection: close" not in head
-                assert b"\r\nretry-after: 3\r\negressgate-retry-after-ms: 3100\r\n" in head
+                assert b"\r\nretry-after: 8\r\negressgate-retry-after-ms: 8953\r\n" in head
                 clients[8][1].close()
                 await wait_until(lambda: len(server.connections) == 9)
             is_released.set()
