@@ -7,6 +7,7 @@ newest roster lists it. The note may hold other witnesses' cosignatures, which i
 checkpoint reached its quorum.
 """
 
+from collections.abc import Iterable
 from typing import Annotated
 
 import msgspec
@@ -19,6 +20,8 @@ from egressgate.transport.rpc import Endpoint
 ADD_CHECKPOINT_PATH = "/add-checkpoint"
 ROSTER_EPOCH_HEADER = "egressgate-roster-epoch"
 MAX_LOG_SIZE_COUNT = 32
+MAX_BATCHED_LOG_COUNT = 32
+MAX_BATCHED_LOG_BYTES = 32 * 2**10  # Bounds the reply to an unauthenticated request.
 
 
 class AddRoster(Message, frozen=True, kw_only=True):
@@ -37,6 +40,23 @@ class LogReport(Message, frozen=True, kw_only=True):
 class KnownCheckpoints(Message, frozen=True, kw_only=True):
     roster_notes: RosterNotes
     checkpoints: list[bytes]  # The newest cosigned note and the newest quorum-witnessed note, where held.
+
+    def count_bytes(self) -> int:
+        return sum(map(len, self.roster_notes)) + sum(map(len, self.checkpoints))
+
+
+class LogQueryBatch(Message, frozen=True, kw_only=True):
+    queries: Annotated[list[LogQuery], msgspec.Meta(min_length=1, max_length=MAX_BATCHED_LOG_COUNT)]
+
+
+class KnownCheckpointsBatch(Message, frozen=True, kw_only=True):
+    replies: list[KnownCheckpoints | None]  # One for each query. None means that it must be sent by itself.
+
+
+def build_reply_batch(replies: Iterable[KnownCheckpoints | None]) -> KnownCheckpointsBatch:
+    return KnownCheckpointsBatch(
+        replies=[each if each and each.count_bytes() <= MAX_BATCHED_LOG_BYTES else None for each in replies]
+    )
 
 
 class LogSize(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -60,5 +80,7 @@ REPORT_LOG = Endpoint("/v1/report", LogQuery, LogReport)
 # Unsigned, for a witness that is catching up. Every witness and every shard replica answers from whatever
 # it holds, verified or not, because the caller verifies the contents.
 READ_KNOWN_CHECKPOINTS = Endpoint("/v1/known-checkpoints", LogQuery, KnownCheckpoints)
+# The same for several logs. Servers of 0.2.0 answer 404.
+READ_KNOWN_CHECKPOINTS_BATCH = Endpoint("/v1/known-checkpoints-batch", LogQueryBatch, KnownCheckpointsBatch)
 # Unsigned, for the vendor's operator, which then gets the proof for each from `READ_KNOWN_CHECKPOINTS`.
 FIND_LONGER_LOGS = Endpoint("/v1/longer-logs", LogSizes, LongerLogs)

@@ -8,7 +8,15 @@ from msgspec.structs import replace
 from egressgate.api import shard
 from egressgate.api.admission import SiteAdmission
 from egressgate.api.log import PAGE_SIZE_BYTES, Empty
-from egressgate.api.witness import READ_KNOWN_CHECKPOINTS, KnownCheckpoints, LogQuery
+from egressgate.api.witness import (
+    READ_KNOWN_CHECKPOINTS,
+    READ_KNOWN_CHECKPOINTS_BATCH,
+    KnownCheckpoints,
+    KnownCheckpointsBatch,
+    LogQuery,
+    LogQueryBatch,
+    build_reply_batch,
+)
 from egressgate.errors import AuthorizationError, VerificationError
 from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
 from egressgate.ledger.commands import Receipt
@@ -51,6 +59,7 @@ class SiteEndpoints:
         router.add_signed(shard.READ_PROPOSAL, self._read_proposal, *options)
         router.add_signed(shard.READ_LOG_FORMAT, self._read_log_format, settings.shard, settings.key)
         router.add_endpoint(READ_KNOWN_CHECKPOINTS, self._read_known_checkpoints, None)
+        router.add_endpoint(READ_KNOWN_CHECKPOINTS_BATCH, self._read_known_batch, None)
 
     async def _accept_delivery(self, delivery: shard.Delivery, signer: VerifierKey) -> shard.MirrorHead:
         # 1. A replica of a log that the vendor enrolled on this shard signed the request.
@@ -169,6 +178,11 @@ class SiteEndpoints:
             chain = mirror = None  # Its checkpoints are not witnessed, and any site could ask.
         return KnownCheckpoints(
             roster_notes=chain.notes if chain else (), checkpoints=[mirror.checkpoint] if mirror else []
+        )
+
+    async def _read_known_batch(self, batch: LogQueryBatch, request: Request) -> KnownCheckpointsBatch:
+        return build_reply_batch(
+            [await self._read_known_checkpoints(each, request) for each in batch.queries]
         )
 
     async def _read_mirror(

@@ -2,15 +2,52 @@
 
 import asyncio
 import random
-from collections.abc import Sequence
+from collections.abc import Container
+from dataclasses import dataclass, field
+from typing import NamedTuple
 
-from egressgate.api.witness import READ_KNOWN_CHECKPOINTS, KnownCheckpoints, LogQuery
-from egressgate.errors import EgressGateError, UnavailableError
+from egressgate.api.witness import (
+    MAX_BATCHED_LOG_COUNT,
+    READ_KNOWN_CHECKPOINTS,
+    READ_KNOWN_CHECKPOINTS_BATCH,
+    KnownCheckpoints,
+    LogQuery,
+    LogQueryBatch,
+)
+from egressgate.errors import EgressGateError, UnavailableError, UnreachableError
 from egressgate.transport.call_history import CallHistory, Candidate
 from egressgate.transport.calls import Answers, Attempt, run_call
 from egressgate.transport.interfaces import HttpClient
-from egressgate.transport.rpc import call_endpoint
+from egressgate.transport.rpc import Endpoint, Message, Reply, call_endpoint
 from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, STRAGGLER_SECONDS
+
+# Each running call needs its own connection, and so a handshake, with every server.
+MAX_RUNNING_BATCHES = 4
+MAX_RUNNING_SINGLE_QUERIES = 16
+
+
+class _Servers(NamedTuple):
+    peer_urls: tuple[str, ...]
+    shard_urls: tuple[str, ...]
+
+    def get_required_count(self) -> int:
+        """Half of the peers (2 of 3) share a member with every quorum of 3 of 4, and are up if one can form.
+
+        A shard is never required, because logging must not depend on the aggregator.
+        """
+        return (len(self.peer_urls) + 1) // 2
+
+    def has_enough_peers(self, urls: Container[str]) -> bool:
+        return sum(url in urls for url in self.peer_urls) >= self.get_required_count()
+
+
+@dataclass(slots=True)
+class _QueryBatch:
+    """The queries that arrived while the first of them waited for a slot."""
+
+    queries: list[LogQuery] = field(default_factory=list)
+    has_ended: asyncio.Event = field(default_factory=asyncio.Event)
+    replies: dict[LogQuery, dict[str, KnownCheckpoints]] = field(default_factory=dict)  # Then by URL.
 
 
 class PeerClient:
@@ -19,53 +56,105 @@ class PeerClient:
         self._history = CallHistory(random_source)
         # By URL, the time until which a silent server is left out. Otherwise every log would wait for it.
         self._exclusion_times: dict[str, float] = {}
+        self._unsent_batches: dict[_Servers, _QueryBatch] = {}  # Those that are not full.
+        self._batch_slots = asyncio.Semaphore(MAX_RUNNING_BATCHES)
+        self._single_query_slots = asyncio.Semaphore(MAX_RUNNING_SINGLE_QUERIES)
 
     async def fetch_known_checkpoints(
-        self, origin: str, peer_urls: Sequence[str], shard_urls: Sequence[str]
+        self, origin: str, peer_urls: tuple[str, ...], shard_urls: tuple[str, ...]
     ) -> dict[str, KnownCheckpoints]:
         """Return the replies by URL, or raise `UnavailableError` if fewer than half of `peer_urls` reply.
 
-        Half of the peers (2 of 3) share a member with every quorum of 3 of 4, and are up whenever such a
-        quorum can form. A shard is never required, because logging must not depend on the aggregator.
+        Every reply is to a request that was sent after this call began.
         """
-        loop, query = asyncio.get_running_loop(), LogQuery(origin=origin)
-        required_count = (len(peer_urls) + 1) // 2
-        excluded_urls = {url for url, end_time in self._exclusion_times.items() if loop.time() < end_time}
-        if len(set(peer_urls) - excluded_urls) < required_count:
-            excluded_urls -= set(peer_urls)
-        urls = [url for url in (*peer_urls, *shard_urls) if url not in excluded_urls]
-        failed_urls = set()  # Unlike silence, a failure costs no time.
+        servers, query = _Servers(peer_urls, shard_urls), LogQuery(origin=origin)
+        if (replies := await self._join_batch(servers, query)) is None:
+            async with self._single_query_slots:
+                replies, _ = await self._call_servers(servers, READ_KNOWN_CHECKPOINTS, query)
+        if not servers.has_enough_peers(replies):
+            self._exclusion_times.clear()
+            raise UnavailableError(
+                "the witness must catch up on this log first, and needs replies from "
+                f"{servers.get_required_count()} of its {len(peer_urls)} peer_urls"
+            )
+        return replies
 
-        async def fetch_reply(attempt: Attempt[str]) -> KnownCheckpoints:
+    async def _join_batch(self, servers: _Servers, query: LogQuery) -> dict[str, KnownCheckpoints] | None:
+        """Return None unless every server that responded to the batch has answered `query`."""
+        batch = self._unsent_batches.setdefault(servers, _QueryBatch())
+        batch.queries.append(query)
+        if len(batch.queries) == MAX_BATCHED_LOG_COUNT:
+            self._close_batch(servers, batch)
+        if len(batch.queries) == 1:
+            try:
+                await asyncio.sleep(0)  # The other queries of this loop iteration join too.
+                async with self._batch_slots:
+                    self._close_batch(servers, batch)
+                    batch.replies = await self._send_batch(servers, batch.queries)
+            finally:
+                self._close_batch(servers, batch)
+                batch.has_ended.set()
+        await batch.has_ended.wait()
+        return batch.replies.get(query)
+
+    def _close_batch(self, servers: _Servers, batch: _QueryBatch) -> None:
+        if self._unsent_batches.get(servers) is batch:
+            del self._unsent_batches[servers]
+
+    async def _send_batch(
+        self, servers: _Servers, queries: list[LogQuery]
+    ) -> dict[LogQuery, dict[str, KnownCheckpoints]]:
+        if len(queries) == 1:
+            return {queries[0]: (await self._call_servers(servers, READ_KNOWN_CHECKPOINTS, queries[0]))[0]}
+        message = LogQueryBatch(queries=queries)
+        batches, has_refusal = await self._call_servers(servers, READ_KNOWN_CHECKPOINTS_BATCH, message)
+        if has_refusal:
+            return {}
+        replies: dict[LogQuery, dict[str, KnownCheckpoints]] = {query: {} for query in queries}
+        for url, batch in batches.items():
+            for query, reply in zip(queries, batch.replies, strict=False):
+                if reply is not None:
+                    replies[query][url] = reply
+        return {query: by_url for query, by_url in replies.items() if len(by_url) == len(batches)}
+
+    async def _call_servers(
+        self, servers: _Servers, endpoint: Endpoint[Message, Reply], message: Message
+    ) -> tuple[dict[str, Reply], bool]:
+        """Return the replies by URL, and whether any other server responded with an error."""
+        loop = asyncio.get_running_loop()
+        excluded_urls = {url for url, end_time in self._exclusion_times.items() if loop.time() < end_time}
+        if not servers.has_enough_peers(set(servers.peer_urls) - excluded_urls):
+            excluded_urls -= set(servers.peer_urls)
+        urls = [url for url in (*servers.peer_urls, *servers.shard_urls) if url not in excluded_urls]
+        unreachable_urls: set[str] = set()
+        refusing_urls: set[str] = set()
+
+        async def fetch_reply(attempt: Attempt[str]) -> Reply:
             client, url = attempt.bind_client(self._http), attempt.target
             try:
-                return await call_endpoint(
-                    client, url, READ_KNOWN_CHECKPOINTS, query, attempt.timeout_seconds
-                )
-            except EgressGateError:
-                failed_urls.add(url)
+                return await call_endpoint(client, url, endpoint, message, attempt.timeout_seconds)
+            except EgressGateError as error:
+                (unreachable_urls if isinstance(error, UnreachableError) else refusing_urls).add(url)
                 raise
 
-        def has_enough_peers(answers: Answers[str, KnownCheckpoints]) -> bool:
-            return sum(url in answers.replies for url in peer_urls) >= required_count
+        def is_enough(answers: Answers[str, Reply]) -> bool:
+            if refusing_urls and endpoint is READ_KNOWN_CHECKPOINTS_BATCH:
+                return True
+            return bool(answers.replies) and servers.has_enough_peers(answers.replies)
 
         answers = await run_call(
             self._history,
             [Candidate(url) for url in urls],
             fetch_reply,
-            CALL_TIMEOUT_SECONDS if peer_urls else STRAGGLER_SECONDS,
-            needed_count=required_count,
-            is_enough=lambda answers: bool(answers.replies) and has_enough_peers(answers),
+            CALL_TIMEOUT_SECONDS if servers.peer_urls else STRAGGLER_SECONDS,
+            needed_count=servers.get_required_count(),
+            is_enough=is_enough,
             fan_out="all",
             fails_fast=True,
             straggler_seconds=STRAGGLER_SECONDS,
         )
-        if not has_enough_peers(answers):
-            self._exclusion_times.clear()
-            raise UnavailableError(
-                f"the witness must catch up on this log first, and needs replies from {required_count} "
-                f"of its {len(peer_urls)} peer_urls"
-            )
-        silent_urls = set(urls) - answers.replies.keys() - failed_urls
-        self._exclusion_times |= dict.fromkeys(silent_urls, loop.time() + CALL_TIMEOUT_SECONDS)
-        return answers.replies
+        if servers.has_enough_peers(answers.replies):
+            # Unlike silence, a failure costs no time.
+            silent_urls = set(urls) - answers.replies.keys() - unreachable_urls - refusing_urls
+            self._exclusion_times |= dict.fromkeys(silent_urls, loop.time() + CALL_TIMEOUT_SECONDS)
+        return answers.replies, bool(refusing_urls - answers.replies.keys())

@@ -22,7 +22,6 @@ from egressgate.witness.config import WitnessConfig
 from egressgate.witness.peers import PeerClient
 from egressgate.witness.store import ChainRecord, LogRecord, WitnessStore
 
-MAX_RUNNING_CATCH_UPS = 16  # Each needs its own connection, and so a handshake, with every server.
 MAX_QUEUED_CATCH_UPS = 2**14
 CATCH_UP_SECONDS = 0.003  # About the CPU time of one, with its requests.
 # This long after a start, the witness catches up on the logs that nobody has asked for.
@@ -45,7 +44,6 @@ class LogRegistry:
         self._key = key
         self._environment = environment
         self._catch_ups: dict[str, asyncio.Task[EgressGateError | None]] = {}
-        self._catch_up_slots = asyncio.Semaphore(MAX_RUNNING_CATCH_UPS)
         self._peers = PeerClient(environment.http, environment.random)
         self.store = WitnessStore(environment)
         self.sites: dict[str, Site] = {}  # By the origin of each generation.
@@ -148,8 +146,7 @@ class LogRegistry:
 
     async def _run_catch_up(self, origin: str) -> EgressGateError | None:
         try:
-            async with self._catch_up_slots:
-                await self._catch_up_log(origin)
+            await self._catch_up_log(origin)
         except EgressGateError as error:
             return error
         finally:

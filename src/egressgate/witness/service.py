@@ -28,6 +28,7 @@ from egressgate.transport.error_body import JSON_CONTENT_TYPE, encode_error
 from egressgate.transport.fair_share import FairShare
 from egressgate.transport.interfaces import Request, Response
 from egressgate.transport.router import Router
+from egressgate.transport.timing import MIN_OVERDUE_SECONDS
 from egressgate.witness import rules
 from egressgate.witness.config import WitnessConfig
 from egressgate.witness.registry import LogRegistry
@@ -54,6 +55,7 @@ class WitnessService:
         router.add_raw("GET", "/", self._serve_monitoring, None)
         router.add_endpoint(messages.ADD_ROSTER, self._add_roster, None)
         router.add_endpoint(messages.READ_KNOWN_CHECKPOINTS, self._read_known_checkpoints, None)
+        router.add_endpoint(messages.READ_KNOWN_CHECKPOINTS_BATCH, self._read_known_batch, None)
         router.add_endpoint(messages.FIND_LONGER_LOGS, self._find_longer_logs, None)
         router.add_signed(messages.REPORT_LOG, self._report_log, key.verifier.name, key)
 
@@ -206,6 +208,20 @@ class WitnessService:
         await self._logs.wait_until_durable(query.origin)
         notes = [note.encode() for note in (record.cosigned, record.witnessed) if note is not None]
         return messages.KnownCheckpoints(roster_notes=roster_notes, checkpoints=notes)
+
+    async def _read_known_batch(
+        self, batch: messages.LogQueryBatch, request: Request
+    ) -> messages.KnownCheckpointsBatch:
+        """Leave out a log that waits for a sync or for its share, so that it cannot delay the others."""
+        tasks = [asyncio.create_task(self._read_known_checkpoints(each, request)) for each in batch.queries]
+        try:
+            await asyncio.wait(tasks, timeout=MIN_OVERDUE_SECONDS / 2)
+            return messages.build_reply_batch(
+                task.result() if task.done() and not task.exception() else None for task in tasks
+            )
+        finally:
+            for task in tasks:
+                task.cancel()
 
     async def _find_longer_logs(self, query: messages.LogSizes, _request: Request) -> messages.LongerLogs:
         known_origin = next((log.origin for log in query.logs if log.origin in self._logs.sites), "")

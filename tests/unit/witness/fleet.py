@@ -11,7 +11,7 @@ from typing import Any
 import msgspec
 
 from egressgate.api import witness as messages
-from egressgate.errors import UnavailableError
+from egressgate.errors import NotFoundError, UnavailableError
 from egressgate.ledger.chain import verify_chain
 from egressgate.node.environment import Environment
 from egressgate.tlog.checkpoint import Checkpoint
@@ -19,6 +19,7 @@ from egressgate.tlog.merkle import MemoryTree, build_consistency_proof, hash_lea
 from egressgate.tlog.note import Note, cosign_text, sign_text
 from egressgate.tlog.witness_protocol import AddCheckpoint, hash_origin
 from egressgate.transport.config import TlsConfig
+from egressgate.transport.error_body import encode_error
 from egressgate.transport.interfaces import Request, Response
 from egressgate.transport.rpc import call_endpoint
 from egressgate.transport.signed import Credentials
@@ -134,6 +135,8 @@ class Fleet:
         self.tasks: dict[int, asyncio.Task[None]] = {}
         self.fixed_replies: dict[str, messages.KnownCheckpoints] = {}
         self.paused_urls: set[str] = set()
+        self.urls_without_batches: set[str] = set()  # Like servers of 0.2.0.
+        self.request_paths: list[str] = []
 
     async def start_witness(self, index: int, **settings: Any) -> None:
         config = WitnessConfig(
@@ -168,8 +171,11 @@ class Fleet:
         await self.restart_witness(index, self.disks[index].files.clear)
 
     async def send_request(self, base_url: str, request: Request, timeout_seconds: float = 1) -> Response:
+        self.request_paths.append(request.path)
         if base_url in self.paused_urls:
             await asyncio.sleep(timeout_seconds)
+        elif base_url in self.urls_without_batches and request.path.endswith("-batch"):
+            return encode_error(NotFoundError("no endpoint has this method and path"))
         elif base_url in self.fixed_replies:
             return Response(200, msgspec.msgpack.encode(self.fixed_replies[base_url]))
         elif base_url in WITNESS_URLS and (service := self.services.get(WITNESS_URLS.index(base_url))):

@@ -1,11 +1,13 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
+from egressgate.api import witness as messages
 from egressgate.api.witness import KnownCheckpoints
 from egressgate.errors import UnavailableError
 from egressgate.ledger.roster import TreeHead
-from egressgate.witness import registry
+from egressgate.witness import peers, registry
 from egressgate.witness.store import STATE_FILE_NAME
 from tests.simulation.runtime.loop import run_simulation
 from tests.unit.witness.fleet import SHARD_URL, WITNESS_URLS, Fleet, SubmittingLog, with_fleet
@@ -172,7 +174,7 @@ def test_request_behind_many_catch_ups_is_told_when_its_log_will_be_ready(monkey
 
 def test_silent_peer_and_shard_replica_delay_only_the_first_catch_ups() -> None:
     async def run_scenario() -> None:
-        logs = [SubmittingLog(f"site-{index}") for index in range(5 * registry.MAX_RUNNING_CATCH_UPS)]
+        logs = [SubmittingLog(f"site-{index}") for index in range(5 * peers.MAX_RUNNING_SINGLE_QUERIES)]
         fleet, loop = await start_with_rebooted_witness(logs), asyncio.get_running_loop()
         fleet.paused_urls, start_time = {WITNESS_URLS[1], SHARD_URL}, loop.time()
         responses = await asyncio.gather(
@@ -180,5 +182,63 @@ def test_silent_peer_and_shard_replica_delay_only_the_first_catch_ups() -> None:
         )
         assert {response.status for response in responses} == {200}
         assert loop.time() - start_time < 0.6
+
+    run_simulation(run_scenario())
+
+
+async def start_with_evidence_at_one_peer(log_count: int) -> tuple[Fleet, list[SubmittingLog]]:
+    """Rebooted witness 0 has size 5 of each log. Only witness 3 can prove the size 6 + the log's index."""
+    logs = [SubmittingLog(f"site-{index}") for index in range(log_count)]
+    fleet = await start_with_rebooted_witness(logs)
+    for size, log in enumerate(logs, 6):
+        submission = replace(log.build_submission(5, size), note=log.sign_note(size, [1, 2, 3]))
+        assert (await fleet.submit_checkpoint(3, submission)).status == 200
+    fleet.request_paths.clear()
+    return fleet, logs
+
+
+async def check_adopted_sizes(fleet: Fleet, logs: list[SubmittingLog]) -> None:
+    sizes = await asyncio.gather(*(fleet.report_size(0, log.origin) for log in logs))
+    assert sizes == list(range(6, 6 + len(logs)))
+
+
+def test_concurrent_catch_ups_share_their_requests() -> None:
+    async def run_scenario() -> None:
+        fleet, logs = await start_with_evidence_at_one_peer(messages.MAX_BATCHED_LOG_COUNT + 2)
+        await check_adopted_sizes(fleet, logs)
+        assert messages.READ_KNOWN_CHECKPOINTS.path not in fleet.request_paths
+        assert fleet.request_paths.count(messages.READ_KNOWN_CHECKPOINTS_BATCH.path) == 2 * 4
+
+    run_simulation(run_scenario())
+
+
+@pytest.mark.parametrize("indexes", [[3], [2, 3]])
+def test_peer_without_batches_is_asked_for_each_log_beside_a_silent_peer(indexes: list[int]) -> None:
+    async def run_scenario() -> None:
+        (fleet, logs), loop = await start_with_evidence_at_one_peer(3), asyncio.get_running_loop()
+        fleet.urls_without_batches = {WITNESS_URLS[index] for index in indexes}
+        fleet.paused_urls, start_time = {WITNESS_URLS[1]}, loop.time()
+        await check_adopted_sizes(fleet, logs)
+        assert loop.time() - start_time < 1.1
+
+    run_simulation(run_scenario())
+
+
+def test_log_that_exceeds_the_size_limit_of_a_batch_is_fetched_by_itself(monkeypatch) -> None:
+    async def run_scenario() -> None:
+        fleet, logs = await start_with_evidence_at_one_peer(3)
+        monkeypatch.setattr(messages, "MAX_BATCHED_LOG_BYTES", 100)
+        await check_adopted_sizes(fleet, logs)
+        assert fleet.request_paths.count(messages.READ_KNOWN_CHECKPOINTS.path) == 3 * 4
+
+    run_simulation(run_scenario())
+
+
+def test_log_that_exceeds_its_share_of_a_peer_hides_no_evidence_for_other_logs() -> None:
+    async def run_scenario() -> None:
+        fleet, logs = await start_with_evidence_at_one_peer(3)
+        fleet.services[3]._share.charge_client((logs[2].origin, "known checkpoints"), 2**30)
+        assert await asyncio.gather(*(fleet.report_size(0, log.origin) for log in logs)) == [6, 7, 5]
+        assert fleet.request_paths.count(messages.READ_KNOWN_CHECKPOINTS.path) == 4
 
     run_simulation(run_scenario())
