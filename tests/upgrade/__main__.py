@@ -1,4 +1,4 @@
-"""Checks this version against an installation of 0.1.0, and exits with 1 if a check fails."""
+"""Checks this version against an installation of 0.2.0, and exits with 1 if a check fails."""
 
 import argparse
 import sys
@@ -7,11 +7,14 @@ from pathlib import Path
 from tests.upgrade.fleet import Fleet
 from tests.upgrade.interface import compare_interfaces
 from tests.upgrade.mixed_faults import check_mixed_faults
+from tests.upgrade.mixed_gates import check_mixed_gates
 from tests.upgrade.rolling import RollingUpgrade
 
 parser = argparse.ArgumentParser(prog="python -m tests.upgrade", description=__doc__)
-parser.add_argument("check", choices=["vendor-first", "sites-first", "mixed-faults", "interface"])
-parser.add_argument("released_python", type=Path, help="the Python of an environment that has 0.1.0")
+parser.add_argument(
+    "check", choices=["vendor-first", "sites-first", "mixed-faults", "mixed-gates", "interface"]
+)
+parser.add_argument("released_python", type=Path, help="the Python of an environment that has 0.2.0")
 parser.add_argument("directory", type=Path, help="a new directory for the cluster")
 options = parser.parse_args()
 fleet = Fleet(options.directory.absolute(), options.released_python.absolute())
@@ -19,6 +22,8 @@ if options.check == "interface":
     compare_interfaces(fleet)
 elif options.check == "mixed-faults":
     check_mixed_faults(fleet)
+elif options.check == "mixed-gates":
+    check_mixed_gates(fleet)
 else:
     RollingUpgrade(fleet).run(is_vendor_first=options.check == "vendor-first")
 print(f"{fleet.command_count} commands, {len(fleet.failures)} failed checks", *fleet.failures, sep="\n")

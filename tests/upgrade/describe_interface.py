@@ -48,7 +48,7 @@ def describe_object(value: Any) -> dict[str, Any]:
     }
     if inspect.isclass(value):
         for name, member in inspect.getmembers(value, inspect.isroutine):
-            if not name.startswith("_"):
+            if callable(member) and not name.startswith("_"):
                 description[name] = describe_object(member)
     return description
 
@@ -66,6 +66,8 @@ def describe_configurations() -> dict[str, Any]:
 
 if __name__ == "__main__":
     names = [f"{module}:{name}" for module, names in PYTHON_NAMES.items() for name in names.split()]
+    for package in ("releaser", "audit", "aggregator"):
+        names += [f"{package}:{name}" for name in pkgutil.resolve_name(f"egressgate.{package}:__all__")]
     errors = inspect.getmembers(pkgutil.resolve_name("egressgate.errors"), inspect.isclass)
     apps = {name: pkgutil.resolve_name(f"egressgate.cli.{name}:app") for name in COMMAND_SUMMARIES}
     interface = {

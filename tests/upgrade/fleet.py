@@ -14,6 +14,7 @@ from tests.support.cluster import COMMAND_TIMEOUT_SECONDS, START_TIME, TODAY, Ru
 
 Version = Literal["old", "new"]
 
+VERSIONS: tuple[Version, ...] = ("old", "new")
 LOAD_QUERY_COUNT = 36
 PLAN = """privacy_unit = "contract_id"
 [[query]]
@@ -123,8 +124,7 @@ class Fleet:
     def upgrade_nodes(self, *names: str) -> None:
         for name in names:
             self.restart_node("new", name)
-            if not name.startswith("shard"):
-                self.wait_until_ready(name)
+            self.wait_until_ready(name)
 
     def elect_leader(self, group: str, versions: dict[str, Version], version: Version) -> None:
         """Restart the leader of `group` until a member with `version` leads."""

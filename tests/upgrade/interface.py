@@ -1,4 +1,4 @@
-"""Runs the commands and examples in the docs of 0.1.0 with both versions, and compares the results."""
+"""Runs the commands and examples in the docs of 0.2.0 with both versions, and compares the results."""
 
 import json
 import re
@@ -31,13 +31,18 @@ model merge --label week-2 --recipe recipe.toml --exclude-site site-0001 operato
 model merge --label week-3 operator
 model revert 1 --label back operator
 model init --plan plan.toml operator
+model publish model.safetensors --parent 1 --label stale operator
+model merge --label preview --dry-run --output preview.safetensors operator
+model recover operator
 model list operator
 model show 1 operator
 model show 3 --releases operator
 model verify 1 operator
 model verify 99 operator
 stats export --version 1 --csv stats.csv operator
+stats export --from 1 --to 2 --updates --output stats.parquet operator
 fleet status --window 2030-02-10 operator
+fleet status --window 2030-02-15 operator
 plan propose new.toml operator
 plan simulate plan.toml --sites 340 --units 1000 --epsilon 8 -
 plan simulate plan.toml --fleet fleet.toml -
@@ -48,12 +53,16 @@ policy review-proposal owner
 policy approve-plan new.toml owner
 policy show owner
 policy set-budget --epsilon 4 owner
+policy activate-format owner
+policy set-budget --lifetime-epsilon 50 owner
+policy set-budget --epsilon 9 owner
 policy pause owner
 release outcomes.jsonl --window 2030-02-12 releaser
 policy resume owner
 audit --html report.html --csv releases.csv --export bundle.jsonl auditor
 audit --model-version 1 --inherited --since 2030-02-01 --until 2030-02-12 --all auditor
 audit show 7 --payload payload --proof proof --policy policy auditor
+policy acknowledge-gap --reason none owner
 budget auditor
 verify bundle.jsonl --trust sites/site-0000/trust.toml -
 verify bundle.jsonl --trust sites/site-0001/trust.toml -
@@ -67,6 +76,7 @@ roster rotate-key log --prepare owner
 roster cancel owner
 roster rotate-key auditor owner
 roster rotate-key owner owner
+roster revoke-certificate releaser owner
 roster rotate-key log operator
 roster set-witnesses witnesses.out owner
 gate recover owner
@@ -86,16 +96,13 @@ cluster down --dir . -
 """
 # Each is in CHANGELOG.md, or has no effect. The key is a pattern for the start of a difference.
 EXPECTED_DIFFERENCES = {
-    r"/interface/commands/site/join/--(epsilon|delta|period):": "the same default is applied later",
-    r"/interface/commands/model/merge/--max-input-bytes:": "a merge has no limit by default",
-    r"/metrics/shard-0-0/raft_": "shards have no leader",
-    r"/metrics/.*/verifier_": "no node starts verifier processes",
+    r"/\d+ fleet status --window 2030-02-10 operator/json/counts/missing:": "the log began after that night",
 }
 INPUT_FILES = {
     "plan.toml": PLAN,
     "new.toml": PLAN.replace("clip_norm = 4.0", "clip_norm = 3.0"),
     "outcomes.jsonl": OUTCOMES,
-    "recipe.toml": "learning_rate = 0.5\nalgorithm = 1\n",
+    "recipe.toml": "learning_rate = 0.5\n",
     "fleet.toml": "[[group]]\nsites = 300\nunits = 500\nepsilon = 8\n",
 }
 

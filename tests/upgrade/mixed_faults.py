@@ -32,7 +32,7 @@ def check_audits(fleet: Fleet, site: int, expected_warnings: frozenset[str] = fr
 
 
 def store_successor(fleet: Fleet, site: int) -> None:
-    """With 0.1.0, lose an entry that the mirror lacks, and start a successor log."""
+    """With 0.2.0, lose an entry that the mirror lacks, and start a successor log."""
     cluster = fleet.cluster
     shards, gates = cluster.list_members("shard-0"), cluster.list_members(f"site-{site:04}-gate")
     cluster.kill_nodes(*shards)
@@ -44,11 +44,13 @@ def store_successor(fleet: Fleet, site: int) -> None:
     fleet.check("successor" in str(result), f"gate recover returned {result}")
 
 
-def release_after_withdrawal(fleet: Fleet, site: int, age_days: int) -> None:
-    """A gate of 0.1.0 logs a release of a withdrawn window, which every later verifier must accept."""
+def release_and_withdraw(fleet: Fleet, site: int, age_days: int) -> None:
+    """Withdraw a window between two of its releases. The gate must refuse the second."""
     window = format_window(age_days)
-    fleet.run_as("old", "owner", site, "policy", "withdraw", "--from", window, "--to", window)
     fleet.release("old", site, age_days)
+    fleet.run_as("old", "owner", site, "policy", "withdraw", "--from", window, "--to", window)
+    arguments = ("outcomes.jsonl", "--window", window, "--query", "q0")
+    fleet.run_as("old", "releaser", site, "release", *arguments, exit_code=3)
 
 
 def release_past_silent_nodes(fleet: Fleet, site: int, first_age_days: int) -> None:
@@ -88,7 +90,7 @@ def refill_gate(fleet: Fleet, version: Version, site: int, age_days: int) -> Non
 
 def join_site(fleet: Fleet, site_version: Version, vendor_version: Version, vendor_key: str) -> None:
     """Join, without starting the site: its nodes would not have the cluster's simulated clock."""
-    name = f"{site_version}-site"
+    name = f"{site_version}-site-{fleet.command_count}"
     replicas = ",".join(f"127.0.0.1:{port}" for port in allocate_ports(3))
     fleet.run(site_version, "site", "init", "--dir", name, "--name", name, "--replicas", replicas)
     fleet.run_operator(
@@ -115,11 +117,8 @@ def check_unsigned_stop(fleet: Fleet, site: int) -> None:
     fleet.run_as("new", "owner", site, "policy", "pause", exit_code=2)
     offline_file.rename(key_file)
     fleet.release("old", site, 30, exit_code=3)
-    fleet.check(fleet.run_as("old", "owner", site, "policy", "show")["is_paused"], "0.1.0 shows no pause")
+    fleet.check(fleet.run_as("old", "owner", site, "policy", "show")["is_paused"], "0.2.0 shows no pause")
     fleet.run_as("old", "auditor", site, "audit")
-    fleet.run_as("old", "owner", site, "policy", "resume", exit_code=3)
-    fleet.release("old", site, 30, exit_code=3)
-    fleet.run_as("old", "owner", site, "policy", "pause")
     fleet.run_as("old", "owner", site, "policy", "resume")
     fleet.release("old", site, 30)
     fleet.check(not fleet.run_as("new", "owner", site, "policy", "show")["is_paused"], "the stop remains")
@@ -127,23 +126,24 @@ def check_unsigned_stop(fleet: Fleet, site: int) -> None:
 
 def check_new_site_with_released_vendor(fleet: Fleet, vendor_key: str) -> None:
     first, *others = fleet.cluster.list_members("site-0000-gate")
-    # Until the last replica is upgraded, one can return to 0.1.0.
+    # Until the last replica is upgraded, one can return to 0.2.0.
     fleet.upgrade_nodes(first)
     fleet.elect_leader("site-0000-gate", {first: "new"} | dict.fromkeys(others, "old"), "new")
     fleet.release("old", 0, 3)
-    fleet.run_as("new", "owner", 0, "roster", "revoke-certificate", "auditor", exit_code=2)
+    fleet.run_as("new", "owner", 0, "roster", "revoke-certificate", "auditor")
     fleet.restart_node("old", first)
     fleet.wait_until_ready(first)
     fleet.elect_leader("site-0000-gate", dict.fromkeys([first, *others], "old"), "old")
-    release_after_withdrawal(fleet, 0, 4)
+    release_and_withdraw(fleet, 0, 4)
     for name in (first, *others, *fleet.cluster.list_members("site-0002-gate")):
         reboot_node(fleet, "new", name)
         fleet.wait_until_ready(name)
     release_past_silent_nodes(fleet, 0, 5)
-    fleet.run_as("new", "owner", 0, "policy", "activate-format", exit_code=3)
+    fleet.run_as("new", "owner", 0, "policy", "activate-format")
     refill_gate(fleet, "new", 0, 8)
     check_unsigned_stop(fleet, 0)
     join_site(fleet, "new", "old", vendor_key)
+    join_site(fleet, "new", "new", vendor_key)
     fleet.run_as("new", "owner", 1, "policy", "pause")
     fleet.run_as("new", "owner", 1, "policy", "resume")
     fleet.cluster.erase_disks("site-0001-gate-1")
@@ -155,7 +155,13 @@ def check_new_site_with_released_vendor(fleet: Fleet, vendor_key: str) -> None:
 
 def check_released_site_with_new_vendor(fleet: Fleet, vendor_key: str) -> None:
     cluster = fleet.cluster
-    fleet.upgrade_nodes(*cluster.list_members("model-log"))
+    first, *others = cluster.list_members("model-log")
+    fleet.upgrade_nodes(first)
+    fleet.elect_leader("model-log", {first: "new"} | dict.fromkeys(others, "old"), "new")
+    join_site(fleet, "old", "new", vendor_key)
+    for name in others:
+        fleet.wait_until_ready(name)
+    fleet.upgrade_nodes(*others)
     fleet.run_operator("new", "model", "merge", "--label", "third")
     for name in cluster.list_members("shard-0"):
         reboot_node(fleet, "new", name)
@@ -166,22 +172,23 @@ def check_released_site_with_new_vendor(fleet: Fleet, vendor_key: str) -> None:
         fleet.run(version, "cluster", "start", name, "--dir", ".")
         fleet.release("old", 1, 3 if version == "old" else 4)
     fleet.upgrade_nodes("witness-2", "witness-3")
-    release_after_withdrawal(fleet, 1, 5)
+    release_and_withdraw(fleet, 1, 5)
     refill_gate(fleet, "old", 1, 6)
     cluster.erase_disks(*cluster.list_members("shard-0"))
     fleet.run("new", "cluster", "start", *cluster.list_members("shard-0"), "--dir", ".")
     fleet.release("old", 1, 7)
     join_site(fleet, "old", "new", vendor_key)
+    join_site(fleet, "old", "old", vendor_key)
     fleet.run_operator("new", "plan", "propose", "plan.toml")
     fleet.run_as("old", "owner", 1, "policy", "review-proposal")
 
 
 def check_mixed_faults(fleet: Fleet) -> None:
-    """Sites 0 and 2 are upgraded before the vendor, and site 3 after it. Site 1 stays on 0.1.0."""
+    """Sites 0 and 2 are upgraded before the vendor, and site 3 after it. Site 1 stays on 0.2.0."""
     fleet.create_cluster(4)
     try:
         for site in range(3):
-            release_after_withdrawal(fleet, site, 1)
+            release_and_withdraw(fleet, site, 1)
         fleet.run_operator("old", "model", "merge", "--label", "first")
         store_successor(fleet, 2)
         vendor_key = tomllib.loads(fleet.get_config("operator", 0).read_text())["vendor_key"]
@@ -195,12 +202,12 @@ def check_mixed_faults(fleet: Fleet) -> None:
         fleet.release("old", 3, 9)
         fleet.release("old", 1, 9)
         result = fleet.run_operator("old", "model", "merge", "--label", "old")
-        fleet.check(list(result["deferred_sites"]) == ["site-0003"], f"0.1.0 merged a lifetime cap: {result}")
+        fleet.check(not result["deferred_sites"], f"0.2.0 deferred a site: {result}")
         fleet.run_operator("new", "model", "merge", "--label", "fifth")
         for version in range(1, 7):
             fleet.run_operator("new", "model", "verify", version)
         fleet.run_as("new", "auditor", 1, "audit", "--export", "bundle")
-        fleet.run("old", "verify", "bundle", "--trust", fleet.get_config("trust", 1), exit_code=2)
+        fleet.run("old", "verify", "bundle", "--trust", fleet.get_config("trust", 1))
         fleet.run_as("old", "owner", 1, "site", "close", "--confirm", "site-0001", "--export", "bundle")
         fleet.run("new", "verify", "bundle", "--trust", fleet.get_config("trust", 1))
     finally:

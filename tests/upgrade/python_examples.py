@@ -1,4 +1,4 @@
-"""The Python examples in the docs of 0.1.0. It runs in a local cluster's directory, and prints JSON."""
+"""The Python examples in the docs of 0.2.0. It runs in a local cluster's directory, and prints JSON."""
 
 import asyncio
 import datetime
@@ -9,17 +9,18 @@ from typing import Any
 import pyarrow as pa
 import safetensors.numpy
 
-from egressgate.aggregator.fleet import fetch_fleet_status
-from egressgate.aggregator.inspection import describe_version, list_versions, recompute_version
-from egressgate.aggregator.session import run_operation
-from egressgate.aggregator.versions import merge_releases
-from egressgate.audit.auditor import open_auditor
-from egressgate.audit.config import AuditorConfig
-from egressgate.lineage.recipe import Recipe
+from egressgate.aggregator import (
+    Recipe,
+    describe_version,
+    fetch_fleet_status,
+    list_versions,
+    merge_releases,
+    recompute_version,
+    run_operation,
+)
+from egressgate.audit import AuditorConfig, open_auditor
 from egressgate.privacy.plan import decode_plan
-from egressgate.releaser.client import ReleaseClient, release_outcomes
-from egressgate.releaser.totals import compute_totals
-from egressgate.releaser.writer import OutcomeWriter
+from egressgate.releaser import OutcomeWriter, ReleaseClient, compute_totals, release_outcomes
 from egressgate.transport.config import load_config
 
 RELEASER_FILE, OPERATOR_FILE = "sites/site-0000/releaser.toml", Path("vendor/operator.toml")
@@ -38,6 +39,7 @@ async def use_clients(results: dict[str, Any]) -> None:
         results["release"] = report.releases[0]
         encoded_plan = await client.fetch_plan()
         plan = decode_plan(encoded_plan)
+        await client.announce_release(encoded_plan, WINDOWS[2], query_names=["tasks"], min_value_count=1)
         results["totals"] = totals = compute_totals(plan, DAY_DIRECTORY, ["tasks"], 1)
         results["submitted"] = await client.submit_totals(encoded_plan, totals.payloads, WINDOWS[2])
     results["weights"] = safetensors.numpy.load_file("model.safetensors")[plan.definition_digests["update"]]

@@ -1,4 +1,4 @@
-"""Releases one query after another through the Python API of 0.1.0, and prints each result as JSON.
+"""Releases one query after another through the Python API of 0.2.0, and prints each result as JSON.
 
 Its arguments are `releaser.toml`, the outcome file, the newest window and the number of queries.
 """
@@ -10,7 +10,7 @@ import json
 import sys
 import time
 
-from egressgate.releaser.client import ReleaseClient
+from egressgate.releaser import ReleaseClient
 
 WINDOW_COUNT = 20
 INTERVAL_SECONDS = 0.4

@@ -1,22 +1,23 @@
-"""Upgrades a cluster of 0.1.0 under load, node by node, as CHANGELOG.md says.
+"""Upgrades a cluster of 0.2.0 under load, node by node, as CHANGELOG.md says.
 
-Site 0 is upgraded whole, site 1 stays on 0.1.0, and site 2 keeps one replica of 0.1.0. The released
+Site 0 is upgraded whole, site 1 stays on 0.2.0, and site 2 keeps one replica of 0.2.0. The released
 releaser, `releaser serve` and `audit --watch` run against every site throughout.
 """
 
 import collections
 import datetime
+import itertools
 import json
 import shutil
 import subprocess
 from pathlib import Path
 from typing import Any
 
+from egressgate.cluster.ports import allocate_ports
 from tests.support.cluster import TODAY, wait_until
-from tests.upgrade.fleet import LOAD_QUERY_COUNT, OUTCOMES, Fleet, Version
+from tests.upgrade.fleet import LOAD_QUERY_COUNT, VERSIONS, Fleet, Version
 
 SITES = range(3)
-VERSIONS: tuple[Version, ...] = ("old", "new")
 SCHEDULE = '\n[schedule]\ndirectory = "%s"\nretry_interval_seconds = 2\n'
 
 
@@ -27,7 +28,6 @@ class RollingUpgrade:
         self.stored_audits: dict[int, Any] = {}
         self.model_digests: dict[int, str] = {}
         self.scheduled_day_count = 0
-        self.is_vendor_upgraded = False
         self.ages_by_site = {site: iter([0, *range(5, 15)]) for site in SITES}
 
     def run(self, is_vendor_first: bool) -> None:
@@ -43,6 +43,7 @@ class RollingUpgrade:
             self.use_new_features()
             self.stop_load()
             self.check_history()
+            self.check_agent_parts()
         finally:
             for process in self.processes.values():
                 process.kill()
@@ -91,29 +92,47 @@ class RollingUpgrade:
 
     def publish_day(self) -> None:
         self.scheduled_day_count += 1
-        day = self.fleet.directory / "days" / str(TODAY - datetime.timedelta(days=self.scheduled_day_count))
-        day.mkdir()
-        (day / "part.jsonl").write_text(OUTCOMES)
-        (day / "_SUCCESS").touch()
+        self.write_day(VERSIONS[self.scheduled_day_count % 2], "days", self.scheduled_day_count)
+
+    def write_day(self, version: Version, directory_name: str, age_days: int) -> None:
+        script, window = Path(__file__).with_name("write_day.py"), TODAY - datetime.timedelta(days=age_days)
+        exit_code = self.fleet.start_process(version, "writer", script, directory_name, window).wait()
+        self.fleet.check(exit_code == 0, f"{version}: OutcomeWriter exited with {exit_code}")
+
+    def check_agent_parts(self) -> None:
+        """Check that each version computes the totals of the JSON Lines file from each version's parts."""
+        fleet, window = self.fleet, TODAY - datetime.timedelta(days=1)
+        paths = ["outcomes.jsonl", *(f"{version}-parts/{window}" for version in VERSIONS)]
+        for version in VERSIONS:
+            self.write_day(version, f"{version}-parts", 1)
+        totals = []
+        for version in VERSIONS:
+            script = Path(__file__).with_name("print_totals.py")
+            fleet.start_process(version, "totals", script, fleet.get_config("releaser", 0), *paths).wait()
+            totals += (fleet.directory / "totals.out").read_text().splitlines()
+        fleet.check(len(totals) == 2 * len(paths) and len(set(totals)) == 1, f"the totals are {totals}")
 
     def upgrade_vendor(self) -> None:
         fleet = self.fleet
         self.publish_day()
-        # The operator's command line comes first, so it meets a released vendor.
+        # The changelog sets no order, so both versions of the operator's command line meet every state.
         self.merge("new")
         fleet.run_operator("new", "model", "verify", 1)
         fleet.run_operator("new", "fleet", "status")
         fleet.upgrade_nodes(*(node.name for node in fleet.cluster.nodes if node.role == "witness"))
-        fleet.upgrade_nodes(*fleet.cluster.list_members("shard-0"))
+        for name in fleet.cluster.list_members("shard-0"):
+            fleet.upgrade_nodes(name)
+            self.merge("old")
+            self.merge("new")
         first, *others = fleet.cluster.list_members("model-log")
         fleet.upgrade_nodes(first)
         versions: dict[str, Version] = {first: "new"} | dict.fromkeys(others, "old")
         for version in VERSIONS:
             fleet.elect_leader("model-log", versions, version)
+            self.merge("old")
             self.merge("new")
         fleet.upgrade_nodes(*others)
         fleet.run_operator("new", "model", "recover")
-        self.is_vendor_upgraded = True
         self.merge("new")
         self.merge("old")
         for command in ("model list", "model show", "model verify", "stats export", "fleet status"):
@@ -129,7 +148,7 @@ class RollingUpgrade:
         for version in VERSIONS:
             fleet.elect_leader("site-0002-gate", versions, version)
             self.release("old", 2)
-        fleet.release("new", 2, 14, exit_code=2)
+        self.release("new", 2)
         fleet.upgrade_nodes(second)
         versions[second] = "new"
         for version in VERSIONS:
@@ -137,9 +156,7 @@ class RollingUpgrade:
             self.release("new", 2)
             self.pause_and_resume("new", "old", 2)
             fleet.run_as("new", "auditor", 2, "audit")
-        fleet.run_as(
-            "new", "owner", 2, "policy", "activate-format", exit_code=2 if self.is_vendor_upgraded else 3
-        )
+        fleet.run_as("new", "owner", 2, "policy", "activate-format")
         fleet.upgrade_nodes(*fleet.cluster.list_members("site-0000-gate"))
         self.release("new", 0)
         self.pause_and_resume("new", "old", 0)
@@ -172,9 +189,15 @@ class RollingUpgrade:
             "new", "model", "publish", "model", "--parent", max(self.model_digests), "--label", "own"
         )
         fleet.run_as("old", "auditor", 1, "model", "pull", "--output", "model")
-        self.stop_process("watch-0")
+        # A pending proposal must not disturb the sites that cannot read it.
+        addresses = ",".join(f"127.0.0.1:{port}" for port in allocate_ports(4))
+        fleet.run_operator("new", "vendor", "add-witness-group", addresses)
+        for site in SITES:
+            fleet.run_operator("new", "vendor", "propose", "--site", f"site-{site:04}", "--witness-group", 1)
+            for version in VERSIONS:
+                fleet.run_as(version, "owner", site, "policy", "show")
         fleet.run_as("new", "owner", 0, "policy", "set-budget", "--lifetime-epsilon", 50)
-        fleet.run_as("old", "auditor", 0, "audit", exit_code=2)
+        fleet.run_as("old", "auditor", 0, "audit")
         self.release("old", 0)
         self.merge("new")
 
@@ -195,20 +218,20 @@ class RollingUpgrade:
 
         for site in SITES:
             wait_until(lambda site=site: has_scheduled_days(site))  # type: ignore[misc]
-        for name in [name for name in self.processes if name != "watch-0"]:
+        for name in self.processes:
             self.stop_process(name)
 
     def check_history(self) -> None:
         fleet = self.fleet
-        for number, digest in self.model_digests.items():
-            result = fleet.run_operator("new", "model", "verify", number)
+        for version, (number, digest) in itertools.product(VERSIONS, self.model_digests.items()):
+            result = fleet.run_operator(version, "model", "verify", number)
             fleet.check(result.get("model_sha256") == digest, f"version {number} has another digest")
         for site in SITES:
             bundle = fleet.run("new", "verify", f"bundle-{site}", "--trust", fleet.get_config("trust", site))
             fleet.check(
                 bundle["root_hash"] == self.stored_audits[site]["root_hash"], f"bundle-{site} differs"
             )
-            for version in VERSIONS if site else VERSIONS[1:]:
+            for version in VERSIONS:
                 self.check_releases(site, fleet.run_as(version, "auditor", site, "audit")["releases"])
         # A first audit reads every journal record, also those of the released replicas.
         for version, site in (("old", 2), ("new", 0)):
