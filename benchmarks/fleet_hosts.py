@@ -33,6 +33,7 @@ from egressgate.owner.policy import build_budget
 from egressgate.provision.layout import PORTS_PER_NODE, Address, NodeSettings, SiteLayout, VendorLayout
 from tests.history.checker import check_history
 from tests.history.recorder import pack_histories
+from tests.load.site_kinds import get_site_kind
 from tests.load.workload import LOAD_PLAN
 
 FIRST_PORT = 10000
@@ -71,6 +72,9 @@ def provision_hosts(arguments: argparse.Namespace) -> None:
         SiteLayout(
             name=f"site-{index:04}",
             replicas=place_group(hosts, index, arguments.replicas),
+            witness=place_group(hosts, index + arguments.replicas, 1)[0]
+            if arguments.workload == "load" and get_site_kind(f"site-{index}") == "own-witness"
+            else None,
             settings=settings,
         )
         for index, hosts in enumerate(site_hosts)

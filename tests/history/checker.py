@@ -30,7 +30,12 @@ from tests.history.events import (
     Secrets,
 )
 from tests.history.leak_checks import check_secrets
-from tests.history.lineage_checks import SiteLineage, check_model_versions, check_site_lineage
+from tests.history.lineage_checks import (
+    SiteLineage,
+    check_model_versions,
+    check_site_lineage,
+    check_withdrawals,
+)
 from tests.history.log_checks import check_final_logs
 from tests.history.recorder import read_lines_by_site
 from tests.history.release_checks import check_release_calls
@@ -147,10 +152,12 @@ def _check_site(
     check_exchanges(history)
     check_secrets(history)
     lineage = check_site_lineage(history, merges)
+    check_withdrawals(history, lineage, merges)
     check_audit_calls(history, lineage.versions_by_key if lineage else None, merges)
     if max_stall_seconds is not None:
         report.healthy_waits_seconds = check_stalls(history, faults, max_stall_seconds)
     report.counts["roster changes"] = len(history.logs[-1].rosters) - 1
+    report.counts["shard moves"] = len({roster.enrolment for roster in history.logs[-1].rosters}) - 1
     report.counts["releases"] = len(history.releases)
     report.counts["successor logs"] = len(history.logs) - 1
     report.skipped_checks.update(

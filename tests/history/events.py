@@ -4,6 +4,7 @@ The first line of a file is a `Header`. Times are POSIX seconds from the recordi
 Bytes are stored as Latin-1 strings, so that xz matches an entry in a delivery with the same entry in a log.
 """
 
+import datetime
 import zlib
 from collections.abc import Iterable, Sequence
 from typing import Any, Literal
@@ -106,6 +107,15 @@ class ScheduledDay(Event):
     queries: list[str]
     marked_at: float
     max_delay_seconds: float
+    expected_counts: dict[str, int] = {}  # The exact total of each count query, if it is known.
+
+
+class Withdrawal(Event):
+    """The owner's `policy withdraw` of all queries of these windows succeeded."""
+
+    first_window: datetime.date
+    last_window: datetime.date
+    acknowledged_at: float
 
 
 class ClientFailure(Event):
@@ -236,6 +246,7 @@ AnyEvent = (
     | NodeFault
     | Dependencies
     | ScheduledDay
+    | Withdrawal
     | ClientFailure
     | ReleaseCall
     | AuditCall

@@ -5,7 +5,7 @@ from collections import Counter
 from dataclasses import dataclass, field
 
 from tests.history import schema
-from tests.history.events import FinalLineage, LineageItem, MergeCall
+from tests.history.events import FinalLineage, LineageItem, MergeCall, Withdrawal
 from tests.history.formats import (
     compute_digest,
     compute_proof_root,
@@ -131,6 +131,32 @@ def _check_merge_times(history: SiteHistory, lineage: SiteLineage, merges: list[
             history.violations.add(
                 Kind.WRONG_LINEAGE, f"version {version} used {key} before it was requested"
             )
+
+
+def check_withdrawals(history: SiteHistory, lineage: SiteLineage | None, merges: list[MergeCall]) -> None:
+    """An acknowledged withdrawal stays logged. No later entry releases its windows, or merge uses them."""
+    for event in history.list_events(Withdrawal):
+        positions = [
+            (generation, index)
+            for generation, log in enumerate(history.logs)
+            for index, action in log.withdrawals.items()
+            if (action.first_window, action.last_window) == (event.first_window, event.last_window)
+        ]
+        if not positions:
+            history.violations.add(Kind.LOST, f"the final log lacks {event}")
+            continue
+        later_versions = {merge.version for merge in merges} - {
+            merge.version
+            for merge in merges
+            if not history.is_before(event.acknowledged_at, merge.invoked_at)
+        }
+        for key, release in history.releases.items():
+            if not event.first_window <= release.entry.window <= event.last_window:
+                continue
+            if (release.generation, release.index) > min(positions):
+                history.violations.add(Kind.UNAUTHORISED, f"{key} was logged after {event}")
+            if lineage and lineage.versions_by_key.get(key) in later_versions:
+                history.violations.add(Kind.WRONG_LINEAGE, f"{key} was merged after {event}")
 
 
 def check_model_versions(

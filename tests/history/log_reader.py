@@ -140,15 +140,21 @@ class _LogReader:
         return FinalLineage(self.site, checkpoint, msgspec.convert(items, list[LineageItem]))
 
     def list_dependencies(self, roster_notes: list[str], lineage: FinalLineage) -> Dependencies:
-        notes = roster_notes[-1], msgspec.json.decode(lineage.items[0].entry)["roster"]
-        rosters = [parse_statement(note, "roster", Roster, None) for note in notes]
-        witnesses, model_log_witnesses = ([each.url for each in roster.witnesses] for roster in rosters)
-        mirror = parse_statement(rosters[0].enrolment, "enrolment", Enrolment, None).mirror
-        assert mirror is not None
+        """List the groups of every roster of the site. A mandatory witness is a group by itself."""
+        groups = {tuple(self._config["gate_urls"])}
+        for note in roster_notes:
+            roster = parse_statement(note, "roster", Roster, None)
+            mirror = parse_statement(roster.enrolment, "enrolment", Enrolment, None).mirror
+            assert mirror is not None
+            groups |= {tuple(mirror.urls), tuple(w.url for w in roster.witnesses if not w.is_mandatory)}
+            groups |= {(witness.url,) for witness in roster.witnesses if witness.is_mandatory}
+        roster = parse_statement(
+            msgspec.json.decode(lineage.items[0].entry)["roster"], "roster", Roster, None
+        )
         return Dependencies(
             self.site,
-            release_groups=[self._config["gate_urls"], witnesses, list(mirror.urls)],
-            audit_groups=[self._config["model_log_urls"], model_log_witnesses],
+            release_groups=sorted(map(list, groups)),
+            audit_groups=[self._config["model_log_urls"], [witness.url for witness in roster.witnesses]],
         )
 
     def _call_gate(self, path: str, request: object, accept: Callable[[Any], object] = bool) -> Any:

@@ -11,6 +11,7 @@ from tests.history.violations import Kind
 
 # Values are float64 products of an int64 and the grid step.
 VALUE_TOLERANCE = 1e-12
+MAX_NOISE_SIGMAS = 7  # Gaussian noise exceeds this with a probability of 3e-12.
 
 
 def check_release_calls(history: SiteHistory) -> None:
@@ -29,6 +30,15 @@ def check_release_calls(history: SiteHistory) -> None:
     for day in history.list_events(ScheduledDay):
         if missing_names := [name for name in day.queries if (day.window, name) not in history.releases]:
             history.violations.add(Kind.UNDELIVERED, f"scheduled day {day.window} lacks {missing_names}")
+        for name in day.expected_counts.keys() - set(missing_names):
+            _check_count(history, history.releases[day.window, name], day.expected_counts[name])
+
+
+def _check_count(history: SiteHistory, release: LoggedRelease, expected_count: int) -> None:
+    (grid_value,), step = struct.unpack("<q", release.payload), release.clip_norm / GRID_BOUND
+    if abs(grid_value - expected_count / step) > MAX_NOISE_SIGMAS * release.entry.grid_sigma:
+        detail = f"{release.entry.key} has the count {grid_value * step:.0f}, expected {expected_count}"
+        history.violations.add(Kind.WRONG_REPORT, detail)
 
 
 def _check_acknowledged_row(history: SiteHistory, key: Key, row: ReleaseRow) -> None:

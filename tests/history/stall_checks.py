@@ -1,4 +1,4 @@
-"""Bounds every wait during which each group that a call needs had a healthy quorum."""
+"""While each group that a call needs has a healthy quorum, waits are bounded and audits are complete."""
 
 import itertools
 from collections.abc import Iterable, Sequence
@@ -38,6 +38,13 @@ def check_stalls(history: SiteHistory, faults: Sequence[NodeFault], max_stall_se
         sent_at = max(history.sent_at.get((day.window, name), day.marked_at) for name in day.queries)
         seconds = measure_healthy_wait(day.marked_at, sent_at, release_outages) - day.max_delay_seconds
         waits.append((f"scheduled day {day.window}", day.marked_at, seconds))
+    for audit in history.list_events(AuditCall):
+        has_outage = any(
+            start < audit.completed_at and audit.invoked_at < end for start, end in audit_outages
+        )
+        if not audit.ok and not has_outage:
+            detail = f"the audit at {audit.invoked_at:.3f} was incomplete: {audit.warnings}"
+            history.violations.add(Kind.STALLED, detail)
     for subject, started_at, seconds in waits:
         if seconds > max_stall_seconds:
             history.violations.add(Kind.STALLED, f"{subject} at {started_at:.3f} waited for {seconds:.1f} s")

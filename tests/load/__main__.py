@@ -8,8 +8,8 @@
   finish   for each part: waits for delivery, audits, reads the final logs, and packs the part's history
 
 Site i belongs to part i mod N, whose proxy listens on the part's entry in --proxy-hosts.
-Of every six sites, one releases with `releaser serve` and one exhausts its budget. The owner of every site
-rotates keys, and stops and resumes releases unless they are scheduled.
+`site_kinds.py` assigns each site its workload. More than six sites need two shards and two witness groups.
+`faults` needs nftables.
 """
 
 import argparse
@@ -27,21 +27,15 @@ from tests.history.events import VENDOR
 from tests.history.log_reader import record_final_state
 from tests.history.recorder import Recorder, pack_histories
 from tests.load.administration import Administrator, prepare_key_rotations
-from tests.load.clients import RETRY_FRACTION, WINDOW_COUNT, Merger, open_site_clients, record_failure
+from tests.load.clients import Merger, open_site_clients, record_failure
 from tests.load.node_faults import inject_faults
 from tests.load.proxy_setup import configure_proxies, start_proxy
-from tests.load.scheduled_releaser import run_scheduled_releaser
-from tests.load.workload import LOAD_PLAN
+from tests.load.site_kinds import get_site_kind
+from tests.load.site_load import SiteLoad, run_until
 
-QUERY_COUNTS = (1, 1, 3, 10, 40, 40)
-# Less than the mean of QUERY_COUNTS, because a batch ends with its window.
-MEAN_BATCH_SIZE = 10
-CALL_TIMEOUT_SECONDS = 15
-AUDIT_INTERVAL_SECONDS = 15
 MERGE_INTERVAL_SECONDS = 30
 MERGE_TIMEOUT_SECONDS = 20
 READER_THREAD_COUNT = 8
-SITE_KINDS = ("default", "scheduled", "default", "default", "small-budget", "default")
 
 
 def list_sites(directory: Path, part_index: int, part_count: int) -> list[str]:
@@ -54,7 +48,7 @@ def prepare_cluster(directory: Path, proxy_hosts: list[str], first_port: int) ->
         for index, host in enumerate(proxy_hosts)
         for site in list_sites(directory, index, len(proxy_hosts))
     }
-    gates = [node for node in load_topology(directory).nodes if node.site]
+    gates = [node for node in load_topology(directory).nodes if node.site and node.role == "gate"]
     configure_proxies(
         directory, {n.name: f"http://{hosts[n.site]}:{first_port + i}" for i, n in enumerate(gates)}
     )
@@ -62,40 +56,24 @@ def prepare_cluster(directory: Path, proxy_hosts: list[str], first_port: int) ->
 
 
 async def run_load(options: argparse.Namespace, sites: list[str], recorder: Recorder) -> None:
-    """Pace each site to use its keys in about 80% of the duration, which leaves time for outages."""
-    call_count = WINDOW_COUNT * len(LOAD_PLAN.queries) / MEAN_BATCH_SIZE / (1 - RETRY_FRACTION)
-    interval_seconds = 0.8 * options.duration / call_count
     await asyncio.sleep(options.start_time - time.time())
-    async with contextlib.AsyncExitStack() as stack:
-        loops, jobs = [], []
-        for site in sites:
-            clients = await stack.enter_async_context(open_site_clients(options.dir, site, recorder))
-            owner = Administrator(options.dir, site, recorder, options.timeout)
-            kind = SITE_KINDS[int(site.rpartition("-")[2]) % len(SITE_KINDS)]
-            loops.append(clients.audit_forever(AUDIT_INTERVAL_SECONDS, CALL_TIMEOUT_SECONDS))
-            jobs.append(owner.change_site(options.duration, has_stops=kind != "scheduled"))
-            if kind == "scheduled":
-                jobs.append(
-                    run_scheduled_releaser(options.dir, clients, recorder, options.duration, options.timeout)
-                )
-                continue
-            if kind == "small-budget":
-                jobs.append(owner.reduce_run_count())
-            # Two loops, so that calls overlap and one timeout does not idle the site.
-            for _ in range(2):
-                loops.append(
-                    clients.release_forever(2 * interval_seconds, QUERY_COUNTS, CALL_TIMEOUT_SECONDS)
-                )
-        if options.part == 0:
-            operator = Administrator(options.dir, VENDOR, recorder, options.timeout)
-            loops.append(
-                Merger(options.dir, recorder).merge_forever(MERGE_INTERVAL_SECONDS, MERGE_TIMEOUT_SECONDS)
-            )
-            loops.append(operator.maintain_model_log())
-        job_results = asyncio.gather(*jobs)
-        with contextlib.suppress(TimeoutError):
-            await asyncio.wait_for(asyncio.gather(*loops), options.duration)
-        await job_results
+    start_time = options.start_time or time.time()
+    site_results = asyncio.gather(
+        *(
+            SiteLoad(options.dir, site, recorder, start_time, options.duration, options.timeout).run_load()
+            for site in sites
+        )
+    )
+    if options.part == 0:
+        operator, proposer = (Administrator(options.dir, VENDOR, recorder, options.timeout) for _ in range(2))
+        moved_sites = [site for site in list_sites(options.dir, 0, 1) if get_site_kind(site) == "moved-site"]
+        await run_until(
+            start_time + options.duration,
+            Merger(options.dir, recorder).merge_forever(MERGE_INTERVAL_SECONDS, MERGE_TIMEOUT_SECONDS),
+            operator.maintain_model_log(),
+            proposer.propose_moves(moved_sites),
+        )
+    await site_results
 
 
 def finish_versions(options: argparse.Namespace, recorder: Recorder) -> None:

@@ -1,21 +1,25 @@
 """Owners and the vendor's operator, who run their commands while the load and the faults continue."""
 
 import asyncio
+import datetime
+import json
 import random
 import sys
 import time
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 
 from egressgate.admin.roster_changes import KeyKind, RosterEditor
 from egressgate.errors import UnavailableError
-from tests.history.events import VENDOR, ClientFailure, Stop
+from tests.history.events import VENDOR, ClientFailure, Stop, Withdrawal
 from tests.history.recorder import Recorder
 
 COMMAND_TIMEOUT_SECONDS = 15
 STOP_SECONDS = 6
 RECOVERY_INTERVAL_SECONDS = 10
+PROPOSAL_INTERVAL_SECONDS = 30
 SMALL_RUN_COUNT = 10
 
 
@@ -52,22 +56,46 @@ class Administrator:
         self._lock = asyncio.Lock()
 
     async def run_command(self, *arguments: object) -> bool:
-        """Repeat the command after each timeout, as the runbooks say. Record any other failure."""
+        return await self._fetch_result(*arguments) is not None
+
+    async def _fetch_result(self, *arguments: object) -> Any:
+        """Repeat the command after each timeout, as the runbooks say. Record a failure, and return None."""
         options = ("--config", self._config_file, "--json", "--timeout", COMMAND_TIMEOUT_SECONDS)
         command = [str(each) for each in (sys.executable, "-m", "egressgate", *arguments, *options)]
         async with self._lock:
             deadline = time.monotonic() + self._timeout_seconds
             while True:
                 process = await asyncio.create_subprocess_exec(
-                    *command, stdout=asyncio.subprocess.PIPE, stderr=asyncio.subprocess.STDOUT
+                    *command, stdout=asyncio.subprocess.PIPE, stderr=asyncio.subprocess.PIPE
                 )
-                output, _ = await process.communicate()
+                output, errors = await process.communicate()
                 if process.returncode != UnavailableError.exit_code or time.monotonic() > deadline:
                     break
         if process.returncode:
-            detail = f"{arguments} exited with {process.returncode} at {time.time():.3f}: {output.decode()}"
+            detail = f"{arguments} exited with {process.returncode} at {time.time():.3f}: {output + errors!r}"
             self._recorder.write_event(ClientFailure(self._site, detail))
-        return process.returncode == 0
+        return None if process.returncode else json.loads(output)
+
+    async def withdraw_windows(self, first_window: datetime.date, last_window: datetime.date) -> None:
+        if await self.run_command("policy", "withdraw", "--from", first_window, "--to", last_window):
+            self._recorder.write_event(Withdrawal(self._site, first_window, last_window, time.time()))
+
+    async def propose_moves(self, sites: Sequence[str]) -> None:
+        """Repeat the proposal, which skips sites without a delivery and is lost with the model log."""
+        options = [word for site in sites for word in ("--site", site)]
+        while sites:
+            await asyncio.sleep(PROPOSAL_INTERVAL_SECONDS)
+            await self.run_command("vendor", "propose", *options, "--shard", "shard-1", "--witness-group", 1)
+
+    async def accept_move(self, duration_seconds: float) -> None:
+        """Start at a random time, and accept the first proposal that `policy show` lists."""
+        deadline = time.monotonic() + 0.9 * duration_seconds
+        await asyncio.sleep(self._random.uniform(0.1, 0.7) * duration_seconds)
+        while time.monotonic() < deadline:
+            for proposal in (await self._fetch_result("policy", "show") or {}).get("proposals") or []:
+                await self.run_command(*proposal["command"].split()[1:])
+                return
+            await asyncio.sleep(RECOVERY_INTERVAL_SECONDS)
 
     async def reduce_run_count(self) -> None:
         """Raise the charge of each release, so that the load exhausts the budget."""

@@ -58,7 +58,7 @@ class SiteClients:
     def __init__(self, releaser: ReleaseClient, auditor: Auditor, recorder: Recorder, seed: int) -> None:
         self.site = releaser.config.site
         self.releaser = releaser
-        self._auditor = auditor
+        self.auditor = auditor
         self._recorder = recorder
         self._random = random.Random(f"{seed} {self.site}")
         self._batches: list[Batch] = []
@@ -109,7 +109,7 @@ class SiteClients:
         """Return None if the audit raised an error."""
         invoked_at = time.time()
         with record_failure(self._recorder, self.site):
-            report = await self._auditor.run_audit(timeout_seconds)
+            report = await self.auditor.run_audit(timeout_seconds)
             self._recorder.record_audit(self.site, invoked_at, msgspec.to_builtins(report), is_quorum_up)
             return report
         return None
@@ -133,6 +133,18 @@ class SiteClients:
                 input_indexes = [0, 1] if draw > 1 - DUPLICATE_FRACTION else [0]
             await asyncio.gather(*(self.release_batch(batch, timeout_seconds, i) for i in input_indexes))
 
+    async def send_bursts(self, interval_seconds: float, call_count: int, timeout_seconds: float) -> None:
+        """At each multiple of `interval_seconds`, as all other sites do, release one key in many calls."""
+        while True:
+            await asyncio.sleep(-time.time() % interval_seconds)
+            batch = self.take_batch(1) if len(self._unused_queries) > 1 else self._batches[-1]
+            await asyncio.gather(
+                *(self.release_batch(batch, timeout_seconds, i % 2) for i in range(call_count))
+            )
+
+    def get_next_window(self) -> datetime.date:
+        return min(self._unused_queries)
+
     async def audit_forever(self, interval_seconds: float, timeout_seconds: float) -> None:
         while True:
             await asyncio.sleep(self._random.uniform(0, 2 * interval_seconds))
@@ -140,14 +152,22 @@ class SiteClients:
 
 
 @contextlib.asynccontextmanager
-async def open_site_clients(
-    cluster_directory: Path, site: str, recorder: Recorder, seed: int = 0
-) -> AsyncIterator[SiteClients]:
+async def open_connections(
+    cluster_directory: Path, site: str
+) -> AsyncIterator[tuple[ReleaseClient, Auditor]]:
     directory = cluster_directory / "sites" / site
     async with (
         ReleaseClient.from_config_file(directory / "releaser.toml") as releaser,
         open_auditor(load_config(directory / "auditor.toml", AuditorConfig)) as auditor,
     ):
+        yield releaser, auditor
+
+
+@contextlib.asynccontextmanager
+async def open_site_clients(
+    cluster_directory: Path, site: str, recorder: Recorder, seed: int = 0
+) -> AsyncIterator[SiteClients]:
+    async with open_connections(cluster_directory, site) as (releaser, auditor):
         yield SiteClients(releaser, auditor, recorder, seed)
 
 

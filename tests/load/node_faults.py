@@ -1,8 +1,4 @@
-"""Faults on one machine's nodes. Every machine draws the same schedule, and injects its own part of it.
-
-Only one fixed member of each group gets another disk, which keeps the run within the fault bound.
-The exception is the model log, which loses all of its disks twice.
-"""
+"""Injects one machine's part of the fault schedule, and of the replicas' moves."""
 
 import contextlib
 import datetime
@@ -17,76 +13,37 @@ import time
 import traceback
 from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
-from dataclasses import dataclass
 from pathlib import Path
 
 import msgspec
 
 from egressgate.cluster.control import Cluster
-from egressgate.cluster.topology import Node
+from egressgate.cluster.topology import Node, load_topology
 from egressgate.errors import InputError
 from tests.history.events import VENDOR, AnyEvent, ClientFailure, NodeFault
 from tests.history.recorder import Recorder, read_lines_by_site
+from tests.load.fault_schedule import DISK_KINDS, Fault, draw_faults
+from tests.load.network_faults import build_forgetting_rules, filter_packets, overload_server, reset_filters
+from tests.load.proxy_setup import read_node_config
+from tests.load.site_kinds import MOVE_TIME_FRACTION, apply_move, may_lose_disk, plan_moves
 
 SIGNALS = {"kill": signal.SIGKILL, "terminate": signal.SIGTERM, "pause": signal.SIGSTOP}
-DISK_KINDS = ("old-disk", "empty-disk", "foreign-disk")
-KINDS = (*SIGNALS, "wrong-clock", *DISK_KINDS)
-# The time of each loss as a fraction of the duration, and the disk that every replica then has.
-MODEL_LOG_LOSSES = ((0.35, "old-disk"), (0.7, "empty-disk"))
-# The operator's `model recover` is due within this time, and audits may be incomplete until then.
-MODEL_LOG_RECOVERY_SECONDS = 30
-NODE_FRACTION = 1 / 8
-MIN_FAULT_SECONDS, MAX_FAULT_SECONDS = 1, 9
+CLIENT_PATH_ACTIONS = {"client-path-drop": "drop", "client-path-reset": "reject with tcp reset"}
+# A node with one of these faults counts as healthy, because a new connection or a relay avoids the fault.
+AVOIDABLE_KINDS = ("vendor-path", "forgotten-connections")
+# `model recover` or `gate recover` is due within this time, and audits may be incomplete until then.
+GROUP_RECOVERY_SECONDS = 30
+MOVE_SECONDS = 5
 CLOCK_ERRORS_SECONDS = (-100 * 86400, -400, 400, 86400, 100 * 86400)
 START_TIMEOUT_SECONDS = 30
-
-
-@dataclass(frozen=True)
-class Fault:
-    time: float
-    kind: str
-    nodes: Sequence[Node]
-    duration_seconds: float
-    is_model_log_loss: bool = False
-
-
-def draw_faults(nodes: Sequence[Node], start_time: float, duration_seconds: float, count: int) -> list[Fault]:
-    random_source, hosts = random.Random(start_time), sorted({node.host for node in nodes})
-    faults = [
-        Fault(start_time + fraction * duration_seconds, kind, [node], MAX_FAULT_SECONDS, True)
-        for fraction, kind in MODEL_LOG_LOSSES
-        for node in nodes
-        if node.role == "model-log"
-    ]
-    # A restart gives each replica the backup that it needs for the first loss.
-    faults += [
-        Fault(start_time + 0.1 * duration_seconds, "kill", [node], MIN_FAULT_SECONDS)
-        for node in nodes
-        if node.role == "model-log"
-    ]
-    for index in range(count):
-        kind, host = random_source.choice(KINDS), random_source.choice(hosts)
-        targets = [
-            node for node in nodes if node.host == host and (kind not in DISK_KINDS or _may_lose_disk(node))
-        ]
-        fraction = 2 * NODE_FRACTION if kind in DISK_KINDS else NODE_FRACTION
-        targets = [node for node in targets if random_source.random() < fraction]
-        fault_seconds = random_source.uniform(MIN_FAULT_SECONDS, MAX_FAULT_SECONDS)
-        faults.append(Fault(start_time + index * duration_seconds / count, kind, targets, fault_seconds))
-    return sorted((fault for fault in faults if fault.nodes), key=lambda fault: fault.time)
-
-
-def _may_lose_disk(node: Node) -> bool:
-    index = int(node.name.rpartition("-")[2])
-    return index % 4 == 0 if node.group is None else index == random.Random(node.group).randrange(3)
 
 
 def list_interrupted_faults(paths: Iterable[Path]) -> list[NodeFault]:
     """Return the faults whose actual end is not recorded, because a power loss ended their injector."""
     events = [msgspec.json.decode(line, type=AnyEvent) for line in read_lines_by_site(paths).get(VENDOR, [])]
     faults = [event for event in events if isinstance(event, NodeFault)]
-    record_counts = Counter(fault.started_at for fault in faults)
-    return [fault for fault in faults if record_counts[fault.started_at] == 1]
+    record_counts = Counter((fault.kind, fault.started_at) for fault in faults)
+    return [fault for fault in faults if record_counts[fault.kind, fault.started_at] == 1]
 
 
 def inject_faults(
@@ -94,16 +51,20 @@ def inject_faults(
 ) -> None:
     """Start the nodes of `host`, and inject those of its faults that are still ahead."""
     injector = _Injector(Cluster(directory, host), recorder)
-    injector.start_machine()
+    move_time = start_time + MOVE_TIME_FRACTION * duration_seconds
+    is_moved = injector.get_time() > move_time
+    injector.start_machine(is_moved)
     for fault_event in list_interrupted_faults(recorder.path.parent.glob("faults-*.jsonl")):
         ended_at = max(fault_event.ended_at, injector.get_time())
         recorder.write_event(msgspec.structs.replace(fault_event, ended_at=ended_at))
-    faults = draw_faults(injector.cluster.topology.nodes, start_time, duration_seconds, count)
+    faults = draw_faults(load_topology(directory).nodes, start_time, duration_seconds, count)
     threads = [
         threading.Timer(fault.time - injector.get_time(), injector.inject_fault, [fault])
         for fault in faults
-        if fault.nodes[0].host == host and fault.time > injector.get_time()
+        if any(node.host == host for node in fault.nodes) and fault.time > injector.get_time()
     ]
+    if not is_moved:
+        threads.append(threading.Timer(move_time - injector.get_time(), injector.move_replicas))
     for thread in threads:
         thread.start()
     for thread in threads:
@@ -117,43 +78,88 @@ class _Injector:
         # The machine's clock may be set wrong later.
         self._clock_offset_seconds = time.time() - time.monotonic()
         self._node_locks = {node: threading.Lock() for node in cluster.nodes}
+        self._moves = plan_moves(cluster.topology.nodes)
 
     def get_time(self) -> float:
         return time.monotonic() + self._clock_offset_seconds
 
-    def start_machine(self) -> None:
+    def start_machine(self, is_moved: bool) -> None:
         """Undo the faults that a power loss interrupted, and start every node."""
+        reset_filters()
+        if is_moved:
+            self._use_moved_topology()
         for node in self.cluster.nodes:
             if self._get_disk(node, "own").exists():
                 self._swap_disk(node, self._get_disk(node, "own"))
         self._set_clocks(self.cluster.nodes, 0)
         self._start_nodes(self.cluster.nodes)
 
+    def move_replicas(self) -> None:
+        """Move each replica without its data. No machine may fail meanwhile."""
+        started_at, directory = self.get_time(), self.cluster.directory
+        try:
+            for node in set(self._moves).intersection(self.cluster.nodes):
+                self.cluster.signal_node(node.name, signal.SIGTERM)
+                shutil.rmtree(self._get_disk(node))
+            for node in self._moves.values():
+                apply_move(directory, node)
+            self._use_moved_topology()
+            if nodes := [node for node in self._moves.values() if node in self.cluster.nodes]:
+                time.sleep(max(0, started_at + MOVE_SECONDS - self.get_time()))
+                self._start_nodes(nodes)
+                event = NodeFault(VENDOR, "move", [n.url for n in nodes], started_at, self.get_time(), True)
+                for _ in range(2):  # A fault with a single record counts as interrupted.
+                    self._recorder.write_event(event)
+        except Exception:
+            self._recorder.write_event(ClientFailure(VENDOR, f"a move failed: {traceback.format_exc()}"))
+
+    def _use_moved_topology(self) -> None:
+        host, topology = self.cluster.nodes[0].host, self.cluster.topology
+        nodes = tuple(self._moves.get(node, node) for node in topology.nodes)
+        self.cluster.topology = msgspec.structs.replace(topology, nodes=nodes)
+        self.cluster.nodes = self.cluster.topology.select_by_host(host)
+
     def inject_fault(self, fault: Fault) -> None:
-        """Skip the nodes that still have an earlier fault. The loss of the model log waits for them."""
-        nodes = [node for node in fault.nodes if self._node_locks[node].acquire(fault.is_model_log_loss)]
+        """Skip the nodes that still have an earlier fault of the process. A group's loss waits for them."""
+        nodes, locked_nodes = [node for node in fault.nodes if node in self._node_locks], []
+        if fault.kind not in (*CLIENT_PATH_ACTIONS, *AVOIDABLE_KINDS):
+            nodes = locked_nodes = [n for n in nodes if self._node_locks[n].acquire(fault.is_group_loss)]
         if not nodes:
             return
-        kind = "model-log-disk" if fault.is_model_log_loss else fault.kind
-        extra_seconds = MODEL_LOG_RECOVERY_SECONDS if fault.is_model_log_loss else 0
-        urls, started_at = [node.url for node in nodes], self.get_time()
-        ended_at = started_at + fault.duration_seconds
-        event = NodeFault(VENDOR, kind, urls, started_at, ended_at + extra_seconds, fault.kind in DISK_KINDS)
+        kind = f"{nodes[0].role}-disk" if fault.is_group_loss else fault.kind
+        extra_seconds = GROUP_RECOVERY_SECONDS if fault.is_group_loss else 0
+        urls = [] if kind in AVOIDABLE_KINDS else [node.url for node in nodes]
+        ended_at = self.get_time() + fault.duration_seconds
+        event = NodeFault(VENDOR, kind, urls, fault.time, ended_at + extra_seconds, fault.kind in DISK_KINDS)
         self._recorder.write_event(event)
         try:
             with self._hold_fault(fault.kind, nodes):
-                if fault.is_model_log_loss:
-                    # The group's Raft log now starts another branch, to which no earlier backup belongs.
-                    self._copy_disk(None, self._get_disk(nodes[0], "backup"))
+                # The group's Raft log now starts another branch, to which no earlier backup belongs.
+                for node in nodes if fault.is_group_loss else ():
+                    self._copy_disk(None, self._get_disk(node, "backup"))
                 time.sleep(max(0, ended_at - self.get_time()))
         except Exception:
             self._recorder.write_event(ClientFailure(VENDOR, f"{event}: {traceback.format_exc()}"))
         self._recorder.write_event(msgspec.structs.replace(event, ended_at=self.get_time() + extra_seconds))
-        for node in nodes:
+        for node in locked_nodes:
             self._node_locks[node].release()
 
+    def _hold_fault(self, kind: str, nodes: Sequence[Node]) -> contextlib.AbstractContextManager[None]:
+        directory, ports = self.cluster.directory, [_get_port(node.url) for node in nodes]
+        if kind == "overload":
+            return overload_server(nodes[0].url, directory / "vendor/operator/outbound-ca.pem")
+        if kind in CLIENT_PATH_ACTIONS:
+            return filter_packets([f"tcp dport {port} {CLIENT_PATH_ACTIONS[kind]}" for port in ports])
+        if kind not in AVOIDABLE_KINDS:
+            return self._hold_process_fault(kind, nodes)
+        configs = [read_node_config(directory, node) for node in nodes if node.role == "gate"]
+        proxy_ports = [_get_port(config["outbound"]["proxy_url"]) for config in configs]
+        if kind == "vendor-path":
+            return filter_packets([f"tcp sport {port} drop" for port in proxy_ports])
+        return filter_packets(build_forgetting_rules([*ports, *(port + 1 for port in ports)], proxy_ports))
+
     @contextlib.contextmanager
-    def _hold_fault(self, kind: str, nodes: Sequence[Node]) -> Iterator[None]:
+    def _hold_process_fault(self, kind: str, nodes: Sequence[Node]) -> Iterator[None]:
         if kind == "wrong-clock":
             self._set_clocks(nodes, random.choice(CLOCK_ERRORS_SECONDS))
             yield
@@ -178,7 +184,7 @@ class _Injector:
             return
         source = backup if kind == "old-disk" else None
         if kind == "foreign-disk":
-            others = [n for n in self.cluster.nodes if not _may_lose_disk(n) and (n.group or n) != node.group]
+            others = [n for n in self.cluster.nodes if not may_lose_disk(n) and (n.group or n) != node.group]
             source = self._get_disk(random.choice([n for n in others if n.role == node.role] or others))
             data.rename(self._get_disk(node, "own"))
         self._copy_disk(source, data)
@@ -223,6 +229,10 @@ class _Injector:
             os.fsync(descriptor)
             os.close(descriptor)
         _replace_directory(copy, destination)
+
+
+def _get_port(url: str) -> int:
+    return int(url.rpartition(":")[2])
 
 
 def _replace_directory(source: Path, destination: Path) -> None:

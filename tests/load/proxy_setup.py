@@ -35,8 +35,16 @@ def configure_proxies(directory: Path, proxy_urls: Mapping[str, str]) -> None:
     )
     for node in topology.select_by_name(proxy_urls):
         ca_file = os.path.relpath(proxy_directory / CA_FILE_NAME, (directory / node.config_file).parent)
-        outbound = {"proxy_url": proxy_urls[node.name], "ca_file": ca_file}
-        update_node_config(directory, node, outbound=read_node_config(directory, node)["outbound"] | outbound)
+        outbound: dict[str, Any] = {"proxy_url": proxy_urls[node.name], "ca_file": ca_file}
+        settings = read_node_config(directory, node)["outbound"]
+        if hosts := [
+            n.host for n in topology.nodes if n.role == "witness" and n.site and n.site == node.site
+        ]:
+            # The site's own witness is reached directly, so its authority stays trusted.
+            with (directory / node.config_file).with_name(settings["ca_file"]).open("a") as file:
+                file.write((proxy_directory / CA_FILE_NAME).read_text())
+            outbound |= {"ca_file": settings["ca_file"], "direct_hosts": hosts}
+        update_node_config(directory, node, outbound=settings | outbound)
 
 
 def start_proxy(directory: Path, sites: Collection[str], recorder: Recorder) -> RecordingProxy:
@@ -50,7 +58,7 @@ def start_proxy(directory: Path, sites: Collection[str], recorder: Recorder) -> 
         recorder, upstreams, vendor_ca_file, directory / PROXY_DIRECTORY_NAME / SERVER_FILE_NAME
     )
     for node in nodes:
-        if node.site in sites:
+        if node.site in sites and node.role == "gate":
             url = urlsplit(read_node_config(directory, node)["outbound"]["proxy_url"])
             proxy.add_listener(node.site, node.name, url.hostname, url.port)
     return proxy

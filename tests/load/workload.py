@@ -29,7 +29,9 @@ LOAD_PLAN = Plan(
 )
 
 
-def write_outcomes(path: Path, site: str, random_source: random.Random) -> Secrets:
+def write_outcomes(
+    path: Path, site: str, random_source: random.Random, row_count: int | None = None
+) -> Secrets:
     """Write rows with canaries in the unit, in a label and in an unused column. Return its secrets."""
     canaries = [f"canary-{random_source.randbytes(8).hex()}" for _ in range(3)]
     rows = [
@@ -41,7 +43,7 @@ def write_outcomes(path: Path, site: str, random_source: random.Random) -> Secre
             "update": [random_source.random() for _ in range(3 if index % 50 else 2)],
             "clause_text": canaries[2],
         }
-        for index in range(random_source.randrange(400, 600))
+        for index in range(row_count or random_source.randrange(400, 600))
     ]
     if path.suffix == ".parquet":
         pq.write_table(pa.Table.from_pylist(rows), path)

@@ -204,6 +204,40 @@ def test_valid_lineage_with_a_withdrawal_passes(tmp_path: Path) -> None:
     assert fleet.check(tmp_path).violations == []
 
 
+@pytest.mark.parametrize(
+    ("flaw", "expected_kinds"),
+    [
+        (None, set()),
+        ("unlogged", {Kind.LOST}),
+        ("released", {Kind.UNAUTHORISED}),
+        ("merged", {Kind.WRONG_LINEAGE}),
+    ],
+)
+def test_acknowledged_withdrawal_must_take_effect(
+    tmp_path: Path, flaw: str | None, expected_kinds: set[Kind]
+) -> None:
+    fleet = SyntheticFleet()
+    site = fleet.site
+    if flaw != "unlogged":
+        site.append_command(schema.Withdraw(site.window, site.window, None))
+    site.events.append(events.Withdrawal(site.site, site.window, site.window, site.take_interval()[1]))
+    if flaw == "released":
+        site.run_release(["query-3"])
+    if flaw == "merged":
+        fleet.merge(6, 7)
+    assert {violation.kind for violation in fleet.check(tmp_path).violations} == expected_kinds
+
+
+@pytest.mark.parametrize(("count", "expected_kinds"), [(2674, []), (500, [Kind.WRONG_REPORT])])
+def test_scheduled_day_must_have_its_count(tmp_path: Path, count: int, expected_kinds: list[Kind]) -> None:
+    fleet = SyntheticFleet()
+    site = fleet.site
+    site.events.append(
+        events.ScheduledDay(site.site, str(site.window), ["query-0"], 0, 0, {"query-0": count})
+    )
+    assert [violation.kind for violation in fleet.check(tmp_path).violations] == expected_kinds
+
+
 def test_checker_imports_nothing_from_the_product() -> None:
     modules = "tests.history.checker, tests.history.proxy, tests.history.log_reader"
     script = f"import sys, {modules}; sys.exit('egressgate' in sys.modules)"

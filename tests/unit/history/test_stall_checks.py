@@ -18,6 +18,14 @@ GATE, WITNESSES, MODEL_LOG = ["g0", "g1", "g2"], ["w0", "w1", "w2", "w3"], ["m0"
 Fault = tuple[list[str], float, float, bool]
 
 
+def list_violation_kinds(site: SyntheticSite, directory: Path) -> list[Kind]:
+    with Recorder(directory / "history.jsonl") as recorder:
+        for event in site.events:
+            recorder.write_event(event)
+    report = check_history([recorder.path], process_count=1, max_stall_seconds=5)
+    return [violation.kind for violation in report.violations]
+
+
 @pytest.mark.parametrize(
     ("faults", "is_stalled"),
     [
@@ -45,8 +53,16 @@ def test_release_stalls_only_with_healthy_quorums(
     for urls, start, end, is_reboot in faults:
         interval = call.invoked_at + start, call.invoked_at + end
         site.events.append(events.NodeFault(events.VENDOR, "kill", urls, *interval, is_reboot))
-    with Recorder(tmp_path / "history.jsonl") as recorder:
-        for event in site.events:
-            recorder.write_event(event)
-    report = check_history([recorder.path], process_count=1, max_stall_seconds=5)
-    assert [violation.kind for violation in report.violations] == [Kind.STALLED] * is_stalled
+    assert list_violation_kinds(site, tmp_path) == [Kind.STALLED] * is_stalled
+
+
+@pytest.mark.parametrize(("faulty_urls", "is_stalled"), [(["m0", "g0", "w0"], True), (["m0", "m1"], False)])
+def test_audit_may_be_incomplete_only_during_an_outage(
+    tmp_path: Path, faulty_urls: list[str], is_stalled: bool
+) -> None:
+    site = SyntheticSite("site-0000", 0, LogBuilder("vendor.example/models", None).anchor)
+    site.record_audit(is_proven=False)
+    site.record_final_logs()
+    site.events.append(events.Dependencies(site.site, [GATE, WITNESSES], [MODEL_LOG]))
+    site.events.append(events.NodeFault(events.VENDOR, "kill", faulty_urls, 0, WAIT_SECONDS))
+    assert list_violation_kinds(site, tmp_path) == [Kind.STALLED] * is_stalled
