@@ -1,5 +1,6 @@
 """What each site does during a load run. Every machine derives the same plan from the topology."""
 
+import contextlib
 import random
 from collections.abc import Sequence
 from pathlib import Path
@@ -8,6 +9,7 @@ from msgspec.structs import replace
 
 from egressgate.admin.moves import MoveResult, move_node
 from egressgate.cluster.topology import Node
+from egressgate.errors import RefusedError
 from egressgate.provision.layout import PORTS_PER_NODE, Address
 from tests.support.cluster import wait_until
 

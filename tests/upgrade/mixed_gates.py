@@ -1,7 +1,8 @@
 """Faults of the leader of a gate whose replicas run different versions.
 
 There is one site for each number of upgraded replicas and each version of the leader. During each fault,
-the releasers of both versions must deliver.
+the releasers of both versions must deliver. Where CHANGELOG.md says that a broken path is not avoided, they
+must deliver once it is repaired.
 """
 
 import contextlib
@@ -43,17 +44,24 @@ class MixedGate:
             fleet.restart_node(version, name)
             fleet.wait_until_ready(name)
         for age_days, (kind, version) in enumerate(itertools.product(FAULT_KINDS, VERSIONS)):
-            # CHANGELOG.md says that a releaser of 0.2.0 must reach the leader.
-            if (kind, version) == ("client-path", "old"):
-                continue
             fleet.elect_leader(self._group, self._versions, self._leader_version)
             with self._hold_fault(kind, fleet.cluster.wait_for_leader(self._group)):
-                self._release_window(version, age_days, kind)
+                is_delivered = self._release_window(version, age_days, f"during {kind}")
+            if not is_delivered and not self._can_avoid_fault(kind, version):
+                is_delivered = self._release_window(version, age_days, f"after {kind}")
+            fleet.check(is_delivered, f"{self._group}: the {version} releaser timed out with {kind}")
             for name in self._versions:
                 fleet.wait_until_ready(name)
         check_audits(fleet, self._site, frozenset({"journal-gap"}))
 
-    def _release_window(self, version: Version, age_days: int, kind: str) -> None:
+    def _can_avoid_fault(self, kind: str, releaser_version: Version) -> bool:
+        """Forwarding and relaying need an upgraded leader and follower. A released leader hands over."""
+        has_route = CASES[self._site] == (2, "new")
+        if kind == "client-path":
+            return has_route and releaser_version == "new"
+        return kind != "vendor-path" or has_route or self._leader_version == "old"
+
+    def _release_window(self, version: Version, age_days: int, phase: str) -> bool:
         arguments = (
             "outcomes.jsonl",
             "--window",
@@ -67,11 +75,11 @@ class MixedGate:
         if statuses:
             self._recorder.record_release(invoked_at, result)
         summary = (
-            f"{kind} of the {self._leader_version} leader of {list(self._versions.values())}, "
+            f"{phase} of the {self._leader_version} leader of {list(self._versions.values())}, "
             f"{version} releaser: {statuses} after {time.time() - invoked_at:.1f} s"
         )
         print(summary, flush=True)
-        self._fleet.check(statuses == {"delivered"}, summary)
+        return statuses == {"delivered"}
 
     @contextlib.contextmanager
     def _hold_fault(self, kind: str, leader: NodeStatus) -> Iterator[None]:
