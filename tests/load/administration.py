@@ -91,6 +91,7 @@ class Administrator:
         """Start at a random time, and accept the first proposal that `policy show` lists."""
         deadline = time.monotonic() + 0.9 * duration_seconds
         await asyncio.sleep(self._random.uniform(0.1, 0.7) * duration_seconds)
+        await self._rotate_prepared_key()  # One roster change runs at a time.
         while time.monotonic() < deadline:
             for proposal in (await self._fetch_result("policy", "show") or {}).get("proposals") or []:
                 await self.run_command(*proposal["command"].split()[1:])
