@@ -87,7 +87,7 @@ class CallSchedule(Generic[Target]):
         self._latencies_seconds = history.get_latencies_seconds(operation)
         # The smaller of two latencies counts, so that the end of an outage does not become the usual one.
         self._delay_seconds = max(MIN_OVERDUE_SECONDS, 2 * min(self._latencies_seconds or [0.0]))
-        # The delay of an attempt without a connection. A slow server on another path does not raise it.
+        # For an attempt of which no byte has arrived. A slow server on another path does not raise it.
         self._path_delay_seconds = self._delay_seconds
         self._targets: dict[Target, _TargetState] = defaultdict(_TargetState)
         self._failure_counts: Counter[Candidate[Target]] = Counter()  # Of attempts that got no response.
@@ -321,6 +321,8 @@ class CallSchedule(Generic[Target]):
             return attempt.start_time + min(self._path_delay_seconds, LIVE_SERVER_OVERDUE_SECONDS)
         if (progress := attempt.progress) is None or progress.send_time is None:
             return attempt.start_time + self._delay_seconds
+        if progress.is_acknowledged is False and not progress.transfer_seconds:
+            return progress.send_time + self._path_delay_seconds
         # A copy would take as long again to get as far.
         extension_seconds = 2 * progress.transfer_seconds
         if self._latencies_seconds is not None and not self._has_overdue_attempt:

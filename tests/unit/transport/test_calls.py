@@ -213,6 +213,19 @@ def test_connection_to_one_witness_does_not_prolong_the_wait_for_a_dropped_path(
     assert network.run_call() < 3 * MIN_OVERDUE_SECONDS + LATENCY_SECONDS + SLACK_SECONDS
 
 
+def test_connection_to_one_witness_does_not_prolong_the_wait_for_a_forgotten_connection() -> None:
+    async def send(attempt: Attempt[str]) -> Response:
+        if attempt.target != "a" and not attempt.needs_new_connection:
+            await asyncio.sleep(MIN_OVERDUE_SECONDS / 2)  # So the attempt at "a" becomes overdue alone.
+        http = attempt.bind_client(Path(network, None))
+        return await http.send_request(attempt.target, Request("POST", "/"), attempt.timeout_seconds)
+
+    forgotten = Behaviour(NEVER, is_acknowledged=False)
+    network = Network(lambda _, request: Behaviour(0.3) if request.needs_new_connection else forgotten, 3)
+    call = run_call(network.history, network.candidates[:3], send, 1, needed_count=3, fan_out="all")
+    assert len(run_simulation(asyncio.wait_for(call, 1)).replies) == 3
+
+
 def test_connection_that_was_reset_while_idle_is_replaced_at_once() -> None:
     reset = Behaviour(outcome=StaleConnectionError("reset"))
     network = Network(lambda _, request: HEALTHY if request.needs_new_connection else reset)
