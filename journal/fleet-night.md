@@ -252,3 +252,43 @@ simulator. Together they did not justify the target of 0.7 s, which was withdraw
 | Syncing on the event loop; one range proof | 1.6 ms; 0.6 ms | Too small |
 | mypyc on 104 modules | 4 to 6% slower | Rejected |
 | No garbage collection; no hedges; a cosignature inside the append reply | Nothing | Rejected |
+
+## What the call schedule and the announcement cost
+
+On separate machines, the fault-free night's p99 rose from 1.31 s at `2b78131` to 1.44 s, and its gates, releasers and auditors used a quarter
+more CPU. A tracing profiler with thread CPU clocks ran in every process of both builds. The figures below are its times for one site's night,
+less its own cost for each call, so they are estimates. There was no single cause.
+
+| Growth | ms for a site |
+| --- | --- |
+| `run_call`: its tasks, waits and ranking of candidates, in the releaser and the leader | 6 |
+| The stall timer's samples, each of which ran the whole schedule, on a saturated machine only | 2 to 3 |
+| Reading `TCP_INFO`, for which uvloop builds a socket object each time | 2 to 4 |
+| Deflating the delivery | 1 |
+| Racing a host's only address | 1 |
+| Admitting the announced queries one by one | 0.5 |
+
+The first guess was the reader's prefetching and listing. They start no thread for a small local file, and add under 1 ms. Forwarding and
+the server's queue add under 0.5 ms each.
+
+| Change, each by itself | Saves, ms | Evidence |
+| --- | --- | --- |
+| One address is connected without a race | About 0.7 | Two tasks and a timer fewer for each of three connections |
+| A request's queries are admitted in one pass, unless one is refused | About 0.6 | 2 passes instead of 80 |
+| A peer link's last check is the baseline of its next | About 0.5 | 15 reads of `TCP_INFO` in a gate instead of 24 |
+| A reply's inclusion proofs share their upper hashes | About 0.2 | At 200 leaves; the shared part grows with the log |
+
+Three builds then ran at once on the same four cores of a busy machine, with 14 sites each and a common start time. These are the medians of
+nine nights, in two runs. The last row also has the cheaper stall samples and ranking of `f7aa1a5`.
+
+| Build | CPU for a site, ms | Leader | Releaser |
+| --- | --- | --- | --- |
+| `2b78131` | 86.6, 100.3 | 33.8, 37.1 | 23.1, 26.4 |
+| `2dc83a8` | 101.7, 111.8 | 39.5, 43.3 | 29.4, 31.5 |
+| `1c5b735` | 95.9, 109.7 | 38.4, 41.7 | 27.1, 30.9 |
+
+**A site's night still costs about 9 ms, or a tenth, more than at `2b78131`.** Builds that share cores also share their queues, so this run
+cannot compare their p99. Without a common start time it cannot compare CPU either: a build that had the cores to itself looked 5% cheaper.
+
+Three variants ran side by side for 21 nights, and their totals were within 1 ms of each other, so none was kept: no announcement; reading
+without waiting for the announcement's reply; and deflate level 1 with unbuffered Parquet reads. The second also tied in one site's latency.
