@@ -6,6 +6,9 @@ metadata:
   name: egressgate-releaser
 spec:
   replicas: 1
+  # The old pod stops first, because the state volume attaches to one node at a time.
+  strategy:
+    rollingUpdate: {maxSurge: 0, maxUnavailable: 1}
   selector:
     matchLabels: {egressgate/role: releaser}
   template:
@@ -23,7 +26,7 @@ spec:
       containers:
         - name: egressgate
           image: ${IMAGE}
-          args: [releaser, serve, --config, /site/releaser.toml]
+          args: [releaser, serve, --config, /site/releaser.toml, --state-directory, /state]
           ports:
             - {name: metrics, containerPort: 7402}
           resources:
@@ -37,10 +40,21 @@ spec:
             - {name: config, mountPath: /site/trust.toml, subPath: trust.toml}
             - {name: tls, mountPath: /site/releaser/tls}
             - {name: outcomes, mountPath: /outcomes, readOnly: true}
+            - {name: state, mountPath: /state}
       volumes:
         - {name: config, secret: {secretName: releaser-config, defaultMode: 288}}  # 0440
         - {name: tls, secret: {secretName: releaser-tls, defaultMode: 288}}
         - {name: outcomes, persistentVolumeClaim: {claimName: outcomes, readOnly: true}}
+        - {name: state, persistentVolumeClaim: {claimName: releaser-state}}
+---
+apiVersion: v1
+kind: PersistentVolumeClaim
+metadata:
+  name: releaser-state
+spec:
+  accessModes: [ReadWriteOnce]
+  resources:
+    requests: {storage: 1Gi}
 ---
 # The only pod that reads rows reaches nothing but the gate and the cluster's DNS. Its metrics count
 # rows without noise, so only the site's monitoring may connect.

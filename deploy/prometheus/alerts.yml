@@ -183,6 +183,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "A day passed catch_up_days without a release. Run egressgate release for it, or remove its directory."
+      - alert: EgressgateDayPartial
+        expr: egressgate_releaser_days_partial > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A day has a release of only some queries. Run egressgate release for it."
       - alert: EgressgateDayChanged
         expr: egressgate_releaser_days_changed > 0
         labels: {severity: warning}

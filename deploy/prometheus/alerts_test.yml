@@ -159,12 +159,14 @@ tests:
     input_series:
       - {series: 'egressgate_releaser_days_expired{instance="a"}', values: "1x5 0x5"}
       - {series: 'egressgate_releaser_days_changed{instance="b"}', values: "1x5 0x5"}
+      - {series: 'egressgate_releaser_days_partial{instance="c"}', values: "1x5 0x5"}
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 1m
         exp_samples:
           - {labels: '{alertname="EgressgateDayExpired",instance="a"}', value: 1}
           - {labels: '{alertname="EgressgateDayChanged",instance="b"}', value: 1}
+          - {labels: '{alertname="EgressgateDayPartial",instance="c"}', value: 1}
       - {expr: ALERTS, eval_time: 10m, exp_samples: []}
   - name: reading alerts above half of the lead time
     interval: 1m

@@ -93,6 +93,17 @@ def test_releaser_accepts_only_scrapes_and_reaches_only_the_gate_and_dns() -> No
     assert list_allowed_connections("releaser", "Egress") == {("gate", 7400), ("dns", 53)}
 
 
+def test_state_directory_of_the_releaser_is_a_writable_claim() -> None:
+    (deployment,) = render_manifests("Deployment", "releaser.yaml")
+    pod = deployment["template"]["spec"]
+    (container,) = pod["containers"]
+    directory = container["args"][container["args"].index("--state-directory") + 1]
+    (mount,) = [mount for mount in container["volumeMounts"] if mount["mountPath"] == directory]
+    (volume,) = [volume for volume in pod["volumes"] if volume["name"] == mount["name"]]
+    assert not mount.get("readOnly") and volume["persistentVolumeClaim"] == {"claimName": "releaser-state"}
+    assert len(render_manifests("PersistentVolumeClaim", "releaser.yaml")) == 1
+
+
 def test_disruption_budget_is_an_integer_minimum() -> None:
     (budget,) = render_manifests("PodDisruptionBudget")
     assert budget["minAvailable"] == 2 and "maxUnavailable" not in budget

@@ -36,6 +36,19 @@ def test_sighup_loads_the_certificates_and_does_not_end_the_process(
         assert releaser.read_metrics()["ready"] == 0
 
 
+def test_state_directory_keeps_sent_days_across_a_restart(cluster: RunningCluster, tmp_path: Path) -> None:
+    (state_directory := tmp_path / "state").mkdir()
+    arguments, directory = ("--state-directory", str(state_directory)), str(tmp_path / "outcomes")
+    writer = OutcomeWriter(directory, YESTERDAY - datetime.timedelta(days=1))
+    writer.mark_complete()
+    with run_releaser(cluster, "", *arguments, directory=directory) as releaser:
+        wait_until(lambda: releaser.read_metrics()["releaser_days_logged_total"])
+    (writer.directory / "late.csv").write_text("contract_id\na\n")
+    with run_releaser(cluster, "", *arguments, directory=directory) as releaser:
+        wait_until(lambda: releaser.read_metrics()["releaser_days_changed"])
+    assert not list(releaser.config_file.parent.rglob("sent-days.json"))
+
+
 def test_releases_from_an_object_store_and_logs_no_credential(
     cluster: RunningCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

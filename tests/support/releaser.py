@@ -52,7 +52,7 @@ class RunningReleaser:
 
 @contextlib.contextmanager
 def run_releaser(
-    cluster: RunningCluster, settings: str = "", **schedule: object
+    cluster: RunningCluster, settings: str = "", *arguments: str, **schedule: object
 ) -> Iterator[RunningReleaser]:
     """`settings` are top-level lines of releaser.toml, and `schedule` is its [schedule] table."""
     address = f"127.0.0.1:{allocate_ports(1)[0]}"
@@ -60,7 +60,7 @@ def run_releaser(
     config_file, log_file = cluster.get_config("scheduled-releaser"), cluster.directory / "releaser.log"
     config_file.write_text(f"{settings}\n{cluster.get_config('releaser').read_text()}\n{table}")
     command = [sys.executable, "-m", "egressgate", "releaser", "serve", "--config", str(config_file)]
-    with log_file.open("wb") as log, subprocess.Popen(command, stderr=log) as process:
+    with log_file.open("wb") as log, subprocess.Popen([*command, *arguments], stderr=log) as process:
         try:
             releaser = RunningReleaser(process, config_file, log_file, address)
             wait_until(lambda: releaser.fetch_status("/healthz"))

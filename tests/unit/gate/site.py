@@ -130,10 +130,10 @@ class SimulatedSite:
     async def fetch_ledger(self):
         return (await self.call_gate("owner", gate.GET_POLICY, Empty())).ledger
 
-    async def submit_action(self, action: Action, timeout_seconds: float = 30):
+    async def submit_action(self, action: Action, timeout_seconds: float = 30, *, payload: bytes = b""):
         ledger = await self.fetch_ledger()
         command = Command(origin=ledger.chain.roster.origin, sequence=ledger.next_sequence, action=action)
-        request = gate.CommandRequest(command=command.sign_note(self.keys.owner_key))
+        request = gate.CommandRequest(command=command.sign_note(self.keys.owner_key), payload=payload)
         return await self.call_gate("owner", gate.SUBMIT_COMMAND, request, timeout_seconds)
 
     def build_request(self, age_days: int = 0, **changes) -> gate.ReleaseRequest:

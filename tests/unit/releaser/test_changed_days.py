@@ -89,39 +89,21 @@ def test_change_after_reading_moves_the_day_to_the_next_attempt(
     assert "its files changed after they were read" in caplog.text
 
 
-@pytest.mark.parametrize(
-    ("location", "written_name", "text", "expected_unit_count", "is_changed"),
-    [
-        ("register/a.csv", "a.csv", "contract_id\nz\n", 0, True),
-        ("register", "b.csv", "contract_id\nb\n", 2, True),
-        ("register", "README", "Exported nightly.", 1, False),
-    ],
-    ids=["replaced", "added", "ignored"],
-)
-def test_register_that_changes_after_reading_moves_the_day_to_the_next_attempt(
-    tmp_path: Path,
-    submissions: list[tuple[int, int | None]],
-    caplog: pytest.LogCaptureFixture,
-    location: str,
-    written_name: str,
-    text: str,
-    expected_unit_count: int,
-    is_changed: bool,
+def test_register_that_changes_after_reading_changes_neither_the_totals_nor_the_send_time(
+    tmp_path: Path, submissions: list[tuple[int, int | None]]
 ) -> None:
     async def scenario(site: ClientSite) -> None:
-        async with run_scheduler(site, tmp_path, read_options=ReadOptions(unit_register=tmp_path / location)):
+        async with run_scheduler(site, tmp_path, read_options=ReadOptions(unit_register=register_file)):
             await sleep_until_offset(site, -3)
-            replace_file(tmp_path / "register" / written_name, text)
+            replace_file(register_file, "contract_id\na\nb\n")
             assert await list_released_ages(site, 2) == [1]
-        expected_time_seconds = SEND_TIME_SECONDS + is_changed * INTERVAL_SECONDS
-        assert site.release_times == [pytest.approx(expected_time_seconds, abs=0.01)]
+        assert site.release_times == [pytest.approx(SEND_TIME_SECONDS, abs=0.01)]
 
-    (tmp_path / "register").mkdir()
-    (tmp_path / "register/a.csv").write_text("contract_id\na\n")
+    (register_file := tmp_path / "register/a.csv").parent.mkdir()
+    register_file.write_text("contract_id\na\n")
     publish_day(tmp_path, 1)
     run_scenario(scenario)
-    assert submissions == [(expected_unit_count, None)]
-    assert ("unit_register changed after it was read" in caplog.text) == is_changed
+    assert submissions == [(1, None)]
 
 
 @pytest.mark.parametrize(

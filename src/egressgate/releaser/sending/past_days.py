@@ -1,4 +1,4 @@
-"""Reports the rows that the scheduler will never release: those of expired days, and those that came late."""
+"""Reports the rows that the scheduler will never release: late rows, and expired or partial days."""
 
 import asyncio
 import datetime
@@ -20,6 +20,18 @@ def is_settled(ledger: SiteLedger, window: datetime.date) -> bool:
     return any(ledger.is_released(window, query) for query in ledger.query_bits)
 
 
+def _get_query_names(ledger: SiteLedger) -> frozenset[str]:
+    schedule = ledger.get_schedule()
+    return frozenset(schedule.charges if schedule else ())
+
+
+def _list_earlier_windows(ledger: SiteLedger, due_windows: list[datetime.date]) -> list[datetime.date]:
+    """Return the monitored windows before `due_windows`, which include all that `release` would accept."""
+    lookback_days = ledger.budget.lookback_days if ledger.budget else 0
+    day_count = max(lookback_days, len(due_windows) + _MIN_EXPIRY_ALERT_DAYS)
+    return [max(due_windows) - datetime.timedelta(days=age) for age in range(len(due_windows), day_count)]
+
+
 class PastDayMonitor:
     def __init__(self, directories: DayDirectories, sent_days: SentDays, metrics: ScheduleMetrics) -> None:
         self._directories = directories
@@ -39,18 +51,46 @@ class PastDayMonitor:
                     )
         self._metrics.changed_windows.intersection_update(sent_windows)
 
+    async def report_partial_days(
+        self, client: ReleaseClient, ledger: SiteLedger, due_windows: list[datetime.date]
+    ) -> None:
+        """Report each settled day that lacks a query which the plan has had since before the day's release.
+
+        The rest is not sent: the files may differ from those of the release, and a sum would then be divided
+        by the count of other rows.
+        """
+        plan_names, recorded_names = _get_query_names(ledger), self._sent_days.get_unreleased_queries()
+        unreleased_names, partial_windows = {}, set()
+        for window in due_windows + _list_earlier_windows(ledger, due_windows):
+            if not is_settled(ledger, window):
+                unreleased_names[window] = plan_names
+                continue
+            names = recorded_names.get(window, plan_names if window in due_windows else frozenset())
+            names = frozenset(name for name in names & plan_names if not ledger.is_released(window, name))
+            if names:
+                names = names.difference(await client.fetch_withdrawn_queries(window, names))
+            if window in recorded_names or not names:  # Otherwise `names` may come from a later plan.
+                unreleased_names[window] = names
+            if len(names) > 0 and await asyncio.to_thread(self._directories.has_day, window):
+                partial_windows.add(window)
+                if window not in self._metrics.partial_windows:
+                    logger.warning(
+                        "window %s is partly released, and lacks %s; run `egressgate release` for it, "
+                        "unless a later plan added those queries",
+                        window,
+                        ", ".join(sorted(names)),
+                    )
+        self._metrics.partial_windows = partial_windows
+        await asyncio.to_thread(self._sent_days.record_unreleased_queries, unreleased_names)
+
     async def report_expired_days(
         self, client: ReleaseClient, ledger: SiteLedger, due_windows: list[datetime.date]
     ) -> None:
-        """Report each unreleased day beyond `catch_up_days`, at least while `release` would accept it."""
+        """Report each unreleased day beyond `catch_up_days`."""
         catch_up_days = len(due_windows)
-        lookback_days = ledger.budget.lookback_days if ledger.budget else 0
-        day_count = max(lookback_days, catch_up_days + _MIN_EXPIRY_ALERT_DAYS)
-        schedule = ledger.get_schedule()
-        query_names = set(schedule.charges if schedule else ())
+        query_names = _get_query_names(ledger)
         expired_windows = set()
-        for age_days in range(catch_up_days, day_count):
-            window = max(due_windows) - datetime.timedelta(days=age_days)
+        for window in _list_earlier_windows(ledger, due_windows):
             if is_settled(ledger, window) or not ledger.remembers_window(window):
                 continue
             if not await asyncio.to_thread(self._directories.has_day, window):

@@ -57,6 +57,7 @@ class ScheduleMetrics(Collector):
         self.day_counts: Counter[DayState] = Counter()
         self.expired_windows: set[datetime.date] = set()  # Unreleased, and older than `catch_up_days`.
         self.changed_windows: set[datetime.date] = set()  # With files that are newer than the release.
+        self.partial_windows: set[datetime.date] = set()  # With a release of only some queries.
         self.skip_counts: Counter[str] = Counter()
 
     def is_ready(self) -> bool:
@@ -108,6 +109,7 @@ class ScheduleMetrics(Collector):
             "releaser_lead_seconds": self._lead_seconds,
             **{f"releaser_days_{state}": self.day_counts[state] for state in get_args(DayState)},
             "releaser_days_changed": len(self.changed_windows),
+            "releaser_days_partial": len(self.partial_windows),
             "releaser_days_expired": len(self.expired_windows),
         }
 

@@ -2,7 +2,7 @@
 
 Reading starts one lead time, half a retry interval, before a send time, and the totals wait in memory. A row
 that cannot be used is skipped and counted. A day is held back if a file is malformed, or if its files
-or `unit_register` change before the send time. The gate's ledger says which days are released.
+change before the send time. The gate's ledger says which days are released.
 """
 
 import asyncio
@@ -29,8 +29,6 @@ from egressgate.releaser.sending.schedule_metrics import DayState, ScheduleMetri
 from egressgate.releaser.sending.sent_days import SentDays
 from egressgate.releaser.sources.day_directories import DayDirectories, FileVersions
 from egressgate.releaser.sources.marker import Marker
-from egressgate.releaser.sources.store import FileEntry
-from egressgate.releaser.sums.register import list_register_files
 from egressgate.releaser.totals import compute_totals_in_thread
 
 _ANNOUNCEMENT_LEAD_SECONDS = ANNOUNCEMENT_LIFETIME_SECONDS / 2
@@ -51,7 +49,6 @@ class _PreparedDay:
     encoded_plan: bytes
     marker: Marker
     file_versions: FileVersions
-    register_files: list[FileEntry]
     listing_seconds: float
     totals: Totals
 
@@ -126,6 +123,7 @@ class Scheduler:
                     await self._release_due_days(client, ledger, send_time_seconds)
                     await self._past_days.report_changed_days(sent_windows)
                     await self._past_days.report_expired_days(client, ledger, windows)
+                    await self._past_days.report_partial_days(client, ledger, windows)
 
     async def _release_due_days(
         self, client: ReleaseClient, ledger: SiteLedger, send_time_seconds: int
@@ -215,26 +213,18 @@ class Scheduler:
             send_time_seconds = self._find_send_time(self._get_time_seconds() + listing_seconds)
 
     async def _is_unchanged(self, day: _PreparedDay) -> bool:
-        """List the day again, and hold it back if its marker, any file or `unit_register` differs."""
+        """List the day again, and hold it back if its marker or any file differs."""
         with self.metrics.report_errors(f"window {day.window} is held back"):
             marker = await asyncio.to_thread(self._directories.read_marker, day.window)
             versions = await asyncio.to_thread(self._directories.list_versions, day.window)
-            if (marker, versions) != (day.marker, day.file_versions):
-                raise ConflictError(
-                    "its files changed after they were read, so the next attempt reads them again; "
-                    "write the marker after the last file"
-                )
-            if await self._list_register_files() != day.register_files:
-                raise ConflictError(
-                    "unit_register changed after it was read, so the next attempt reads the day again; "
-                    f"do not replace it in the {self._lead_seconds:g} s before a send time"
-                )
-            return True
+            if (marker, versions) == (day.marker, day.file_versions):
+                return True
+            raise ConflictError(
+                "its files changed after they were read, so the next attempt reads them again; "
+                "write the marker after the last file"
+            )
         self.metrics.day_counts["held_back"] += 1
         return False
-
-    async def _list_register_files(self) -> list[FileEntry]:
-        return await asyncio.to_thread(list_register_files, self._read_options.unit_register)
 
     async def _prepare_days(
         self, ledger: SiteLedger, send_time_seconds: int, started_days: _StartedDays
@@ -284,14 +274,12 @@ class Scheduler:
         started_days.put_nowait((ledger.plan, window))
         start_seconds = asyncio.get_running_loop().time()
         files, versions = await asyncio.to_thread(self._directories.list_files, window)
-        # This listing precedes the read, so that a change between the two is detected too.
-        register_files = await self._list_register_files()
         listing_seconds = asyncio.get_running_loop().time() - start_seconds
         totals = await compute_totals_in_thread(ledger.plan, files, options=self._read_options)
         self._report_diagnostics(window, totals.diagnostics)
         # The record precedes the request, which can take effect without a reply.
         await asyncio.to_thread(self._sent_days.record_day, window, versions)
-        return _PreparedDay(window, ledger.plan, marker, versions, register_files, listing_seconds, totals)
+        return _PreparedDay(window, ledger.plan, marker, versions, listing_seconds, totals)
 
     def _report_diagnostics(self, window: datetime.date, diagnostics: Diagnostics) -> None:
         """Log names and causes, and leave the counts to the metrics. A retry does not count a day again."""

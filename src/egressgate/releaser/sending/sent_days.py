@@ -1,11 +1,11 @@
-"""Remembers the files that each day's release was computed from, to report rows that arrive after it.
+"""Remembers each day's files and queries at its release, to report late rows and omitted queries.
 
-The records only raise alerts. Without one, a day's files are compared with their first listing.
+The records only raise alerts. Without one, a day is compared with its first listing and the current plan.
 """
 
 import datetime
 import logging
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from contextlib import suppress
 from pathlib import Path
 from typing import Literal
@@ -24,40 +24,48 @@ logger = logging.getLogger(__name__)
 class _SentDaysFile(msgspec.Struct, frozen=True, kw_only=True):
     format: Literal[1] = 1
     file_versions: dict[datetime.date, FileVersions]
+    unreleased_queries: dict[datetime.date, frozenset[str]] = {}
 
 
 class SentDays:
-    """With `path`, the records outlast the process. Every method blocks."""
+    """With `path`, the records outlast the process. Every update blocks."""
 
     def __init__(self, path: Path | None) -> None:
         self._path = path
-        self._versions: dict[datetime.date, FileVersions] = {}
+        self._records = _SentDaysFile(file_versions={})
         try:
             with suppress(FileNotFoundError):
                 if path is not None:
-                    self._versions = msgspec.json.decode(path.read_bytes(), type=_SentDaysFile).file_versions
+                    self._records = msgspec.json.decode(path.read_bytes(), type=_SentDaysFile)
         except (OSError, ValueError) as error:
             logger.warning(
                 "cannot read %s, so earlier changes to sent days are not reported: %s", path, error
             )
 
     def retain_days(self, windows: Collection[datetime.date]) -> None:
-        self._store_versions({window: each for window, each in self._versions.items() if window in windows})
+        versions = self._records.file_versions
+        self._store_records(file_versions={window: versions[window] for window in versions.keys() & windows})
 
     def record_day(self, window: datetime.date, versions: FileVersions) -> bool:
         """Return whether `versions` has a new or replaced file. Deleting a sent day's files is normal."""
-        recorded_versions = self._versions.get(window, versions)
+        recorded_versions = self._records.file_versions.get(window, versions)
         has_new_file = not versions <= recorded_versions
-        self._store_versions(self._versions | {window: versions if has_new_file else recorded_versions})
+        update = {window: versions if has_new_file else recorded_versions}
+        self._store_records(file_versions=self._records.file_versions | update)
         return has_new_file
 
-    def _store_versions(self, versions: dict[datetime.date, FileVersions]) -> None:
-        is_changed, self._versions = versions != self._versions, versions
+    def get_unreleased_queries(self) -> Mapping[datetime.date, frozenset[str]]:
+        return self._records.unreleased_queries
+
+    def record_unreleased_queries(self, queries: dict[datetime.date, frozenset[str]]) -> None:
+        self._store_records(unreleased_queries=queries)
+
+    def _store_records(self, **changes: object) -> None:
+        records = msgspec.structs.replace(self._records, **changes)
+        is_changed, self._records = records != self._records, records
         if is_changed and self._path is not None:
             try:
-                write_file(
-                    self._path, msgspec.json.encode(_SentDaysFile(file_versions=versions)), is_secret=True
-                )
+                write_file(self._path, msgspec.json.encode(records), is_secret=True)
             except (OSError, InputError) as error:
                 # A read-only directory must not stop releases.
-                logger.info("cannot write %s, so its records end with the process: %s", self._path, error)
+                logger.warning("cannot write %s, so its records end with the process: %s", self._path, error)

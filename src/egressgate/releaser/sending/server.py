@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import os
 import signal
 from contextlib import AsyncExitStack, suppress
 from functools import partial
@@ -25,22 +26,25 @@ from egressgate.transport.site_config import read_time_seconds
 logger = logging.getLogger(__name__)
 
 
-def serve_releaser(config_path: Path) -> None:
+def serve_releaser(config_path: Path, state_directory: Path | None = None) -> None:
     """Run the schedule until SIGTERM or SIGINT. Stopping is always safe. SIGHUP checks the certificates."""
     config = load_config(config_path, ReleaserConfig)
     if config.schedule is None:
         raise InputError(f'{config_path} needs a [schedule] table with directory = "..." or uri = "..."')
+    if state_directory is not None and not (state_directory.is_dir() and os.access(state_directory, os.W_OK)):
+        raise InputError(f"--state-directory {state_directory} is not a writable directory")
+    sent_days_file = (state_directory or get_serials_file(config.tls).parent) / SENT_DAYS_FILE_NAME
     configure_logging(f"{config.site}-releaser")
-    uvloop.run(_run_schedule(config, config.schedule))
+    uvloop.run(_run_schedule(config, config.schedule, sent_days_file))
 
 
-async def _run_schedule(config: ReleaserConfig, schedule: ScheduleConfig) -> None:
+async def _run_schedule(config: ReleaserConfig, schedule: ScheduleConfig, sent_days_file: Path) -> None:
     scheduler = Scheduler(
         schedule,
         partial(ReleaseClient, config),
         partial(read_time_seconds, config.clock_file),
         config.get_read_options(),
-        get_serials_file(config.tls).with_name(SENT_DAYS_FILE_NAME),  # The releaser's writable directory.
+        sent_days_file,
     )
     async with AsyncExitStack() as stack:
         async with ReleaseClient(config):

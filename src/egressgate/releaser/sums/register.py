@@ -1,8 +1,7 @@
 """A site's list of its own units. Rows with any other label are skipped, so an agent cannot invent units."""
 
 from array import array
-from collections.abc import Iterator
-from contextlib import closing, contextmanager
+from contextlib import closing
 from itertools import compress
 from typing import NamedTuple
 
@@ -13,7 +12,6 @@ from egressgate.releaser.causes import CauseCounter
 from egressgate.releaser.readers.segments import list_segments, read_segments
 from egressgate.releaser.results import RowStatus
 from egressgate.releaser.sources.files import Location, find_outcome_files
-from egressgate.releaser.sources.store import FileEntry
 from egressgate.releaser.sums.batches import EncodedBatch
 from egressgate.releaser.sums.layout import Layout, compile_layout
 from egressgate.releaser.sums.resources import choose_thread_count, divide_memory
@@ -45,7 +43,7 @@ def load_register(location: Location, outcome_layout: Layout, causes: CauseCount
         privacy_unit=outcome_layout.unit_column, queries=(Query(name="units", kind="count", clip_norm=1),)
     )
     hashes = []
-    with _convert_register_errors():
+    try:
         files = find_outcome_files(location)
         segments = list_segments(files, compile_layout(encode_plan(plan), frozenset(), options))
         thread_count = choose_thread_count(files, len(segments), options.memory_limit_mib)
@@ -54,23 +52,11 @@ def load_register(location: Location, outcome_layout: Layout, causes: CauseCount
             for batch, sources in batches:
                 causes.add_anomalies(batch.anomalies, sources[0][0].path)
                 hashes.append(_get_usable_hashes(batch.units))
+    except (InputError, NotFoundError) as error:
+        raise InputError(f"cannot read unit_register: {error}") from None
     if not any(hashes):
         raise InputError("unit_register lists no unit, so every query would hold only noise; export it again")
     return UnitRegister(build_hash_set(b"".join(hashes)))
-
-
-def list_register_files(location: Location | None) -> list[FileEntry]:
-    """Return the path, size and version of each file that `load_register` reads."""
-    with _convert_register_errors():
-        return [] if location is None else [file.entry for file in find_outcome_files(location)]
-
-
-@contextmanager
-def _convert_register_errors() -> Iterator[None]:
-    try:
-        yield
-    except (InputError, NotFoundError) as error:
-        raise InputError(f"cannot read unit_register: {error}") from None
 
 
 def _get_usable_hashes(units: Units) -> bytes:
