@@ -105,6 +105,25 @@ def move_without_probe(cluster: MachineCluster) -> None:
     RosterEditor(cluster.get_config("owner")).set_enrolment(enrolment.sign_note(load_vendor_key(config)))
 
 
+def rotate_replica_keys(cluster: MachineCluster) -> None:
+    """Replace every replica's key, and restart the gate without the retired keys."""
+
+    def copy_keys(name: str) -> None:
+        config_file = Path(cluster.get_node(name).config_file)
+        target = load_config(config_file, GateConfig).key_directory
+        shutil.rmtree(target)
+        shutil.copytree(cluster.directory / "sites" / SITE / config_file.parent.name / target.name, target)
+
+    for name in (names := cluster.list_members(f"{SITE}-gate")):
+        arguments = ("owner", "roster", "rotate-key", "replica", "--member", name[-1])
+        cluster.run_as(*arguments, "--prepare")
+        copy_keys(name)
+        cluster.run_as(*arguments)
+        copy_keys(name)
+    cluster.kill_nodes(*names)
+    cluster.start_nodes(names)
+
+
 def is_mirror_served(cluster: MachineCluster, chain: RosterChain, key: SigningKey) -> bool:
     async def read_page() -> shard.MirrorPage:
         async with create_outbound_client(
@@ -207,7 +226,10 @@ def test_unreachable_or_unreviewed_target_changes_nothing(tmp_path: Path) -> Non
             assert expected_text in result["error"]["message"]
 
 
-def test_former_shard_that_was_down_during_the_move_learns_of_it_later(tmp_path: Path) -> None:
+@pytest.mark.parametrize("are_keys_rotated", [False, True])
+def test_former_shard_that_was_down_during_the_move_learns_of_it_later(
+    tmp_path: Path, are_keys_rotated: bool
+) -> None:
     with provision_machines(tmp_path, [DEFAULT_PLAN]) as cluster:
         cluster.restart_nodes()
         cluster.run_release()
@@ -218,10 +240,13 @@ def test_former_shard_that_was_down_during_the_move_learns_of_it_later(tmp_path:
         cluster.kill_nodes(*cluster.list_members("shard-0"))
         cluster.run_as("owner", "roster", "accept-proposal", sha256)
         cluster.run_release(1)
+        if are_keys_rotated:
+            rotate_replica_keys(cluster)
 
         cluster.start_nodes(cluster.list_members("shard-0"))
         wait_until(lambda: not is_mirror_served(cluster, chain, key))
         check_merge(cluster, "first", SITE)
+        cluster.run_as("auditor", "audit")
 
 
 def test_retry_verifies_the_former_shards_receipt_while_the_new_shard_is_down(tmp_path: Path) -> None:
@@ -263,7 +288,12 @@ def test_gate_that_loses_every_disk_during_a_move_recovers_from_its_former_shard
         cluster.run_release()
 
         cluster.erase_disks(*(gate_names := cluster.list_members(f"{SITE}-gate")))
+        cluster.kill_nodes(*cluster.list_members("shard-0"))
         cluster.start_nodes([*gate_names, *new_names])
+        result = cluster.run_as("owner", "gate", "recover", "--timeout", 15, expected_exit_code=75)
+        assert "--skip-former-shard" in result["error"]["message"]
+
+        cluster.start_nodes(cluster.list_members("shard-0"))
         cluster.run_as("owner", "gate", "recover")
         assert len(cluster.run_as("auditor", "audit", expected_exit_code=None)["releases"]) == 2
         assert cluster.run_as("operator", "model", "merge", "--label", "first")["release_count"] == 2
@@ -282,7 +312,7 @@ def test_recovery_during_a_move_does_not_wait_for_a_removed_former_shard(tmp_pat
         for name in gate_names:
             shutil.copytree(tmp_path / "backup" / name, cluster.get_node(name).data_dir, dirs_exist_ok=True)
         cluster.start_nodes([*gate_names, *new_names])
-        cluster.run_as("owner", "gate", "recover")
+        cluster.run_as("owner", "gate", "recover", "--skip-former-shard")
         key = load_signing_key(load_config(cluster.get_config("auditor"), AuditorConfig).key_file)
         wait_until(lambda: is_mirror_served(cluster, read_chain(cluster), key))
 

@@ -169,6 +169,8 @@ SUBMIT_COMMAND = Endpoint("/v1/command", CommandRequest, Acknowledgement, 2**19)
 GET_PROPOSAL = Endpoint("/v1/proposal", Empty, Proposal)
 # Role owner. Leader only. Refills a halted log from its mirror; it changes nothing in a healthy log.
 RECOVER = Endpoint("/v1/recover", Empty, RecoveryReply)
+# The same, without the copy of any shard that the site has left.
+RECOVER_WITHOUT_FORMER_SHARD = Endpoint("/v1/recover-without-former-shard", Empty, RecoveryReply)
 # Role owner. Leader only. Idempotent. The chain's last link starts the successor of a halted log.
 START_SUCCESSOR = Endpoint("/v1/successor", Bootstrap, Acknowledgement, MAX_ROSTER_CHAIN_BYTES + 2**20)
 # Roles auditor and owner. Any verified replica, up to its newest witnessed checkpoint.

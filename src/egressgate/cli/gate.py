@@ -1,5 +1,9 @@
 """`egressgate gate`."""
 
+from typing import Annotated
+
+import typer
+
 from egressgate.cli.common import (
     DEFAULT_TIMEOUT_SECONDS,
     ConfigOption,
@@ -26,6 +30,13 @@ def serve_replica(config: ConfigOption) -> None:
 @app.command("recover", epilog=format_example("egressgate gate recover --config acme/owner.toml"))
 def recover_gate(
     config: ConfigOption,
+    skips_former_shard: Annotated[
+        bool,
+        typer.Option(
+            "--skip-former-shard",
+            help="Recover without the shard that the site left. Entries that only it holds are lost.",
+        ),
+    ] = False,
     timeout_seconds: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
     is_json: JsonOption = False,
 ) -> None:
@@ -35,7 +46,7 @@ def recover_gate(
     diverged from it, a successor log starts, which forfeits the rest of the period's budget.
     A healthy gate is left unchanged.
     """
-    recovery = Owner(config, timeout_seconds).recover_gate()
+    recovery = Owner(config, timeout_seconds).recover_gate(skips_former_shard=skips_former_shard)
     stop_text = "\nThe stop in the owner's archive is in force. `egressgate policy resume` ends it."
     print_result(recovery, _describe_recovery(recovery) + stop_text * recovery.is_stopped, is_json)
 

@@ -10,7 +10,10 @@ import logging
 from egressgate.api.log import MAX_BATCH_BYTES
 from egressgate.errors import AuthorizationError, EgressGateError, NotLeaderError, UnavailableError
 from egressgate.gate.periods import GateLog
-from egressgate.ledger.chain import verify_chain
+from egressgate.ledger.chain import RosterChain, verify_chain
+from egressgate.ledger.roster import Mirror
+from egressgate.signedlog.mirror_link import is_move_confirmation, list_move_epochs
+from egressgate.signedlog.outbound import get_mirror
 
 _NOTIFIED_SETTING = "former-mirror/1/{}"  # By the epoch of the move. It spares later leaders the request.
 _MIN_RETRY_SECONDS = 1.0
@@ -33,23 +36,21 @@ async def notify_former_mirrors_forever(log: GateLog) -> None:
     while True:
         await log.wait_as_leader(functools.partial(has_roster_after, settled_epoch))
         witnessed_epoch = get_witnessed_epoch()
-        keys = [mirror.key for mirror in log.store.state.chain.list_mirrors()[: witnessed_epoch + 1]]
-        # Each former shard's key, with the epoch that follows the last one to name it.
-        move_epochs = {key: epoch for epoch, key in enumerate(keys, 1) if key != keys[-1]}
-        if all([await _notify_mirror(log, epoch) for epoch in move_epochs.values()]):
+        chain = verify_chain(log.store.state.roster_notes[: witnessed_epoch + 1])
+        if all([await _notify_mirror(log, chain, epoch) for epoch in list_move_epochs(chain.rosters)]):
             settled_epoch, retry_seconds = witnessed_epoch, _MIN_RETRY_SECONDS
         else:
             await log.wait_as_leader(functools.partial(has_roster_after, witnessed_epoch), retry_seconds)
             retry_seconds = min(2 * retry_seconds, _MAX_RETRY_SECONDS)
 
 
-async def _notify_mirror(log: GateLog, epoch: int) -> bool:
+async def _notify_mirror(log: GateLog, chain: RosterChain, epoch: int) -> bool:
     """Return False if the shard that the site left at `epoch` needs another attempt."""
     setting = _NOTIFIED_SETTING.format(epoch)
     try:
         # Only the newest generation has an index. Undelivered entries of an ended one never leave.
         if setting not in log.store.settings and (index := log.store.find_roster_index(epoch)) is not None:
-            await _deliver_roster(log, epoch, index)
+            await _deliver_roster(log, chain, epoch, index)
             if log.store.settings:  # The first setting is committed once every replica can decode one.
                 await log.commit_setting(setting, b"")
     except NotLeaderError:
@@ -60,23 +61,35 @@ async def _notify_mirror(log: GateLog, epoch: int) -> bool:
     return True
 
 
-async def _deliver_roster(log: GateLog, epoch: int, index: int) -> None:
-    """Send leaves up to `index`, until the shard of the roster before `epoch` refuses or has no copy."""
-    store, mirror = log.store, log.get_mirror()
-    generation, former_chain = store.generation, verify_chain(store.state.roster_notes[:epoch])
+async def _deliver_roster(log: GateLog, chain: RosterChain, epoch: int, index: int) -> None:
+    """Deliver roster `epoch` of the witnessed `chain`, in leaf `index`, to the previous roster's shard."""
+    store, former_chain = log.store, verify_chain(chain.notes[:epoch])
+    generation, mirror = store.generation, get_mirror(former_chain)
     await log.wait_as_leader(lambda: store.head.delivered_size > index or store.generation != generation)
     if store.generation != generation:
         return
+    send_leaves = functools.partial(_send_leaves, log, mirror, generation, index)
     try:
-        size = (await mirror.read_former_head(former_chain)).size
+        await send_leaves(former_chain)
+    except AuthorizationError:  # This replica's key may be newer than the move.
+        await send_leaves(chain)
+        # A shard of 0.2.0 refuses `chain` without storing it, so only this refusal is a confirmation.
+        await send_leaves(former_chain)
+
+
+async def _send_leaves(log: GateLog, mirror: Mirror, generation: int, index: int, chain: RosterChain) -> None:
+    """Send leaves up to `index` under `chain`, until `mirror` refuses the site or has no copy."""
+    store, link = log.store, log.get_mirror()
+    try:
+        size = (await link.read_former_head(mirror, chain)).size
         while 0 < size <= index and (checkpoints := store.list_checkpoints(generation, after_size=size)):
             leaves = store.read_leaves(generation, size, checkpoints[0].size, MAX_BATCH_BYTES)
-            head = await mirror.send_former_leaves(former_chain, size, leaves, checkpoints[0])
+            head = await link.send_former_leaves(mirror, chain, size, leaves, checkpoints[0])
             if head.size <= size:
                 break
             size = head.size
     except AuthorizationError as error:
-        if "is not enrolled on" in str(error):  # A failed TLS handshake has this type too.
+        if is_move_confirmation(error):
             return
         raise
     if size:

@@ -19,9 +19,9 @@ from egressgate.tlog.merkle import EMPTY_ROOT
 from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
 
 
-async def recover_log(log: GateLog) -> RecoveryReply:
+async def recover_log(log: GateLog, *, skips_former_shard: bool = False) -> RecoveryReply:
     """Copy the missing leaves back from the mirror, and report whether the log needs a successor."""
-    refilled_count = await log.refiller.refill_log()
+    refilled_count = await log.refiller.refill_log(skips_former_shard=skips_former_shard)
     rollback = await log.refiller.recheck_log()
     return RecoveryReply(
         refilled_count=refilled_count,

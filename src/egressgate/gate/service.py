@@ -50,6 +50,7 @@ _WRITE_ENDPOINTS = (
     STOP,
     CHANGE_ROSTER,
     gate.RECOVER,
+    gate.RECOVER_WITHOUT_FORMER_SHARD,
     gate.START_SUCCESSOR,
 )
 
@@ -101,6 +102,11 @@ class GateService:
         router.add_endpoint(gate.GET_PROPOSAL, self._get_proposal, owner)
         router.add_endpoint(PROBE_PROPOSAL, lambda message, _: probe_proposal(log, message), owner)
         router.add_endpoint(gate.RECOVER, lambda *_: recovery.recover_log(log), owner)
+        router.add_endpoint(
+            gate.RECOVER_WITHOUT_FORMER_SHARD,
+            lambda *_: recovery.recover_log(log, skips_former_shard=True),
+            owner,
+        )
         router.add_endpoint(
             gate.START_SUCCESSOR, lambda message, _: recovery.start_successor(log, message), owner
         )

@@ -189,12 +189,13 @@ class Owner(LogClient):
             self._stop_releases()
         return self.run_operation(submit_close)
 
-    def recover_gate(self) -> Recovery:
+    def recover_gate(self, *, skips_former_shard: bool = False) -> Recovery:
         time_seconds = int(read_time_seconds(self.config.clock_file))
 
         async def recover_stop_and_log(session: LogSession) -> Recovery:
             is_stopped = await restore_stop(session)  # First, because a recovered gate admits releases.
-            return msgspec.structs.replace(await recover_log(session, time_seconds), is_stopped=is_stopped)
+            recovery = await recover_log(session, time_seconds, skips_former_shard=skips_former_shard)
+            return msgspec.structs.replace(recovery, is_stopped=is_stopped)
 
         return self.run_operation(recover_stop_and_log)
 

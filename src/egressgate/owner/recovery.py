@@ -45,9 +45,12 @@ class Recovery(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     is_stopped: bool = False  # The stop in the owner's archive was repeated.
 
 
-async def recover_log(session: LogSession, time_seconds: int) -> Recovery:
+async def recover_log(
+    session: LogSession, time_seconds: int, *, skips_former_shard: bool = False
+) -> Recovery:
     """Refill the log from its mirror, and start a successor log if that leaves it halted."""
-    reply = await session.call_endpoint(gate.RECOVER, Empty())
+    endpoint = gate.RECOVER_WITHOUT_FORMER_SHARD if skips_former_shard else gate.RECOVER
+    reply = await session.call_endpoint(endpoint, Empty())
     if reply.last_witnessed is None:
         # The gate can lose a roster that it committed before any witness saw it, and still be consistent.
         for roster_note in session.archive.extend_chain(reply.roster_notes).notes[len(reply.roster_notes) :]:

@@ -215,7 +215,9 @@ class SiteEndpoints:
         if chain.enrolment.vendor_key != settings.vendor_key:
             raise AuthorizationError(f"the vendor of {settings.shard} did not enrol {chain.enrolment.site}")
         chain = chain.select_longer(snapshot.chain or chain)
-        if chain.enrolment.mirror is None or chain.enrolment.mirror.shard != settings.shard:
+        # A site is served until this shard has stored its move, so that a later replica key can deliver it.
+        mirrors = (chain.enrolment.mirror, (snapshot.chain or chain).enrolment.mirror)
+        if not any(mirror and mirror.shard == settings.shard for mirror in mirrors):
             raise AuthorizationError(f"{chain.enrolment.site} is not enrolled on {settings.shard}")
         return chain
 

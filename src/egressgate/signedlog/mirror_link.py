@@ -1,19 +1,32 @@
 """The leader's operations on the log's mirror. Each head of the present mirror is a prefix of the log."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any
 
 from egressgate.api.shard import MirrorHead, Proposal
-from egressgate.errors import UnavailableError, VerificationError
+from egressgate.errors import AuthorizationError, UnavailableError, VerificationError
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.commands import Receipt
 from egressgate.ledger.log_state import Leaf, LogState
+from egressgate.ledger.roster import Mirror, Roster
 from egressgate.ledger.statement import parse_statement
 from egressgate.signedlog.mirror_check import MirrorCheck
 from egressgate.signedlog.publisher import Publisher
 from egressgate.signedlog.records import StoreCheckpoint, StoreReceipt
 from egressgate.signedlog.replica import LogReplica
 from egressgate.tlog.merkle import compute_root, read_frontier
+
+
+def list_move_epochs(rosters: Sequence[Roster]) -> list[int]:
+    """Return, for each former shard, the epoch that follows the last one to name it. The newest is first."""
+    keys = [roster.mirror and roster.mirror.key for roster in rosters]
+    epochs = {key: epoch for epoch, key in enumerate(keys, 1) if key not in (None, keys[-1])}
+    return sorted(epochs.values(), reverse=True)
+
+
+def is_move_confirmation(error: Exception) -> bool:
+    """Return whether a shard refused because the site has left. A failed TLS handshake has the same type."""
+    return isinstance(error, AuthorizationError) and "is not enrolled on" in str(error)
 
 
 class MirrorLink:
@@ -52,15 +65,15 @@ class MirrorLink:
         await self._check.verify_head(witnessed.generation, head)
         return head
 
-    async def read_former_head(self, former_chain: RosterChain) -> MirrorHead:
-        """Return the unverified head of the shard that the site left after `former_chain`."""
-        return await self._replica.outbound.fetch_former_head(former_chain)
+    async def read_former_head(self, mirror: Mirror, chain: RosterChain) -> MirrorHead:
+        """Return the unverified head of `mirror`, which the site has left. `chain` authorises the request."""
+        return await self._replica.outbound.fetch_former_head(mirror, chain)
 
     async def send_former_leaves(
-        self, former_chain: RosterChain, start: int, leaves: list[Leaf], witnessed: StoreCheckpoint
+        self, mirror: Mirror, chain: RosterChain, start: int, leaves: list[Leaf], witnessed: StoreCheckpoint
     ) -> MirrorHead:
         frontier = read_frontier(start, self._replica.store.get_subtree_reader(witnessed.generation))
-        return await self._replica.outbound.send_leaves(frontier, leaves, witnessed, former_chain)
+        return await self._replica.outbound.send_leaves(frontier, leaves, witnessed, mirror, chain)
 
     async def send_model_leaves(self, state: LogState, start: int, leaves: list[Leaf]) -> MirrorHead:
         """Deliver the model log's `leaves` from index `start`, cosigned by the replicas of `state`."""

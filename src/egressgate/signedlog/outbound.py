@@ -212,12 +212,10 @@ class Outbound:
             self._keyring.refused_keys.add(signing_key.verifier)
             raise
 
-    async def fetch_former_head(self, former_chain: RosterChain) -> shard.MirrorHead:
+    async def fetch_former_head(self, mirror: Mirror, chain: RosterChain) -> shard.MirrorHead:
         """Unlike in `fetch_mirror_head`, a refusal is expected, and says nothing about the signing key."""
-        message = shard.MirrorRequest(
-            roster_notes=former_chain.notes, generation=former_chain.roster.generation
-        )
-        return await self._call_mirror(shard.READ_MIRROR_HEAD, message)
+        message = shard.MirrorRequest(roster_notes=chain.notes, generation=chain.roster.generation)
+        return await self._call_mirror(shard.READ_MIRROR_HEAD, message, mirror)
 
     async def fetch_mirror_page(self, chain: RosterChain, generation: int, start: int) -> shard.MirrorPage:
         """Read from the mirror that `chain` names, which may be newer than a restored log's own chain."""
@@ -234,21 +232,23 @@ class Outbound:
         frontier: Frontier,
         leaves: list[Leaf],
         witnessed: StoreCheckpoint,
-        former_chain: RosterChain | None = None,
+        mirror: Mirror | None = None,
+        chain: RosterChain | None = None,
     ) -> shard.MirrorHead:
         """Deliver `leaves`, which follow `frontier` and end at the checkpoint `witnessed`.
 
-        With `former_chain`, a prefix of the log's chain, they go to the shard that it names.
+        `mirror` selects a former shard, and `chain` the prefix of the log's chain that the request carries.
         """
         with self._rebuild_on_failure():
             checkpoint = _verify_leaves(self._get_chain(), frontier, leaves, witnessed)
         return await self._send_delivery(
-            former_chain or self._get_chain(),
+            chain or self._get_chain(),
             witnessed.generation,
             frontier.size,
             leaves,
             checkpoint,
             witnessed.note,
+            mirror,
         )
 
     async def send_model_leaves(self, frontier: Frontier, leaves: list[Leaf], note: Note) -> shard.MirrorHead:
@@ -278,6 +278,7 @@ class Outbound:
         leaves: list[Leaf],
         checkpoint: Checkpoint,
         note: bytes,
+        mirror: Mirror | None = None,
     ) -> shard.MirrorHead:
         delivery = shard.Delivery(
             roster_notes=chain.notes, generation=generation, start=start, leaves=leaves, checkpoint=note
@@ -285,6 +286,7 @@ class Outbound:
         return await self._call_mirror(
             shard.DELIVER,
             delivery,
+            mirror,
             tree_size=checkpoint.size,
             root=checkpoint.root,
             start=start,
@@ -293,14 +295,20 @@ class Outbound:
         )
 
     async def _call_mirror(
-        self, endpoint: Endpoint[SiteRequest, Reply], message: SiteRequest, **description: Any
+        self,
+        endpoint: Endpoint[SiteRequest, Reply],
+        message: SiteRequest,
+        mirror: Mirror | None = None,
+        **description: Any,
     ) -> Reply:
         chain = verify_chain(message.roster_notes)
-        group = self._create_mirror_client(chain, generation=message.generation, **description)
+        group = self._create_mirror_client(chain, mirror, generation=message.generation, **description)
         return await group.call(endpoint, message, CALL_TIMEOUT_SECONDS)
 
-    def _create_mirror_client(self, chain: RosterChain, **description: Any) -> ShardClient:
-        mirror = get_mirror(chain)
+    def _create_mirror_client(
+        self, chain: RosterChain, mirror: Mirror | None = None, **description: Any
+    ) -> ShardClient:
+        mirror = mirror or get_mirror(chain)
         return ShardClient(
             self._create_client(None, **description),
             mirror.urls,

@@ -1,23 +1,26 @@
 """Copies back from the mirror what a log has lost. `gate recover` and `model recover` both start here."""
 
 import contextlib
-import logging
 from collections.abc import Callable
 from typing import Any
 
 from egressgate.api.shard import MirrorPage
-from egressgate.errors import AuthorizationError, UnavailableError, UnreachableError, VerificationError
+from egressgate.errors import (
+    AuthorizationError,
+    EgressGateError,
+    NotLeaderError,
+    UnavailableError,
+    VerificationError,
+)
 from egressgate.ledger.chain import MAX_EPOCH_COUNT, RosterChain, verify_chain
 from egressgate.ledger.log_state import LogState
 from egressgate.signedlog.draft import Draft
-from egressgate.signedlog.mirror_link import MirrorLink
+from egressgate.signedlog.mirror_link import MirrorLink, is_move_confirmation, list_move_epochs
 from egressgate.signedlog.publisher import Publisher
 from egressgate.signedlog.records import StoreCheckpoint
 from egressgate.signedlog.replica import LogReplica
 from egressgate.signedlog.rollback_check import Report, Rollback, find_own_checkpoint
 from egressgate.tlog.note import parse_note
-
-logger = logging.getLogger(__name__)
 
 
 class Refiller:
@@ -37,7 +40,7 @@ class Refiller:
         """Halt the log if `chain` has rosters that it lacks. The caller has confirmed its leadership."""
         self._get_publisher().keep_report(Report(source, chain, None))
 
-    async def refill_log(self) -> int:
+    async def refill_log(self, *, skips_former_shard: bool = False) -> int:
         """Adopt the mirror's leaves as far as they extend the log, and return their number.
 
         It needs no witness, so that it can also precede an override.
@@ -48,10 +51,9 @@ class Refiller:
             is_witnessed = await publisher.request_round() is not None
             if (await self.inspect_mirror() and is_witnessed) or self.select_chain().enrolment.mirror is None:
                 break
-            chain = self.select_chain()
-            for generation in range(first_generation, chain.roster.generation + 1):
-                refilled_count += await self._refill_generation(chain, generation)
-                refilled_count += await self._refill_from_former_mirror(chain, generation)
+            refilled_count += await self._refill_chain(
+                self.select_chain(), first_generation, skips_former_shard
+            )
             if self._replica.store.generation == first_generation:
                 break
         return refilled_count
@@ -78,19 +80,32 @@ class Refiller:
             chain = chain.select_longer(report.chain)
         return chain
 
-    async def _refill_from_former_mirror(self, chain: RosterChain, generation: int) -> int:
+    async def _refill_chain(self, chain: RosterChain, first_generation: int, skips_former_shard: bool) -> int:
         """Until the new shard has the roster of a move, the shard that the site left may hold more."""
-        keys = [roster.mirror and roster.mirror.key for roster in chain.rosters]
-        move_epoch = max(
-            (epoch for epoch, key in enumerate(keys, 1) if key not in (None, keys[-1])), default=0
-        )
-        if move_epoch < len(self._replica.store.state.roster_notes):
-            return 0
-        try:
-            return await self._refill_generation(verify_chain(chain.notes[:move_epoch]), generation)
-        except (AuthorizationError, UnreachableError) as error:  # The vendor may have removed that shard.
-            logger.warning("the shard that the site left refills nothing: %s", error)
-            return 0
+        store, refilled_count = self._replica.store, 0
+        errors: dict[int, EgressGateError] = {}  # By the epoch of the move.
+        for generation in range(first_generation, chain.roster.generation + 1):
+            refilled_count += await self._refill_generation(chain, generation)
+            for epoch in () if skips_former_shard else list_move_epochs(chain.rosters):
+                if epoch < len(store.state.roster_notes):
+                    continue
+                try:
+                    refilled_count += await self._refill_generation(
+                        verify_chain(chain.notes[:epoch]), generation
+                    )
+                except NotLeaderError:
+                    raise
+                except (AuthorizationError, UnavailableError) as error:
+                    if not is_move_confirmation(error):
+                        errors[epoch] = error
+        for epoch, cause in errors.items():
+            # The model log has no successor, so an incomplete refill loses nothing.
+            if epoch >= len(store.state.roster_notes) and not chain.enrolment.is_model_log:
+                raise UnavailableError(
+                    "the shard that the site left may hold lost entries; retry when it answers, or pass "
+                    f"--skip-former-shard if the vendor has removed it: {cause}"
+                )
+        return refilled_count
 
     async def _refill_generation(self, chain: RosterChain, generation: int) -> int:
         store, refilled_count = self._replica.store, 0
