@@ -15,7 +15,7 @@ from egressgate.owner.files import write_json_file
 from egressgate.provision.enrolment import EnrolmentRequest
 from egressgate.provision.layout import SiteLayout
 from egressgate.provision.site import initialize_site, join_site
-from egressgate.provision.vendor import enrol_sites, load_vendor_record
+from egressgate.provision.vendor import add_shard, enrol_site, enrol_sites, load_vendor_record
 from egressgate.transport.config import load_config
 from tests.integration.test_deployment_changes import BUDGET, SERVE_PROGRAM, allocate_addresses
 from tests.support.release_load import LOAD_PLAN
@@ -94,6 +94,14 @@ def test_rebuild_restores_a_lost_registry_and_resolves_a_slot_that_was_assigned_
     assert cluster.run_as("operator", "model", "merge", "--label", "second")["release_count"] == 2
     run_enrolment(cluster, REQUEST)
     assert read_slots(cluster) == {"site-0000": 0, "site-0001": 1, "late": 2}
+
+
+def test_plan_proposal_does_not_make_an_enrolment_wait_for_an_unstarted_shard(cluster, tmp_path):
+    (tmp_path / "plan.toml").write_bytes(PLAN_TOML)
+    cluster.run_as("operator", "plan", "propose", tmp_path / "plan.toml")
+    add_shard(cluster.operator_config, allocate_addresses(3))
+    _, repair = enrol_site(cluster.operator_config, REQUEST, "shard-0", timeout_seconds=30)
+    assert (repair.shards_without_proposal, read_slots(cluster)["late"]) == (["shard-1"], 2)
 
 
 def test_site_on_a_new_shard_sees_the_earlier_proposal(cluster, tmp_path):

@@ -33,6 +33,7 @@ class RegistryRepair(msgspec.Struct, frozen=True, kw_only=True):
     rejected_sites: list[str] = []  # Another site has their slot, so they must enrol again.
     # A version lists them, and neither the registry nor a mirror has their enrolment.
     unrecovered_sites: list[str] = []
+    shards_without_proposal: list[str] = []  # They are unused, and did not reply.
     next_slot: int = 0  # Above every slot that the registry or the services know.
 
 
@@ -89,17 +90,19 @@ async def rebuild_registry(
             get_enrolment_path(config.registry_directory, enrolment.site), notes[enrolment.origin].encode()
         )
 
+    shards_without_proposal = []
     if (proposal := find_newest_proposal(inventories)) is not None:
-        pairs = zip(config.shards, inventories, strict=True)
-        await publish_proposal(
-            session, [shard for shard, item in pairs if item.proposal != proposal], proposal
-        )
+        pairs = list(zip(config.shards, inventories, strict=True))
+        shards_without_proposal = [shard.shard for shard, item in pairs if item is _NO_REPLY]
+        shards = [shard for shard, item in pairs if item is not _NO_REPLY and item.proposal != proposal]
+        await publish_proposal(session, shards, proposal)
     slots = [*(enrolment.slot or 0 for enrolment in candidates), *(usage.slot for usage in usages)]
     return RegistryRepair(
         restored_sites=sorted(enrolment.site for enrolment in restored),
         moved_sites=sorted(enrolment.site for enrolment in moved),
         rejected_sites=sorted({enrolment.site for enrolment in candidates} - selected.keys()),
         unrecovered_sites=sorted({usage.site for usage in usages} - selected.keys()),
+        shards_without_proposal=shards_without_proposal,
         next_slot=max(slots, default=-1) + 1,
     )
 

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from egressgate.admin.withdrawal import WithdrawalEffect
 from egressgate.api.log import Acknowledgement
 from egressgate.api.stop import Stop, StopReply
-from egressgate.cli.common import format_table, print_result
+from egressgate.cli.common import escape_text, format_table, print_result
 from egressgate.ledger.commands import SetBudget
 from egressgate.ledger.remaining_runs import CAP_NAMES
 from egressgate.owner.client import Owner
@@ -85,7 +85,7 @@ def _describe_state(policy: Policy) -> str:
 def format_policy(policy: Policy, proposal_lines: Sequence[str] = ()) -> str:
     rows = {
         "Site": f"{policy.site} ({policy.origin}, roster {policy.roster_epoch})",
-        "State": _describe_state(policy),
+        "State": escape_text(_describe_state(policy)),
         "Budget": _format_budget(policy.budget) if policy.budget else "none",
         "Plan": f"{len(policy.plan.queries)} queries, sha256:{policy.plan_sha256}" if policy.plan else "none",
     }
@@ -110,7 +110,7 @@ def format_policy(policy: Policy, proposal_lines: Sequence[str] = ()) -> str:
     if policy.next_plan_sha256 is not None:
         rows["Next plan"] = f"sha256:{policy.next_plan_sha256}"
     if proposal_lines:
-        rows["Proposals"] = f"\n{'':13}".join(proposal_lines)
+        rows["Proposals"] = f"\n{'':13}".join(map(escape_text, proposal_lines))
     return "\n".join(f"{label:12} {value}" for label, value in rows.items())
 
 

@@ -154,6 +154,7 @@ def _describe_repair(repair: RegistryRepair) -> list[str]:
         ("The registry now has their new shard or URLs", repair.moved_sites),
         ("Another site has their slot, so they must enrol again from `site init`", repair.rejected_sites),
         ("No shard mirrors them; rebuild the registry once they have delivered", repair.unrecovered_sites),
+        ("They lack the plan proposal; rebuild the registry once they run", repair.shards_without_proposal),
     )
     return [f"{description}: {', '.join(sites)}" for description, sites in findings if sites]
 
@@ -168,9 +169,14 @@ def add_shard(
 ) -> None:
     """Create the node directories of one more shard, for new sites and for `vendor propose`."""
     mirror = vendor.add_shard(config, options.parse_addresses(addresses))
-    print_result(
-        mirror, f"Created {config.parent / mirror.shard}-*. Start them before the next merge.", is_json
-    )
+    text = f"Created {config.parent / mirror.shard}-*. Start them before the next merge."
+    print_result(mirror, text + _describe_balancer_reload(config), is_json)
+
+
+def _describe_balancer_reload(config: Path) -> str:
+    if vendor.load_vendor_record(config.parent).layout.public_url is None:
+        return ""
+    return "\nCopy balancer/upstreams.conf and locations.conf to each load balancer, and reload it."
 
 
 @app.command(
@@ -189,8 +195,7 @@ def add_witness_group(
         f"Created witness group {index}: {', '.join(directories)} in {config.parent}.\n"
         f"Start them before the next enrolment, and copy {config} to the machine that merges."
     )
-    if nodes[0].public_url is not None:
-        text += "\nCopy balancer/upstreams.conf and locations.conf to each load balancer, and reload it."
+    text += _describe_balancer_reload(config)
     print_result({"witness_group": index, "nodes": directories}, text, is_json)
 
 
