@@ -13,6 +13,8 @@ warning. After a pause, a deletion of the day and a resume, the day was sent fro
 | How to see a change after sending | Compare modification times with the release's time; remember the listing | Remember it. Copies keep modification times, and the releaser cannot read a release's time |
 | One digest for the day, or one for each file | | For each file, 15 bytes each. Retention jobs delete sent files one by one, which must not alert |
 | How to find expired days | Remember the days that waited; look at the directories | The directories, back to the owner's look-back. That also finds the days of a long downtime |
+| A register of units that changes while totals wait | Drop the totals; keep the register from the start of reading | Keep it. Dropping was tried: an hourly export then held every day back, and adding one contract moved the send time |
+| A day with a release of only some queries | Send the rest; report it | Report it. The files may have changed or been deleted since, which would pair a sum with the count of other rows. The ledger does not say which plan a day had, so the releaser records each unreleased day's queries, and a later plan raises no alert |
 
 ## The marker's list
 

@@ -50,3 +50,10 @@ The old shard is told by a separate task with a backoff of up to an hour, so tha
 It was first told as soon as the roster was witnessed. A gate that lost its disks before the new shard was filled then had no copy that it could read: recovery
 started a successor, and the site's history was missing from audits and merges. The old shard is now told only after the new one's receipt for the roster, and
 recovery reads it if the new shard lacks that roster. A successor also used to wait without end for deliveries to a former shard that had been removed.
+
+Recovery then skipped a former shard that did not answer, so an outage cost all 7 entries of a test's log and the period's budget. No timeout can tell an outage
+from a removal. Recovery therefore fails until that shard answers, or the owner passes `--skip-former-shard`.
+
+The previous chain does not authorise a replica key that is newer than the move. After such a refusal the gate sends its newest witnessed chain, which a shard
+accepts until it has stored the move. Keeping the retired keys was rejected, because a rotation is meant to destroy them. A shard of 0.2.0 refuses that chain,
+so the gate retries until the shard is upgraded.
