@@ -17,7 +17,7 @@ A copy helps against a bad path and harms a slow server. The schedule needs evid
 | A completed TLS handshake as the sign of life | The first version. It collapsed; see below. |
 | **An accepted TCP connection as the sign of life** | Kept. The kernel accepts even while the process is far behind. A proxy hides it. |
 | Leave a busy server after its third refusal | Each site paid 1.7 handshakes and 7.8 refusals, with servers that were as busy. |
-| **Stay for half of the call's time** | Kept: 0.4 handshakes and 2.8 refusals. A limit must exist, because "busy" is unsigned. |
+| **Stay for half of the call's time** | Kept if two servers are busy: 0.4 handshakes and 2.8 refusals. A limit must exist, because "busy" is unsigned. |
 
 `python -m benchmarks.vendor_load night --sites 2000`, with all replicas of the overloaded role on one core. These are single runs on a busy machine.
 The times are those of the last site.
@@ -57,6 +57,38 @@ same serial, because a frame can hold totals.
 
 With 64 sites on six saturated cores, 1,344 fault-free releases caused 36 extra attempts and no election. A client whose own timers fire late waits
 longer, as the leader's detectors do. A call costs 81 µs of CPU, where the old client of a leader took 12 µs.
+
+## A queued request is not a lost one
+
+The first schedule made the fault-free `serve` night of 340 sites slower than 0.2.0: a p99 of 0.89 to 1.20 s, against 0.62 to 0.69 s. We suspected
+the path checks. A trace of every request showed another cause. A server queues up to 0.5 s of work without refusing, but clients repeated after 0.2 s,
+each time on a new connection. In two nights on a busy machine, the 1,360 needed witness requests became 2,900 and 3,200, gates opened 1,800 and 1,900
+connections, and the witnesses' CPU time doubled. The test with 64 sites never filled a queue.
+
+The kernel's acknowledgement tells the two cases apart:
+
+| Evidence | Rule | What it corrected |
+| --- | --- | --- |
+| The request is acknowledged | Its target gets no copy for 0.6 s. Another target may still be asked after 0.2 s, and a leader's followers on their open connections. | The repeats above |
+| The request is not acknowledged | The client's own saturation does not extend the wait. | With a vendor machine cut off, the slowest site took 2.4 to 2.7 s on separate machines. With this section's changes together, it took 1.65 to 1.86 s. |
+| No byte has arrived | A slow server on another path does not raise this attempt's delay. | After a firewall forgot its connections, one witness's new connection made the other attempts wait 3 s. |
+| A handshake's segment or keepalive probe is lost | The HTTP client connects again. | No call repeats a handshake, so 35 of 340 sites stalled for 17 s, until the fault was removed. |
+
+The price is that a witness's reply that is lost after the acknowledgement costs 0.6 s, not 0.2 s. So does a TCP relay that acknowledges and then drops.
+
+Only a recheck clears a suspicion, and the first came 30 to 60 s after a release. So deliveries stayed on a follower's path long after a brief fault.
+While a shard replica is suspect, the interval now starts at 3 s.
+
+## One busy replica
+
+Staying for half of the call's time let one faulty replica delay a call by 30 s. A call now asks one other replica if the first names a time
+over 3 s from the call's start, and waits longer only if both are busy. That is not free in a real overload. With 2,000 sites and the shard on
+one core, one pair of runs on a busy machine gave:
+
+| Rule | Last site | Handshakes for each site | Refusals for each site |
+| --- | --- | --- | --- |
+| Trust one busy replica | 14.7 s | 0.32 | 2.6 |
+| **Require a second** | 17.5 s | 0.98 | 4.8 |
 
 ## What it gave up
 
