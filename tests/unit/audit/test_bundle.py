@@ -52,7 +52,8 @@ def test_bundle_proves_the_same_report_as_the_audit(site, lines):
     online, offline = site.run_audit(), verify_lines(site, lines)
     assert (offline.ok, len(offline.releases)) == (True, 8)
     online_only = {"views": [], "journalled_request_count": None, "journalled_size_bytes": None}
-    assert offline == msgspec.structs.replace(online, **online_only)
+    assert (online.proposals, offline.proposals) == ([], None)  # A bundle cannot know of them.
+    assert offline == msgspec.structs.replace(online, proposals=None, **online_only)
 
 
 def test_bundle_names_no_other_customer(lines):
