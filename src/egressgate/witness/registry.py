@@ -23,7 +23,7 @@ from egressgate.witness.peers import PeerClient
 from egressgate.witness.store import ChainRecord, LogRecord, WitnessStore
 
 MAX_QUEUED_CATCH_UPS = 2**14
-CATCH_UP_SECONDS = 0.003  # About the CPU time of one, with its requests.
+CATCH_UP_SECONDS = 0.001  # About the CPU time of one, with its share of a batch of queries.
 # This long after a start, the witness catches up on the logs that nobody has asked for.
 IDLE_CATCH_UP_DELAY_SECONDS = 5.0
 MAX_NOTES_PER_REPLY = 2

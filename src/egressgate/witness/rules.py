@@ -80,11 +80,14 @@ def record_conflict(record: LogRecord, note: Note) -> LogRecord:
 def merge_peer_notes(record: LogRecord, peer_notes: Iterable[bytes], chain: RosterChain) -> LogRecord:
     """Remember the largest checkpoint on which the cosignatures in all the notes together reach a quorum."""
     own_notes = [note.encode() for note in (record.cosigned, record.witnessed) if note is not None]
+    witnessed_size = read_checkpoint(record.origin, record.witnessed).size
     merged: dict[bytes, Note] = {}
     for data in dict.fromkeys((*own_notes, *peer_notes)):
         with contextlib.suppress(VerificationError):
-            note = select_valid_signatures(parse_note(data), chain)
-            parse_checkpoint(note.text)
+            note = parse_note(data)
+            if parse_checkpoint(note.text).size <= witnessed_size:
+                continue  # `record_if_witnessed` would ignore it, so its signatures need no verification.
+            note = select_valid_signatures(note, chain)
             merged[note.text] = merged.get(note.text, note).add_signatures(note.signatures)
     for note in merged.values():
         record = record_if_witnessed(record, note, chain)
