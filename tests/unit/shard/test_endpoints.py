@@ -9,7 +9,13 @@ from msgspec.structs import replace
 
 from egressgate.aggregator.fleet import fetch_fleet_status, propose_plan
 from egressgate.api import shard
-from egressgate.api.witness import READ_KNOWN_CHECKPOINTS, LogQuery
+from egressgate.api.witness import (
+    READ_KNOWN_CHECKPOINTS,
+    READ_KNOWN_CHECKPOINTS_BATCH,
+    KnownCheckpoints,
+    LogQuery,
+    LogQueryBatch,
+)
 from egressgate.errors import AuthorizationError, ConflictError, VerificationError
 from egressgate.ledger.commands import Close, Pause, PlanProposal, Receipt, SetBudget
 from egressgate.ledger.log_state import Leaf
@@ -203,6 +209,11 @@ async def test_replica_without_a_quorum_still_reports_known_checkpoints(vendor):
         vendor.world.create_client("witness"), survivor.url, READ_KNOWN_CHECKPOINTS, query, 5
     )
     assert (reply.roster_notes, reply.checkpoints) == (site.ledger.roster_notes, [head.checkpoint])
+    queries = LogQueryBatch(queries=[LogQuery(origin="unknown"), query])
+    batch = await call_endpoint(
+        vendor.world.create_client("other-witness"), survivor.url, READ_KNOWN_CHECKPOINTS_BATCH, queries, 5
+    )
+    assert batch.replies == [KnownCheckpoints(roster_notes=(), checkpoints=[]), reply]
 
 
 @simulate_vendor(site_count=7)
