@@ -22,7 +22,13 @@ from pathlib import Path
 
 import msgspec
 
-from benchmarks.fault_matrix.report import FAULT_FREE, HostRecord, format_table, summarize_records
+from benchmarks.fault_matrix.report import (
+    FAULT_FREE,
+    HostRecord,
+    format_table,
+    summarize_records,
+    summarize_store_sites,
+)
 from benchmarks.fault_matrix.rows import ROWS
 from benchmarks.fault_matrix.trials import HostRun
 from benchmarks.fleet_night import add_client_arguments
@@ -52,7 +58,7 @@ def run_matrix(arguments: argparse.Namespace) -> None:
 def report_matrix(arguments: argparse.Namespace) -> None:
     records = [msgspec.json.decode(path.read_bytes(), type=HostRecord) for path in arguments.files]
     nights = summarize_records(records)
-    print(*map(json.dumps, nights), format_table(nights), sep="\n")
+    print(*map(json.dumps, nights + summarize_store_sites(records)), format_table(nights), sep="\n")
     if any(record.violation_count is None for record in records):
         sys.exit("a host did not finish the history check")
     violation_count = sum(record.violation_count for record in records)

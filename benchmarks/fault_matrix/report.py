@@ -84,6 +84,19 @@ def summarize_records(records: Sequence[HostRecord]) -> list[dict[str, Any]]:
     return [summarize_night(parts, polls, timed_sites) for parts in nights]
 
 
+def summarize_store_sites(records: Sequence[HostRecord]) -> list[dict[str, Any]]:
+    """Return percentiles over all nights of each row, because one night has too few store sites for a p99."""
+    seconds_by_row = collections.defaultdict(list)
+    for night in (night for record in records if record.is_store_host for night in record.nights):
+        seconds_by_row[night.row] += [seconds for seconds, _ in night.sites.values()]
+    return [
+        {"row": row, "sample_count": len(seconds)}
+        | {f"p{percent}_seconds": compute_percentile(seconds, percent / 100) for percent in (50, 90, 99)}
+        | {"max_seconds": max(seconds)}
+        for row, seconds in seconds_by_row.items()
+    ]
+
+
 def format_table(nights: Sequence[dict[str, Any]]) -> str:
     """Return Markdown. A cell has the median night and, in parentheses, the worst."""
     groups = collections.defaultdict(list)

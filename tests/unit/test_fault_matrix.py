@@ -2,7 +2,14 @@
 
 import pytest
 
-from benchmarks.fault_matrix.report import FAULT_FREE, HostNight, HostRecord, format_table, summarize_records
+from benchmarks.fault_matrix.report import (
+    FAULT_FREE,
+    HostNight,
+    HostRecord,
+    format_table,
+    summarize_records,
+    summarize_store_sites,
+)
 from benchmarks.fault_matrix.rows import ROWS, Fleet
 from benchmarks.fleet_clients import Poll
 from egressgate.cluster.topology import Node, Role
@@ -80,6 +87,8 @@ def test_client_and_vendor_miss_different_replicas_of_the_same_sites() -> None:
 def test_only_store_sites_are_timed_but_every_site_must_deliver() -> None:
     store_night = HostNight("reboot", "peak", 0, 10, {"store": (4, 40)}, audits=[(1.5, 0), (0.5, 75)])
     other_night = HostNight("reboot", "peak", 0, 10, {"other": (9, 0)}, restart_seconds=3)
-    (night,) = summarize_records([HostRecord([store_night], is_store_host=True), HostRecord([other_night])])
+    records = [HostRecord([store_night], is_store_host=True), HostRecord([other_night])]
+    (night,), (pooled,) = summarize_records(records), summarize_store_sites(records)
+    assert (pooled["sample_count"], pooled["p99_seconds"]) == (1, 4)
     assert (night["max_seconds"], night["after_restart_seconds"], night["completed_fraction"]) == (4, 1, 0.5)
     assert (night["audit_seconds"], night["failed_audit_count"]) == (1.5, 1)
