@@ -26,6 +26,7 @@ class CallHistory:
         self.random = random_source
         self.throttle = Throttle(random_source)
         self.hedge_count = 0  # Attempts that started while another was overdue.
+        self.last_latency_seconds = 0.0  # Of any operation, so it is the first to show a fleet's burst.
         # Candidates whose last attempt failed or was overdue, with the sequence number of that failure.
         self.suspects: dict[Candidate[Any], int] = {}
         self._failure_sequences = itertools.count(1)
@@ -49,6 +50,7 @@ class CallHistory:
     def record_latency(self, operation: Hashable, latency_seconds: float) -> None:
         _, last_seconds = self._latencies_seconds.get(operation, (0.0, 0.0))
         self._latencies_seconds[operation] = last_seconds, latency_seconds
+        self.last_latency_seconds = latency_seconds
 
     def add_suspects(self, candidates: Iterable[Candidate[Any]]) -> None:
         sequence = next(self._failure_sequences)

@@ -89,6 +89,8 @@ class CallSchedule(Generic[Target]):
         self._delay_seconds = max(MIN_OVERDUE_SECONDS, 2 * min(self._latencies_seconds or [0.0]))
         # For an attempt of which no byte has arrived. A slow server on another path does not raise it.
         self._path_delay_seconds = self._delay_seconds
+        # A burst that has just queued at the witnesses queues at the shard next.
+        self._queue_seconds = min(2 * history.last_latency_seconds, MIN_REPEAT_SECONDS)
         self._targets: dict[Target, _TargetState] = defaultdict(_TargetState)
         self._failure_counts: Counter[Candidate[Target]] = Counter()  # Of attempts that got no response.
         self._path_setback_counts: Counter[int | None] = Counter()
@@ -182,7 +184,8 @@ class CallSchedule(Generic[Target]):
         self.running.remove(attempt)
         state = self._targets[attempt.candidate.target]
         self._needed_count -= not state.is_answered
-        if now <= self._end_time + MIN_OVERDUE_SECONDS:  # A straggler that lags by more has not recovered.
+        # A straggler that lags by more has not recovered. A target's second path may have had to connect.
+        if now <= self._end_time + (MIN_REPEAT_SECONDS if state.is_answered else MIN_OVERDUE_SECONDS):
             self._history.record_reply(attempt.candidate, is_first=not state.is_answered)
         state.is_answered, state.busy_candidate = True, None
 
@@ -328,7 +331,8 @@ class CallSchedule(Generic[Target]):
         if self._latencies_seconds is not None and not self._has_overdue_attempt:
             # A transfer that used to be faster gets one rival, in case only this target's link is slow.
             extension_seconds = min(extension_seconds, 2 * max(self._latencies_seconds))
-        return progress.send_time + extension_seconds + self._delay_seconds
+        queue_seconds = self._queue_seconds if progress.is_acknowledged else 0.0
+        return progress.send_time + max(extension_seconds + self._delay_seconds, queue_seconds)
 
     def _has_failed(self, candidate: Candidate[Target]) -> bool:
         """A target's failure also counts for its suspect paths, so an outage costs one request a target."""

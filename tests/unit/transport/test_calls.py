@@ -10,6 +10,7 @@ import pytest
 
 from egressgate.errors import UnavailableError
 from egressgate.transport.call_history import CallHistory, Candidate
+from egressgate.transport.call_schedule import CallSchedule
 from egressgate.transport.calls import Answers, Attempt, run_call
 from egressgate.transport.error_body import RETRY_AFTER_MS_HEADER
 from egressgate.transport.interfaces import Request, RequestProgress, Response, StaleConnectionError
@@ -224,6 +225,30 @@ def test_connection_to_one_witness_does_not_prolong_the_wait_for_a_forgotten_con
     network = Network(lambda _, request: Behaviour(0.3) if request.needs_new_connection else forgotten, 3)
     call = run_call(network.history, network.candidates[:3], send, 1, needed_count=3, fan_out="all")
     assert len(run_simulation(asyncio.wait_for(call, 1)).replies) == 3
+
+
+@pytest.mark.parametrize(("is_acknowledged", "request_count"), [(True, 1), (False, 2)])
+def test_slow_call_postpones_the_next_hedge_only_for_a_queued_request(
+    is_acknowledged: bool, request_count: int
+) -> None:
+    network = Network(lambda *_: Behaviour(0.45, is_acknowledged=is_acknowledged))
+    network.history.record_latency("cosign", 0.25)
+    network.run_call(operation="deliver")
+    assert len(network.requests) == request_count
+
+
+@pytest.mark.parametrize(("direct_seconds", "is_relay_kept"), [(0.4, False), (0.7, True)])
+def test_direct_path_that_had_to_reconnect_replaces_a_relay(
+    direct_seconds: float, is_relay_kept: bool
+) -> None:
+    history, candidates = CallHistory(random.Random(0)), [Candidate("a"), Candidate("a", 1)]
+    history.record_reply(candidates[1], is_first=True)
+    schedule = CallSchedule(history, candidates, 60, fan_out="all")
+    relayed_attempt, direct_attempt = schedule.start_due_attempts(0)
+    schedule.record_reply(relayed_attempt, 0.08)
+    schedule.record_success(0.08, 0.08)
+    schedule.record_reply(direct_attempt, direct_seconds)
+    assert history.is_working_relay(candidates[1]) == is_relay_kept
 
 
 def test_connection_that_was_reset_while_idle_is_replaced_at_once() -> None:
