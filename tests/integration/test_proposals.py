@@ -279,13 +279,18 @@ def test_gate_that_loses_every_disk_after_a_move_recovers_from_its_new_shard(tmp
         assert (report["generation"], len(report["releases"])) == (0, 6)
 
 
-def test_gate_that_loses_every_disk_during_a_move_recovers_from_its_former_shard(tmp_path: Path) -> None:
+@pytest.mark.parametrize("are_keys_rotated", [False, True])
+def test_gate_that_loses_every_disk_during_a_move_recovers_from_its_former_shard(
+    tmp_path: Path, are_keys_rotated: bool
+) -> None:
     with provision_machines(tmp_path, [DEFAULT_PLAN]) as cluster:
         cluster.restart_nodes()
         cluster.run_release()
         cluster.kill_nodes(*(new_names := add_shard(cluster)))
         move_without_probe(cluster)
         cluster.run_release()
+        if are_keys_rotated:
+            rotate_replica_keys(cluster)
 
         cluster.erase_disks(*(gate_names := cluster.list_members(f"{SITE}-gate")))
         cluster.kill_nodes(*cluster.list_members("shard-0"))

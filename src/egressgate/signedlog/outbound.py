@@ -217,10 +217,12 @@ class Outbound:
         message = shard.MirrorRequest(roster_notes=chain.notes, generation=chain.roster.generation)
         return await self._call_mirror(shard.READ_MIRROR_HEAD, message, mirror)
 
-    async def fetch_mirror_page(self, chain: RosterChain, generation: int, start: int) -> shard.MirrorPage:
-        """Read from the mirror that `chain` names, which may be newer than a restored log's own chain."""
+    async def fetch_mirror_page(
+        self, chain: RosterChain, generation: int, start: int, mirror: Mirror | None = None
+    ) -> shard.MirrorPage:
+        """Read from `mirror`, by default that of `chain`, which may be newer than a restored log's own."""
         message = shard.MirrorReadRequest(roster_notes=chain.notes, generation=generation, start=start)
-        return await self._call_mirror(shard.READ_MIRROR, message)
+        return await self._call_mirror(shard.READ_MIRROR, message, mirror)
 
     async def fetch_proposal(self) -> shard.Proposal:
         chain = self._get_chain()

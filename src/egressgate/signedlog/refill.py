@@ -14,6 +14,7 @@ from egressgate.errors import (
 )
 from egressgate.ledger.chain import MAX_EPOCH_COUNT, RosterChain, verify_chain
 from egressgate.ledger.log_state import LogState
+from egressgate.ledger.roster import Mirror
 from egressgate.signedlog.draft import Draft
 from egressgate.signedlog.mirror_link import MirrorLink, is_move_confirmation, list_move_epochs
 from egressgate.signedlog.publisher import Publisher
@@ -90,9 +91,7 @@ class Refiller:
                 if epoch < len(store.state.roster_notes):
                     continue
                 try:
-                    refilled_count += await self._refill_generation(
-                        verify_chain(chain.notes[:epoch]), generation
-                    )
+                    refilled_count += await self._refill_from_former_mirror(chain, epoch, generation)
                 except NotLeaderError:
                     raise
                 except (AuthorizationError, UnavailableError) as error:
@@ -107,11 +106,23 @@ class Refiller:
                 )
         return refilled_count
 
-    async def _refill_generation(self, chain: RosterChain, generation: int) -> int:
+    async def _refill_from_former_mirror(self, chain: RosterChain, move_epoch: int, generation: int) -> int:
+        former_chain = verify_chain(chain.notes[:move_epoch])
+        try:
+            return await self._refill_generation(former_chain, generation)
+        except AuthorizationError as error:
+            if not is_move_confirmation(error):  # This replica's key may be newer than the move.
+                with contextlib.suppress(AuthorizationError):  # A shard of 0.2.0 refuses `chain`.
+                    return await self._refill_generation(chain, generation, former_chain.enrolment.mirror)
+            raise
+
+    async def _refill_generation(
+        self, chain: RosterChain, generation: int, mirror: Mirror | None = None
+    ) -> int:
         store, refilled_count = self._replica.store, 0
         start = store.head.witnessed_size if generation == store.generation else 0
         while generation >= store.generation:
-            page = await self._replica.outbound.fetch_mirror_page(chain, generation, start)
+            page = await self._replica.outbound.fetch_mirror_page(chain, generation, start, mirror)
             if generation < store.generation:
                 break
             base_state = store.state if generation == store.generation else type(store.state)()
