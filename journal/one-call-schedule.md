@@ -70,6 +70,7 @@ The kernel's acknowledgement tells the two cases apart:
 | Evidence | Rule | What it corrected |
 | --- | --- | --- |
 | The request is acknowledged | Its target gets no copy for 0.6 s. Another target may still be asked after 0.2 s, and a leader's followers on their open connections. | The repeats above |
+| The request is acknowledged, and the previous call was slow | It is overdue after twice that call's time, up to 0.6 s. | With the first rule alone, three nights had 31, 257 and 323 cancelled copies of deliveries. With this one, three nights had none. |
 | The request is not acknowledged | The client's own saturation does not extend the wait. | With a vendor machine cut off, the slowest site took 2.4 to 2.7 s on separate machines. With this section's changes together, it took 1.65 to 1.86 s. |
 | No byte has arrived | A slow server on another path does not raise this attempt's delay. | After a firewall forgot its connections, one witness's new connection made the other attempts wait 3 s. |
 | A handshake's segment or keepalive probe is lost | The HTTP client connects again. | No call repeats a handshake, so 35 of 340 sites stalled for 17 s, until the fault was removed. |
@@ -81,14 +82,17 @@ While a shard replica is suspect, the interval now starts at 3 s.
 
 ## One busy replica
 
-Staying for half of the call's time let one faulty replica delay a call by 30 s. A call now asks one other replica if the first names a time
-over 3 s from the call's start, and waits longer only if both are busy. That is not free in a real overload. With 2,000 sites and the shard on
+Staying for half of the call's time let one faulty replica delay a call by 30 s. We first had a call ask one other replica if the first named a time
+over 3 s from the call's start, and wait longer only if both were busy. That costs too much in a real overload. With 2,000 sites and the shard on
 one core, one pair of runs on a busy machine gave:
 
 | Rule | Last site | Handshakes for each site | Refusals for each site |
 | --- | --- | --- | --- |
 | Trust one busy replica | 14.7 s | 0.32 | 2.6 |
-| **Require a second** | 17.5 s | 0.98 | 4.8 |
+| Require a second after 3 s | 17.5 s | 0.98 | 4.8 |
+
+So only a recheck uses 3 s, and a delivery 10 s. A replica that a recheck has found busy delays no release. One that first fails at the peak delays one
+release by up to 10 s: a site cannot tell it from an overloaded shard without adding to the overload.
 
 ## What it gave up
 

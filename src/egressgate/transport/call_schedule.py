@@ -24,6 +24,7 @@ from egressgate.transport.call_history import PATH_FAILURE_COUNT, CallHistory, C
 from egressgate.transport.interfaces import RequestProgress
 from egressgate.transport.throttling import ServerBusyError
 from egressgate.transport.timing import (
+    CALL_TIMEOUT_SECONDS,
     LIVE_SERVER_OVERDUE_SECONDS,
     MIN_OVERDUE_SECONDS,
     MIN_REPEAT_SECONDS,
@@ -200,13 +201,9 @@ class CallSchedule(Generic[Target]):
         candidate, state = attempt.candidate, self._targets[attempt.candidate.target]
         self._ended_candidates.add(candidate)
         if isinstance(error, ServerBusyError) and now + error.retry_after_seconds < self._deadline:
-            self._history.clear_suspicion(candidate)
             state.retry_time, state.busy_candidate = now + error.retry_after_seconds, candidate
-            # "Busy" carries no signature, so the other targets get the second half of the call's time.
-            wait_seconds = (self._deadline - self._start_time) / 2
-            if sum(each.busy_candidate is not None for each in self._targets.values()) == 1:
-                wait_seconds = min(wait_seconds, LIVE_SERVER_OVERDUE_SECONDS)  # It alone may be faulty.
-            state.is_awaited = state.retry_time < self._start_time + wait_seconds
+            state.is_awaited = state.retry_time < self._start_time + self._get_max_busy_seconds(attempt)
+            self._history.clear_suspicion(candidate)
             if not state.is_awaited:
                 self._record_silence(candidate)
             self.has_live_server = True
@@ -241,8 +238,12 @@ class CallSchedule(Generic[Target]):
         promising_targets = timely_targets - silent_targets
         if len(promising_targets) >= needed_count:
             return None
+        # A pending handshake shows an overload too, and so confirms a busy target.
+        has_handshake = any(each.progress and each.progress.is_in_handshake for each in self.running)
         awaited_targets = {
-            target for target, state in self._targets.items() if state.busy_candidate and state.is_awaited
+            target
+            for target, state in self._targets.items()
+            if state.busy_candidate and (state.is_awaited or has_handshake)
         }
         queued_targets = {each.candidate.target for each in self.running if now < _get_queue_end_time(each)}
 
@@ -333,6 +334,17 @@ class CallSchedule(Generic[Target]):
             extension_seconds = min(extension_seconds, 2 * max(self._latencies_seconds))
         queue_seconds = self._queue_seconds if progress.is_acknowledged else 0.0
         return progress.send_time + max(extension_seconds + self._delay_seconds, queue_seconds)
+
+    def _get_max_busy_seconds(self, attempt: ScheduledAttempt[Target]) -> float:
+        """Return for how long after the call's start the busy target of `attempt` holds back the others."""
+        # "Busy" carries no signature, so the other targets get at least the second half of the call's time.
+        max_seconds = (self._deadline - self._start_time) / 2
+        if sum(each.busy_candidate is not None for each in self._targets.values()) > 1:
+            return max_seconds
+        if self._fan_out != "suspects":  # In an overload, asking a second target adds a handshake to it.
+            return min(max_seconds, 2 * CALL_TIMEOUT_SECONDS)
+        # A recheck finds a target that alone is busy, so that the next release avoids it.
+        return 0.0 if attempt.is_overdue else min(max_seconds, LIVE_SERVER_OVERDUE_SECONDS)
 
     def _has_failed(self, candidate: Candidate[Target]) -> bool:
         """A target's failure also counts for its suspect paths, so an outage costs one request a target."""

@@ -289,22 +289,41 @@ def test_end_of_an_outage_is_noticed_within_the_backoff(needed_count: int) -> No
         assert seconds < end_seconds + MAX_BACKOFF_SECONDS + 4 * LATENCY_SECONDS, seed
 
 
-def test_briefly_busy_server_is_asked_again_when_it_said_and_no_other_is() -> None:
-    network = Network(lambda *_: reply_busy(900) if get_loop_seconds() < 2.5 else Behaviour(1.0))
-    assert network.run_call(5, fails_fast=True, max_timeout_seconds=60) == pytest.approx(3.73, abs=0.01)
+def test_busy_server_is_asked_again_when_it_said_and_no_other_is() -> None:
+    network = Network(lambda *_: reply_busy(3000) if get_loop_seconds() < 8 else Behaviour(1.0))
+    assert network.run_call(5, fails_fast=True, max_timeout_seconds=60) == pytest.approx(10.03, abs=0.01)
     assert network.requests == [(Candidate("a"), False)] * 4
 
 
 def test_two_busy_servers_are_asked_again_when_they_said_and_one_serves_the_request() -> None:
     network = Network(lambda *_: reply_busy(9000) if get_loop_seconds() < 25 else Behaviour(1.0))
     assert network.run_call(5, fails_fast=True, max_timeout_seconds=60) == pytest.approx(28.03, abs=0.01)
-    assert network.requests == [(Candidate(target), False) for target in "abababa"]
+    assert network.requests == [(Candidate(target), False) for target in "aababa"]
 
 
-@pytest.mark.parametrize("milliseconds", [0, 1000, 2900, 29_000, 10**400])
+def test_busy_server_and_pending_handshake_cause_no_third_handshake() -> None:
+    async def send(attempt: Attempt[str]) -> Response:
+        attempt.needs_new_connection = attempt.target != "a"
+        http = attempt.bind_client(Path(network, None))
+        return await http.send_request(attempt.target, Request("POST", "/"), attempt.timeout_seconds)
+
+    slow = Behaviour(12, handshake_seconds=11.9)
+    network = Network(lambda candidate, _: reply_busy(20_000) if candidate.target == "a" else slow)
+    assert list(run_simulation(run_call(network.history, network.candidates, send, 60)).replies) == ["b"]
+    assert len(network.requests) == 2
+
+
+def test_rechecks_keep_releases_away_from_a_server_that_alone_is_busy() -> None:
+    network = Network(lambda candidate, _: reply_busy(1000) if candidate.target == "a" else Behaviour(0.02))
+    for _ in range(3):
+        assert network.run_call(fan_out="suspects") < LIVE_SERVER_OVERDUE_SECONDS
+        assert network.run_call() == pytest.approx(0.02)
+
+
+@pytest.mark.parametrize("milliseconds", [0, 1000, 9900, 29_000, 10**400])
 def test_server_that_is_always_busy_does_not_block_a_call(milliseconds: int) -> None:
     network = Network(lambda candidate, _: reply_busy(milliseconds) if candidate.target == "a" else HEALTHY)
-    assert network.run_call() < LIVE_SERVER_OVERDUE_SECONDS + 0.1
+    assert network.run_call() < 10.1
     assert network.run_call() == pytest.approx(LATENCY_SECONDS)
     assert list(network.answers.replies) == ["b"]
 
