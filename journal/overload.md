@@ -20,9 +20,7 @@ Seconds until the last receipt, for each of three nights, with plans that differ
 **A sharper burst misses the aim of 1.2.** Above, the deliveries reached the shard over several seconds, because the clients and witnesses shared
 seven cores. On a busy 32-vCPU machine they arrived within about 2 s. The shard on one core then took 23.3 and 25.8 s, beside a simultaneous baseline
 of 13.0 and 15.0 s, and one earlier night took 45 s. Each delivery was still processed once. The excess is CPU time for two to three refusals of a
-20 kB body for each site, and for 0.2 new connections. A first retry spacing of 0.5 gave 17.3 and 21.3 s. It was not adopted: with 34,008 sites
-on separate machines, which their network kept busy at first, the shards were already partly idle for the last 9 s of a night of 28 s. Retry times
-that overshoot are the suspected cause; it was not traced.
+20 kB body for each site, and for 0.2 new connections. "Return times after a wrong estimate" has a trace.
 
 Clients of 0.2.0, with one plan. They take a refusal for a failure and try every replica, so they gain less.
 
@@ -51,7 +49,7 @@ one leaves the server idle, and cannot be corrected, so the schedule errs early.
 | --- | --- |
 | Count each arrival as a quarter of a request in the estimate | Up to 3.2 refusals for each request |
 | Measure the time between arrivals instead, and space retries closely for the first 0.5 s | Up to 3.6: the retries of a flood returned during the flood |
-| **Space a request's first retry at 0.3 of the estimate, and later ones at about the estimate** | Under 3 in every seed. Hedges, which never return, also reserve little |
+| Space a request's first retry at 0.3 of the estimate, and later ones at about the estimate | Under 3 in every seed. Hedges, which never return, also reserve little |
 | That, with one bound of 0.5 s, on real servers | The shard on one core took 34 and 26 s, with 5 to 8 refusals and 1 to 2.4 new connections for each site |
 | Bounds of 0.1, 0.5 and 1 s, by a request's earlier refusals | No gain by itself: 39 to 44 s on a slower machine, with as many connections |
 
@@ -61,13 +59,39 @@ end after about 30 ms, the collector runs less often, and a save no longer rewri
 site from 1.2-2.0 to 0.05-0.1, and the refusals from 7 to 2. They were not timed apart under overload.
 
 **One pause poisoned the estimate.** In the model, a pause of 2 s early in a burst of 2 s made it last 25.6 s, because every retry was spaced by
-that one sample. A slow batch now counts only if the one before it was as slow. The estimate then settles one batch later, so the slowest modelled
-server refuses 3.6 times for each request, and the test of that count allows 4 instead of 3. Its bounds on time are unchanged. For the same reason an overload begins at 500 waiting
+that one sample. A slow batch now counts only if the one before it was as slow. For the same reason an overload begins at 500 waiting
 requests, or after a wait of 1.5 s, and not by the estimate: a night of 340 sites on one saturated machine should have no refusal. The tables of results
 precede these two changes.
 
 **Not solved.** With four witnesses on one core, 29% of the sites were unfinished after 60 s under an early version of the queue, and 50% under
 0.2.0 with clients that had no timeouts. Rechecks alone took most of that core. The case was not run again.
+
+## Return times after a wrong estimate
+
+With 34,008 sites on separate machines, which their network kept busy at first, the shards were partly idle for the last 9 s of a night of 28 s.
+The model reproduces that with a round trip of 80 ms and a server that starts slowly. The table has the worst of 12 seeds, with 1 to 30 s of work.
+The slow start lasts 0.7 of that time.
+
+| Spacing of retries, in estimated service times | Refusals for each request, at a steady speed | Idle time after a start 2, 3 and 5 times slower |
+| --- | --- | --- |
+| 0.3 for the first, then 0.9 | 3.5 | 30%, 46%, 63% |
+| Always 0.7 | 3.2 | 18%, 36%, 57% |
+| Always 0.5 | 4.2 | 4%, 19%, 41% |
+| **0.9 / (1 + delay / 6 s), with a minimum in a flood** | 2.9 | 4%, 17%, 25% |
+| The same with 4 s | 3.2 | 0%, 10%, 19% |
+
+The longest delay bounds the idle time. It now grows with the square root of the estimated work: about 6 s for 13 s of work, and 10 s for 30 s.
+A fixed cap was rejected, because refusals would then take a fraction of the CPU that grows in proportion to the burst. No schedule removes the idle
+time: the total wait is fixed, so three refusals for each request imply a mean delay of a sixth of the burst.
+
+The refusals above three had one cause. A flood is refused before any batch has been timed, so its retries returned as a second flood. They are now
+at least six times as far apart as the arrivals were. The test's bound, which had been raised to 4, is 3 again.
+
+**Wrong guess: that idle time explained the sharp burst.** A trace of 4,250 sites against three replicas on one core shows each replica busy
+throughout, before and after this change. The excess is CPU time. A refusal costs about a tenth of a delivery, and a handshake about a third, so
+a ratio of 1.2 permits two refusals and no handshake. A site causes two to three refusals with 0.2 new connections, and five to eight with one or two.
+The connections are hedges of requests that were read late, and calls that try a second replica when the first is busy. Such a call then returns to both.
+Holding a request after an interim response would remove both costs, but see "Refuse, or acknowledge".
 
 ## The connection limit
 
@@ -89,7 +113,13 @@ With 340 sites, and a night that starts as soon as the rebooted nodes listen, on
 | Every witness and shard replica has rebooted | 5.4, 6.0, 5.3 s | 4.8, 6.3, 3.3 s; 3.9, 4.9, 3.1 s once equal replies are verified once |
 
 The second row is bound by each witness's CPU: 0.65 s for the gates' handshakes, then about 6 ms for each log, which has six requests of its own
-and answers three. One request for many logs would remove most of that, and was not built.
+and answers three.
+
+Concurrent catch-ups therefore share one request, for up to 32 logs. A log is requested by itself if any server refuses the batch or leaves
+the log out. A witness leaves out a log that waits over 0.1 s for a sync or for its share, so one site cannot hide the evidence for others.
+That took the requests to all witnesses from 16 to 6-8 for each site, and those to the shard from 14 to 2-3. A rebooted witness then spent 26% of its
+time on handshakes, 23% on the signatures of its peers' notes, and about 2% on sending queries. It now skips the notes that are no larger than the
+checkpoint that it knows to be witnessed.
 
 ## Logs
 
