@@ -83,8 +83,9 @@ def _convert_error(cause: BaseException) -> EgressGateError | None:
         case OSError():
             return InputError(str(cause))
         case ExceptionGroup():  # From a task group.
-            errors = list(map(_convert_error, cause.exceptions))
-            return None if None in errors else errors[0]
+            errors = list(filter(None, map(_convert_error, cause.exceptions)))
+            if len(errors) == len(cause.exceptions):
+                return min(errors, key=lambda error: error.exit_code)  # A failed verification comes first.
     return None
 
 

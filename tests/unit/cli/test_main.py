@@ -11,7 +11,7 @@ import typer
 
 from egressgate.cli import main
 from egressgate.cli.common import escape_text, format_table, print_json, print_text
-from egressgate.errors import RefusedError
+from egressgate.errors import RefusedError, UnavailableError, VerificationError
 
 
 def list_command_paths():
@@ -120,7 +120,12 @@ def test_version_option_prints_the_installed_version(capsys):
 
 
 @pytest.mark.parametrize(
-    ("errors", "exit_code"), [([FileNotFoundError("clock")], 2), ([RefusedError("paused"), KeyError()], 70)]
+    ("errors", "exit_code"),
+    [
+        ([FileNotFoundError("clock")], 2),
+        ([RefusedError("paused"), KeyError()], 70),
+        ([UnavailableError("timeout"), VerificationError("fork", "two roots")], 1),
+    ],
 )
 def test_error_in_a_task_group_keeps_its_exit_code(monkeypatch, errors, exit_code):
     def raise_group(_):
