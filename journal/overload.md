@@ -93,6 +93,10 @@ a ratio of 1.2 permits two refusals and no handshake. A site causes two to three
 The connections are hedges of requests that were read late, and calls that try a second replica when the first is busy. Such a call then returns to both.
 Holding a request after an interim response would remove both costs, but see "Refuse, or acknowledge".
 
+**The sharp burst still misses the aim.** It took 20.2, 23.3 and 27.7 s, beside a simultaneous baseline of 13.1, 15.7 and 14.0 s: a ratio of medians
+of 1.66, with 3.6 to 4.4 refusals and 0.4 to 0.5 new connections for each site. Counting a handshake as a third of a request, and starting one request
+for every two accepts, was lost in the noise and not adopted: 10.6, 8.4 and 18.2 s against 18.6, 11.5 and 11.4 s, with 3,000 sites and a baseline of 8.6 and 9.0 s.
+
 ## The connection limit
 
 4,250 gates and their auditors exceeded a witness's 8,192 connections. Clients return in turn, so the least recently used connection was the one
@@ -119,7 +123,12 @@ Concurrent catch-ups therefore share one request, for up to 32 logs. A log is re
 the log out. A witness leaves out a log that waits over 0.1 s for a sync or for its share, so one site cannot hide the evidence for others.
 That took the requests to all witnesses from 16 to 6-8 for each site, and those to the shard from 14 to 2-3. A rebooted witness then spent 26% of its
 time on handshakes, 23% on the signatures of its peers' notes, and about 2% on sending queries. It now skips the notes that are no larger than the
-checkpoint that it knows to be witnessed.
+checkpoint that it knows to be witnessed. Simultaneous runs gave these times, which still miss the aim of 1.5 s.
+
+| Fault | One request for each log | Batches, and fewer signature checks |
+| --- | --- | --- |
+| Every witness and shard replica has rebooted | 3.9, 4.8, 3.2 s | 1.9, 2.4, 2.1 s |
+| A witness and a shard replica hang, and one more of each has rebooted | 2.1, 2.1, 2.3 s | 1.8, 1.6, 1.3 s |
 
 ## Logs
 
