@@ -22,7 +22,7 @@ A fixed schedule would have needed slots as long as the worst stall.
 
 ## Runs
 
-The tables of `docs/performance.md` come from the runs at `2a60b58`, and the five-replica one. Every finished run delivered everything and had no
+The figures of 0.2.0 come from the runs at `2a60b58`, and the five-replica one. Every finished run delivered everything and had no
 violation. [leaderless-shard.md](leaderless-shard.md) has those of 0.1.0 and of the forwarding shard.
 
 | Commit | Sites | Rows | Finding |
@@ -69,3 +69,99 @@ many on 24 cores, since each of three replicas replays every delivery. No profil
 failed on a witness's reply that was no cosignature, and the others then finished in 3 to 6 s, which says nothing about the whole fleet. Each witness had
 4,250 sites and admits 4,096 active requests, so those were probably refusals for overload. The scripted sites now retry them, as gates do, and none failed.
 In the untimed first round, the fourth witness sometimes answers 409 with the new size, and the benchmark prints that error and goes on.
+
+## After routing around bad paths
+
+Version 0.3.0 replaced the detectors by forwarding, relays and one call schedule, so the matrix ran again, with combined faults as new rows. The method differs as follows.
+
+- The MTU is 1,500 bytes, under CUBIC. Each fleet still has 340 sites on ten machines. Cuts of gate machines visit all three that run no clients.
+- A firewall that loses its state is an nftables rule that admits only connections whose SYN it has seen.
+- A reboot kills the nodes behind a packet filter, destroys their sockets and runtime directories, and starts them 2 s later. Unsynced writes survive.
+- The preloaded library also delays the gates' name lookups.
+- Gates remember failed paths, so a row can soften the next one. A vendor cut once cost 0.1 s, directly after a row that had cut the same machine.
+
+A cell gives the seconds added to the median fault-free night of its run, in the median night and the worst. Every value was checked, and the history checker
+found no violation. The last column is the p99 added in 0.2.0 on such machines: the median of four nights, or one night (marked *) with the fault at the peak.
+A fault is removed after 15 s.
+
+| Run | Commit | Fault-free nights | Their p99, s | Their maximum, s | Elections |
+| --- | --- | --- | --- | --- | --- |
+| A | `2dc83a8` | 27 | 1.34 (1.23-1.64) | 1.57 (1.42-1.92) | 0 |
+| B | `d923bc7` | 42 | 1.30 (1.08-1.80) | 1.51 (1.20-1.84) | 0 |
+| C | `d923bc7` | 36 | 1.33 (1.19-1.79) | 1.52 (1.36-1.83) | 0 |
+| D | `42c319e` | 26 | 1.60 (1.37-1.83) | 1.80 (1.56-2.44) | 0 |
+| E | `dacf862` | 17 | 1.45 (1.26-1.67) | 1.59 (1.43-1.90) | 0 |
+
+| Fault | Run | Nights | p99 | Maximum | Next night's p99 | Gate elections | Target | 0.2.0 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Sites cannot reach a shard machine | C | 6 | +0.32 (+0.42) | +0.41 (+0.43) | -0.05 (-0.04) | 0 | +0.3: within the noise | |
+| Its link is capped at 10 Mbit/s | D | 4 | +0.37 (+0.46) | +0.39 (+0.75) | -0.12 (-0.01) | 0 | +0.5: met | +0.44 |
+| Its syncs take 0.4 s | C | 6 | +0.07 (+0.25) | -0.03 (+0.12) | -0.03 (+0.51) | 0 | +0.3: met | +0.15 |
+| A vendor machine is cut off | D | 4 | +0.50 (+0.69) | +0.61 (+0.81) | -0.01 (-0.01) | 0 | +0.3: **missed** | +0.41 |
+| A gate machine and a shard machine are cut off | B | 3 | +1.03 (+1.20) | +0.91 (+1.22) | +0.46 | 57 | +0.75: **missed** | |
+| The same | C | 3 | +0.85 (+1.09) | +0.69 (+1.21) | +0.42 | 58 | +0.75: **missed** | |
+| A gate's leader hangs | C | 6 | +0.27 (+0.47) | +0.16 (+0.37) | -0.03 (+0.09) | 34 | +0.5: met | |
+| Its syncs take 2 s | A | 6 | +0.32 (+0.39) | +0.20 (+0.25) | +0.01 (+0.11) | 34 | +1: met | |
+| Its syncs take 8 s | A | 6 | +0.22 (+0.32) | +0.10 (+0.30) | +0.05 (+0.12) | 34 | +1: met | |
+| One gate machine cannot reach the vendor | C | 6 | +0.30 (+0.53) | +0.13 (+0.44) | +0.03 (+0.03) | 0 | +1.5: met | |
+| 2% of the vendor's packets are lost | B | 6 | +0.26 (+0.38) | +0.28 (+0.45) | +0.26 (+0.49) | 0 | | |
+| The leader refuses its clients | B | 6 | -0.04 (+0.07) | -0.01 (+0.09) | -0.07 (+0.09) | 0 | +0.3: met | +14.5* |
+| Clients cannot reach the leaders of the gate and the model log | B | 6 | +0.08 (+0.17) | +0.02 (+0.09) | +0.09 (+0.12) | 0 | Audit +0.5: **missed** | +2.5* |
+| Clients miss one replica, and the vendor another | B | 6 | +0.22 (+0.32) | +0.09 (+0.17) | -0.06 (-0.02) | 0 | +1: met | +2.4* |
+| A shard machine is cut off 10 s after an outage | C | 6 | +0.48 (+0.55) | +0.43 (+0.75) | +0.08 (+0.17) | 0 | +0.3: **missed** | +19.2* |
+| The vendor resets its connections | B | 6 | +0.35 (+0.41) | +0.27 (+0.35) | -0.10 (-0.03) | 0 | | +0.46* |
+| The same, while lookups take 5 s | B | 6 | +1.44 (+1.63) | +1.68 (+1.91) | +0.51 (+0.61) | 1 | +5: met | +16.3* |
+| A firewall drops the open connections to the vendor | E | 6 | +1.06 (+1.16) | +1.10 (+1.27) | +0.72 (+0.93) | 0 | +1: within the noise | +7.3* |
+| The same on every link at once | E | 6 | +1.57 (+2.18) | +2.99 (**+18.1**) | +0.23 (+0.25) | 1 | +1: **missed** | +17.0* |
+| Every vendor machine reboots at the peak | D | 2 | +5.1 (+5.3) | +5.2 (+5.6) | +0.05 (+0.21) | 0 | **Missed** | +6.5* |
+| The same, ending 1 s before the night | D | 2 | +2.2 (+2.3) | +2.0 (+2.1) | | 0 | **Missed** | |
+| One shard machine is down, and a second reboots at the peak | D | 2 | +4.4 (+4.6) | +4.4 (+4.6) | +0.71 (+0.88) | 0 | +0.5: **missed** | +16.6* |
+| The same, ending 1 s before the night | D | 2 | +1.5 (+1.7) | +1.5 (+1.6) | | 0 | +0.5: **missed** | |
+
+`egressgate audit` takes 1.25 s. With both leaders unreachable it takes 2.2 s and is proven; in 0.2.0 it took 12 to 21 s and was incomplete. After a
+reboot at the peak, the last receipt arrives 3.4 to 4.3 s after all vendor nodes listen, against a target of 1.5 s, and 2.8 to 3.4 s after with one machine down.
+A backlog of seven nights at 319 sites drained in 4.0 s in run A. A slow link to the gate has no row.
+
+**One stall remains.** In one night with every link dropped at the peak, two sites took 19.7 s. Both had committed just before the drop, and their
+leaders logged no error. One site did the same at `3db28eb`. It has not been traced. Every other night of these runs delivered everything while its fault was in place.
+
+### What the earlier runs found
+
+The causes come from reading the code, and from the effect of each fix.
+
+| Commit | Finding | Cause |
+| --- | --- | --- |
+| `3db28eb` | With every link dropped at the peak, 35 sites waited until the fault was removed | A connection that was lost in its handshake was never replaced |
+| `3db28eb` | A vendor cut added 0.9 s, under BBR | A saturated client also delayed the hedges of requests that nothing had acknowledged |
+| `3db28eb` | One machine down and a second rebooted added 5.3 s | Each of a witness's catch-ups waited for the same silent server |
+| `3db28eb` | The last receipt came 7.9 s after the whole vendor had restarted | Nine catch-up requests for each log, which are now batched |
+| `42c319e` | Dropped connections added 3.2 s | One new connection made the other attempts wait as for a live server |
+| `42c319e` | Fault-free nights stayed about 0.3 s slower after that row, which is why run D's are slow and its additions may be too low | Gates kept their relays after the direct path had healed |
+
+### The fault-free night
+
+Each pair ran 0.2.0 and then the new commit on the same machines. Cells give the median of six nights, with 0.2.0 first.
+
+| Commit | p99, s | Gates, CPU s | Releasers, CPU s |
+| --- | --- | --- | --- |
+| `6edcc49` | 1.31, 1.44 | 21.0, 24.3 | 8.2, 11.3 |
+| `6edcc49` | 1.28, 1.45 | 20.9, 23.6 | 8.2, 10.9 |
+| `6edcc49` | 1.17, 1.33 | 19.5, 23.0 | 7.9, 10.7 |
+| `dacf862`, on slower machines | 1.70, 1.86 | 25.8, 28.2 | 10.0, 12.3 |
+| `dacf862`, on those machines | 1.58, 1.93 | 25.3, 28.4 | 9.9, 12.3 |
+
+This night is bound by the gate machines' CPU, and it is **slower than in 0.2.0**, against a target of no slower.
+
+### 34,008 scripted sites
+
+`benchmarks.vendor_load night`, with the product's clients on twelve machines, against seven vendor machines 80 ms away.
+
+| Commit | Last receipt in three rounds, s |
+| --- | --- |
+| `6edcc49` | 36.1, 28.2 and 17.6 |
+| `dacf862` | 26.3; then 58, with one site unfinished at the timeout of 60 s; then five client machines had left, and 19,838 sites took 7.1 |
+
+The target of 6 s is **missed**. These figures cannot be compared with the 9.8 s above, which had lenient clients and 40 times larger packets. Here a shard machine
+received 650 Mbit/s through its tunnel and had under one idle core. But its replicas alone used 2.5 to 3.9 ms of CPU time for each site at `6edcc49`, which fills 8 cores for 11 to
+17 s. They accepted up to 0.7 new connections and refused about one request for each site. The one client machine that we sampled was mostly idle.
+With 19,838 sites, a replica used about 2 ms for each site, and accepted almost no connections. So overload still adds work here, and nobody has separated the tunnels' part in that.
