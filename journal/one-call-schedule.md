@@ -75,6 +75,9 @@ The kernel's acknowledgement tells the two cases apart:
 | No byte has arrived | A slow server on another path does not raise this attempt's delay. | After a firewall forgot its connections, one witness's new connection made the other attempts wait 3 s. |
 | A handshake's segment or keepalive probe is lost | The HTTP client connects again. | No call repeats a handshake, so 35 of 340 sites stalled for 17 s, until the fault was removed. |
 
+Three alternating runs on a quiet machine then gave a `serve` p99 of 0.73 to 0.92 s, against 0.58 to 0.67 s for 0.2.0. The vendor's CPU time was
+equal again, but the releasers used 5.3 to 7.1 s instead of 1.5 to 1.7 s.
+
 The price is that a witness's reply that is lost after the acknowledgement costs 0.6 s, not 0.2 s. So does a TCP relay that acknowledges and then drops.
 
 Only a recheck clears a suspicion, and the first came 30 to 60 s after a release. So deliveries stayed on a follower's path long after a brief fault.

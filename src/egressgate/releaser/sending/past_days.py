@@ -90,11 +90,12 @@ class PastDayMonitor:
         catch_up_days = len(due_windows)
         query_names = _get_query_names(ledger)
         expired_windows = set()
-        for window in _list_earlier_windows(ledger, due_windows):
-            if is_settled(ledger, window) or not ledger.remembers_window(window):
-                continue
-            if not await asyncio.to_thread(self._directories.has_day, window):
-                continue
+        windows = [
+            window
+            for window in _list_earlier_windows(ledger, due_windows)
+            if ledger.remembers_window(window) and not is_settled(ledger, window)
+        ]
+        for window in await asyncio.to_thread(lambda: list(filter(self._directories.has_day, windows))):
             refusals = await client.fetch_withdrawn_queries(window, query_names)
             if not refusals or refusals.keys() != query_names:
                 expired_windows.add(window)
