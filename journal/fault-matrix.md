@@ -122,8 +122,11 @@ A fault is removed after 15 s.
 reboot at the peak, the last receipt arrives 3.4 to 4.3 s after all vendor nodes listen, against a target of 1.5 s, and 2.8 to 3.4 s after with one machine down.
 A backlog of seven nights at 319 sites drained in 4.0 s in run A. A slow link to the gate has no row.
 
-**One stall remains.** In one night with every link dropped at the peak, two sites took 19.7 s. Both had committed just before the drop, and their
-leaders logged no error. One site did the same at `3db28eb`. It has not been traced. Every other night of these runs delivered everything while its fault was in place.
+**One stall remained in run E.** In one night with every link dropped at the peak, two sites took 19.7 s. Both had committed just before the drop, and their
+leaders logged no error. One site did the same at `3db28eb`. Every other night of these runs delivered everything while its fault was in place.
+The probable cause is fixed, but the row has not run again. A second attempt at a witness that had answered never became overdue, and counted as a
+future answer, so the call sent no repeat to the witness that it still needed. It waited for TCP, whose sixth retransmission comes after about 19 s on
+this path. In virtual time, a drop at a random moment stalled 54 of 500 witness calls for over 6 s before the fix, and none after it.
 
 ### What the earlier runs found
 

@@ -123,7 +123,10 @@ class CallSchedule(Generic[Target]):
         """Return the next time after `now` at which `start_due_attempts` may have more to start."""
         times = [state.retry_time for state in self._targets.values()]
         for attempt in self.running:
-            times += (_get_repeat_time(attempt), _get_queue_end_time(attempt)) if attempt.is_overdue else ()
+            if attempt.is_overdue:
+                # The end of a handshake does not wake the call, so its progress is polled.
+                repeat_time = min(_get_repeat_time(attempt), now + LIVE_SERVER_OVERDUE_SECONDS)
+                times += (repeat_time, _get_queue_end_time(attempt))
         return min((time for time in times if time > now), default=math.inf)
 
     def has_packet_loss(self, now: float) -> bool:
@@ -200,6 +203,8 @@ class CallSchedule(Generic[Target]):
         self.running.remove(attempt)
         candidate, state = attempt.candidate, self._targets[attempt.candidate.target]
         self._ended_candidates.add(candidate)
+        if isinstance(error, ServerBusyError) and state.is_answered:
+            return  # An answered target is not asked again, so it must not be awaited.
         if isinstance(error, ServerBusyError) and now + error.retry_after_seconds < self._deadline:
             state.retry_time, state.busy_candidate = now + error.retry_after_seconds, candidate
             state.is_awaited = state.retry_time < self._start_time + self._get_max_busy_seconds(attempt)
@@ -232,7 +237,10 @@ class CallSchedule(Generic[Target]):
     def _select_candidate(self, now: float) -> int | None:
         """Return the index of the best candidate that is needed and may start."""
         needed_count = max(1, self._needed_count)  # The caller's test may reject some answers.
+        # A further attempt at an answered target adds no answer, and never becomes overdue.
+        answered_targets = {target for target, state in self._targets.items() if state.is_answered}
         timely_targets = {each.candidate.target for each in self.running if not each.is_overdue}
+        timely_targets -= answered_targets
         silent_targets = {each.candidate.target for each in self.running if each.is_overdue}
         # A repeat to a silent target may be as silent, so it holds back no other target.
         promising_targets = timely_targets - silent_targets

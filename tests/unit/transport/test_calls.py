@@ -3,7 +3,7 @@
 import asyncio
 import random
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any
 
 import pytest
@@ -249,6 +249,51 @@ def test_direct_path_that_had_to_reconnect_replaces_a_relay(
     schedule.record_success(0.08, 0.08)
     schedule.record_reply(direct_attempt, direct_seconds)
     assert history.is_working_relay(candidates[1]) == is_relay_kept
+
+
+@pytest.mark.parametrize(
+    "relayed", [DROPPED, replace(reply_busy(1000), delay_seconds=0.1)], ids=["dropped", "busy"]
+)
+def test_second_attempt_at_an_answered_witness_blocks_no_other_witness(relayed: Behaviour) -> None:
+    def get_behaviour(candidate: Candidate[str], request: Request) -> Behaviour:
+        if candidate == Candidate("a", 1):
+            return relayed
+        return HEALTHY if candidate.target in "ab" or request.needs_new_connection else DROPPED
+
+    network = Network(get_behaviour, 3)
+    network.history.record_reply(Candidate("a", 1), is_first=True)
+    assert network.run_call() < MIN_OVERDUE_SECONDS + LATENCY_SECONDS + SLACK_SECONDS
+    assert (Candidate("a", 1), False) in network.requests
+
+
+@parametrize_groups
+def test_call_recovers_if_all_connections_are_dropped_at_a_random_time(needed_count: int) -> None:
+    def measure_recovery_seconds(seed: int) -> float:
+        generator = random.Random(seed)
+        drop_time = generator.uniform(0, 1)
+
+        def get_behaviour(_: Candidate[str], request: Request) -> Behaviour:
+            now, delay_seconds = get_loop_seconds(), generator.uniform(0.05, max_latency_seconds)
+            if now + delay_seconds < drop_time or (now > drop_time and request.needs_new_connection):
+                return Behaviour(delay_seconds)
+            return Behaviour(NEVER, is_acknowledged=now < drop_time and generator.random() < 0.5)
+
+        network = Network(get_behaviour, needed_count, seed)
+        for candidate in generator.sample(network.candidates, generator.randrange(4)):
+            network.history.record_reply(candidate, is_first=True)
+        return network.run_call() - drop_time
+
+    max_latency_seconds = 0.8
+    # A hedge that connected before the drop gets the delay of a live server, which may have doubled.
+    max_seconds = 2 * LIVE_SERVER_OVERDUE_SECONDS + max_latency_seconds
+    assert [seed for seed in range(500) if measure_recovery_seconds(seed) > max_seconds] == []
+
+
+def test_request_that_is_lost_after_a_slow_handshake_is_repeated() -> None:
+    lost = Behaviour(NEVER, handshake_seconds=4)
+    network = Network(lambda *_: lost if get_loop_seconds() < 4 else HEALTHY)
+    network.candidates = [Candidate("a")]
+    assert network.run_call() < 4 + LIVE_SERVER_OVERDUE_SECONDS
 
 
 def test_connection_that_was_reset_while_idle_is_replaced_at_once() -> None:
