@@ -16,7 +16,10 @@ when they were written; `docs/` describes it as it is.
 - [field-quoting](field-quoting.md): Quoting in files with tabs or vertical bars
 - [file-discovery](file-discovery.md): Every file is read once, listed or refused
 - [outcome-files](outcome-files.md): Reading outcome files
-- [scheduled-releaser](scheduled-releaser.md): The scheduled releaser keeps no state
+- [scheduled-releaser](scheduled-releaser.md): The scheduled releaser takes its state from the ledger
+- [framing](framing.md): Never guess where a row starts
+- [cell-cost](cell-cost.md): A cell costs only its own bytes
+- [changed-days](changed-days.md): Totals describe the files as they are when the day is sent
 - [replica-vouching](replica-vouching.md): A majority vouches for the replica that gets the totals
 
 ## Replication and recovery
@@ -37,6 +40,10 @@ when they were written; `docs/` describes it as it is.
 - [delivery-as-mirroring](delivery-as-mirroring.md): Delivery is replication of the log
 - [leaderless-shard](leaderless-shard.md): Shards without a leader
 - [hedged-requests](hedged-requests.md): The client side of a leaderless shard, and real networks
+- [routing](routing.md): Routing around broken paths, instead of electing
+- [one-call-schedule](one-call-schedule.md): One schedule for every call
+- [overload](overload.md): A server that is never silent
+- [rebooted-shard-replica](rebooted-shard-replica.md): A rebooted shard replica counts for deliveries
 - [fair-share](fair-share.md): Authorise first, then give each site a share
 
 ## Keys and deployment
@@ -46,6 +53,9 @@ when they were written; `docs/` describes it as it is.
 - [certificate-revocation](certificate-revocation.md): A client certificate is revoked in the roster chain
 - [token-keys](token-keys.md): Keys in a PKCS#11 token
 - [kubernetes-registry](kubernetes-registry.md): The registry on Kubernetes
+- [slot-assignment](slot-assignment.md): Who assigns a slot
+- [public-url-and-moves](public-url-and-moves.md): One public URL, and moving nodes
+- [service-proposals](service-proposals.md): Proposing another shard, other witnesses or other URLs
 - [local-cluster](local-cluster.md): The local cluster
 
 ## Audits
@@ -55,6 +65,7 @@ when they were written; `docs/` describes it as it is.
 - [evidence-bundle](evidence-bundle.md): A bundle from which nothing can be dropped
 - [audit-events](audit-events.md): Events for a SIEM, and acknowledged gaps
 - [watch-memory](watch-memory.md): The memory of a watching auditor
+- [idle-sites](idle-sites.md): What an idle site costs the vendor
 - [lineage](lineage.md): Proving which versions used a release
 
 ## Models
@@ -62,6 +73,9 @@ when they were written; `docs/` describes it as it is.
 - [merge-weighting](merge-weighting.md): How a merge weighs sites
 - [merge-pooling](merge-pooling.md): Merge algorithm 2: the pooled mean of sites that differ
 - [merge-preview](merge-preview.md): Mirrors that are behind, dry runs and published weights
+- [withdrawals-and-merges](withdrawals-and-merges.md): Keeping a withdrawn release out of every merge
+- [repeated-windows](repeated-windows.md): One window under two query names
+- [past-nights](past-nights.md): Judging a past night
 - [merge-speed](merge-speed.md): The speed of the weekly merge
 - [merge-streaming](merge-streaming.md): A merge whose memory does not grow with its payloads
 
@@ -70,8 +84,9 @@ when they were written; `docs/` describes it as it is.
 - [simulation](simulation.md): Deterministic simulation
 - [faults](faults.md): An independent checker, and faults on real processes
 - [separate-machines](separate-machines.md): Faults on separate machines
+- [neighbouring-exports](neighbouring-exports.md): Neighbouring tables from real exporters
 - [design-review](design-review.md): Design review
-- [upgrade-check](upgrade-check.md): The upgrade from 0.1.0, checked with the released program
+- [upgrade-check](upgrade-check.md): Upgrades, checked with the released program
 
 ## Speed
 
@@ -86,4 +101,9 @@ when they were written; `docs/` describes it as it is.
 - [small-files](small-files.md): Many small files, and text
 - [transport](transport.md): Transport: handshakes, HTTP and finding the leader
 - [vendor-throughput](vendor-throughput.md): Throughput of a shard and a witness
+- [vendor-capacity](vendor-capacity.md): The vendor's CPU time for one site
+- [object-store](object-store.md): Reading a day from an object store
+- [two-round-trips](two-round-trips.md): A release takes two round trips to the vendor
+- [customer-night](customer-night.md): The night that customers have
+- [earlier-figures](earlier-figures.md): The figures of 0.1.0 and 0.2.0, with their methods and targets
 - [wide-payloads](wide-payloads.md): The path of a wide payload

@@ -2,7 +2,7 @@
 
 **Problem.** An agent publishes a file for each call. 200,000 reference rows in 2,000 parts took 4.4 s after `write_rows` and 2.8 s after
 `write_table`, against 0.38 s from one Parquet file. The target was twice the single file. Figures here are from a busy machine;
-[performance.md](../docs/performance.md#what-an-agent-writes) has the final ones.
+[performance.md](earlier-figures.md#what-an-agent-writes) has the final ones.
 
 | Change | Gain | Kept |
 | --- | --- | --- |
