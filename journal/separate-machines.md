@@ -241,3 +241,52 @@ Each round ran 100,000 new seeds of each of the five simulators, on eighty 8-cor
 
 Five replicas, period changes, the rotation of an auditor's key or of witnesses, a gate's recovery beyond the bound, dishonest parties and
 the noise distribution. No machine was destroyed in these two runs. Merges are not checked for stalls.
+
+## The check of 0.3.0, with paths, moves and restores
+
+**New promises.** The documents now also promise the following. Each got a fault or a workload, and the last three a new check.
+
+| Promise | In the run |
+| --- | --- |
+| A broken path is routed around | One replica loses its clients while the same or another one loses the vendor. Only the first counts as faulty |
+| A forgotten connection is replaced | For 18 s, a machine drops the packets of its nodes' established connections. No node counts as faulty |
+| An overloaded server costs only time | 800 clients repeat a probe on new TLS connections to one of the vendor's nodes, which counts as faulty. Every 30 s, each API site also makes 8 calls at once |
+| Nodes and sites can move | A replica moves without its data. An owner accepts another shard and witness group |
+| A site's own witness cosigns everything | The checker requires its signature, and treats it as a group of one |
+| A withdrawal survives a restore | All three replicas get a backup from before it, and the owner runs `gate recover` |
+| A day that changes is read again | A part of 500 units is replaced by one of 3,000 around the start of reading. Each count must be within 7 sigma of 3,000 |
+| With healthy quorums, an audit is proven | An incomplete audit that overlaps no outage is now a violation. The last check only counted them |
+
+**Method.** 156 sites ran for 540 s, with the vendor on four machines of its own. Both runs had the same 25 faults of machines, each 7 s long or
+3 s without power, and different random schedules for the rest. One power loss took all gates, and one the whole vendor. The limit stayed at 5 s.
+A pair of broken paths counts as one fault, and so do the 12 simultaneous moves. A moved site counts both its old and its new groups as needed
+throughout, which can excuse a stall.
+
+| | `8a2ea23` | `cb4de7e` |
+| --- | --- | --- |
+| Faults | 308 | 307 |
+| Releases, all delivered | 189,070 | 189,313 |
+| Release calls; boundary requests; audits; merge calls | 46,265; 120,650; 5,292; 33 | 46,264; 115,144; 5,333; 33 |
+| Times that a day's totals were dropped after a change, for 372 changed days | 252 | 250 |
+| Violations other than stalls | 0 | 0 |
+| Stalls of release calls, and of audits | 8 and 3 | 0 and 2 |
+| Audits that were incomplete with healthy quorums | 9 | 1 |
+| Wait with healthy quorums: p99 and maximum | 1.59 s and 6.15 s | 1.53 s and 5.31 s |
+
+In both, `model verify` recomputed all 25 versions, no node logged an error, and no canary is on a node's disk or in its log.
+
+**Every failure combined forgotten connections with a second fault.**
+
+- The 8 release calls were at four sites. At each, the proxy saw some witnesses reply at once, and the round completed only after it was repeated
+  5.0 s later, which is the call's timeout. `cb4de7e` stops an attempt at an answered target from holding back a call. That fixes 15 stalled
+  seeds of the `paths` simulator, and fits these records, but they were not replayed.
+- **Open.** In the incomplete audits, one witness was down and the auditor got no reply from a live one whose connection was forgotten. The cause
+  was not traced. A guess from the code: the timeout for a report and the delay before a repeat to a live server are both 3 s.
+- **Open.** With forgotten connections alone, an audit took 1.1 to 2.2 s in 30 trials on one machine. In the slowest, two steps each waited 0.5 s
+  for the same witness without asking it on a new connection, and a third did so for a replica's journal. A rehearsal on an oversubscribed
+  machine had one such audit of 5.4 s.
+
+**Not covered.** The schedule kills a shard before the restore, to force successor logs. That worked in both rehearsals on one machine, which had
+two successors each, but all gates were refilled here. At the site that was inspected, the withdrawal refused every new release in those seconds.
+The load is paced to use its keys in 80% of the run, so the last faults mostly met retries. `node move` ran on each machine's copy of the site,
+so neither `node retire` nor a copy of `data/` was tested. The object store was a mock. `docs/guarantees.md` lists the rest.
