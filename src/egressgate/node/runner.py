@@ -217,4 +217,8 @@ async def _cancel_tasks(tasks: list[asyncio.Task[None]]) -> None:
 
 def _log_loop_exception(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
     # The default handler also logs the repr of the task, which includes its exception's text or its result.
-    logger.error("%s", context["message"], exc_info=context.get("exception"))
+    exception, future = context.get("exception"), context.get("future")
+    # uvloop leaves its own future unread if a peer resets a TLS handshake just as this node abandons it.
+    is_abandoned = future is not None and not isinstance(future, asyncio.Task)
+    level = logging.INFO if is_abandoned and isinstance(exception, ConnectionError) else logging.ERROR
+    logger.log(level, "%s", context["message"], exc_info=exception)
