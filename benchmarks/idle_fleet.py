@@ -10,8 +10,10 @@ import argparse
 import asyncio
 import collections
 import contextlib
+import gc
 import itertools
 import json
+import math
 import multiprocessing
 import resource
 import tempfile
@@ -34,11 +36,13 @@ from egressgate.ledger.chain import Trust
 from egressgate.provision.layout import Address, NodeSettings, VendorLayout
 from egressgate.transport.config import write_config
 from egressgate.transport.http_client import PooledHttpClient
+from egressgate.transport.sockets import LISTEN_BACKLOG
 from tests.support.audit_site import FakeSite
 
 HOST = "127.0.0.1"
 PROXY_IDLE_TIMEOUT_SECONDS = 60
-POLL_INTERVAL_SECONDS = 2.0  # Polls stay inside the site.
+POLL_INTERVAL_SECONDS = 10.0  # Polls stay inside the site, and would only saturate the client processes.
+SITES_PER_CLIENT = 350  # With its tunnels, a site has about 50 descriptors open in its first minute.
 FLEET_SITE_COUNT, MAX_SITE_COUNT = 34_000, 65_536
 
 
@@ -83,7 +87,8 @@ async def _start_site(vendor: Vendor, directory: Path, slot: int) -> tuple[_Gate
 
 async def _run_sites(directory: Path, slots: Sequence[int], pipe) -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
-    proxy, vendor = await asyncio.start_server(_serve_tunnel, HOST, 0), Vendor(directory / "vendor")
+    proxy = await asyncio.start_server(_serve_tunnel, HOST, 0, backlog=LISTEN_BACKLOG)
+    vendor = Vendor(directory / "vendor")
     vendor.outbound = replace(vendor.outbound, proxy_url=f"http://{HOST}:{proxy.sockets[0].getsockname()[1]}")
     sites, verdicts = [], collections.Counter()
     async with asyncio.TaskGroup() as tasks:
@@ -91,6 +96,9 @@ async def _run_sites(directory: Path, slots: Sequence[int], pipe) -> None:
             sites.append(site := await _start_site(vendor, directory, slot))
             watcher = Watcher(site[1], lambda report: verdicts.update([report.verdict]))
             tasks.create_task(watcher.run(POLL_INTERVAL_SECONDS, QUORUM_TIMEOUT_SECONDS))
+            # A full collection would stop all of this process's sites for longer than an auditor's timeout.
+            gc.collect()
+            gc.freeze()
         pipe.send(None)
         await asyncio.to_thread(pipe.recv)
         pipe.send(verdicts)
@@ -149,7 +157,6 @@ def summarize_rates(rates: dict, empty_rates: dict, site_count: int) -> dict:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--sites", type=int, default=1000)
-    parser.add_argument("--clients", type=int, default=3, help="processes")
     parser.add_argument("--warm-up-seconds", type=float, default=70, help="until the first connections close")
     parser.add_argument("--seconds", type=float, default=250, help="of each round")
     parser.add_argument("--rounds", type=int, default=3)
@@ -163,10 +170,10 @@ def main() -> None:
         cluster.restart_nodes(60)
         nodes, pipes = cluster.get_status(), []
         empty_rates = measure_rates(nodes, min(30, arguments.seconds))
-        slots = range(1, 2 * arguments.sites, 2)
-        for index in range(arguments.clients):
+        slots, client_count = range(1, 2 * arguments.sites, 2), math.ceil(arguments.sites / SITES_PER_CLIENT)
+        for index in range(client_count):
             pipe, client_pipe = multiprocessing.Pipe()
-            client_arguments = (directory, slots[index :: arguments.clients], client_pipe)
+            client_arguments = (directory, slots[index::client_count], client_pipe)
             (process := multiprocessing.Process(target=_run_client, args=client_arguments)).start()
             stack.callback(process.join)
             stack.callback(process.kill)
@@ -176,8 +183,13 @@ def main() -> None:
             pipe.recv()
         time.sleep(arguments.warm_up_seconds)
         for _ in range(arguments.rounds):
-            rates = measure_rates(nodes, arguments.seconds)
-            print(json.dumps(summarize_rates(rates, empty_rates, arguments.sites)), flush=True)
+            cpu_before = read_cpu_seconds(client.pid for client in multiprocessing.active_children())
+            summary = summarize_rates(measure_rates(nodes, arguments.seconds), empty_rates, arguments.sites)
+            summary["client_cores"] = [
+                round((seconds - cpu_before[pid]) / arguments.seconds, 2)
+                for pid, seconds in read_cpu_seconds(cpu_before).items()
+            ]
+            print(json.dumps(summary), flush=True)
         for pipe in pipes:
             pipe.send(None)
         print(json.dumps({"reported_verdicts": sum((pipe.recv() for pipe in pipes), collections.Counter())}))

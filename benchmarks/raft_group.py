@@ -32,12 +32,17 @@ from egressgate.raft.node import RaftNode, RaftTiming
 from egressgate.storage.group_identity import GroupBinding
 from egressgate.transport.config import ReplicaConfig
 
+
+class EveryReplyTiming(RaftTiming):
+    reply_heartbeat_count = 1
+
+
 DETECTORS = {
     "fast": (RaftTiming(heartbeat_seconds=0.05, election_timeout_seconds=0.25, grace_seconds=0.04), None),
     "medium": (RaftTiming(heartbeat_seconds=0.1, election_timeout_seconds=0.5, grace_seconds=0.08), None),
     "default": (RaftTiming(), None),
     "one-interval": (RaftTiming(idle_heartbeat_factor=1), None),
-    "one-interval-every-reply": (RaftTiming(idle_heartbeat_factor=1, reply_heartbeat_count=1), None),
+    "one-interval-every-reply": (EveryReplyTiming(idle_heartbeat_factor=1), None),
     "no-grace": (RaftTiming(grace_seconds=0.001), skip_grace_period),
 }
 TIMEOUT_SECONDS = 120.0

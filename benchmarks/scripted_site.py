@@ -25,7 +25,7 @@ from egressgate.ledger.period import SECONDS_PER_DAY
 from egressgate.ledger.statement import parse_statement
 from egressgate.node.backoff import Backoff
 from egressgate.node.environment import Environment
-from egressgate.provision.vendor import load_vendor_record
+from egressgate.provision.vendor import list_enrolled_mirrors, load_vendor_record
 from egressgate.signedlog.config import DEFAULT_RECHECK_INTERVAL_SECONDS
 from egressgate.signedlog.keyring import Keyring
 from egressgate.signedlog.outbound import Outbound
@@ -55,6 +55,7 @@ class Vendor:
         self.config = load_config(directory / "operator.toml", OperatorConfig)
         self.key = load_signing_key(self.config.vendor_key_file)
         record = load_vendor_record(directory)
+        self.shards = list_enrolled_mirrors(record.layout, self.config.shards)
         self.witness_groups = record.witness_groups
         configs = [
             [load_config(directory / node.directory_name / "node.toml", WitnessConfig) for node in nodes]
@@ -65,7 +66,7 @@ class Vendor:
         self.context = ReloadableContext(functools.partial(create_outbound_context, self.outbound))
 
     def enrol_site(self, name: str, slot: int, *, has_own_plan: bool) -> SiteLogBuilder:
-        shards, group_index = self.config.shards, slot % len(self.witness_groups)
+        shards, group_index = self.shards, slot % len(self.witness_groups)
         log = change_enrolment(SiteLogBuilder(name, slot), self.key, mirror=shards[slot % len(shards)])
         roster = msgspec.structs.replace(log.ledger.chain.roster, witnesses=self.witness_groups[group_index])
         log.witness_keys = self.witness_keys[group_index]
@@ -100,11 +101,11 @@ class ScriptedSite:
         auditor_http = PooledHttpClient(vendor.context, vendor.outbound)
         self._auditor = Peers(auditor_http, auditor_http, log.auditor_key, self._random)
 
-    async def open_connections(self, *, is_witnessed: bool) -> None:
+    async def open_connections(self, *, is_witnessed: bool, release_count: int = 1) -> None:
         """Deliver the log's first entries. With `is_witnessed`, also start the traffic of an idle site."""
         await self._outbound.fetch_mirror_head(0, self._chain)
         if not is_witnessed:
-            return await self.prepare_deliveries(1)()
+            return await self.prepare_deliveries(1, release_count)()
         await self._outbound.call_witnesses(
             self._log.ledger,
             lambda _, attempt: self._outbound.send_roster(attempt),
@@ -134,10 +135,10 @@ class ScriptedSite:
 
         return run_night
 
-    def prepare_deliveries(self, delivery_count: int) -> Round:
+    def prepare_deliveries(self, delivery_count: int, release_count: int) -> Round:
         deliveries = []
         for _ in range(delivery_count):
-            start, note = self._append_releases(1, witness_count=3)
+            start, note = self._append_releases(release_count, witness_count=3)
             deliveries.append((start, StoreCheckpoint(0, self._prepared_size, 0, note.encode())))
 
         async def run_deliveries() -> None:
@@ -232,7 +233,6 @@ def disable_timers() -> None:
         "LIVE_SERVER_OVERDUE",
         "CALL_TIMEOUT",
         "MAX_CALL",
-        "NODE_TIMEOUT",
         "QUORUM_TIMEOUT",
     }
     for module_name, module in sys.modules.items():

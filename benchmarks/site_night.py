@@ -14,6 +14,7 @@ On separate machines, with the network between them:
 The gates reach the vendor through this program's proxy. Before each night's reading starts, it leaves their
 connections open, closes them, or forgets them without a reset. The form `api` submits totals itself,
 with no path check before it. Every released value is checked against a plain reference.
+To time the direct path, omit `configure` and pass `--connections open`.
 """
 
 import argparse

@@ -2,7 +2,7 @@
 
 provision   once; copy --dir to every machine, and there run `egressgate cluster up --dir DIR --host HOST`
 night       every site has 40 releases cosigned by its witnesses, and then delivers them
-deliveries  every site delivers one release at a time, with checkpoints that were signed in advance
+deliveries  every site delivers --releases at a time, with checkpoints that were signed in advance
 idle        no site releases, for --gap-seconds
 observe     on a vendor machine, with --host and the clients' --start-time: its nodes' costs in each round
 
@@ -23,9 +23,11 @@ import multiprocessing
 import os
 import random
 import resource
+import signal
 import tempfile
+import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import uvloop
@@ -39,6 +41,7 @@ from egressgate.provision.layout import Address, NodeSettings, VendorLayout, rep
 from egressgate.tlog import ed25519
 
 MAX_CONCURRENT_SETUP_COUNT = 4
+THROTTLE_PERIOD_SECONDS = 0.02
 SETTLING_SECONDS = 2.0  # After a round, for the last witness of each site, and for the servers' saves.
 # By role: its name in the output, and the counter of its main operation.
 _ROLES = {"aggregator": ("shard", "deliveries"), "witness": ("witness", "cosignatures")}
@@ -52,14 +55,17 @@ async def _run_sites(arguments: argparse.Namespace, slots: Sequence[int], pipe) 
 
     async def open_connections(site: ScriptedSite) -> None:
         async with semaphore:
-            await site.open_connections(is_witnessed=arguments.step != "deliveries")
+            await site.open_connections(
+                is_witnessed=arguments.step != "deliveries", release_count=arguments.releases
+            )
 
     async def prepare_round(site: ScriptedSite) -> Round:
         await asyncio.sleep(0)  # A blocked event loop would make the other sites' rechecks overdue.
         if arguments.step == "idle":
             return functools.partial(asyncio.sleep, arguments.gap_seconds - SETTLING_SECONDS)
-        is_night = arguments.step == "night"
-        return site.prepare_night() if is_night else site.prepare_deliveries(arguments.deliveries)
+        if arguments.step == "night":
+            return site.prepare_night()
+        return site.prepare_deliveries(arguments.deliveries, arguments.releases)
 
     async def time_round(run_round: Round) -> float:
         await run_round()
@@ -93,14 +99,16 @@ def _run_client(arguments: argparse.Namespace, slots: Sequence[int], pipe) -> No
     uvloop.run(_run_sites(arguments, slots, pipe))
 
 
-def read_counters(nodes: Sequence[NodeStatus]) -> dict[tuple[str, str], float]:
+def read_counters(nodes: Sequence[NodeStatus], *, is_start: bool = True) -> dict[tuple[str, str], float]:
+    """The CPU time for serving the metrics is outside the interval."""
     counters = {}
     for role, (label, operation) in _ROLES.items():
         if members := [node for node in nodes if node.role == role]:
-            cpu_seconds = sum(read_cpu_seconds(node.pid for node in members).values())
-            counters[label, "cpu_microseconds"] = 1e6 * cpu_seconds
+            cpu_seconds = read_cpu_seconds(node.pid for node in members)
             counters[label, operation] = sum_metric(members, f"{label}_{operation}_total")
             counters |= {(label, name): sum_metric(members, f"http_{name}_total") for name in _HTTP_COUNTERS}
+            cpu_seconds = read_cpu_seconds(cpu_seconds) if is_start else cpu_seconds
+            counters[label, "cpu_microseconds"] = 1e6 * sum(cpu_seconds.values())
     return counters
 
 
@@ -146,7 +154,8 @@ def run_clients(arguments: argparse.Namespace, nodes: Sequence[NodeStatus]) -> N
             pipe.recv()
         start_round(arguments, nodes, index)
         counters = read_counters(nodes)
-        seconds = [each for reply in call_clients(time.time()) for each in reply]
+        with throttle_replica(nodes, arguments.slow_replica_share):
+            seconds = [each for reply in call_clients(time.time()) for each in reply]
         summary = {"sites": arguments.sites, "finished": len(seconds)}
         if seconds and arguments.step != "idle":
             for name, fraction in (("p50", 0.5), ("p99", 0.99), ("max", 1)):
@@ -163,6 +172,7 @@ def run_clients(arguments: argparse.Namespace, nodes: Sequence[NodeStatus]) -> N
 
 def observe_nodes(arguments: argparse.Namespace, nodes: Sequence[NodeStatus]) -> None:
     """Each line covers a round and the idle traffic after it. --sites is the size of the whole fleet."""
+    arguments.start_time -= SETTLING_SECONDS  # A node in a burst serves its metrics late.
     for index in range(arguments.rounds):
         start_round(arguments, nodes, index)
         counters = read_counters(nodes)
@@ -179,6 +189,26 @@ def limit_cores(nodes: Sequence[NodeStatus], core_counts: dict[str, int]) -> Non
     for pid, own_cores in processes:
         for thread in Path(f"/proc/{pid}/task").iterdir():
             os.sched_setaffinity(int(thread.name), own_cores)
+
+
+@contextlib.contextmanager
+def throttle_replica(nodes: Sequence[NodeStatus], share: float) -> Iterator[None]:
+    """Let the first shard replica run for only `share` of each period, as beside a busy neighbour."""
+
+    def alternate_signals(pid: int) -> None:
+        while not is_finished.wait(share * THROTTLE_PERIOD_SECONDS):
+            os.kill(pid, signal.SIGSTOP)
+            time.sleep((1 - share) * THROTTLE_PERIOD_SECONDS)
+            os.kill(pid, signal.SIGCONT)
+
+    is_finished = threading.Event()
+    if share < 1:
+        pid = next(node.pid for node in nodes if node.role == "aggregator")
+        threading.Thread(target=alternate_signals, args=[pid]).start()
+    try:
+        yield
+    finally:
+        is_finished.set()
 
 
 def provision_vendor(arguments: argparse.Namespace) -> None:
@@ -211,8 +241,10 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--baseline", action="store_true", help="a round has no timeouts or hedges")
     parser.add_argument("--shard-cores", type=int, default=0, help="shared by all measured shard replicas")
     parser.add_argument("--witness-cores", type=int, default=0, help="shared by all measured witnesses")
+    parser.add_argument("--slow-replica-share", type=float, default=1, help="of its time that one may run")
     parser.add_argument("--clients", type=int, default=min(8, len(os.sched_getaffinity(0))), help="processes")
     parser.add_argument("--deliveries", type=int, default=20, help="of each site in one round")
+    parser.add_argument("--releases", type=int, default=1, help="in each of those deliveries")
     parser.add_argument("--rounds", type=int, default=3, choices=range(1, 7))
     parser.add_argument("--timeout-seconds", type=float, default=60, help="of one round")
     parser.add_argument("--start-time", type=float, help="POSIX time of the first round")

@@ -42,7 +42,9 @@ when they were written; `docs/` describes it as it is.
 - [hedged-requests](hedged-requests.md): The client side of a leaderless shard, and real networks
 - [routing](routing.md): Routing around broken paths, instead of electing
 - [one-call-schedule](one-call-schedule.md): One schedule for every call
+- [lost-connections](lost-connections.md): Lost connections and slow servers
 - [overload](overload.md): A server that is never silent
+- [reboots](reboots.md): Nights during a vendor's reboot
 - [rebooted-shard-replica](rebooted-shard-replica.md): A rebooted shard replica counts for deliveries
 - [fair-share](fair-share.md): Authorise first, then give each site a share
 

@@ -161,7 +161,7 @@ sequence, while half of Tessera's time is less than Tessera's own first write. T
 
 ## A hung, slow or isolated leader
 
-`python -m benchmarks.gate_handover`: one site on one busy machine, with a new client for each release and an auditor that polls.
+`python -m benchmarks.leader_faults`: one site on one busy machine, with a new client for each release and an auditor that polls.
 A fault-free release takes 0.07 to 0.10 s. The first row has the median and range of four runs, and the others one run, in seconds.
 
 | Fault | First release | Later releases, at most | Longest poll | Target for the first |

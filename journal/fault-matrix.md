@@ -168,3 +168,26 @@ The target of 6 s is **missed**. These figures cannot be compared with the 9.8 s
 received 650 Mbit/s through its tunnel and had under one idle core. But its replicas alone used 2.5 to 3.9 ms of CPU time for each site at `6edcc49`, which fills 8 cores for 11 to
 17 s. They accepted up to 0.7 new connections and refused about one request for each site. The one client machine that we sampled was mostly idle.
 With 19,838 sites, a replica used about 2 ms for each site, and accepted almost no connections. So overload still adds work here, and nobody has separated the tunnels' part in that.
+
+## With loss detection and heartbeats
+
+`5be9b8b` ran 18 rows and the drain on Python 3.15, with one night for each arrival of a fault. [Performance](../docs/performance.md#the-fault-matrix) has the table.
+The history checker found no violation, and the stall of 19.7 s did not return. An earlier run of five rows at `bb2dbbe`, with two nights each, was stopped before its history check.
+
+| Row, before the night and at its peak | Target | `bb2dbbe` | `5be9b8b` |
+| --- | --- | --- | --- |
+| A vendor machine is cut off | +0.3 | +0.37, +0.21 | +0.35, **+0.77** |
+| Forgotten connections to the vendor | +1 | +0.69, +0.59 | +0.88, +0.70 |
+| Forgotten connections on every link | +1 | +0.77, **+1.10** | +0.89, **+1.42** |
+| Clients miss one replica, and the vendor another | +1 | | +0.92, **+1.49** |
+| One machine is down and a second reboots | +0.5 | **+0.83, +3.73** | +0.34, **+3.09** |
+| The last receipt after the whole vendor listens again | 1.5 | **2.24** | **2.20** |
+
+**A gate that is cut off from the vendor became slower,** from about +0.3 s to +0.7 and +1.2 s, and so did the fourth row. A trace on emulated hosts shows why. A lost request is
+now repeated on a new direct connection before it goes to a relay, which helps the rows with forgotten connections. That costs 0.2 s, and by the code up to 0.6 s after a
+slow call. The follower then connects to the witnesses and to the shard in turn, in 0.26 s each. Starting the relay beside the repeat, and opening its connection to the shard early, were not tried.
+
+**During a reboot the gates' machines are bound by CPU.** The gates used 99 s of CPU time in the night of the whole vendor's reboot, against about 20 s in a usual one.
+
+**34,008 scripted sites,** at `74679b1` on Python 3.15, took 8.9, 9.2 and 8.0 s, and all finished. The shards processed 1.01 to 1.03 deliveries for each site, and nothing was refused.
+A replica took 1.05 to 1.45 ms for each site, which is 4.5 to 6.2 s of its core, and the shard machine that we sampled was 1 to 3% idle at the peak. The target of 6 s is **missed**.

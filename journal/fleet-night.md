@@ -292,3 +292,73 @@ cannot compare their p99. Without a common start time it cannot compare CPU eith
 
 Three variants ran side by side for 21 nights, and their totals were within 1 ms of each other, so none was kept: no announcement; reading
 without waiting for the announcement's reply; and deflate level 1 with unbuffered Parquet reads. The second also tied in one site's latency.
+
+## Winning back the regression
+
+At full size, 0.3.0 first had a p99 of 1.03 s against 0.97 s through the API, 0.77 against 0.58 under `releaser serve`, and 1.37 against 1.14 with
+faults. Consecutive runs of one build differed by 25% on the shared machine, so the builds below ran at once on four cores, with 42 to 44 sites in all
+and a common start time. Copies of one build then differ by up to 2 ms for a site. Smaller gains are estimates from a tracing profiler.
+
+| Change, each by itself | Saves for a site | Evidence |
+| --- | --- | --- |
+| A day's bit set is tested once, not for each query, in the reports after a night | About 1 ms under `serve` | The releaser, side by side |
+| The plan and the announcement share one request | 1 to 2 ms | Side by side |
+| No `sock_connect`, in which uvloop resolves a numeric address on a thread | 3 ms in the first night | Profile |
+| A saturated caller pauses between its stall samples | About 0.6 ms, and the wake-ups | 5 resumptions of a waiting releaser instead of 11 |
+| A call runs its schedule only after a failure or a delay | About 1 ms | Profile |
+| Early heartbeats do not run the schedule either | Up to 1 ms under `serve` | Side by side, within the noise |
+| OpenDP 0.17 | 1.8 ms | 712 values, both versions at once on one core: 14.0-15.5 ms against 15.9-17.4 |
+| A saturated client asks the followers after 0.4 s, not 1.2 s | 0.14 s of the p99 with faults | Lower in each of six nights, and then equal to 0.2.0's |
+
+The last delay arose because the client and the followers each waited for the saturation to end, one after the other.
+
+### Copies of a slow release
+
+A release that waited 0.2 s for the vendor was sent to both followers, forwarded, and answered three times.
+
+| Option | Outcome |
+| --- | --- |
+| The follower holds a copy for 0.4 s if the leader has the original, and only probes (`0f5c675`) | Removed. If the path failed after the leader's acknowledgement, the release took 0.57 s longer, against a target of 0.3 s |
+| The leader sends heartbeats on a timer | Not built. Each wakes two processes, and a leader without a quorum would go on sending them |
+| **The leader sends a heartbeat at a commit** | Kept. It is awake then, and the commit proves its quorum. A copy follows only if one step takes over 0.3 s |
+
+### What remains
+
+**The night is still slower than 0.2.0's.** Side by side, a site's CPU time was 130.0 ms against 115.9 at first, and is now 110.2 against 105.1. That includes
+the cheaper shard. At full size, before the change to early heartbeats, the medians of three alternating runs were 1.01 s against 0.95 through the API,
+0.71 against 0.68 under `serve`, 1.23 against 1.20 in the first night, and 1.32 against 1.27 with faults. By the profile, the rest is new work
+of about 1 ms each: deflate, the noise reservation, the call schedule, heartbeats and the peer links' checks.
+
+| Prototype | Saves for a site | Why it is not used |
+| --- | --- | --- |
+| The native sampler as the default | 13.6 ms, so 8% less than 0.2.0 | It has had no outside audit ([native-sampler.md](native-sampler.md)) |
+| No root certificate in the handshakes | 2.8 ms | It needs a pointer into a private structure of Python |
+| No heartbeats, no link checks and no read barrier for the plan, together | 3 ms | Each handles a fault |
+| No request for the plan at all, as a bound for returning it with the vouchers | Within the noise | The profile had predicted 5 ms |
+| In the releaser, no garbage collection, Arrow's system allocator and larger chunks, together | Within the noise | |
+| One small Parquet file is read like a run of small files | Under 0.7 ms | Within the noise |
+
+`perf` gave these times for a site's night through the API, in ms, with both builds running at once on a busy machine. `84da025` precedes OpenDP 0.17
+and the deferred schedule.
+
+| Where | 0.2.0 | `84da025` |
+| --- | --- | --- |
+| The leader's interpreter | 16.1 | 19.9 |
+| The leader's other threads, which mostly draw noise | 18.6 | 19.5 |
+| zlib in the leader | Under 0.2 | 1.1 |
+| The followers' interpreters | 9.3 | 9.5 |
+| The releaser's interpreter, without the reader | 6.9 | 9.4 |
+| libcrypto in the releaser and the gate, mostly for three handshakes | 14.9 | 14.6 |
+| All processes | 133.7 | 141.2 |
+
+### The full fleet
+
+Cells are the median p99 in seconds over three alternating runs, with 0.2.0 second.
+
+| Commit | API | First night | `releaser serve` | With faults |
+| --- | --- | --- | --- | --- |
+| `5604500` | 1.01, 0.95 | 1.23, 1.20 | 0.71, 0.68 | 1.32, 1.27 |
+| `f181f60` | 1.07, 1.07 | 1.21, 1.28 | 0.68, 0.80 | 1.32, 1.32 |
+
+The second row flatters the new code: two runs of 0.2.0 waited 24 and 42 s for the host's CPUs, and the others under 8 s. Under `releaser serve`, leaders still
+took 7.0 s of CPU time against 5.9, and releasers 2.7 against 1.7. So the night is between a tie and 6% slower.

@@ -26,7 +26,12 @@ What remains is six new connections in 250 s. On the shared machine, a witness t
 on a new one. Ending TLS at a load balancer, and a newer OpenSSL, were not measured.
 
 A run of 4,250 sites in three client processes gave 3.7 cores in its first round. Its request rate then collapsed, and audits became incomplete,
-while the vendor's CPU use fell too. The client processes, which also run the proxy, were probably saturated; that was not confirmed.
+while the vendor's CPU use fell too. A repetition showed a cause in the benchmark. A full garbage collection stopped a client process for
+2.6 ms for each of its sites. The first audit became incomplete at 857 sites and a pause of 2.2 s; 1,417 would pause for longer than an auditor's timeout of 3 s.
+The benchmark now freezes each site's objects, and starts a process for every 350 sites. It then needs more than four cores: on four, they were saturated, and
+three runs ended with a client's timeout during the setup, two of them after 4,000 sites.
+
+`benchmarks.vendor_load` shows no cliff at that size. On separate machines, a witness held 8,700 connections of 4,250 gates and their scripted auditors through four nights.
 
 ## Choices
 
@@ -52,3 +57,9 @@ dishonest or older model log can only withhold one, and then the watch asks dire
 | Ask the model log's witnesses only when its head changes | Not built. A model log that hides a fork also keeps its head unchanged. |
 | TLS resumption | It [saved the server nothing](transport.md). |
 | A complete chain in the certificate file, or X25519 | They save 0.13 and 0.08 ms of a handshake in memory, which is under 5% of a request. |
+
+## 4,250 sites
+
+One run of `8055a83` on a quiet machine, with three rounds of 20 s, had 1.49 to 1.61 requests a minute for each site, and all 4,250 verdicts were proven. It extrapolates to
+3.7 to 3.9 cores for 34,000 sites, so **the target is missed** by more than the runs with 1,000 sites showed. A request took 4.3 ms, against about 3 ms there. The two commits were not
+compared on one machine, so a regression is not excluded. At 65,536 sites the model log's leader would take 1.0 to 1.1 cores, and the witnesses of a single group 1.2 each.

@@ -4,7 +4,7 @@ The detectors of an isolated leader, and the long polls, were later replaced by 
 
 **Problem.** Raft replaces only a silent leader, and only after 1 s. A shorter timeout for everyone needs more heartbeats than the idle
 budget allows ([raft-failure-detection.md](raft-failure-detection.md)). On one machine with 340 sites, healthy leaders also wait hundreds of
-milliseconds for a CPU. `python -m benchmarks.gate_handover`, one run each, in seconds; a fault-free release takes 0.07:
+milliseconds for a CPU. `python -m benchmarks.leader_faults`, one run each, in seconds; a fault-free release takes 0.07:
 
 | Fault | Before: first, later release | After | Longest poll, before and after |
 | --- | --- | --- | --- |

@@ -37,3 +37,30 @@ Both rules read only unit labels, which the guarantee assumes to be honest.
 
 Each batch converted every label of a shared dictionary, so one unit's labels cost time in all batches. A batch now converts the labels that it
 uses. pyarrow still copies a Parquet dictionary for each batch.
+
+## The second search, after the one-pass readers
+
+It wrote 3,300 pairs in 25 forms with the same exporters, and 125 with Spark 4.3. A day had up to 12 parts with different writers and column
+orders, and compressed parts had several members. Each pair was compared with 57484aa, and its clean day with a plain Python sum. Another 9,300
+damaged files were read under AddressSanitizer. No pair differed by more than the clip norm, and the sanitizer found no memory error.
+
+| Fault | Before | Fix | After |
+| --- | --- | --- | --- |
+| ISA-L's file class, like Python's, skips zeros after a gzip member | A zero-filled member lost its rows in silence | One loop over members, for gzip and bzip2 | Refused |
+| pyarrow fails on an empty bzip2 member between others | A day was held back unless some unit had a row in that appended batch | The same loop | Read |
+| The thread count followed the mean size of a segment, and a file of another format ended a run | One unit's 400 parts of one row took 1.2 million rows from 0.25 s to 0.82 s | Segments count by their bytes, and files are sorted by format | 0.24 s and 0.32 s |
+| A null array from DuckDB failed a run of small files at each size, until they were read alone | One such row in each of 1,500 files took 0.17 s to 2.5 s | Only that column is read by row group | 0.77 s |
+
+Times are medians of 9 on 4 cores, run alternately. The member loop ties with ISA-L's file class on one large file, and is about 15% faster on
+4,000 small ones. It costs 17 µs more for each member, because it copies the unread input. Sorting by format changes the order in which a day of
+mixed formats is summed, and so can change the last digits of a total.
+
+Three differences remain.
+
+- **A long Parquet cell.** pyarrow decodes a whole batch, and cannot skip a row. One vector of 100 million zeros is a file of 1.3 KB that takes
+  2.2 GiB to read. A label of 500 KB in 2,000 rows of a small file takes 1.1 GiB. If the releaser is killed for that, the day is missing. A
+  bound needs a decoder that reads lengths before values.
+- **Null arrays from DuckDB** still cost 0.4 ms for each small file, or 400 s for the largest day of a million files. Below the `ReadingSlow`
+  alert, the default schedule has 900 s to spare.
+- **A unit that is labelled with a column's name** can still pose as a second header. The search met this by accident, with the unit `X` and
+  the column `x`.

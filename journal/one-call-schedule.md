@@ -35,7 +35,7 @@ handshake of an earlier one.
 ## Forgotten connections
 
 A second connection that is kept open for hedges is forgotten together with the first. So every attempt after silence opens a new one, and the probes that
-kept a second connection open are gone. That costs a hedge two more round trips.
+kept a second connection open are gone. That costs a hedge two more round trips. [lost-connections.md](lost-connections.md) has the later rule that detects them.
 
 Peer links needed their own rule, because no call owns them. Acknowledgements in the protocol would need a negotiation with 0.2.0, and a saturated
 peer would miss them. The kernel's acknowledgements need neither. They do not reveal a TCP relay that acknowledges and then drops the data.

@@ -7,7 +7,68 @@ hedges. It now runs the gate's and the auditor's own clients.
 All runs have 4,250 sites on one 8-vCPU machine, with their rechecks and auditors. Machines differed by up to a factor of two, so compare within
 a row. The *baseline* is `--baseline`, against servers whose two bounds on the wait were raised so far that they refused nothing.
 
-## Result
+The first answer refused the excess, with a time to return. It is in commit `57484aa`, and in the sections from "Refusals" on. Heartbeats replaced it.
+
+## Heartbeats
+
+A refused request is uploaded again, and its return time needs an estimate of the server's speed. Now a request keeps its position in the queue, and its client
+is told that the server is alive. The estimate, the schedule of return times, and the client's rules for waiting on a busy server are gone.
+
+| How to tell the client | Result |
+| --- | --- |
+| An interim response (102) | nginx takes it for the final one, and its connection loses synchronisation (nginx's issue 1427) |
+| A ticket, and a second request for the result | Not built. It is a new message across the boundary, which gates must journal |
+| **The response's head at once, then one-byte heartbeats, then the actual response in the body** | It passes nginx 1.22 and HAProxy 2.6 with their default settings |
+
+Each heartbeat promises the next within a stated time, so the server can hold their total rate at 500 a second. A request that is not queued gets none.
+
+These runs shared four cores of a busy AMD EPYC machine, whose speed drifted by a fifth within minutes. Cells are the seconds until the last receipt in each round.
+The baseline has no timers and no heartbeats. The command was
+`benchmarks.vendor_load deliveries --deliveries 1 --releases 40 --one-plan --sites 4250 --clients 3 --shard-cores 1`.
+
+| Three shard replicas on one core | Seconds | Requests for each site | New connections for each site |
+| --- | --- | --- | --- |
+| Baseline | 21.5, 19.7, 21.4; an hour later 15.1, 17.3, 16.4 | 1.00 | 0 |
+| **Heartbeats**, next to each baseline | 20.9, 22.4, 22.3; an hour later 18.0, 23.3, 18.0 | 1.00-1.05 | 0.00-0.05 |
+| Refusals | 28.5, 19.8, 26.6 | 4.1-5.0 | 0.24-0.59 |
+| Heartbeats that every client ignores, as behind a proxy that buffers | 34.5, 38.4, 21.7 | 1.8-3.2 | 0.8-2.3 |
+| Clients of 0.2.0, which are refused with a growing delay | 44.0, 27.7 | 8-16 | 0.2-1.5 |
+| Through nginx, with a connect timeout of 5 s | No round ended | | 28,000 timed out in all |
+| The same with 60 s, and 64 accepts for each batch instead of 16 | 48.3, 40.6 | 1.5-1.9 | 0.9-1.1 |
+| **The same, and nginx offers the nodes only P-256** | 28.3, 17.6, 22.3 | 1.4-1.7 | 0.8-1.3 |
+
+The ratios of medians are 1.04 and 1.10. A load balancer needs a connection to the node for each queued request, so a burst through it still costs a handshake for each site. A larger pool of idle
+connections was not tried, because a node's power loss would leave thousands of dead ones. HAProxy was not measured under load. If a whole fleet is behind
+proxies that buffer, it is slower than it was with refusals.
+
+**Witnesses on a quarter of their CPU miss the aim of 1.2.** With `night --one-plan --sites 3000 --witness-cores 1`, the baseline took 9.8, 10.9 and 11.6 s, and the next run
+12.5, 15.1 and 14.6 s: a ratio of 1.34, in which the shard's CPU time, with no extra request, also rose by 14%. An earlier run took 10.4, 12.9 and 11.7 s. There was no refusal, and under 0.25 handshakes for
+each site. A cosignature is cheap, so its heartbeats are 7% of a witness's profile, before TLS.
+
+**A collapse that the buffering case found.** After two slow calls, the hedge delay exceeded the timeout of 5 s that applies until a server is known to be alive. Every
+call then timed out and reconnected, and 64% of the sites were unfinished after 60 s. The long delay now needs a live server.
+
+### A replica that alone is busy
+
+Neither a client nor a server knows whether the other replicas are idle. A report over the peer links would arrive behind the records that a slow replica has not read.
+So a server pauses the heartbeats of two requests every 0.5 s, and their clients hedge. Each client that then disconnects was served elsewhere, and causes eight more pauses.
+If all replicas are busy, that costs 0.03 requests for each site.
+
+| `--slow-replica-share` | Without pauses | With them |
+| --- | --- | --- |
+| 0.35, with 2,500 sites | 9.5, 7.0 | 6.2, 5.1 |
+| 0.1, with 1,500 sites: clients hedge anyway | 3.5, 2.1, 2.0 | 3.5, 2.2, 1.9 |
+
+### On separate machines
+
+An eighth of 34,000 sites ran against seven 1-vCPU machines 80 ms away, with packets of 1,500 bytes, on Python 3.15. Four nights took 12.9, 10.8, 12.0 and 11.5 s, with no
+refusal. The shard processed 1.00 to 1.03 deliveries for each site, and accepted 0.02 to 0.09 connections. **The target of 6 s is missed, and the night is bound by CPU.** A replica
+needed 1.0 to 1.5 ms for each site, which is 4 to 6 s. It got 55 to 60% of its core: the tunnel took about 25%, and 12% was stolen. The witnesses were saturated for the first 7 s.
+
+A witness that read the burst late accepted up to 0.36 connections for each site. So a heartbeat from one server now holds back copies to the call's other servers
+for up to 3 s. With it, a witness of [34,008 sites](fault-matrix.md#with-loss-detection-and-heartbeats) accepted at most 0.18. Waiting clients also send a TCP probe each second. They were kept, because they find a cut link sooner than heartbeats do.
+
+## Refusals
 
 Seconds until the last receipt, for each of three nights, with plans that differ.
 
@@ -34,16 +95,11 @@ Clients of 0.2.0, with one plan. They take a refusal for a failure and try every
 A backlog of seven nights from 800 sites (`benchmarks.backlog_drain`) drained in 4.8 and 4.9 s, beside 5.5 and 4.9 s for 0.2.0. Each site sent
 it 1.6 to 1.9 times instead of once, because a refusal follows the upload.
 
-## Refuse, or acknowledge
-
-An interim response, "queued", would need no estimate and no second upload. It was not built, because a proxy need not pass it on, and most
-sites sit behind one. A refusal is written before any signature is checked.
-
 ## When a refused client returns
 
 The server measures its time for one request, and gives each refused request the next free time. An early return costs another refusal. A late
 one leaves the server idle, and cannot be corrected, so the schedule errs early. The first three rows are from the model in
-`tests/unit/transport/test_request_queue.py`.
+`tests/unit/transport/test_request_queue.py` of that commit.
 
 | Rule | Result |
 | --- | --- |
@@ -91,7 +147,7 @@ at least six times as far apart as the arrivals were. The test's bound, which ha
 throughout, before and after this change. The excess is CPU time. A refusal costs about a tenth of a delivery, and a handshake about a third, so
 a ratio of 1.2 permits two refusals and no handshake. A site causes two to three refusals with 0.2 new connections, and five to eight with one or two.
 The connections are hedges of requests that were read late, and calls that try a second replica when the first is busy. Such a call then returns to both.
-Holding a request after an interim response would remove both costs, but see "Refuse, or acknowledge".
+Heartbeats later removed both costs.
 
 **The sharp burst still misses the aim.** It took 20.2, 23.3 and 27.7 s, beside a simultaneous baseline of 13.1, 15.7 and 14.0 s: a ratio of medians
 of 1.66, with 3.6 to 4.4 refusals and 0.4 to 0.5 new connections for each site. Counting a handshake as a third of a request, and starting one request

@@ -68,6 +68,24 @@ new URLs.
 ## The result
 
 `tests/integration/test_public_url.py` moves the model log's leader, two shard replicas and two witnesses from four loopback addresses
-to three more, behind nginx. Two sites release without a pause, one is audited in a loop, and a merge follows each move. Every release
+to three more, behind nginx and HAProxy. Two sites release without a pause, one is audited in a loop, and a merge follows each move. Every release
 is delivered and merged, every audit is proven, and no site's configuration or roster changes. The balancer's cost in a fleet's night
 has not been measured.
+
+## A trial on emulated hosts
+
+A script followed the documented commands, and the steps that they print, on `benchmarks/emulated_hosts` with 80 ms between the sites and the
+vendor. Each host had its own copies of directories and its own tmpfs. A packet filter let sites reach only port 443 of the balancer, and counted no
+other attempt. Three sites, one with its own witness, ran `egressgate release` a second after each previous one, while audits ran in a loop.
+
+The script moved the model log, a witness and a shard replica, which took four machines to seven. It replaced a lost witness, added a witness group and a shard,
+moved two sites there, restarted that shard, proposed a plan, and enrolled a fourth site. It restored the vendor's directory from its archive, and moved
+another node. With the load stopped, it restored the model log from a backup, and ran `fleet status` and `model pull`.
+
+| Balancer | Further steps | Releases delivered and merged | Audits during the load |
+| --- | --- | --- | --- |
+| HAProxy 2.6 | None | 498 of 498 | 72, all proven |
+| nginx 1.22 | One machine was cut off for good and its shard replica moved with `--disk-destroyed`; certificates were renewed | 660 of 660 | 84, all proven |
+
+No command failed, and the final audits had no warning. The one gap was that HAProxy's configuration had to be derived from a list of routes, so it is
+generated now. HAProxy 2.6 reads a separate key only from `certificate.pem.key`, which is a link. It answers 503 for a stopped node, where nginx answers 502.

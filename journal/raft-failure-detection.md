@@ -62,3 +62,39 @@ Seconds from the leader's death to the next commit, in virtual time, as the medi
 | 4 | 40, 48 | 40, 75 |
 
 Before the change, the last three rows had no leader after 30 s. Syncs above about 8 s still prevent an election.
+
+## Elections that elected nobody
+
+**Problem.** Three of 100,000 `paths` seeds spent two terms, all with five members. A temporary fuzzer of Raft alone, with a faulty leader in 85% of its
+seeds, did so in 52 of 8,000.
+
+| Cause | Change | Seeds that still failed |
+| --- | --- | --- |
+| A successor skipped the pre-vote, and needed the vote of the slow leader | It first asks who answers. A leader with a pending write stays silent, and asks another successor at each heartbeat | |
+| A member granted a pre-vote, and its own probe expired 1 ms later, so both stood | A grant excludes other candidates, and the voter, for 50 ms | With both: 9 of 8,000 |
+| A pre-vote counted on a follower with a slow disk | A member of five syncs once when it suspects its leader, and no member grants during a write | 0 of 16,000 |
+
+The last change costs a group of five about one sync. In virtual time, the median from a kill to a new leader rose from 6 to 15 ms with syncs of 1 ms, and from
+0.22 to 0.33 s with syncs of 0.1 s. A group of three needs both followers anyway, and skips it.
+
+**Wrong guesses.** The successor first ignored the leader's answer, which delayed every transfer by 0.25 s while a follower was down. The exclusion was first
+renewed whenever the grantee changed, so two members that could not win blocked a third; 2 of 3,000 `core` seeds did not converge.
+
+## Broken links deposed a healthy leader
+
+A follower's probe expired after 80 ms, but a forgotten link was replaced only after 200 to 400 ms, and a slow lookup added 250 ms. A reset counted as the
+leader's exit. Each cell is the elections in 24 groups of three, with real sockets and a waiting client:
+
+| The leader's links are | Before | After |
+| --- | --- | --- |
+| Forgotten in an idle group | 21 | 0 |
+| Forgotten during commits | 4 | 0 |
+| Forgotten, with lookups of 5 s | 24 | 0 |
+| Reset | 24 | 0 |
+
+A follower now dials once its probe is unacknowledged for 50 ms, at the last known address, and waits longer only if that connection is accepted. A lost link is
+reported after the first new dial. Checking every link each 50 ms was rejected for its wake-ups. The first reproduction forgot all links, and showed no election,
+because the pre-votes were lost too. The kernel now also ends a dial whose handshake is dropped, after 1 s instead of 10 s.
+
+The matrix's one election under slow lookups was not reproduced, and that row breaks no peer link. One suspect was removed: `Thread.start` waits until the new
+thread runs, so five lookups blocked the loop for 60 to 80 ms beside 20 busy processes for each core. They now block it for under 1 ms.

@@ -34,7 +34,7 @@ witnesses before it delivers, so it cannot even do the steps in turn. Holding a 
 failed the same two rows. The alternative has the better median in one row, because it probes all paths at once, whereas a call tries them in turn.
 
 Routing has two costs. Totals can pass through a follower's memory, which could already receive them from a client. And a releaser of 0.2.0
-states no serials, so it still needs its own path to the leader.
+states no serials, so leadership must move for it ([upgrade-check](upgrade-check.md)).
 
 **What the simulator and the tests corrected.**
 
@@ -54,5 +54,16 @@ states no serials, so it still needs its own path to the leader.
   working one. An attempt that has no connection loads no server, and no longer adds to the delay. One seed in 8,500 then
   stalled in the same way behind dead followers, which had reported no progress at all.
 
-**Not solved.** A crawling path and a silent, overloaded server look the same from a site, and the schedule favours the server. So the slowest
-seeds, which combine crawling paths with many other faults, take tens of seconds ([simulation](../docs/simulation.md#combined-path-faults)).
+**The slowest seeds.** Of 2,000 `paths` seeds, 39 first releases and 16 second ones took over 5 s.
+
+| Cause | Cost | Change |
+| --- | --- | --- |
+| A slow leader was cut off from a follower, so no entry committed without its own sync, and it never counted as slow | 12 s for every release | Silent followers count towards the majority that may do without it. The successor's probe then decides |
+| A crawling path or one "busy" reply counted as an overload | 3 s for each further path | The call schedule tells a lost path from a slow server, and waits for heartbeats |
+| A hung relay never counted as lost, and lengthened the later delays | 2.0 s for two such relays, against 0.9 s | A relay that reports nothing for 0.2 s is lost |
+
+Of 5,000 new seeds, 25 first releases and no second one now take over 5 s, and the slowest 7.8 s. All 25 have a fault that was added meanwhile: paths that also
+lose their first new connection. A leader of five then tries 15 paths to the shard, for 0.3 s each, before it repeats one. The bound of 15 s follows from that search.
+
+**The shard's peer rounds** stay outside `run_call`. A round asks every peer once, never repeats a request, and also ends on the replica's own sync.
+Its fan-out is ten lines, and `run_call` would need two more options for it.

@@ -75,3 +75,14 @@ therefore need a duplicated leadership transfer, which skips it.
 - That cured one case and not its cause. In 10 seeds of a run of about 100,000, a request outlived its client and added
   an entry after the checks had read the log. It looked like a fork, a skipped release or a false alarm. The healed phase
   now waits until no request is in flight or being handled; the checks are unchanged, and those seeds pass.
+
+## A check that sampled only the ends of a request
+
+`shard` seed 6003078 got size 16 as the answer to a delivery, after size 18 had been confirmed. The [shard's rule](rebooted-shard-replica.md) permits that while a member has lost
+data, and the gate then sends the leaves again. Here the member was restored 39 ms into the request, and recovered 0.4 ms before the reply arrived, so the check saw no loss
+at either end. It now also counts a restore during the request.
+
+## Open: a slow release with one usable relay
+
+In `paths` seed 6037041, all witnesses and one shard replica refuse the leader of five replicas, and another shard replica is dead. The leader is cut off from two
+followers, and a third has a slow disk. The release takes 12.0 s, against a bound of 10.5 s. The calls were not traced.

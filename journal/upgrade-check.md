@@ -68,7 +68,7 @@ refusals of 0.1.0, such as for a lifetime cap, became expected successes. These 
 | `interface` | 158 | One difference, which the changelog has: `fleet status` no longer calls a window `missing` if the site's log began after it |
 | `mixed-gates` | 124 | 31 of 40 releases were delivered during the fault, and 9 only after it. No violation |
 
-**A mixed gate waits out some broken paths.** The first run of `mixed-gates` failed five cases that the changelog did not clearly exclude.
+**A mixed gate waited out some broken paths.** The first run of `mixed-gates` failed five cases that the changelog did not clearly exclude.
 
 | Leader | Followers | The leader's path to the vendor is cut | The leader refuses the releaser's connections |
 | --- | --- | --- | --- |
@@ -76,6 +76,36 @@ refusals of 0.1.0, such as for a lifetime cap, became expected successes. These 
 | 0.3.0 | Both 0.2.0 | **Waits** | **Waits** |
 | 0.2.0 | One or two of 0.3.0 | Delivered, after 1 to 11 s | **Waits** |
 
-The wait for the vendor's path is a regression: a leader of 0.2.0 hands over, while one of 0.3.0 expects a follower to relay. Keeping the
-handover only for the minutes of an upgrade was rejected, because nothing is lost and the state ends with the second replica's restart. The
-changelog's first step now states the wait. The check requires those cases to deliver once the path is repaired, which is weaker than its first form.
+The wait for the vendor's path was a regression: a leader of 0.2.0 hands over, while one of 0.3.0 expects a follower to relay. Keeping the
+handover only for the minutes of an upgrade was first rejected, and the check was relaxed. That was wrong: a site may stay mixed for weeks, and a
+releaser of 0.2.0 lost its way around a silent path even beside a fully upgraded gate.
+
+**The fix** is `signedlog/transfer_fallback.py`, which uses two calls of 0.2.0. A leader that is stalled for 1.5 s asks its followers whether they reach
+the vendor, which only those of 0.2.0 answer. A follower that has redirected a client for 1.5 s reports it, and a leader without a request of that client
+transfers. Two shorter designs were not built. An upgraded replica that never leads a mixed gate fails if it alone has the path, and a transfer
+without a probe never lets a slow upload finish.
+
+`mixed-gates` requires a delivery during each fault again, and has a silent client path too. All 47 releases pass, in these times of one run:
+
+| Leader | Vendor's path cut, s | Client's path refused or silent, s |
+| --- | --- | --- |
+| 0.3.0, with an upgraded follower | 0.8 to 1.0 | 1.0 to 2.5 |
+| 0.3.0, with none | 1.9 to 2.5 | 3.0 to 4.2 |
+| 0.2.0, with a follower of 0.2.0 | 1.6 | 2.1 to 2.6 |
+| 0.2.0, with none | 5.3 to 11.1 | 2.3 to 2.6 |
+
+In the last row nobody answers the probe, so the leader rotates after its own 5 s, which double. Answering would make upgraded gates elect. The check omits
+one case: a refused releaser of 0.2.0 beside two followers of 0.2.0. No upgraded program sees that request, and 0.2.0 alone fails it too.
+
+## The repeat at the last commit
+
+At 21c5b7e, after the changes to calls, heartbeats and elections, all five checks passed against 0.2.0.
+
+| Check | Commands | Result |
+| --- | --- | --- |
+| `vendor-first` and `sites-first` | 174 and 175 | The loops delivered 1,138 releases, the slowest in 0.5 s |
+| `mixed-faults` | 121 | Passed |
+| `interface` | 158 | No difference beyond the expected one |
+| `mixed-gates` | 136 | All 47 releases were delivered during their fault. Two took over 5 s, namely 5.4 s and 10.4 s, both in the last row above |
+
+The checks run local processes, so they do not install the systemd units, Kubernetes manifests or alert rules of the changelog's step 2.

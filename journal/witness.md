@@ -39,6 +39,7 @@ treated the same way, because an empty disk cannot be told from a new log.
 - **What is adopted.** Only a checkpoint with a full witness quorum. Peers usually hold only their own
   cosignature, so the lines of all replies are verified one by one and merged.
 - **No background pass.** Logs catch up on their first request. The gates' periodic checks supply that request.
+  [One was added later](reboots.md).
 - **A wrong guess.** The first tests expected the fourth witness to answer 200 to `old 0` for a new log. It
   answered 409: it had already adopted that very tree from the other three. The tests were wrong.
 

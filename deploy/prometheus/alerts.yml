@@ -125,11 +125,11 @@ groups:
         annotations:
           summary: "New entries wait, for example for clocks to agree. The node's log gives the reason."
       - alert: EgressgateOverloaded
-        expr: increase(egressgate_http_overload_rejections_total[5m]) > 0
+        expr: increase(egressgate_http_overload_rejections_total[5m]) > 0 or min_over_time(egressgate_http_queued_requests[2m]) > 0
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "The node has been refusing requests for longer than a nightly burst lasts."
+          summary: "The node has been queueing or refusing requests for longer than a nightly burst lasts."
       - alert: EgressgateModelLogNotMirrored
         expr: egressgate_model_log_has_mirror == 0
         for: 1h

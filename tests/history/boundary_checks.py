@@ -22,6 +22,7 @@ HEADER_PATTERNS = {
     "content-length": re.compile(r"0|[1-9][0-9]*"),
     "content-type": re.compile(r"application/(msgpack|octet-stream)|text/plain(; charset=utf-8)?"),
     "content-encoding": re.compile(r"deflate"),
+    "egressgate-heartbeats": re.compile(r"1"),
     "egressgate-roster-epoch": re.compile(r"[0-9]{1,3}"),
     "egressgate-signer": re.compile(r"[A-Za-z0-9+/]+=*"),
     "egressgate-nonce": re.compile(r"[0-9a-f]{32}"),

@@ -160,6 +160,7 @@ def _check_site(
     report.counts["shard moves"] = len({roster.enrolment for roster in history.logs[-1].rosters}) - 1
     report.counts["releases"] = len(history.releases)
     report.counts["successor logs"] = len(history.logs) - 1
+    report.counts["deferred responses"] = sum(each.is_deferred for each in history.list_events(Exchange))
     report.skipped_checks.update(
         checks for event_type, checks in CHECKS_BY_EVENT_TYPE.items() if not history.list_events(event_type)
     )

@@ -206,6 +206,7 @@ class Exchange(Call):
     body: str
     status: int | None
     response_body: str
+    is_deferred: bool = False  # The server sent heartbeats before its response.
 
 
 class CheckpointRead(Event):

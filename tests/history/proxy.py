@@ -13,6 +13,8 @@ from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
 
+import msgspec
+
 from tests.history.background_loop import BackgroundLoop
 from tests.history.events import Exchange, PeerRole, encode_body
 from tests.history.recorder import Recorder
@@ -37,6 +39,8 @@ class HttpMessage:
 
     head: bytes
     body: bytes
+    # Of a deferred response: the chunks that follow its heartbeats.
+    final_chunks: bytes = b""
 
     def split_start_line(self) -> list[str]:
         return self.head.split(b"\r\n", 1)[0].decode("latin-1").split(" ", 2)
@@ -81,9 +85,9 @@ class RecordingProxy:
         self._server_context.load_cert_chain(server_file)
         self._loop = BackgroundLoop()
 
-    def add_listener(self, site: str, sender: str, host: str, port: int) -> None:
-        """Accept the connections of the node named `sender`."""
-        handler = functools.partial(self._serve_connection, site, sender)
+    def add_listener(self, site: str, sender: str, host: str, port: int, is_buffering: bool = False) -> None:
+        """Accept the connections of the node named `sender`. With `is_buffering`, it gets no heartbeats."""
+        handler = functools.partial(self._serve_connection, site, sender, is_buffering)
         server = self._loop.run_task(asyncio.start_server(handler, host, port))
         self._loop.start_task(server.serve_forever())
 
@@ -108,7 +112,12 @@ class RecordingProxy:
             return await asyncio.open_connection(host, int(port), ssl=self._client_context)
 
     async def _serve_connection(
-        self, site: str, sender: str, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+        self,
+        site: str,
+        sender: str,
+        is_buffering: bool,
+        reader: asyncio.StreamReader,
+        writer: asyncio.StreamWriter,
     ) -> None:
         with contextlib.closing(writer), contextlib.suppress(asyncio.CancelledError, *CONNECTION_ERRORS):
             message = await _read_message(reader)
@@ -125,15 +134,19 @@ class RecordingProxy:
                 while True:
                     message = await _read_message(reader)
                     request = ProxiedRequest(site, sender, address, self._upstreams[address], message)
-                    response = await self._forward_request(request, upstream_streams)
-                    writer.write(response.head + response.body)
+                    heartbeat_writer = None if is_buffering else writer
+                    response = await self._forward_request(request, upstream_streams, heartbeat_writer)
+                    is_streamed = response.final_chunks and not is_buffering
+                    writer.write(response.final_chunks if is_streamed else response.head + response.body)
                     await writer.drain()
 
-    async def _forward_request(self, request: ProxiedRequest, streams: Streams) -> HttpMessage:
+    async def _forward_request(
+        self, request: ProxiedRequest, streams: Streams, heartbeat_writer: asyncio.StreamWriter | None
+    ) -> HttpMessage:
         """Record `request` whether or not it arrives: its bytes have left the site."""
         try:
             await self._apply_interceptors(request)
-            request.response = await _exchange_messages(streams, request.message)
+            request.response = await _exchange_messages(streams, request.message, heartbeat_writer)
         finally:
             self._record(request)
         await self._apply_interceptors(request)
@@ -160,18 +173,44 @@ class RecordingProxy:
                 body=encode_body(request.message.body),
                 status=int(response.split_start_line()[1]) if response else None,
                 response_body=encode_body(response.body if response else b""),
+                is_deferred=bool(response and response.final_chunks),
             )
         )
 
 
-async def _read_message(reader: asyncio.StreamReader) -> HttpMessage:
+async def _read_message(
+    reader: asyncio.StreamReader, heartbeat_writer: asyncio.StreamWriter | None = None
+) -> HttpMessage:
     head = await reader.readuntil(b"\r\n\r\n")
-    size_bytes = int(dict(HttpMessage(head, b"").parse_headers()).get("content-length", 0))
-    return HttpMessage(head, await reader.readexactly(size_bytes))
+    headers = dict(HttpMessage(head, b"").parse_headers())
+    if head.startswith(b"HTTP/1.1 202 ") and headers["content-type"] == "application/vnd.egressgate.deferred":
+        if heartbeat_writer:
+            heartbeat_writer.write(head)
+        return await _read_deferred_response(reader, heartbeat_writer)
+    return HttpMessage(head, await reader.readexactly(int(headers.get("content-length", 0))))
 
 
-async def _exchange_messages(streams: Streams, request: HttpMessage) -> HttpMessage:
+async def _read_deferred_response(
+    reader: asyncio.StreamReader, heartbeat_writer: asyncio.StreamWriter | None
+) -> HttpMessage:
+    """Return the actual response. Copy each heartbeat to `heartbeat_writer` as it arrives."""
+    body, final_chunks, size_bytes = b"", b"", None
+    while size_bytes != 0:
+        size_bytes = int(size_line := await reader.readuntil(b"\r\n"), 16)
+        data = await reader.readexactly(size_bytes + 2)
+        if body := (body + data[:-2]).lstrip(bytes(range(128))):
+            final_chunks += size_line + data
+        elif heartbeat_writer and not heartbeat_writer.is_closing():
+            heartbeat_writer.write(size_line + data)
+    response = msgspec.msgpack.decode(body)
+    lines = [f"HTTP/1.1 {response['status']} Deferred", *map(": ".join, response["headers"].items()), "", ""]
+    return HttpMessage("\r\n".join(lines).encode(), response["body"], final_chunks)
+
+
+async def _exchange_messages(
+    streams: Streams, request: HttpMessage, heartbeat_writer: asyncio.StreamWriter | None = None
+) -> HttpMessage:
     reader, writer = streams
     writer.write(request.head + request.body)
     async with asyncio.timeout(UPSTREAM_TIMEOUT_SECONDS):
-        return await _read_message(reader)
+        return await _read_message(reader, heartbeat_writer)

@@ -1,4 +1,4 @@
-"""A vendor behind one public URL, served by a real nginx. Skipped where nginx is not installed."""
+"""A vendor behind one public URL, served by a real nginx and HAProxy, where they are installed."""
 
 import asyncio
 import contextlib
@@ -32,8 +32,10 @@ from egressgate.transport.tls import create_server_context
 from egressgate.witness.config import WitnessConfig
 from tests.support.cluster import SITE, TODAY
 from tests.support.machines import (
+    HAPROXY,
     NGINX,
     Balancer,
+    HaproxyBalancer,
     MachineCluster,
     allocate_addresses,
     forward_connections,
@@ -41,14 +43,24 @@ from tests.support.machines import (
 )
 from tests.support.release_load import LOAD_PLAN, run_audit_load, run_release_load
 
-pytestmark = pytest.mark.skipif(NGINX is None, reason="nginx is not installed")
-
 SECOND_SITE = "site-0001"
 
 
 @pytest.fixture
 def public_url() -> str:
     return f"https://localhost:{allocate_ports(1)[0]}/egress/v1"
+
+
+@pytest.fixture(
+    params=[
+        pytest.param(Balancer, marks=pytest.mark.skipif(NGINX is None, reason="nginx is not installed")),
+        pytest.param(
+            HaproxyBalancer, marks=pytest.mark.skipif(HAPROXY is None, reason="haproxy is not installed")
+        ),
+    ]
+)
+def balancer_type(request: pytest.FixtureRequest) -> type[Balancer]:
+    return request.param
 
 
 def list_vendor_hosts(cluster: MachineCluster) -> set[str]:
@@ -59,10 +71,12 @@ def read_site_settings(cluster: MachineCluster) -> dict[Path, bytes]:
     return {path: path.read_bytes() for path in cluster.directory.rglob("site-*/**/*.toml")}
 
 
-def test_vendor_grows_from_four_machines_to_seven_under_load(tmp_path: Path, public_url: str) -> None:
+def test_vendor_grows_from_four_machines_to_seven_under_load(
+    tmp_path: Path, public_url: str, balancer_type: type[Balancer]
+) -> None:
     with (
         provision_machines(tmp_path, [LOAD_PLAN] * 2, public_url) as cluster,
-        Balancer(cluster, public_url) as balancer,
+        balancer_type(cluster, public_url) as balancer,
     ):
         cluster.restart_nodes()
         settings = read_site_settings(cluster)
@@ -93,18 +107,18 @@ def test_vendor_grows_from_four_machines_to_seven_under_load(tmp_path: Path, pub
             assert cluster.run_as("owner", "roster", "show", site=site)["epoch"] == 0
         assert len(list_vendor_hosts(cluster)) == 7
         assert settings and read_site_settings(cluster) == settings
-        assert (tmp_path / "vendor/balancer/nginx.conf").read_text() == balancer.config_text
+        assert (tmp_path / "vendor/balancer" / balancer.config_name).read_text() == balancer.config_text
 
 
 def test_site_needs_one_destination_and_a_large_delivery_passes_stopped_nodes(
-    tmp_path: Path, public_url: str
+    tmp_path: Path, public_url: str, balancer_type: type[Balancer]
 ) -> None:
     queries = (
         Query(name=f"q{index}", kind="vector_sum", column="update", dimension=2**16, clip_norm=1.0)
         for index in range(3)  # 1.5 MiB, which exceeds nginx's default limit.
     )
     plan = Plan(privacy_unit="contract_id", queries=tuple(queries))
-    with provision_machines(tmp_path, [plan], public_url) as cluster, Balancer(cluster, public_url):
+    with provision_machines(tmp_path, [plan], public_url) as cluster, balancer_type(cluster, public_url):
         cluster.restart_nodes()
         rules = cluster.run_as("owner", "site", "doctor")["allow_list"]
         urls = (public_url, cluster.get_node(f"{SITE}-witness").url)
@@ -123,7 +137,7 @@ def test_site_needs_one_destination_and_a_large_delivery_passes_stopped_nodes(
         checks = cluster.run_as("owner", "site", "doctor", expected_exit_code=1)["checks"]
         failures = {check["subject"]: check["detail"] for check in checks if check["status"] == "failed"}
         assert failures.keys() == {f"{public_url}/{name}" for name in stopped_names}
-        assert all("502" in detail for detail in failures.values())
+        assert all(str(balancer_type.failure_status) in detail for detail in failures.values())
 
 
 def join_second_site(cluster: MachineCluster) -> None:
@@ -153,12 +167,12 @@ def join_second_site(cluster: MachineCluster) -> None:
 
 
 def test_later_site_uses_only_an_adopted_url_while_an_earlier_one_keeps_its_own(
-    tmp_path: Path, public_url: str
+    tmp_path: Path, public_url: str, balancer_type: type[Balancer]
 ) -> None:
     with provision_machines(tmp_path, [DEFAULT_PLAN]) as cluster:
         cluster.restart_nodes()
         cluster.run_as("operator", "vendor", "write-balancer", "--public-url", public_url)
-        with Balancer(cluster, public_url) as balancer, contextlib.ExitStack() as forwarders:
+        with balancer_type(cluster, public_url) as balancer, contextlib.ExitStack() as forwarders:
             join_second_site(cluster)
             for name in ("witness-0", "shard-0-0", "shard-0-1"):
                 result = cluster.move_node(name, 15, "--allow-direct-sites")
@@ -180,7 +194,7 @@ def test_later_site_uses_only_an_adopted_url_while_an_earlier_one_keeps_its_own(
 
 
 def test_balancer_passes_the_largest_body_and_a_busy_reply_and_verifies_nodes(
-    tmp_path: Path, public_url: str
+    tmp_path: Path, public_url: str, balancer_type: type[Balancer]
 ) -> None:
     async def report_size(request: Request) -> Response:
         if not request.body:
@@ -207,8 +221,8 @@ def test_balancer_passes_the_largest_body_and_a_busy_reply_and_verifies_nodes(
             )
             assert response.body == b"/path %d" % size_bytes
             response = await send_request(f"{public_url}/{other_config.name}", Request("POST", "/path", b"1"))
-            assert response.status == 502
+            assert response.status == balancer_type.failure_status
 
-    with provision_machines(tmp_path, [], public_url) as cluster, Balancer(cluster, public_url):
+    with provision_machines(tmp_path, [], public_url) as cluster, balancer_type(cluster, public_url):
         paths = (tmp_path / f"vendor/witness-{index}/node.toml" for index in (0, 1))
         asyncio.run(check_replies(*(load_config(path, WitnessConfig) for path in paths)))

@@ -9,7 +9,8 @@
 
 Site i belongs to part i mod N, whose proxy listens on the part's entry in --proxy-hosts.
 `site_kinds.py` assigns each site its workload. More than six sites need two shards and two witness groups.
-`faults` needs nftables.
+`faults` needs nftables. On a machine that forwards a moved node's address, terminate it after `finish`.
+Its first start is not recorded as a fault, so every node must be ready before --start-time.
 """
 
 import argparse

@@ -7,7 +7,7 @@ import itertools
 import random
 import time
 import traceback
-from collections.abc import AsyncIterator, Iterator, Sequence
+from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -62,6 +62,8 @@ class SiteClients:
         self._recorder = recorder
         self._random = random.Random(f"{seed} {self.site}")
         self._batches: list[Batch] = []
+        # The fraction of the keys that `release_forever` and `send_bursts` must keep for later.
+        self.get_reserved_fraction: Callable[[], float] = lambda: 0
         # New keys are released from the first input, which is Parquet at every second site.
         suffixes = ("parquet", "ndjson") if int(self.site[-1]) % 2 else ("ndjson", "parquet")
         self.inputs = [recorder.path.with_name(f"{self.site}.{suffix}") for suffix in suffixes]
@@ -124,7 +126,7 @@ class SiteClients:
         while True:
             await asyncio.sleep(self._random.uniform(0, 2 * interval_seconds))
             draw = self._random.random()
-            if self._batches and (draw < RETRY_FRACTION or len(self._unused_queries) <= 1):
+            if self._batches and (draw < RETRY_FRACTION or not self._has_available_keys()):
                 # Half of the retries are of the latest batch, which a fault is likeliest to have interrupted.
                 batch = self._random.choice([self._batches[-1], self._random.choice(self._batches)])
                 input_indexes = [1]
@@ -137,10 +139,17 @@ class SiteClients:
         """At each multiple of `interval_seconds`, as all other sites do, release one key in many calls."""
         while True:
             await asyncio.sleep(-time.time() % interval_seconds)
-            batch = self.take_batch(1) if len(self._unused_queries) > 1 else self._batches[-1]
+            batch = self.take_batch(1) if self._has_available_keys() else self._batches[-1]
             await asyncio.gather(
                 *(self.release_batch(batch, timeout_seconds, i % 2) for i in range(call_count))
             )
+
+    def _has_available_keys(self) -> bool:
+        reserved_window_count = 1 + max(0, self.get_reserved_fraction()) * (WINDOW_COUNT - 2)
+        return sum(map(len, self._unused_queries.values())) > reserved_window_count * len(LOAD_PLAN.queries)
+
+    def get_newest_window(self) -> datetime.date:
+        return max(self._unused_queries)
 
     def get_next_window(self) -> datetime.date:
         return min(self._unused_queries)

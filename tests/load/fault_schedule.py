@@ -11,6 +11,7 @@ from dataclasses import dataclass
 
 from egressgate.cluster.topology import Node
 from tests.load.site_kinds import RESTORE_TIME_FRACTION, get_site_kind, may_lose_disk, plan_moves
+from tests.load.vendor_moves import VENDOR_MOVE_TIME_FRACTION, plan_vendor_moves
 
 DISK_KINDS = ("old-disk", "empty-disk", "foreign-disk")
 KINDS = (
@@ -43,10 +44,13 @@ def draw_faults(nodes: Sequence[Node], start_time: float, duration_seconds: floa
     random_source, hosts = random.Random(start_time), sorted({node.host for node in nodes})
     faults, moves = list(_list_group_losses(nodes, start_time, duration_seconds)), plan_moves(nodes)
     restore_time = start_time + RESTORE_TIME_FRACTION * duration_seconds
+    vendor_move_time = start_time + VENDOR_MOVE_TIME_FRACTION * duration_seconds
     path_fault_times: dict[str | None, float] = {}
     for index in range(count):
         time = start_time + index * duration_seconds / count
         kind, host = random_source.choice(KINDS), random_source.choice(hosts)
+        if time > vendor_move_time - 2 * MAX_FAULT_SECONDS:
+            moves |= plan_vendor_moves(nodes)
         # An earlier fault would delay the restore of one replica.
         is_restoring = abs(time - restore_time) < 2 * MAX_FAULT_SECONDS
         candidates = [

@@ -2,6 +2,7 @@
 
 import contextlib
 import datetime
+import functools
 import os
 import random
 import shutil
@@ -12,7 +13,7 @@ import threading
 import time
 import traceback
 from collections import Counter
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 
 import msgspec
@@ -26,6 +27,14 @@ from tests.load.fault_schedule import DISK_KINDS, Fault, draw_faults
 from tests.load.network_faults import build_forgetting_rules, filter_packets, overload_server, reset_filters
 from tests.load.proxy_setup import read_node_config
 from tests.load.site_kinds import MOVE_TIME_FRACTION, apply_move, may_lose_disk, plan_moves
+from tests.load.vendor_moves import (
+    VENDOR_MOVE_TIME_FRACTION,
+    apply_vendor_move,
+    export_node,
+    get_address,
+    plan_vendor_moves,
+)
+from tests.support.machines import forward_connections
 
 SIGNALS = {"kill": signal.SIGKILL, "terminate": signal.SIGTERM, "pause": signal.SIGSTOP}
 CLIENT_PATH_ACTIONS = {"client-path-drop": "drop", "client-path-reset": "reject with tcp reset"}
@@ -49,26 +58,35 @@ def list_interrupted_faults(paths: Iterable[Path]) -> list[NodeFault]:
 def inject_faults(
     directory: Path, host: str, recorder: Recorder, start_time: float, duration_seconds: float, count: int
 ) -> None:
-    """Start the nodes of `host`, and inject those of its faults that are still ahead."""
+    """Start the nodes of `host`, and inject those of its faults that are still ahead.
+
+    A machine that forwards the old address of a moved node then continues until it is terminated.
+    """
     injector = _Injector(Cluster(directory, host), recorder)
     move_time = start_time + MOVE_TIME_FRACTION * duration_seconds
     is_moved = injector.get_time() > move_time
-    injector.start_machine(is_moved)
+    vendor_move_time = start_time + VENDOR_MOVE_TIME_FRACTION * duration_seconds
+    is_vendor_moved = injector.get_time() > vendor_move_time
+    injector.start_machine(is_moved, is_vendor_moved)
     for fault_event in list_interrupted_faults(recorder.path.parent.glob("faults-*.jsonl")):
         ended_at = max(fault_event.ended_at, injector.get_time())
         recorder.write_event(msgspec.structs.replace(fault_event, ended_at=ended_at))
     faults = draw_faults(load_topology(directory).nodes, start_time, duration_seconds, count)
     threads = [
-        threading.Timer(fault.time - injector.get_time(), injector.inject_fault, [fault])
+        injector.create_timer(fault.time, functools.partial(injector.inject_fault, fault))
         for fault in faults
         if any(node.host == host for node in fault.nodes) and fault.time > injector.get_time()
     ]
     if not is_moved:
-        threads.append(threading.Timer(move_time - injector.get_time(), injector.move_replicas))
+        threads.append(injector.create_timer(move_time, injector.move_replicas))
+    if not is_vendor_moved:
+        threads.append(injector.create_timer(vendor_move_time, injector.move_vendor_nodes))
     for thread in threads:
         thread.start()
     for thread in threads:
         thread.join()
+    if injector.forwarders:
+        threading.Event().wait()
 
 
 class _Injector:
@@ -79,15 +97,29 @@ class _Injector:
         self._clock_offset_seconds = time.time() - time.monotonic()
         self._node_locks = {node: threading.Lock() for node in cluster.nodes}
         self._moves = plan_moves(cluster.topology.nodes)
+        self._vendor_moves = plan_vendor_moves(cluster.topology.nodes)
+        self._host = cluster.nodes[0].host
+        self.forwarders: contextlib.ExitStack | None = None
 
     def get_time(self) -> float:
         return time.monotonic() + self._clock_offset_seconds
 
-    def start_machine(self, is_moved: bool) -> None:
+    def create_timer(self, due_time: float, run_action: Callable[[], None]) -> threading.Thread:
+        """In a Python that was built without `sem_clockwait`, a clock jump fires every `threading.Timer`."""
+
+        def run_when_due() -> None:
+            time.sleep(max(0, due_time - self.get_time()))
+            run_action()
+
+        return threading.Thread(target=run_when_due)
+
+    def start_machine(self, is_moved: bool, is_vendor_moved: bool) -> None:
         """Undo the faults that a power loss interrupted, and start every node."""
         reset_filters()
         if is_moved:
-            self._use_moved_topology()
+            self._use_moved_topology(self._moves)
+        if is_vendor_moved:
+            self._finish_vendor_moves()
         for node in self.cluster.nodes:
             if self._get_disk(node, "own").exists():
                 self._swap_disk(node, self._get_disk(node, "own"))
@@ -103,21 +135,47 @@ class _Injector:
                 shutil.rmtree(self._get_disk(node))
             for node in self._moves.values():
                 apply_move(directory, node)
-            self._use_moved_topology()
+            self._use_moved_topology(self._moves)
             if nodes := [node for node in self._moves.values() if node in self.cluster.nodes]:
                 time.sleep(max(0, started_at + MOVE_SECONDS - self.get_time()))
                 self._start_nodes(nodes)
-                event = NodeFault(VENDOR, "move", [n.url for n in nodes], started_at, self.get_time(), True)
-                for _ in range(2):  # A fault with a single record counts as interrupted.
-                    self._recorder.write_event(event)
+                self._record_move("move", nodes, started_at)
         except Exception:
             self._recorder.write_event(ClientFailure(VENDOR, f"a move failed: {traceback.format_exc()}"))
 
-    def _use_moved_topology(self) -> None:
-        host, topology = self.cluster.nodes[0].host, self.cluster.topology
-        nodes = tuple(self._moves.get(node, node) for node in topology.nodes)
-        self.cluster.topology = msgspec.structs.replace(topology, nodes=nodes)
-        self.cluster.nodes = self.cluster.topology.select_by_host(host)
+    def move_vendor_nodes(self) -> None:
+        """No machine may fail meanwhile."""
+        started_at, moves = self.get_time(), self._vendor_moves
+        try:
+            for node in sorted(moves, key=lambda node: node.host != self._host):
+                if node.host == self._host:
+                    export_node(self.cluster, node)
+                else:
+                    apply_vendor_move(self.cluster.directory, self._host, node, moves[node])
+            self._finish_vendor_moves()
+            if nodes := [node for node in moves if moves[node].host == self._host]:
+                self._start_nodes(nodes)
+                self._record_move("vendor-move", nodes, started_at)
+        except Exception:
+            self._recorder.write_event(ClientFailure(VENDOR, f"a move failed: {traceback.format_exc()}"))
+
+    def _finish_vendor_moves(self) -> None:
+        self._use_moved_topology(self._vendor_moves)
+        for move in self._vendor_moves.items():
+            if move[0].host == self._host:
+                old_address, address = (get_address(node).format_socket(0) for node in move)
+                self.forwarders = self.forwarders or contextlib.ExitStack()
+                self.forwarders.enter_context(forward_connections(old_address, address))
+
+    def _record_move(self, kind: str, nodes: Sequence[Node], started_at: float) -> None:
+        event = NodeFault(VENDOR, kind, [node.url for node in nodes], started_at, self.get_time(), True)
+        for _ in range(2):  # A fault with a single record counts as interrupted.
+            self._recorder.write_event(event)
+
+    def _use_moved_topology(self, moves: Mapping[Node, Node]) -> None:
+        nodes = tuple(moves.get(node, node) for node in self.cluster.topology.nodes)
+        self.cluster.topology = msgspec.structs.replace(self.cluster.topology, nodes=nodes)
+        self.cluster.nodes = self.cluster.topology.select_by_host(self._host)
 
     def inject_fault(self, fault: Fault) -> None:
         """Skip the nodes that still have an earlier fault of the process. A group's loss waits for them."""

@@ -48,7 +48,10 @@ def configure_proxies(directory: Path, proxy_urls: Mapping[str, str]) -> None:
 
 
 def start_proxy(directory: Path, sites: Collection[str], recorder: Recorder) -> RecordingProxy:
-    """Listen at the `proxy_url` of each gate of `sites`. Allow the cluster's witnesses and shards."""
+    """Listen at the `proxy_url` of each gate of `sites`. Allow the cluster's witnesses and shards.
+
+    The proxy of each gate's third replica buffers responses, and the others pass heartbeats on.
+    """
     nodes = load_topology(directory).nodes
     upstreams = {
         urlsplit(n.url).netloc: Upstream(n.name, PEER_ROLES[n.role]) for n in nodes if n.role in PEER_ROLES
@@ -60,5 +63,5 @@ def start_proxy(directory: Path, sites: Collection[str], recorder: Recorder) -> 
     for node in nodes:
         if node.site in sites and node.role == "gate":
             url = urlsplit(read_node_config(directory, node)["outbound"]["proxy_url"])
-            proxy.add_listener(node.site, node.name, url.hostname, url.port)
+            proxy.add_listener(node.site, node.name, url.hostname, url.port, node.name.endswith("-2"))
     return proxy

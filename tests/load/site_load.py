@@ -11,7 +11,14 @@ from pathlib import Path
 from egressgate.cluster.topology import load_topology
 from tests.history.recorder import Recorder
 from tests.load.administration import Administrator
-from tests.load.clients import RETRY_FRACTION, WINDOW_COUNT, SiteClients, open_connections, open_site_clients
+from tests.load.clients import (
+    RETRY_FRACTION,
+    WINDOW_COUNT,
+    Batch,
+    SiteClients,
+    open_connections,
+    open_site_clients,
+)
 from tests.load.fault_schedule import MAX_FAULT_SECONDS
 from tests.load.scheduled_releaser import run_scheduled_releaser, run_store_releaser
 from tests.load.site_kinds import (
@@ -71,7 +78,8 @@ class SiteLoad:
         return self.start_time + fraction * self.duration_seconds
 
     async def _release_until(self, clients: SiteClients, fraction: float) -> None:
-        """Pace the site to use its keys in about 80% of the duration, which leaves time for outages."""
+        """Spread the keys over the duration. A surplus of calls catches up after outages, or retries."""
+        clients.get_reserved_fraction = lambda: (self._get_time(1) - time.time()) / self.duration_seconds
         call_count = WINDOW_COUNT * len(LOAD_PLAN.queries) / MEAN_BATCH_SIZE / (1 - RETRY_FRACTION)
         interval_seconds = 0.8 * self.duration_seconds / call_count
         await run_until(
@@ -114,18 +122,30 @@ class SiteLoad:
     async def _run_with_restore(self, owner: Administrator) -> None:
         """Withdraw released and unreleased windows, and stop the releaser until the gate is recovered."""
 
-        async def withdraw_windows() -> None:
-            await asyncio.sleep(self._get_time(RESTORE_TIME_FRACTION) - WITHDRAWAL_LEAD_SECONDS - time.time())
-            window = clients.get_next_window()
-            await owner.withdraw_windows(
-                window - datetime.timedelta(days=3), window + datetime.timedelta(days=5)
-            )
+        restore_time, query_names = self._get_time(RESTORE_TIME_FRACTION), [LOAD_PLAN.queries[0].name]
+
+        async def withdraw_windows() -> datetime.date:
+            await asyncio.sleep(restore_time - WITHDRAWAL_LEAD_SECONDS - time.time())
+            last_window = clients.get_next_window() + datetime.timedelta(days=5)
+            await owner.withdraw_windows(last_window - datetime.timedelta(days=8), last_window)
+            return last_window
+
+        async def release_during_outage() -> None:
+            """At a site whose shard is down, the restore loses this entry, which needs a successor log."""
+            await asyncio.sleep(restore_time - MAX_FAULT_SECONDS + 1 - time.time())
+            batch = Batch(clients.get_newest_window(), query_names)
+            await clients.release_batch(batch, MAX_FAULT_SECONDS - 2)
 
         async def release_and_recover() -> None:
-            await self._release_until(clients, RESTORE_TIME_FRACTION)
+            withdrawn_window, *_ = await asyncio.gather(
+                withdraw_windows(),
+                release_during_outage(),
+                self._release_until(clients, RESTORE_TIME_FRACTION),
+            )
             await asyncio.sleep(MAX_FAULT_SECONDS)
             await owner.run_command("gate", "recover")
+            await clients.release_batch(Batch(withdrawn_window, query_names), CALL_TIMEOUT_SECONDS)
             await self._release_until(clients, 1)
 
         async with open_site_clients(self.directory, self.site, self.recorder) as clients:
-            await asyncio.gather(withdraw_windows(), release_and_recover(), self._audit_until(clients, 1))
+            await asyncio.gather(release_and_recover(), self._audit_until(clients, 1))

@@ -8,6 +8,7 @@ import argparse
 import contextlib
 import functools
 import logging
+import multiprocessing
 import os
 import sys
 import time
@@ -63,7 +64,8 @@ def run_seed_range(arguments: argparse.Namespace) -> int:
     logging.disable(logging.WARNING)
     seeds = range(arguments.first_seed, arguments.end_seed)
     totals, failure_count, start_seconds = Counter(), 0, time.monotonic()
-    with ProcessPoolExecutor(arguments.jobs) as pool:
+    # Other start methods do not import a package's `__main__`, which has `try_seed`.
+    with ProcessPoolExecutor(arguments.jobs, multiprocessing.get_context("fork")) as pool:
         outcomes = pool.map(
             functools.partial(try_seed, arguments.simulator, arguments.mutation), seeds, chunksize=2
         )

@@ -18,9 +18,13 @@ SLOW_SYNC_SECONDS = 4.0
 BUSY_SECONDS = 1.0
 WITNESS_THRESHOLD = 3
 
-# After "forget", a new connection works. A "busy" server says when to return. Neither removes a path.
-FaultKind = Literal["drop", "refuse", "forget", "throttle", "kill", "hang", "slow-disk", "busy"]
-_LINK_KINDS = ("drop", "drop", "refuse", "forget", "throttle")
+# After "forget", a new connection works; after "forget-twice", the second new one does. A "busy" server says
+# when to return. None of these removes a path.
+FaultKind = Literal[
+    "drop", "refuse", "forget", "forget-twice", "throttle", "kill", "hang", "slow-disk", "busy"
+]
+_TRANSIENT_KINDS = ("forget", "forget-twice", "busy")
+_LINK_KINDS = ("drop", "drop", "refuse", "forget", "forget-twice", "throttle")
 
 
 class Fault(NamedTuple):
@@ -38,16 +42,21 @@ def list_path_faults(kind: FaultKind, sources: Iterable[str], destinations: Iter
 
 @dataclass(frozen=True)
 class ReleaseTopology:
-    """The names of the hosts on the path of a release."""
+    """The names of the hosts on the paths of a release and of its audit."""
 
     client: str
+    auditor: str
     gates: Sequence[str]
     witnesses: Sequence[str]
     shards: Sequence[str]
+    model_logs: Sequence[str]
 
     def is_release_possible(self, faults: Collection[Fault]) -> bool:
-        """Whether the client reaches a healthy majority that reaches a witness and a shard quorum."""
-        broken = {(each.source, each.destination) for each in faults if each.kind not in ("forget", "busy")}
+        """Whether the client reaches a healthy majority that reaches a witness and a shard quorum.
+
+        The auditor must reach the same groups, and the model log.
+        """
+        broken = {(each.source, each.destination) for each in faults if each.kind not in _TRANSIENT_KINDS}
 
         def has_path(source: str, destination: str) -> bool:
             return broken.isdisjoint(
@@ -64,10 +73,17 @@ class ReleaseTopology:
         def count_reachable(sources: Sequence[str], destinations: Sequence[str]) -> int:
             return sum(any(has_path(source, each) for source in sources) for each in destinations)
 
+        def can_reach_vendor(sources: Sequence[str]) -> bool:
+            return count_reachable(sources, self.witnesses) >= WITNESS_THRESHOLD and any(
+                count_reachable(sources, shards) for shards in list_majorities(self.shards)
+            )
+
         return any(
             count_reachable([self.client], gates) > len(self.gates) // 2
-            and count_reachable(gates, self.witnesses) >= WITNESS_THRESHOLD
-            and any(count_reachable(gates, shards) for shards in list_majorities(self.shards))
+            and can_reach_vendor(gates)
+            and count_reachable([self.auditor], gates) > len(self.gates) // 2
+            and count_reachable([self.auditor], self.model_logs)
+            and can_reach_vendor([self.auditor])
             for gates in list_majorities(self.gates)
         )
 
@@ -83,11 +99,13 @@ class ReleaseTopology:
         choose, vendor = generator.choice, [*self.witnesses, *self.shards]
         gate = choose((leader, choose(self.gates)))
         destinations = choose((vendor, self.witnesses, self.shards, [choose(vendor)]))
+        replicas = choose(([gate], self.gates, [choose(self.model_logs)], self.model_logs))
         return choose(
             (
                 list_path_faults(choose(_LINK_KINDS), [self.client], choose(([gate], [gate], self.gates))),
                 list_path_faults(choose(_LINK_KINDS), [gate], destinations),
                 list_path_faults(choose(_LINK_KINDS), choose(([gate], self.gates)), destinations),
+                list_path_faults(choose(_LINK_KINDS), [self.auditor], choose((destinations, replicas))),
                 list_path_faults("drop", [gate], choose((self.gates, [choose(self.gates)]))),
                 list_path_faults("drop", [choose(self.shards)], choose((self.shards, [choose(self.shards)]))),
                 [Fault(choose(("kill", "hang", "slow-disk")), gate)],
@@ -120,7 +138,8 @@ def inject_faults(world: World, hosts: Iterable[Host], faults: Iterable[Fault]) 
                 network.block_links([source], [destination])
             case "refuse":
                 network.refused_links.add((source, destination))
-            case "forget":
+            case "forget" | "forget-twice":
+                network.lost_connect_counts[source, destination] += kind == "forget-twice"
                 network.forget_times[source, destination] = get_loop_seconds()
             case "throttle":
                 network.slow_links[source, destination] = SLOW_LINK_BYTES_PER_SECOND

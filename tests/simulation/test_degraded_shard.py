@@ -4,6 +4,10 @@ import asyncio
 
 import pytest
 
+from egressgate.api.shard import READ_MIRROR_HEAD
+from egressgate.errors import UnavailableError
+from egressgate.signedlog.outbound import Outbound
+from egressgate.transport.timing import MIN_OVERDUE_SECONDS
 from tests.simulation.runtime.disk import EMPTY_BACKUP
 from tests.simulation.runtime.loop import get_loop_seconds, run_simulation, wait_until
 from tests.unit.gate.site import SimulatedSite, list_statuses
@@ -51,6 +55,70 @@ def test_waiting_release_finishes_soon_after_the_reboot(down_id: int, reboot_sec
         await asyncio.sleep(reboot_seconds)
         site.shards[down_id - 1].start_process()
         assert await release < reboot_seconds + usual_seconds + MAX_ADDED_SECONDS
+
+    run_simulation(run_scenario())
+
+
+def test_read_is_refused_without_waiting_for_a_peer_that_is_known_to_be_silent() -> None:
+    async def run_scenario() -> None:
+        await start_with_two_replicas_down(site := SimulatedSite(), 1)
+        site.shards[0].start_process()
+        await asyncio.sleep(3)
+        replica, start_seconds = site.shards[2].program.replica, get_loop_seconds()
+        with pytest.raises(UnavailableError, match="no majority"):
+            await replica.confirm_state(replica.store.list_changed_snapshots(0)[0].key)
+        assert get_loop_seconds() - start_seconds < MIN_OVERDUE_SECONDS
+
+    run_simulation(run_scenario())
+
+
+def test_refused_rechecks_cost_the_shard_under_one_request_a_second() -> None:
+    async def run_scenario() -> None:
+        await start_with_two_replicas_down(site := SimulatedSite(), 1)
+        site.shards[0].start_process()
+        paths: list[str] = []
+        site.world.network.request_observers.append(lambda *arguments: paths.append(arguments[2].path))
+        await wait_until(lambda: READ_MIRROR_HEAD.path in paths, 120)
+        await asyncio.sleep(30)
+        assert 10 < paths.count(READ_MIRROR_HEAD.path) < 30
+
+    run_simulation(run_scenario())
+
+
+def test_unanswered_delivery_is_repeated_although_the_head_cannot_be_read() -> None:
+    async def run_scenario() -> None:
+        await start_with_two_replicas_down(site := SimulatedSite(), 1)
+        site.shards[2].kill_process()
+        release = asyncio.create_task(site.release_window(0, wait_seconds=10))
+        await asyncio.sleep(7)
+        for host in site.shards[::2]:
+            host.start_process()
+        start_seconds = get_loop_seconds()
+        assert set(list_statuses(await release)) == {"delivered"}
+        assert get_loop_seconds() - start_seconds < 1.5
+
+    run_simulation(run_scenario())
+
+
+def test_only_a_repeated_request_for_a_cosignature_reopens_the_shard_connection(monkeypatch) -> None:
+    async def run_scenario() -> None:
+        await (site := SimulatedSite()).start_hosts()
+        await measure_release_seconds(site, 2)
+        open_times: list[float] = []
+        monkeypatch.setattr(
+            Outbound, "open_mirror_connection", lambda _: open_times.append(get_loop_seconds())
+        )
+        await measure_release_seconds(site, 1)
+        assert len(open_times) == 1
+        for host in site.witnesses:
+            host.cut_power()
+        release = asyncio.create_task(measure_release_seconds(site, 0))
+        await asyncio.sleep(3)
+        start_seconds = get_loop_seconds()
+        for host in site.witnesses:
+            host.start_process()
+        await release
+        assert open_times[-1] >= start_seconds
 
     run_simulation(run_scenario())
 

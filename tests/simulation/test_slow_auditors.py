@@ -4,7 +4,8 @@ import asyncio
 from typing import Any
 from unittest import mock
 
-from egressgate.transport.interfaces import StaleConnectionError
+from egressgate.api.gate import READ_JOURNAL
+from egressgate.transport.interfaces import Request, StaleConnectionError
 from tests.simulation.runtime.loop import get_loop_seconds
 from tests.simulation.system.clients import SiteClients
 from tests.simulation.system.deployment import Deployment
@@ -50,3 +51,26 @@ async def test_audit_is_proven_after_its_idle_connections_to_the_witnesses_died(
     with mock.patch.object(http, "send_request", send_on_dead_connection):
         assert (await auditor.run_audit()).ok
     assert not dead_urls
+
+
+@simulate_deployment
+async def test_audit_waits_out_no_replica_that_hangs_between_journal_pages(
+    deployment: Deployment, clients: SiteClients
+) -> None:
+    auditor = clients._auditor
+    await clients.release_window(clients.get_today(), ["tasks"], 30)
+    http = auditor._peers.gate_http
+    send_request, host = http.send_request, clients.site.hosts[0]
+
+    async def pause_after_page(url: str, request: Request, *arguments: Any) -> Any:
+        response = await send_request(url, request, *arguments)
+        if (url, request.path) == (host.url, READ_JOURNAL.path):
+            host.process.pause()
+        return response
+
+    start_seconds = get_loop_seconds()
+    with mock.patch.object(http, "send_request", pause_after_page):
+        report = await auditor.run_audit()
+    assert report.ok
+    assert "journal-unavailable" in {finding.check for finding in report.warnings}
+    assert get_loop_seconds() - start_seconds < 2

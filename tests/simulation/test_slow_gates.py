@@ -71,7 +71,9 @@ def simulate_night(scenario: Callable[[Night], Awaitable[None]], leader_id: int 
     async def run_scenario() -> None:
         night = Night()
         await night.site.start_hosts()
-        for _ in range(leader_id):
+        for _ in range(20):  # A transfer may select either follower.
+            if night.get_leader() is night.site.gates[leader_id]:
+                break
             await night.get_leader().program.log.transfer_leadership()
             await asyncio.sleep(1)
         assert night.get_leader() is night.site.gates[leader_id]
@@ -129,6 +131,22 @@ def test_leader_that_alone_is_cut_off_relays(target: str, fault_seconds: float, 
         assert night.count_elections() == election_count
 
     simulate_night(run_scenario, leader_id)
+
+
+def test_release_that_waits_for_a_new_leader_takes_the_time_from_its_first_round() -> None:
+    async def run_scenario(night: Night) -> None:
+        paths, witness = [], night.site.witnesses[0]
+        night.site.world.network.request_observers.append(
+            lambda _, target, request: paths.append((target, request.path))
+        )
+        for host in night.site.witnesses:  # So the release reaches the new leader before that round ends.
+            host.process.pause()
+            asyncio.get_running_loop().call_later(0.15, host.process.resume)
+        night.get_leader().kill_process()
+        await night.measure_added_seconds()
+        assert paths.count((witness.name, "/add-checkpoint")) == 2
+
+    simulate_night(run_scenario)
 
 
 @pytest.mark.parametrize("other_fault", ["cut off", "slow disk", "no relay"])

@@ -65,7 +65,7 @@ def test_nothing_leaves_twice_or_over_the_cap_after_whole_site_restores():
     assert f"{SEEDS_PER_TEST} seeds, 0 failed" in output and "successors" in output
 
 
-@pytest.mark.parametrize("first_seed", [0, 450])  # The second range has seeds that once stalled.
+@pytest.mark.parametrize("first_seed", [0, SEEDS_PER_TEST])
 def test_release_finishes_with_at_most_one_election_while_it_has_a_path(first_seed):
     end_seed = first_seed + SEEDS_PER_TEST
     output = run_simulator_command("run", first_seed, end_seed, "--simulator", "paths", "--jobs", JOB_COUNT)

@@ -1,4 +1,4 @@
-"""Machines at distinct loopback addresses. Each runs nodes, or nginx, from its own copies of directories."""
+"""Machines at distinct loopback addresses. Each runs nodes or a balancer from its own directories."""
 
 import asyncio
 import contextlib
@@ -28,6 +28,7 @@ from tests.support.cluster import START_TIME, RunningCluster, run_cli, wait_unti
 from tests.support.inspecting_proxy import copy_stream
 
 NGINX = shutil.which("nginx")
+HAPROXY = shutil.which("haproxy")
 
 
 def allocate_addresses(*machine_numbers: int) -> tuple[Address, ...]:
@@ -126,23 +127,30 @@ def provision_machines(
 class Balancer:
     """nginx, on a copy of the vendor's `balancer/`."""
 
+    config_name = "nginx.conf"
+    failure_status = 502  # For a node to which it cannot connect.
+    _reload_signal = signal.SIGHUP
+
     def __init__(self, cluster: RunningCluster, public_url: str) -> None:
         self._source, self._directory = cluster.directory / "vendor/balancer", cluster.directory / "balancer"
         port = urlsplit(public_url).port
         self._address = f"127.0.0.1:{port}"
         self.config_text = (
-            (self._source / "nginx.conf")
+            (self._source / self.config_name)
             .read_text()
             .replace(f"listen {port} ", f"listen {self._address} ")
+            .replace(f"bind :{port} ", f"bind {self._address} ")
             .replace("worker_processes auto", "worker_processes 1")
         )
         assert self._address in self.config_text
-        (self._source / "nginx.conf").write_text(self.config_text)
+        (self._source / self.config_name).write_text(self.config_text)
         shutil.copytree(self._source, self._directory)
 
+    def _build_command(self) -> list[str | Path]:
+        return ["nginx", "-p", self._directory, "-c", self.config_name, "-e", "stderr", "-g", "daemon off;"]
+
     def __enter__(self) -> "Balancer":
-        command = [str(NGINX), "-p", str(self._directory), "-c", "nginx.conf", "-e", "stderr"]
-        self._process = subprocess.Popen([*command, "-g", "daemon off;"])
+        self._process = subprocess.Popen(self._build_command())
         wait_until(lambda: self._process.poll() is not None or is_listening(self._address))
         assert self._process.poll() is None
         return self
@@ -155,6 +163,16 @@ class Balancer:
         self._process.wait()
 
     def reload_routes(self) -> None:
-        for name in ("upstreams.conf", "locations.conf"):
+        for name in ("upstreams.conf", "locations.conf", "backends.conf"):
             shutil.copy(self._source / name, self._directory)
-        self._process.send_signal(signal.SIGHUP)
+        self._process.send_signal(self._reload_signal)
+
+
+class HaproxyBalancer(Balancer):
+    config_name = "haproxy.cfg"
+    failure_status = 503
+    _reload_signal = signal.SIGUSR2
+
+    def _build_command(self) -> list[str | Path]:
+        directory = self._directory
+        return ["haproxy", "-W", "-f", directory / self.config_name, "-f", directory / "backends.conf"]

@@ -1,8 +1,7 @@
 """Faults of the leader of a gate whose replicas run different versions.
 
 There is one site for each number of upgraded replicas and each version of the leader. During each fault,
-the releasers of both versions must deliver. Where CHANGELOG.md says that a broken path is not avoided, they
-must deliver once it is repaired.
+the releasers of both versions must deliver.
 """
 
 import contextlib
@@ -24,7 +23,7 @@ from tests.upgrade.fleet import VERSIONS, Fleet, Version
 from tests.upgrade.mixed_faults import check_audits, format_window
 
 CASES = list(itertools.product((1, 2), VERSIONS))
-FAULT_KINDS = ("kill", "pause", "empty-disk", "vendor-path", "client-path")
+FAULT_KINDS = ("kill", "pause", "empty-disk", "vendor-path", "client-path-refused", "client-path-silent")
 RELEASE_TIMEOUT_SECONDS = 15
 
 
@@ -44,24 +43,17 @@ class MixedGate:
             fleet.restart_node(version, name)
             fleet.wait_until_ready(name)
         for age_days, (kind, version) in enumerate(itertools.product(FAULT_KINDS, VERSIONS)):
+            # A releaser of 0.2.0 reports no refusal to followers of 0.2.0, so no upgraded program sees it.
+            if (kind, version, CASES[self._site]) == ("client-path-refused", "old", (1, "new")):
+                continue
             fleet.elect_leader(self._group, self._versions, self._leader_version)
             with self._hold_fault(kind, fleet.cluster.wait_for_leader(self._group)):
-                is_delivered = self._release_window(version, age_days, f"during {kind}")
-            if not is_delivered and not self._can_avoid_fault(kind, version):
-                is_delivered = self._release_window(version, age_days, f"after {kind}")
-            fleet.check(is_delivered, f"{self._group}: the {version} releaser timed out with {kind}")
+                self._release_window(version, age_days, kind)
             for name in self._versions:
                 fleet.wait_until_ready(name)
         check_audits(fleet, self._site, frozenset({"journal-gap"}))
 
-    def _can_avoid_fault(self, kind: str, releaser_version: Version) -> bool:
-        """Forwarding and relaying need an upgraded leader and follower. A released leader hands over."""
-        has_route = CASES[self._site] == (2, "new")
-        if kind == "client-path":
-            return has_route and releaser_version == "new"
-        return kind != "vendor-path" or has_route or self._leader_version == "old"
-
-    def _release_window(self, version: Version, age_days: int, phase: str) -> bool:
+    def _release_window(self, version: Version, age_days: int, kind: str) -> None:
         arguments = (
             "outcomes.jsonl",
             "--window",
@@ -75,11 +67,11 @@ class MixedGate:
         if statuses:
             self._recorder.record_release(invoked_at, result)
         summary = (
-            f"{phase} of the {self._leader_version} leader of {list(self._versions.values())}, "
+            f"{kind} of the {self._leader_version} leader of {list(self._versions.values())}, "
             f"{version} releaser: {statuses} after {time.time() - invoked_at:.1f} s"
         )
         print(summary, flush=True)
-        return statuses == {"delivered"}
+        self._fleet.check(statuses == {"delivered"}, summary)
 
     @contextlib.contextmanager
     def _hold_fault(self, kind: str, leader: NodeStatus) -> Iterator[None]:
@@ -92,12 +84,14 @@ class MixedGate:
             self._proxy.interceptors.append(drop_leader_request)
             yield
             self._proxy.interceptors.remove(drop_leader_request)
-        elif kind == "client-path":
+        elif kind.startswith("client-path"):
             config_file = self._fleet.get_config("releaser", self._site)
             text = config_file.read_text()
-            with socket.socket() as refusing_socket:
-                refusing_socket.bind(("127.0.0.1", 0))
-                url = f"https://127.0.0.1:{refusing_socket.getsockname()[1]}"
+            with socket.socket() as listener:
+                listener.bind(("127.0.0.1", 0))
+                if kind == "client-path-silent":
+                    listener.listen()
+                url = f"https://127.0.0.1:{listener.getsockname()[1]}"
                 config_file.write_text(text.replace(leader.url, url))
                 yield
             config_file.write_text(text)

@@ -9,9 +9,8 @@ from egressgate.audit.auditor import open_auditor
 from egressgate.audit.config import AuditorConfig
 from egressgate.audit.reports.report import AuditReport
 from egressgate.errors import InputError, UnavailableError
-from egressgate.owner.client import DEFAULT_TIMEOUT_SECONDS, Owner
-
-POLL_INTERVAL_SECONDS = 0.5
+from egressgate.owner.client import Owner
+from egressgate.transport.timing import DEFAULT_TIMEOUT_SECONDS, MAX_BACKOFF_SECONDS
 
 
 def close_site(
@@ -47,4 +46,4 @@ async def _export_final_bundle(config: AuditorConfig, bundle_file: Path) -> Audi
             if is_final or report.violations:
                 auditor.export_bundle(bundle_file)
                 return report
-            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+            await asyncio.sleep(MAX_BACKOFF_SECONDS)

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from egressgate.admin.roster_changes import RosterEditor
 from egressgate.aggregator.config import OperatorConfig
-from egressgate.aggregator.session import DEFAULT_TIMEOUT_SECONDS, Session, run_operation
+from egressgate.aggregator.session import Session, run_operation
 from egressgate.api import vendor
 from egressgate.api.model_log import READ_MODEL_HEAD, ModelHeadRequest
 from egressgate.errors import InputError, NotFoundError, UpgradeNeededError
@@ -22,6 +22,7 @@ from egressgate.provision.vendor import (
 )
 from egressgate.transport.config import load_config
 from egressgate.transport.group_client import GroupClient
+from egressgate.transport.timing import DEFAULT_TIMEOUT_SECONDS
 
 
 def recover_model_log(

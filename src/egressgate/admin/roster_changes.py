@@ -35,7 +35,7 @@ from egressgate.ledger.revocation import (
 )
 from egressgate.ledger.roster import Roster, TreeHead, Witness
 from egressgate.owner.archive import Archive
-from egressgate.owner.client import DEFAULT_TIMEOUT_SECONDS, LogClient, Owner
+from egressgate.owner.client import LogClient, Owner
 from egressgate.owner.files import read_json_file, write_json_file
 from egressgate.owner.recovery import build_next_roster
 from egressgate.owner.session import LogSession, fetch_policy
@@ -51,10 +51,8 @@ from egressgate.tlog.checkpoint import parse_checkpoint
 from egressgate.tlog.keys import parse_verifier_key
 from egressgate.tlog.note import parse_note
 from egressgate.transport.config import load_config, load_signing_key
+from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, DEFAULT_TIMEOUT_SECONDS
 
-# A group that lacks a quorum may need its replacement replica to regain one, so a change does not wait longer
-# than this for the log's chain before it falls back on the owner's copy.
-CHAIN_TIMEOUT_SECONDS = 5.0
 _ROSTER_GROWTH_BYTES = 512  # A successor's roster adds a checkpoint, and a later key may have a longer name.
 
 KeyKind = Literal["replica", "log", "auditor", "owner"]
@@ -281,7 +279,9 @@ class RosterEditor:
 
     async def _refresh_chain(self, session: LogSession) -> TreeHead | None:
         """Archive the log's chain and return its last witnessed checkpoint, if it answers soon."""
-        session = session.limit_time(CHAIN_TIMEOUT_SECONDS)
+        # A group that lacks a quorum may need its replacement replica to regain one. The owner's copy of the
+        # chain then applies.
+        session = session.limit_time(CALL_TIMEOUT_SECONDS)
         with contextlib.suppress(UnavailableError):
             if not self._is_model_log:
                 return (await fetch_policy(session)).last_witnessed

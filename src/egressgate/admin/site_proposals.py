@@ -20,7 +20,7 @@ from egressgate.api.witness import REPORT_LOG, LogQuery
 from egressgate.audit.config import AuditorConfig
 from egressgate.audit.findings import PendingProposal
 from egressgate.audit.sources import proposal_reader
-from egressgate.audit.sources.peers import NODE_TIMEOUT_SECONDS, Peers
+from egressgate.audit.sources.peers import Peers
 from egressgate.errors import (
     ConflictError,
     EgressGateError,
@@ -45,11 +45,10 @@ from egressgate.transport.group_client import GroupClient, ShardClient
 from egressgate.transport.http_client import create_outbound_client
 from egressgate.transport.rpc import Endpoint, Message, Reply
 from egressgate.transport.signed import Credentials
+from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, POLL_INTERVAL_SECONDS
 from egressgate.witness.config import WitnessConfig
 
 Result = TypeVar("Result")
-
-_POLL_INTERVAL_SECONDS = 0.1
 
 
 class AcceptedProposal(msgspec.Struct, frozen=True, kw_only=True):
@@ -68,7 +67,7 @@ def fetch_pending_proposals(
             peers.get_shard_client(chain.list_mirrors()[-1]),
             GroupClient(peers.outbound_http, config.model_log_urls),
             chain,
-            min(timeout_seconds, NODE_TIMEOUT_SECONDS),
+            min(timeout_seconds, CALL_TIMEOUT_SECONDS),
         ),
     )
     plan_digests = (policy.plan_sha256, policy.next_plan_sha256)
@@ -140,7 +139,7 @@ async def _probe_targets(
     ) -> str | None:
         client = ShardClient(peers.outbound_http, [url], credentials)
         try:
-            await client.call(endpoint, message, NODE_TIMEOUT_SECONDS)
+            await client.call(endpoint, message, CALL_TIMEOUT_SECONDS)
         except EgressGateError as error:
             return f"{url} ({error})"
         return None
@@ -198,7 +197,7 @@ async def _wait_for_mirror(
             while True:
                 if (await client.call(shard.READ_MIRROR_HEAD, request, timeout_seconds)).size > roster_index:
                     return
-                await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+                await asyncio.sleep(POLL_INTERVAL_SECONDS)
     raise UnavailableError(
         f"roster {chain.roster.epoch} is in force, but the gate has not delivered it to {mirror.shard} yet; "
         "it keeps trying, so check its firewall and proxy, and run this command again"

@@ -15,10 +15,7 @@ from egressgate.lineage.releases import SiteReleases
 from egressgate.tlog.merkle import EMPTY_ROOT, Frontier
 from egressgate.tlog.note import parse_note
 from egressgate.transport.group_client import ShardClient
-
-# A gate delivers its entries just after the witnesses cosign them, so a mirror is briefly behind every night.
-_MAX_DELIVERY_WAIT_SECONDS = 3.0
-_POLL_INTERVAL_SECONDS = 0.1
+from egressgate.transport.timing import LIVE_SERVER_OVERDUE_SECONDS, POLL_INTERVAL_SECONDS
 
 Head = tuple[int, bytes]  # A tree's size and root.
 
@@ -74,8 +71,9 @@ class HeadReader:
         self._group = group
         self._witnesses = witnesses
         self._timeout_seconds = timeout_seconds
+        # A gate delivers its entries just after the witnesses cosign them, so a mirror is briefly behind.
         # All batches share the wait, so that an emptied shard of many sites cannot use up the timeout.
-        self._remaining_wait_seconds = min(_MAX_DELIVERY_WAIT_SECONDS, timeout_seconds / 2)
+        self._remaining_wait_seconds = min(LIVE_SERVER_OVERDUE_SECONDS, timeout_seconds / 2)
 
     async def fetch_heads(self, reads: Sequence[SiteRead]) -> None:
         """Set `heads` or `error` of each read. A mirror that is behind may lack a withdrawal, so it fails."""
@@ -89,8 +87,8 @@ class HeadReader:
                 read.witnessed = verdict
         await self._fetch_mirrored(_select_behind(reads))
         while (behind := _select_behind(reads)) and self._remaining_wait_seconds > 0:
-            self._remaining_wait_seconds -= _POLL_INTERVAL_SECONDS
-            await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+            self._remaining_wait_seconds -= POLL_INTERVAL_SECONDS
+            await asyncio.sleep(POLL_INTERVAL_SECONDS)
             await self._fetch_mirrored(behind)
         for read in behind:
             read.error = UnavailableError(_describe_lag(read))

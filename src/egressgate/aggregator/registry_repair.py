@@ -21,8 +21,7 @@ from egressgate.ledger.roster import Enrolment, Mirror
 from egressgate.ledger.statement import parse_statement
 from egressgate.lineage.model_ledger import SiteUsage
 from egressgate.storage.files import write_file
-
-UNSTARTED_TIMEOUT_SECONDS = 5.0  # For a service that may never have been started.
+from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
 
 _NO_REPLY = vendor.Inventory(enrolments={}, proposal=None)
 
@@ -128,10 +127,8 @@ async def _fetch_inventories(
     async def fetch_from_shard(shard: Mirror) -> vendor.Inventory:
         if shard not in optional_shards:
             return await fetch_inventory(session, shard, session.timeout_seconds)
-        try:
-            return await fetch_inventory(
-                session, shard, min(session.timeout_seconds, UNSTARTED_TIMEOUT_SECONDS)
-            )
+        try:  # The service may never have been started.
+            return await fetch_inventory(session, shard, min(session.timeout_seconds, CALL_TIMEOUT_SECONDS))
         except UnavailableError:
             return _NO_REPLY
 

@@ -20,11 +20,9 @@ from egressgate.ledger.roster import Enrolment, Mirror
 from egressgate.transport.config import load_config
 from egressgate.transport.http_client import create_internal_client, create_outbound_client
 from egressgate.transport.interfaces import HttpClient
+from egressgate.transport.timing import DEFAULT_TIMEOUT_SECONDS
 
 Result = TypeVar("Result")
-
-DEFAULT_TIMEOUT_SECONDS = 60.0
-_MAX_SHARD_TIMEOUT_SECONDS = 20.0
 
 
 @dataclass(frozen=True)
@@ -50,7 +48,7 @@ class Session:
     @property
     def shard_timeout_seconds(self) -> float:
         """The timeout of one request to a shard. It leaves time to finish without that shard."""
-        return min(_MAX_SHARD_TIMEOUT_SECONDS, self.timeout_seconds / 3)
+        return min(DEFAULT_TIMEOUT_SECONDS, self.timeout_seconds) / 3
 
     @property
     def witness_timeout_seconds(self) -> float:

@@ -103,6 +103,8 @@ class WitnessReader:
     ) -> None:
         """Store under `url`, in each item of `proven`, the position that this witness proves."""
         http, url = attempt.bind_client(self._http), attempt.target
+        if attempt.needs_new_connection:  # Requests on lost connections must not hold back their repeats.
+            self._semaphores[url] = asyncio.Semaphore(_MAX_REQUESTS_PER_WITNESS)
         longer_indexes = await self._find_longer_logs(http, url, sites)
         for index in set(range(len(sites))) - longer_indexes:
             proven[index][url] = sites[index].position
@@ -131,13 +133,17 @@ class WitnessReader:
 
     @contextlib.asynccontextmanager
     async def _limit_requests(self, url: str) -> AsyncIterator[None]:
-        async with self._semaphores[url]:
+        loop, semaphore = asyncio.get_running_loop(), self._semaphores[url]
+        async with semaphore:
             if url in self._failed_urls:
                 raise UnavailableError(f"{url} failed earlier in this operation")
+            start_time = loop.time()
             try:
                 yield
             except UnavailableError:
-                self._failed_urls.add(url)
+                # A repeat that connects ends the lost handshakes before it, long before their timeout.
+                if semaphore is self._semaphores[url] or loop.time() - start_time > self._timeout_seconds / 2:
+                    self._failed_urls.add(url)
                 raise
 
     async def _ask_witness(

@@ -1,7 +1,7 @@
 """Authorises a site's signed request before its body is decoded, and holds the site to its share."""
 
 import functools
-from collections.abc import Awaitable, Callable, Hashable
+from collections.abc import Awaitable, Callable, Hashable, Iterable
 from typing import Annotated, Any
 
 import msgspec
@@ -56,6 +56,13 @@ class SiteAdmission:
         self._share = FairShare()
         self._sites: dict[VerifierKey, Hashable] = {}  # By each signer whose last request was authorised.
 
+    def add_signers(self, signers: Iterable[VerifierKey], site: Hashable) -> None:
+        """Treat each of `signers` as one whose last request was authorised."""
+        for signer in signers:
+            self._sites[signer] = site
+            if len(self._sites) > MAX_KNOWN_SIGNER_COUNT:
+                del self._sites[next(iter(self._sites))]
+
     async def serve_request(
         self, endpoint: Endpoint[Any, Any], request: Request, signer: VerifierKey, handler: Handler
     ) -> Response:
@@ -99,9 +106,7 @@ class SiteAdmission:
             if is_large:  # Keys are free to create, so all that fail share one account.
                 self._share.charge_client(_UNAUTHORIZED_CLIENT, size_bytes)
             raise
-        self._sites[signer] = site
-        if len(self._sites) > MAX_KNOWN_SIGNER_COUNT:
-            del self._sites[next(iter(self._sites))]
+        self.add_signers([signer], site)
         return site, request
 
     def _authorize_request(

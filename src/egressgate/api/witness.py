@@ -20,7 +20,7 @@ from egressgate.transport.rpc import Endpoint
 ADD_CHECKPOINT_PATH = "/add-checkpoint"
 ROSTER_EPOCH_HEADER = "egressgate-roster-epoch"
 MAX_LOG_SIZE_COUNT = 32
-MAX_BATCHED_LOG_COUNT = 32
+MAX_BATCHED_LOG_COUNT = 256
 MAX_BATCHED_LOG_BYTES = 32 * 2**10  # Bounds the reply to an unauthenticated request.
 
 
@@ -47,6 +47,11 @@ class KnownCheckpoints(Message, frozen=True, kw_only=True):
 
 class LogQueryBatch(Message, frozen=True, kw_only=True):
     queries: Annotated[list[LogQuery], msgspec.Meta(min_length=1, max_length=MAX_BATCHED_LOG_COUNT)]
+
+    def __post_init__(self) -> None:
+        # Otherwise a client that knows one origin could obtain the largest reply.
+        if len(set(self.queries)) != len(self.queries):
+            raise ValueError("queries lists an origin twice")
 
 
 class KnownCheckpointsBatch(Message, frozen=True, kw_only=True):

@@ -44,11 +44,10 @@ from egressgate.storage.files import open_output_file
 from egressgate.transport.config import load_config, load_signing_key
 from egressgate.transport.http_client import create_internal_client, create_outbound_client
 from egressgate.transport.interfaces import HttpClient
+from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, MIN_OVERDUE_SECONDS
 from egressgate.transport.tls import ReloadableContext
 
-QUORUM_TIMEOUT_SECONDS = 10.0
-# A poll waits this long for the cross-check that it starts, which then continues beside later polls.
-CROSS_CHECK_WAIT_SECONDS = 0.2
+QUORUM_TIMEOUT_SECONDS = 2 * CALL_TIMEOUT_SECONDS  # The server may have to make a call of its own.
 _JITTER_RATIO = 0.04
 # The first and the second incomplete cross-check in a row are repeated after these shares of the interval.
 _RETRY_RATIOS = {1: 0.25, 2: 0.5}
@@ -149,9 +148,9 @@ class Auditor:
             self._status = None
         if now >= self._cross_check_time and self._cross_check_task is None:
             self._cross_check_task = asyncio.create_task(self._run_periodic_check(timeout_seconds))
-            await asyncio.wait(
+            await asyncio.wait(  # A slower cross-check continues beside later polls.
                 (self._cross_check_task,),
-                timeout=now + CROSS_CHECK_WAIT_SECONDS - asyncio.get_running_loop().time(),
+                timeout=now + MIN_OVERDUE_SECONDS - asyncio.get_running_loop().time(),
             )
         if (task := self._cross_check_task) is not None:
             self._status = None
@@ -283,17 +282,20 @@ class Auditor:
     async def _read_outside_views(
         self, timeout_seconds: float, is_periodic: bool
     ) -> tuple[WitnessReports | None, Assessment]:
-        # The witnesses come first: they may know a later roster, without which the others would refuse.
-        reports = await read_witnesses(self._peers, self._site.follower, timeout_seconds)
-        # The whole fleet shares the model log's witnesses, so a periodic check accepts recent cosignatures.
-        # An explicit audit must cover everything before its start, and asks them itself.
-        time_seconds = reports.find_median_time() if reports and is_periodic else None
-        model_check = asyncio.create_task(self._model.cross_check(timeout_seconds, time_seconds))
-        try:
-            findings = await self._site.read_mirror(timeout_seconds)
-            await model_check
-        finally:
-            model_check.cancel()
+        with self._model.prefetch_head(timeout_seconds) as model_head:
+            # The witnesses precede each signed request: they may know a later roster, which it would need.
+            reports = await read_witnesses(self._peers, self._site.follower, timeout_seconds)
+            # The whole fleet shares the model log's witnesses, so a periodic check accepts recent
+            # cosignatures. An explicit audit must cover everything before its start, and asks them itself.
+            time_seconds = reports.find_median_time() if reports and is_periodic else None
+            model_check = asyncio.create_task(
+                self._model.cross_check(timeout_seconds, time_seconds, model_head)
+            )
+            try:
+                findings = await self._site.read_mirror(timeout_seconds)
+                await model_check
+            finally:
+                model_check.cancel()
         if findings.state == "ok" and self._model.has_quorum:
             await self._proposals.refresh_proposals(timeout_seconds, is_periodic)
         return reports, findings

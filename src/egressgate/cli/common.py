@@ -15,7 +15,8 @@ from typing import Annotated, Any
 import msgspec
 import typer
 
-DEFAULT_TIMEOUT_SECONDS = 60.0
+from egressgate.transport.timing import DEFAULT_TIMEOUT_SECONDS
+
 MAX_TIMEOUT_SECONDS = 7 * 86_400
 SIGNAL_EXIT_CODE_BASE = 128  # The signal's number is added, as in a shell. Typer does so for SIGINT.
 

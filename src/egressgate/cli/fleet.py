@@ -14,7 +14,6 @@ from egressgate.aggregator.proposals import fetch_acceptances
 from egressgate.aggregator.registry import REBUILD_ADVICE
 from egressgate.aggregator.session import run_operation
 from egressgate.cli.common import (
-    DEFAULT_TIMEOUT_SECONDS,
     ConfigOption,
     JsonOption,
     TimeoutOption,
@@ -29,6 +28,7 @@ from egressgate.ledger.commands import MAX_LOOKBACK_DAYS
 from egressgate.ledger.period import convert_to_date
 from egressgate.transport.config import load_config
 from egressgate.transport.site_config import read_time_seconds
+from egressgate.transport.timing import DEFAULT_TIMEOUT_SECONDS
 
 app = create_app("Show the vendor which sites have delivered, and which have accepted its proposals.")
 

@@ -5,7 +5,6 @@ from typing import Annotated
 import typer
 
 from egressgate.cli.common import (
-    DEFAULT_TIMEOUT_SECONDS,
     ConfigOption,
     JsonOption,
     TimeoutOption,
@@ -15,6 +14,7 @@ from egressgate.cli.common import (
 )
 from egressgate.owner.client import Owner
 from egressgate.owner.recovery import Recovery
+from egressgate.transport.timing import DEFAULT_TIMEOUT_SECONDS
 
 app = create_app("Run or recover a site's gate.")
 

@@ -9,7 +9,6 @@ from egressgate.aggregator.results import ListedRelease, VersionDetail
 from egressgate.aggregator.session import run_operation
 from egressgate.cli import model_changes
 from egressgate.cli.common import (
-    DEFAULT_TIMEOUT_SECONDS,
     ConfigOption,
     JsonOption,
     OptionalTimeoutOption,
@@ -22,6 +21,7 @@ from egressgate.cli.common import (
 from egressgate.cli.model_pull import pull_model
 from egressgate.cli.model_recovery import recover_model
 from egressgate.errors import InputError
+from egressgate.transport.timing import DEFAULT_TIMEOUT_SECONDS
 
 app = create_app("Merge, inspect, verify and pull model versions.")
 

@@ -10,7 +10,6 @@ from egressgate.aggregator.results import MergePreview, VersionResult
 from egressgate.aggregator.session import run_operation
 from egressgate.cli.audit_options import write_output_file
 from egressgate.cli.common import (
-    DEFAULT_TIMEOUT_SECONDS,
     ConfigOption,
     JsonOption,
     OptionalTimeoutOption,
@@ -27,6 +26,7 @@ from egressgate.lineage.recipe import Recipe
 from egressgate.owner.plan_file import read_plan_file
 from egressgate.privacy.plan import MAX_QUERY_COUNT
 from egressgate.transport.config import load_config
+from egressgate.transport.timing import DEFAULT_TIMEOUT_SECONDS
 
 _MAX_PREVIEW_BYTES = 2 * MAX_MODEL_BYTES  # A model, and metadata with each site's heads.
 

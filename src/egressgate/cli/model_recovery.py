@@ -3,7 +3,6 @@
 from pathlib import Path
 
 from egressgate.cli.common import (
-    DEFAULT_TIMEOUT_SECONDS,
     ConfigOption,
     JsonOption,
     TimeoutOption,
@@ -11,6 +10,7 @@ from egressgate.cli.common import (
     print_result,
 )
 from egressgate.errors import EgressGateError
+from egressgate.transport.timing import DEFAULT_TIMEOUT_SECONDS
 
 
 def recover_model(

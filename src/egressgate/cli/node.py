@@ -6,7 +6,6 @@ import typer
 
 from egressgate.admin import moves, retirement, roster_urls
 from egressgate.cli.common import (
-    DEFAULT_TIMEOUT_SECONDS,
     ConfigOption,
     JsonOption,
     TimeoutOption,
@@ -15,8 +14,10 @@ from egressgate.cli.common import (
     print_result,
 )
 from egressgate.errors import InputError
+from egressgate.provision.balancer import RELOAD_STEP
 from egressgate.provision.layout import Address
 from egressgate.transport.config import load_config
+from egressgate.transport.timing import DEFAULT_TIMEOUT_SECONDS
 
 app = create_app("Move a site's or the vendor's node to another machine: stop it, retire it, then move it.")
 
@@ -68,7 +69,7 @@ def describe_steps(result: moves.MoveResult, *, keeps_data: bool = True) -> str:
     data = ", and any data/ of the old machine," if keeps_data else ""
     steps = [f"Copy {result.directory}{data} to the new machine. Start the node."]
     if result.needs_balancer_reload:
-        steps.append("Copy balancer/upstreams.conf and locations.conf to each load balancer, and reload it.")
+        steps.append(RELOAD_STEP)
     if result.direct_sites:
         steps.append(f"Forward {result.old_address} to it, for {len(result.direct_sites)} sites.")
     if result.changed_files:

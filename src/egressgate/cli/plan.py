@@ -10,7 +10,6 @@ from egressgate.cli.budget_options import (
     MaxQueryCountOption,
 )
 from egressgate.cli.common import (
-    DEFAULT_TIMEOUT_SECONDS,
     JsonOption,
     TimeoutOption,
     create_app,
@@ -26,6 +25,7 @@ from egressgate.owner.plan_file import read_plan_file
 from egressgate.owner.policy import DEFAULT_BUDGET, Policy, count_period_days, explain_site_plan
 from egressgate.privacy.plan import DEFAULT_MAX_QUERY_COUNT, Plan
 from egressgate.transport.site_config import read_time_seconds
+from egressgate.transport.timing import DEFAULT_TIMEOUT_SECONDS
 
 app = create_app("Explain, compare, simulate and propose plans.")
 

@@ -13,7 +13,6 @@ from egressgate.cli.budget_options import (
     MaxQueryCountOption,
 )
 from egressgate.cli.common import (
-    DEFAULT_TIMEOUT_SECONDS,
     ConfigOption,
     JsonOption,
     TimeoutOption,
@@ -29,6 +28,7 @@ from egressgate.owner.token_key import load_message_signer
 from egressgate.privacy.plan import DEFAULT_MAX_QUERY_COUNT
 from egressgate.transport.config import load_config
 from egressgate.transport.site_config import read_time_seconds
+from egressgate.transport.timing import DEFAULT_TIMEOUT_SECONDS
 
 if TYPE_CHECKING:
     from egressgate.aggregator.forecast import QueryForecast

@@ -13,7 +13,6 @@ from egressgate.admin.site_proposals import fetch_pending_proposals
 from egressgate.cli import policy_keys, policy_releases
 from egressgate.cli.budget_options import BudgetOptions, MaxQueryCountOption
 from egressgate.cli.common import (
-    DEFAULT_TIMEOUT_SECONDS,
     ConfigOption,
     JsonOption,
     TimeoutOption,
@@ -41,6 +40,7 @@ from egressgate.owner.policy import (
 )
 from egressgate.privacy.plan import DEFAULT_MAX_QUERY_COUNT
 from egressgate.transport.site_config import read_time_seconds
+from egressgate.transport.timing import DEFAULT_TIMEOUT_SECONDS
 
 app = create_app("Show and change a site's policy. Each change is signed by the owner, logged and witnessed.")
 

@@ -10,7 +10,6 @@ from egressgate.admin.journal_gaps import acknowledge_gaps
 from egressgate.admin.owner_audit import load_auditor_config
 from egressgate.audit import AuditorConfig
 from egressgate.cli.common import (
-    DEFAULT_TIMEOUT_SECONDS,
     ConfigOption,
     JsonOption,
     TimeoutOption,
@@ -24,6 +23,7 @@ from egressgate.owner import signer
 from egressgate.owner.config import OwnerConfig
 from egressgate.owner.token_key import TokenConfig, link_token_key, load_message_signer
 from egressgate.transport.config import load_config
+from egressgate.transport.timing import DEFAULT_TIMEOUT_SECONDS
 
 app = create_app()
 

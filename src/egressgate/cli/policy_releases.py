@@ -10,7 +10,6 @@ import typer
 from egressgate.admin.withdrawal import audit_withdrawal
 from egressgate.api.stop import StopReply
 from egressgate.cli.common import (
-    DEFAULT_TIMEOUT_SECONDS,
     ConfigOption,
     JsonOption,
     TimeoutOption,
@@ -30,6 +29,7 @@ from egressgate.cli.policy_text import (
 from egressgate.errors import InputError
 from egressgate.ledger.commands import Withdraw
 from egressgate.owner.client import Owner
+from egressgate.transport.timing import DEFAULT_TIMEOUT_SECONDS
 
 app = create_app()
 

@@ -8,7 +8,6 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 from egressgate.cli.common import (
-    DEFAULT_TIMEOUT_SECONDS,
     ConfigOption,
     JsonOption,
     TimeoutOption,
@@ -24,6 +23,7 @@ from egressgate.errors import InputError, RefusedError, UnavailableError
 from egressgate.releaser.process import prepare_process
 from egressgate.releaser.reports import DryRunReport, Release, ReleaseReport
 from egressgate.releaser.results import Diagnostics
+from egressgate.transport.timing import DEFAULT_TIMEOUT_SECONDS
 
 if TYPE_CHECKING:
     from egressgate.releaser.client import ReleaseClient

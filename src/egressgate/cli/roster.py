@@ -10,7 +10,6 @@ import typer
 from egressgate.admin import site_proposals
 from egressgate.admin.roster_changes import KeyKind, RosterEditor, RosterResult
 from egressgate.cli.common import (
-    DEFAULT_TIMEOUT_SECONDS,
     ConfigOption,
     JsonOption,
     TimeoutOption,
@@ -25,6 +24,7 @@ from egressgate.ledger.chain import RosterNotes
 from egressgate.ledger.revocation import ClientRole, compute_minimum_serials, list_auditor_keys
 from egressgate.ledger.roster import Roster, Witness
 from egressgate.transport.config import Config, load_config
+from egressgate.transport.timing import DEFAULT_TIMEOUT_SECONDS
 
 app = create_app(
     "Change the keys and witnesses of a gate (--config owner.toml) or of the model log (--config "

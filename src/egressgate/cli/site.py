@@ -9,7 +9,6 @@ from egressgate.admin import doctor, renewal
 from egressgate.cli import node_options as options
 from egressgate.cli.budget_options import BudgetOptions, MaxQueryCountOption
 from egressgate.cli.common import (
-    DEFAULT_TIMEOUT_SECONDS,
     ConfigOption,
     JsonOption,
     TimeoutOption,
@@ -26,6 +25,7 @@ from egressgate.privacy.plan import DEFAULT_MAX_QUERY_COUNT
 from egressgate.provision import site
 from egressgate.provision.layout import Address, SiteLayout
 from egressgate.provision.organisation import Organisation
+from egressgate.transport.timing import DEFAULT_TIMEOUT_SECONDS
 
 app = create_app("Set up, check and close a customer's site. A node at HOST:PORT also uses the next 2 ports.")
 

@@ -10,7 +10,6 @@ from egressgate.admin.public_url import set_public_url
 from egressgate.aggregator.registry_repair import RegistryRepair
 from egressgate.cli import node_options as options
 from egressgate.cli.common import (
-    DEFAULT_TIMEOUT_SECONDS,
     ConfigOption,
     JsonOption,
     TimeoutOption,
@@ -25,11 +24,12 @@ from egressgate.cli.option_groups import expand_option_groups
 from egressgate.owner.files import read_json_file
 from egressgate.owner.token_key import load_token_key
 from egressgate.provision import vendor
-from egressgate.provision.balancer import BALANCER_NAME
+from egressgate.provision.balancer import BALANCER_NAME, RELOAD_STEP
 from egressgate.provision.enrolment import EnrolmentRequest
 from egressgate.provision.layout import Address, VendorLayout, repeat_groups
 from egressgate.provision.organisation import Organisation
 from egressgate.storage.files import write_file
+from egressgate.transport.timing import DEFAULT_TIMEOUT_SECONDS
 
 app = create_app(
     "Set up the vendor's services and enrol sites. A node at HOST:PORT also uses the next 2 ports."
@@ -102,7 +102,7 @@ def initialize_vendor(
     nodes = {node.name: directory / node.directory_name for node in layout.list_nodes()}
     text = f"Created {len(nodes)} node directories in {directory}.\nPublish the vendor key: {vendor_key}"
     if public_url is not None:
-        text += f"\nServe {layout.public_url} with nginx from {directory / BALANCER_NAME}."
+        text += f"\nServe {layout.public_url} with nginx or HAProxy from {directory / BALANCER_NAME}."
     print_result({"vendor_key": vendor_key, "nodes": nodes}, text, is_json)
 
 
@@ -176,7 +176,7 @@ def add_shard(
 def _describe_balancer_reload(config: Path) -> str:
     if vendor.load_vendor_record(config.parent).layout.public_url is None:
         return ""
-    return "\nCopy balancer/upstreams.conf and locations.conf to each load balancer, and reload it."
+    return f"\n{RELOAD_STEP}"
 
 
 @app.command(
@@ -256,7 +256,7 @@ def write_balancer(
     ] = None,
     is_json: JsonOption = False,
 ) -> None:
-    """Write the load balancer's certificate and nginx configuration, and list its routes."""
+    """Write the load balancer's certificate and its nginx and HAProxy files, and list its routes."""
     layout = set_public_url(config, public_url and public_url.removesuffix("/"))
     routes = {node.url: node.address.url for node in layout.list_nodes()}
     directory = config.parent / BALANCER_NAME

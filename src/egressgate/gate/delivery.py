@@ -1,7 +1,6 @@
 """Step 5 of a release: replicates the witnessed log to the shard's mirror, with no client to prompt it."""
 
 import logging
-from functools import partial
 
 from egressgate.api.log import MAX_BATCH_BYTES
 from egressgate.api.shard import MirrorHead
@@ -19,6 +18,7 @@ from egressgate.ledger.roster import Mirror
 from egressgate.node.backoff import Backoff
 from egressgate.signedlog.records import StoreCheckpoint
 from egressgate.transport.throttling import RequestTooLargeError
+from egressgate.transport.timing import LIVE_SERVER_OVERDUE_SECONDS
 
 # With the roster chain and the checkpoint, a range of this size fits nginx's default body limit of 1 MiB.
 MAX_RANGE_BYTES = 896 * 2**10
@@ -31,7 +31,7 @@ class Deliverer:
         self._log = log
         self._is_running = False  # Only a leader delivers.
         # Kept across terms, to last through a long outage.
-        self._backoff = Backoff(log.environment.random, sleep=partial(log.wait_as_leader, self._is_retry_due))
+        self._backoff = Backoff(log.environment.random, sleep=self._wait_for_retry)
         self._abandoned_generations: set[int] = set()  # Ended logs whose mirror holds another history.
         # By generation. A leader keeps them for its term, because a shard that cannot answer a read may still
         # take a delivery, and the reply to a delivery corrects them.
@@ -79,6 +79,12 @@ class Deliverer:
                 self._mirror_sizes.clear()
             raise
         self._is_unreachable = False
+
+    async def _wait_for_retry(self, delay_seconds: float) -> None:
+        if self._is_recheck and self._mirror_sizes:
+            # No release waits for a recheck, and a whole fleet's would compete with the deliveries.
+            delay_seconds += LIVE_SERVER_OVERDUE_SECONDS
+        await self._log.wait_as_leader(self._is_retry_due, delay_seconds)
 
     def _is_retry_due(self) -> bool:
         """A new entry ends the backoff, so that a release does not wait for an outage that is over."""

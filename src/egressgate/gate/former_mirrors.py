@@ -14,9 +14,9 @@ from egressgate.ledger.chain import RosterChain, verify_chain
 from egressgate.ledger.roster import Mirror
 from egressgate.signedlog.mirror_link import is_move_confirmation, list_move_epochs
 from egressgate.signedlog.outbound import get_mirror
+from egressgate.transport.timing import MIN_PAUSE_SECONDS
 
 _NOTIFIED_SETTING = "former-mirror/1/{}"  # By the epoch of the move. It spares later leaders the request.
-_MIN_RETRY_SECONDS = 1.0
 _MAX_RETRY_SECONDS = 3600.0  # The vendor may have removed the shard.
 
 logger = logging.getLogger(__name__)
@@ -24,7 +24,7 @@ logger = logging.getLogger(__name__)
 
 async def notify_former_mirrors_forever(log: GateLog) -> None:
     """A leader task, so a former shard that does not reply delays nothing else."""
-    settled_epoch, retry_seconds = 0, _MIN_RETRY_SECONDS
+    settled_epoch, retry_seconds = 0, MIN_PAUSE_SECONDS
 
     def get_witnessed_epoch() -> int:
         checkpoint = log.store.head.checkpoint
@@ -38,7 +38,7 @@ async def notify_former_mirrors_forever(log: GateLog) -> None:
         witnessed_epoch = get_witnessed_epoch()
         chain = verify_chain(log.store.state.roster_notes[: witnessed_epoch + 1])
         if all([await _notify_mirror(log, chain, epoch) for epoch in list_move_epochs(chain.rosters)]):
-            settled_epoch, retry_seconds = witnessed_epoch, _MIN_RETRY_SECONDS
+            settled_epoch, retry_seconds = witnessed_epoch, MIN_PAUSE_SECONDS
         else:
             await log.wait_as_leader(functools.partial(has_roster_after, witnessed_epoch), retry_seconds)
             retry_seconds = min(2 * retry_seconds, _MAX_RETRY_SECONDS)

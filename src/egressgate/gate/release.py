@@ -1,7 +1,7 @@
 """One release request, from the releaser's totals to the reply with its proofs."""
 
 import asyncio
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass
 
 import msgspec
@@ -13,6 +13,7 @@ from egressgate.gate.periods import GateLog
 from egressgate.gate.sequencer import Sequencer
 from egressgate.ledger.entries import ReleaseEntry, format_plan_key, format_release_key
 from egressgate.tlog.merkle import build_inclusion_proofs
+from egressgate.transport.timing import MIN_OVERDUE_SECONDS
 
 _RELEASE_DECODER = msgspec.json.Decoder(ReleaseEntry)
 
@@ -23,14 +24,36 @@ class _Position:
     index: int
 
 
+class _ProgressReporter:
+    """Keeps the client of a slow but advancing release from sending copies through the followers.
+
+    Only a commit causes a heartbeat, so a leader that hangs or has lost its quorum sends none.
+    """
+
+    def __init__(self, send_heartbeat: Callable[[float], None] | None) -> None:
+        self._send_heartbeat = send_heartbeat
+        self._report_time = asyncio.get_running_loop().time()
+
+    def report_commit(self) -> None:
+        now = asyncio.get_running_loop().time()
+        # A heartbeat wakes the client, so none is sent while most of the client's delay remains.
+        if self._send_heartbeat is not None and now - self._report_time > MIN_OVERDUE_SECONDS / 3:
+            self._report_time = now
+            self._send_heartbeat(MIN_OVERDUE_SECONDS / 2)
+
+
 async def run_release(
-    log: GateLog, sequencer: Sequencer, deliverer: Deliverer, request: ReleaseRequest
+    log: GateLog,
+    sequencer: Sequencer,
+    deliverer: Deliverer,
+    request: ReleaseRequest,
+    send_heartbeat: Callable[[float], None] | None,
 ) -> ReleaseReply:
     """Take a request through the steps of a release. After step 2, they also run with no client waiting."""
     # 1. The releaser has clipped and summed its rows. The totals exist in memory only.
     log.require_leadership()
     loop = asyncio.get_running_loop()
-    deadline = loop.time() + request.wait_seconds
+    deadline, progress = loop.time() + request.wait_seconds, _ProgressReporter(send_heartbeat)
 
     # 2. A known key keeps its stored bytes. For each other key, the charge, the entry and the noised payload
     #    commit as one record. A crash before the commit loses only noise that nobody has seen.
@@ -43,18 +66,20 @@ async def run_release(
         positions |= committed
         if committed:  # A refused request must stay invisible to the vendor.
             log.open_mirror_connection()  # Step 5 would otherwise connect only after step 4.
+            progress.report_commit()
     generation = max((position.generation for position in positions.values()), default=log.store.generation)
     end = max((each.index + 1 for each in positions.values() if each.generation == generation), default=0)
 
     # 3. A replica majority cosigns the committed tree, and 4. a witness quorum cosigns that checkpoint
     #    (`Publisher`). A crash leaves charged releases, which the next leader takes through both steps.
-    await log.wait_as_leader(
+    is_logged = await log.wait_as_leader(
         lambda: log.store.heads[generation].witnessed_size >= end, deadline - loop.time()
     )
 
     # 5. The shard mirrors the log and signs a receipt, which is committed (`Deliverer`). A crash leaves
     #    witnessed releases, which the next leader sends again, or a receipt, which the shard repeats.
-    if request.wait_for == "delivered":
+    if is_logged and end and request.wait_for == "delivered":
+        progress.report_commit()
         await log.wait_as_leader(
             lambda: log.store.heads[generation].delivered_size >= end, deadline - loop.time()
         )

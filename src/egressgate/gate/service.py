@@ -81,11 +81,7 @@ class GateService:
             ANNOUNCE, lambda message, _: noise_supply.announce_release(message), ("releaser",)
         )
         router.add_endpoint(CHECK_PATHS, lambda *_: self._path_checker.request_check(), ("releaser",))
-        router.add_endpoint(
-            gate.RELEASE,
-            lambda message, _: run_release(log, self._sequencer, self._deliverer, message),
-            ("releaser",),
-        )
+        router.add_endpoint(gate.RELEASE, self._run_release, ("releaser",))
         router.add_endpoint(
             gate.SUBMIT_COMMAND,
             lambda message, _: submit_command(log, settings.bootstrap, message.command, message.payload),
@@ -175,6 +171,9 @@ class GateService:
         await self.log.confirm_leadership()
         check_bootstrap(self.log, self._bootstrap)
         return gate.PlanReply(plan=self.log.store.state.plan)
+
+    async def _run_release(self, message: gate.ReleaseRequest, request: Request) -> gate.ReleaseReply:
+        return await run_release(self.log, self._sequencer, self._deliverer, message, request.send_heartbeat)
 
     async def _get_policy(self, message: Empty, _: Request) -> gate.PolicyReply:
         await self.log.confirm_leadership()

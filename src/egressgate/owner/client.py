@@ -44,10 +44,10 @@ from egressgate.transport.config import TlsConfig, load_config
 from egressgate.transport.group_client import GroupClient
 from egressgate.transport.http_client import create_internal_client
 from egressgate.transport.site_config import read_time_seconds
+from egressgate.transport.timing import DEFAULT_TIMEOUT_SECONDS
 
 Result = TypeVar("Result")
 
-DEFAULT_TIMEOUT_SECONDS = 60.0
 _NO_STOP_TEXT = "releases may not be paused, because a stop needs every replica to be upgraded"
 
 

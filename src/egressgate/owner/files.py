@@ -11,12 +11,12 @@ import msgspec
 
 from egressgate.errors import InputError, UnavailableError, UpgradeNeededError
 from egressgate.storage.files import write_file
+from egressgate.transport.timing import POLL_INTERVAL_SECONDS
 
 Value = TypeVar("Value")
 
 FILE_FORMAT = 1
 LOCK_TIMEOUT_SECONDS = 120.0
-LOCK_POLL_INTERVAL_SECONDS = 0.02
 MAX_INPUT_FILE_BYTES = 128 * 2**20  # The topology of 65,536 sites fits.
 
 
@@ -68,5 +68,5 @@ def hold_lock(path: Path, timeout_seconds: float = LOCK_TIMEOUT_SECONDS) -> Iter
                     raise UnavailableError(
                         f"another command held {path} for {timeout_seconds:.3g} s"
                     ) from None
-                time.sleep(LOCK_POLL_INTERVAL_SECONDS)
+                time.sleep(POLL_INTERVAL_SECONDS)
         yield

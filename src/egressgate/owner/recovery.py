@@ -24,8 +24,7 @@ from egressgate.owner.policy import build_approval, summarize_policy
 from egressgate.owner.session import LogSession, fetch_policy, submit_action
 from egressgate.privacy.plan import decode_plan
 from egressgate.tlog.keys import parse_verifier_key
-
-PERIOD_POLL_INTERVAL_SECONDS = 0.05
+from egressgate.transport.timing import POLL_INTERVAL_SECONDS
 
 
 class Successor(msgspec.Struct, frozen=True, kw_only=True):
@@ -160,4 +159,4 @@ async def _wait_for_period(session: LogSession) -> gate.PolicyReply:
         reply = await fetch_policy(session)
         if reply.ledger.period is not None or reply.ledger.is_closed or reply.ledger.budget is None:
             return reply
-        await asyncio.sleep(PERIOD_POLL_INTERVAL_SECONDS)
+        await asyncio.sleep(POLL_INTERVAL_SECONDS)

@@ -22,9 +22,7 @@ from egressgate.owner.session import (
     submit_action,
     submit_note,
 )
-
-# After each attempt of this length to log the pause, the gate is asked whether it reaches its witnesses.
-PAUSE_ATTEMPT_TIMEOUT_SECONDS = 3.0
+from egressgate.transport.timing import LIVE_SERVER_OVERDUE_SECONDS
 
 
 class PauseResult(msgspec.Struct, frozen=True, kw_only=True):
@@ -65,7 +63,8 @@ async def submit_pause(session: LogSession, stop: StopReply | None) -> PauseResu
     ledger = await fetch_current_ledger(session)
     while True:  # The session's deadline bounds the loop.
         try:
-            attempt = session.limit_time(PAUSE_ATTEMPT_TIMEOUT_SECONDS)
+            # After each attempt, the gate is asked whether it reaches its witnesses.
+            attempt = session.limit_time(LIVE_SERVER_OVERDUE_SECONDS)
             return PauseResult(stop=stop, acknowledgement=await submit_action(attempt, ledger, Pause()))
         except ConflictError:  # An earlier command, which had timed out, took the sequence number.
             ledger = await fetch_current_ledger(session)

@@ -1,4 +1,4 @@
-"""The directory of the load balancer that serves the vendor's public URL: its certificate and nginx files.
+"""The directory of the load balancer that serves the vendor's public URL: its certificate and routes.
 
 The balancer is not trusted. Requests and replies are signed end to end, over the path without the node's
 prefix, and no endpoint admits the role of its certificate.
@@ -14,11 +14,12 @@ from egressgate.provision.organisation import Organisation
 from egressgate.storage.files import write_file
 from egressgate.transport import certificates
 from egressgate.transport.interfaces import PeerIdentity
-from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, MAX_CALL_SECONDS
+from egressgate.transport.timing import MAX_CALL_SECONDS
 
 BALANCER_NAME = "balancer"  # Of its directory, and of its certificate's role.
+RELOAD_STEP = "Copy balancer/{upstreams,locations,backends}.conf to each load balancer, and reload it."
 
-_MAIN_TEMPLATE = """\
+_NGINX_TEMPLATE = """\
 # Run with: nginx -p DIRECTORY -c nginx.conf -e stderr
 # egressgate writes this file only if it is absent, so edits are kept.
 worker_processes auto;
@@ -52,13 +53,15 @@ http {{
 
         # Clients retry, and choose among the nodes, themselves.
         proxy_next_upstream off;
-        proxy_connect_timeout {connect_seconds:.0f}s;
+        # In a burst, handshakes wait at the node. A short timeout would discard each before its turn.
+        proxy_connect_timeout {max_call_seconds:.0f}s;
         proxy_read_timeout {max_call_seconds:.0f}s;
         proxy_http_version 1.1;
         proxy_set_header Connection "";
         proxy_pass_header Date;  # `site doctor` checks each node's clock.
 
         proxy_ssl_protocols TLSv1.3;
+        proxy_ssl_conf_command Groups P-256;  # A host's default can cost a node three times as much.
         proxy_ssl_verify on;
         proxy_ssl_trusted_certificate tls/ca.pem;
 
@@ -67,7 +70,42 @@ http {{
     }}
 }}
 """
-_GENERATED_HEADER = "# egressgate rewrites this file from vendor.json. Put edits in nginx.conf.\n"
+_HAPROXY_TEMPLATE = """\
+# Run with: haproxy -W -f DIRECTORY/haproxy.cfg -f DIRECTORY/backends.conf
+# egressgate writes this file only if it is absent, so edits are kept.
+global
+    default-path config
+    hard-stop-after {max_call_seconds:.0f}s
+    ssl-default-bind-options ssl-min-ver TLSv1.3
+    ssl-default-server-options ssl-min-ver TLSv1.3
+
+defaults
+    mode http
+    option clitcpka
+    timeout client {max_call_seconds:.0f}s
+    timeout http-request {max_call_seconds:.0f}s
+    timeout http-keep-alive 1h
+
+    # Clients retry, and choose among the nodes, themselves.
+    retries 0
+    timeout connect {max_call_seconds:.0f}s
+    timeout server {max_call_seconds:.0f}s
+    http-reuse always
+    option abortonclose  # A node drops the work of a client that has gone.
+    default-server ssl verify required ca-file tls/ca.pem
+
+frontend sites
+    bind :{port} ssl crt tls/certificate.pem backlog 65535
+    # The backend's name follows the public URL's path, and the node receives the remainder.
+    http-request set-var(txn.node) path,field({node_field_number},/) if {{ path_beg {path}/ }}
+    http-request replace-path ^{path}/[^/]+(/.*) \\1
+    use_backend %[var(txn.node)]
+    default_backend not-found
+
+backend not-found
+    http-request return status 404
+"""
+_GENERATED_HEADER = "# egressgate rewrites this file. Put edits in nginx.conf or haproxy.cfg.\n"
 _IDLE_CONNECTION_COUNT = 256  # To each node, from each worker process.
 
 
@@ -77,15 +115,23 @@ def write_balancer(vendor: Organisation, public_url: str) -> Path:
     if not vendor.get_tls_config(BALANCER_NAME).ca_file.exists():  # It is the last of the three files.
         identity = PeerIdentity(BALANCER_NAME, BALANCER_NAME)
         certificates.issue_tls_files(vendor.authority, directory / "tls", identity, [str(url.hostname)])
-    if not (directory / "nginx.conf").exists():
-        text = _MAIN_TEMPLATE.format(
+    if not (key_link := directory / "tls/certificate.pem.key").is_symlink() and not key_link.exists():
+        key_link.symlink_to("key.pem")  # HAProxy reads only this name.
+    for name, template in (("nginx.conf", _NGINX_TEMPLATE), ("haproxy.cfg", _HAPROXY_TEMPLATE)):
+        text = template.format(
             port=url.port or 443,
+            path=url.path,
+            node_field_number=url.path.count("/") + 2,
             max_body_bytes=DELIVER.max_request_bytes,
-            connect_seconds=CALL_TIMEOUT_SECONDS,
             max_call_seconds=MAX_CALL_SECONDS,
         )
-        write_file(directory / "nginx.conf", text.encode())
-    for name, format_node in (("upstreams.conf", _format_upstream), ("locations.conf", _format_location)):
+        if not (directory / name).exists():
+            write_file(directory / name, text.encode())
+    for name, format_node in (
+        ("upstreams.conf", _format_upstream),
+        ("locations.conf", _format_location),
+        ("backends.conf", _format_backend),
+    ):
         lines = map(format_node, vendor.layout.list_nodes())
         write_file(directory / name, "".join([_GENERATED_HEADER, *lines]).encode())
     return directory
@@ -104,8 +150,13 @@ def _format_location(node: NodeLayout) -> str:
     )
 
 
+def _format_backend(node: NodeLayout) -> str:
+    address = node.address.format_socket(0)
+    return f"backend {node.name}\n    server node {address} verifyhost {_get_certificate_name(node)}\n"
+
+
 def _get_certificate_name(node: NodeLayout) -> str:
-    """nginx ignores a certificate's IP addresses, and matches the common name if there is no DNS name."""
+    """Both balancers ignore a certificate's IP addresses, and match the common name if it has no DNS name."""
     try:
         ipaddress.ip_address(node.address.host)
     except ValueError:

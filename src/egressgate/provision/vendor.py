@@ -10,7 +10,7 @@ import msgspec
 
 from egressgate.aggregator.config import OperatorConfig
 from egressgate.aggregator.registry import get_enrolment_path, load_enrolments
-from egressgate.aggregator.registry_repair import UNSTARTED_TIMEOUT_SECONDS, RegistryRepair, rebuild_registry
+from egressgate.aggregator.registry_repair import RegistryRepair, rebuild_registry
 from egressgate.aggregator.session import run_operation
 from egressgate.api.log import Bootstrap
 from egressgate.errors import ConflictError, InputError, NotFoundError, UnavailableError
@@ -29,6 +29,7 @@ from egressgate.shard.config import ShardConfig
 from egressgate.storage.files import read_bounded_text, write_file
 from egressgate.tlog.keys import KeyType, MessageSigner, generate_signing_key
 from egressgate.transport.config import load_config, write_config
+from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
 
 VENDOR_FILE_NAME = "vendor.json"
 OPERATOR_CONFIG_FILE_NAME = "operator.toml"
@@ -189,7 +190,7 @@ def _have_services_started(config_file: Path, timeout_seconds: float) -> bool:
             run_operation(
                 config_file,
                 lambda session: session.model_log_client.fetch_history(),
-                min(timeout_seconds, UNSTARTED_TIMEOUT_SECONDS),
+                min(timeout_seconds, CALL_TIMEOUT_SECONDS),
             )
         except UnavailableError:
             return False

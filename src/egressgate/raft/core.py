@@ -63,9 +63,12 @@ class RaftCore:
         self.election_count = 0
         self._leaderless_term_count = 0  # The terms that this member has entered since it last knew a leader.
         self._deferral_count = 0  # The elections that it has left to others since then.
-        self._deferral_end_seconds = now_seconds
+        self._deferral_end_seconds = now_seconds  # It starts no pre-vote before this time.
+        self._pre_vote_grantee_ids: set[int] = set()  # For the next term.
+        self._next_grant_seconds = now_seconds  # No further member gets its pre-vote before this time.
         self._outbox: deque[tuple[int, Message]] = deque(maxlen=MAX_HELD_MESSAGE_COUNT)
         self._durable_vote = replica.vote
+        self._is_disk_probe_due = False
         self._write_in_flight: Write | None = None
         # The driver calls `handle_timer` at this time. Clients try member 0 first, so it starts at once.
         self.deadline_seconds = now_seconds
@@ -92,8 +95,9 @@ class RaftCore:
             if self._outbox:
                 messages += self._outbox
                 self._outbox.clear()
-        if self._write_in_flight is None and (changed_vote or replica.log.has_unsubmitted_changes()):
-            self._write_in_flight = Write(changed_vote, *replica.log.submit_changes())
+        vote = replica.vote if self._is_disk_probe_due else changed_vote
+        if self._write_in_flight is None and (vote or replica.log.has_unsubmitted_changes()):
+            self._write_in_flight, self._is_disk_probe_due = Write(vote, *replica.log.submit_changes()), False
             return Ready(messages, self._write_in_flight)
         return Ready(messages, None)
 
@@ -136,7 +140,7 @@ class RaftCore:
             case VoteReply():
                 self._handle_vote_reply(sender_id, message, now_seconds)
             case TransferRequest() if is_current_term and sender_id == self.leader_id and not self.is_damaged:
-                self._start_election(now_seconds)
+                self._probe_voters()
 
     def handle_timer(self, now_seconds: float) -> None:
         if now_seconds < self.deadline_seconds:
@@ -179,6 +183,7 @@ class RaftCore:
 
     def _wait_for_leader(self, now_seconds: float) -> None:
         self.role = None
+        self._pre_vote_grantee_ids.clear()
         timing = self._timing
         timeout_seconds = timing.election_timeout_seconds + self.replica.member_id * timing.stagger_seconds
         # An election takes two syncs in sequence. On slow disks, a fixed timeout would end every one of them.
@@ -192,9 +197,12 @@ class RaftCore:
 
     def _suspect_leader(self, role: Followership, first_pre_vote_seconds: float) -> None:
         """Start granting pre-votes, and schedule this member's own after those of lower IDs."""
+        # Of three members, an election needs both followers. Of five, it should not rely on a slow disk.
+        self._is_disk_probe_due |= self.replica.member_count > 3 and not role.is_leader_suspected
         role.is_leader_suspected = True
         rank = self.replica.member_id - (role.leader_id < self.replica.member_id)
-        self.deadline_seconds = first_pre_vote_seconds + rank * self._timing.stagger_seconds
+        pre_vote_seconds = first_pre_vote_seconds + rank * self._timing.stagger_seconds
+        self.deadline_seconds = max(pre_vote_seconds, self._deferral_end_seconds)
 
     def _handle_append_request(self, leader_id: int, request: AppendRequest, now_seconds: float) -> None:
         replica, role = self.replica, self.role
@@ -205,6 +213,7 @@ class RaftCore:
         if not isinstance(role, Followership) or role.leader_incarnation != request.incarnation:
             role = self.role = Followership(replica, leader_id, request.incarnation)
             self._leaderless_term_count = self._deferral_count = 0
+            self._deferral_end_seconds = self._next_grant_seconds = now_seconds
         self._trust_leader(role, now_seconds)
         is_verifying = self._is_verification_notice(request) and not self.is_damaged
         if reply := role.handle_request(request, is_verifying=is_verifying):
@@ -212,6 +221,13 @@ class RaftCore:
 
     def _is_verification_notice(self, request: AppendRequest) -> bool:
         return request.verified_incarnation == self.replica.incarnation
+
+    def _probe_voters(self) -> None:
+        """A successor starts its election once a quorum has answered a pre-vote, even with refusals."""
+        if isinstance(self.role, Followership):
+            self.role.reachable_members = {self.replica.member_id: self.replica.is_verified}
+            request = self._create_vote_request(is_pre_vote=True)
+            self._outbox.extend((member_id, request) for member_id in self.replica.list_peer_ids())
 
     def _start_pre_vote(self, now_seconds: float) -> None:
         if self.is_damaged:
@@ -250,10 +266,17 @@ class RaftCore:
             # A leader that asks for a pre-vote has restarted or stepped down.
             self.handle_disconnect(sender_id, now_seconds)
         role = self.role
+        # Its vote would wait for a pending write, so no candidate may count on it.
+        is_writing = self._write_in_flight is not None or self._is_disk_probe_due
+        if isinstance(role, Leadership) and role.is_transferring and is_writing:
+            return
         has_leader = isinstance(role, Leadership) or (
             isinstance(role, Followership) and not role.is_leader_suspected
         )
-        if has_leader or not is_term_newer:
+        # Two members that both win a pre-vote can split the election, which costs a term and a timeout.
+        is_new_grantee = sender_id not in self._pre_vote_grantee_ids
+        has_rival = is_new_grantee and now_seconds < self._next_grant_seconds
+        if has_leader or not is_term_newer or has_rival or is_writing:
             self._send_vote_reply(sender_id, request, is_granted=False)
             return
         # The longest log has priority, then the lowest ID. An unverified member's vote matters only when
@@ -270,11 +293,12 @@ class RaftCore:
             return
         if has_priority and isinstance(role, Candidacy) and role.is_pre_vote:
             self.role = None
-        if has_priority:
-            # Otherwise a third member's request would make this one a rival, and split a unanimous vote.
-            end_seconds = now_seconds + self._timing.stagger_seconds
-            self._deferral_end_seconds = max(self._deferral_end_seconds, end_seconds)
-        self.deadline_seconds = max(self.deadline_seconds, now_seconds + self._timing.stagger_seconds)
+        end_seconds = now_seconds + self._timing.stagger_seconds
+        if is_new_grantee:  # The retries of a member that cannot win must not block the others.
+            self._pre_vote_grantee_ids.add(sender_id)
+            self._next_grant_seconds = end_seconds
+        self._deferral_end_seconds = max(self._deferral_end_seconds, end_seconds)
+        self.deadline_seconds = max(self.deadline_seconds, end_seconds)
 
     def _handle_vote_request(self, sender_id: int, request: VoteRequest, now_seconds: float) -> None:
         vote = Vote(request.term, sender_id, request.incarnation)
@@ -305,6 +329,10 @@ class RaftCore:
 
     def _handle_vote_reply(self, voter_id: int, reply: VoteReply, now_seconds: float) -> None:
         replica, role = self.replica, self.role
+        if isinstance(role, Followership) and role.reachable_members:
+            role.reachable_members[voter_id] = reply.is_verified
+            if count_votes(role.reachable_members.values(), replica.member_count).value:
+                self._start_election(now_seconds)
         if not isinstance(role, Candidacy) or not reply.is_granted or reply.is_pre_vote != role.is_pre_vote:
             return
         if reply.term != replica.vote.term + role.is_pre_vote:

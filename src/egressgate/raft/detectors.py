@@ -15,16 +15,22 @@ from egressgate.raft.driver import RaftDriver
 from egressgate.raft.follower import Followership
 from egressgate.raft.leader import Leadership
 from egressgate.raft.timing import RaftTiming
+from egressgate.transport.interfaces import PeerNetwork
 
 logger = logging.getLogger(__name__)
 
 
 class LeaderFaultDetector:
     def __init__(
-        self, changes: ChangeSignal, timing: RaftTiming, transfer_leadership: Callable[[], Awaitable[None]]
+        self,
+        changes: ChangeSignal,
+        timing: RaftTiming,
+        peers: PeerNetwork,
+        transfer_leadership: Callable[[], Awaitable[None]],
     ) -> None:
         self._changes = changes
         self._timing = timing
+        self._peers = peers
         self._transfer_leadership = transfer_leadership
         self._waiting_request_count = 0
         self._is_probe_requested = False
@@ -43,8 +49,7 @@ class LeaderFaultDetector:
     async def detect_forever(self, driver: RaftDriver) -> None:
         def is_check_due() -> bool:
             if isinstance(driver.core.role, Leadership):
-                # A commit without the leader's own sync shows that the followers can do without it.
-                return driver.replica.commit_index > driver.replica.log.durable_index
+                return driver.core.role.is_own_sync_behind()
             return isinstance(driver.core.role, Followership) and (
                 self._is_probe_requested or self._waiting_request_count > 0
             )
@@ -72,12 +77,22 @@ class LeaderFaultDetector:
             return False
         driver.core.probe_leader()
         driver.schedule_flush()
-        return await self._changes.confirm_stall(has_progress, self._timing.probe_timeout_seconds)
+        # The kernel of a hung leader acknowledges the probe within this time. Without that, only a new
+        # connection distinguishes a dead machine from a link that a firewall has forgotten.
+        wait_seconds = self._timing.stagger_seconds
+        if not await self._changes.confirm_stall(has_progress, wait_seconds):
+            return False
+        self._peers.repair_link(role.leader_id)
+        return await self._changes.confirm_stall(has_progress, wait_seconds) and (
+            not self._peers.repair_link(role.leader_id)
+            or await self._changes.confirm_stall(has_progress, self._timing.heartbeat_seconds)
+        )
 
     async def _is_own_sync_slow(self, driver: RaftDriver) -> bool:
         role, durable_index = driver.core.role, driver.replica.log.durable_index
         follower_seconds = asyncio.get_running_loop().time() - driver.write_start_seconds
+        min_lag_seconds = self._timing.heartbeat_seconds + self._timing.stagger_seconds
         return await self._changes.confirm_stall(
             lambda: driver.core.role is not role or driver.replica.log.durable_index > durable_index,
-            max(self._timing.max_sync_lag_seconds, self._timing.max_sync_lag_ratio * follower_seconds),
+            max(min_lag_seconds, self._timing.max_sync_lag_ratio * follower_seconds),
         )

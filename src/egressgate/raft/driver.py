@@ -31,6 +31,9 @@ from egressgate.transport.interfaces import PeerNetwork
 TIMER_RESOLUTION_SECONDS = 0.002
 # A timer that is earlier than its deadline by less than this stays, so that a busy node rarely moves it.
 MAX_TIMER_LEAD_SECONDS = 0.02
+SCRUB_INTERVAL_SECONDS = 10.0
+# How long applied entries wait for their database commit, so that one commit serves a whole release.
+SAVE_DELAY_SECONDS = 3.0
 
 Arguments = TypeVarTuple("Arguments")
 
@@ -116,7 +119,8 @@ class RaftDriver:
 
     def handle_disconnect(self, member_id: int) -> None:
         self._calls.handle_disconnect(member_id)
-        self.suspect_leader(member_id)
+        if self._peers.get_link_serial(member_id) is None:
+            self.suspect_leader(member_id)
 
     def suspect_leader(self, member_id: int) -> None:
         self._run_step(self.core.handle_disconnect, member_id, self._loop.time())
@@ -249,7 +253,7 @@ class RaftDriver:
             if derived.applied_index < last_index:
                 self.schedule_flush()
             if self._save_timer is None:
-                delay_seconds = self._timing.save_delay_seconds * self._random.uniform(0.5, 1.5)
+                delay_seconds = SAVE_DELAY_SECONDS * self._random.uniform(0.5, 1.5)
                 self._save_timer = self._loop.call_later(
                     delay_seconds, self._run_step, self._save_derived_state
                 )
@@ -341,7 +345,7 @@ class RaftDriver:
         """Verify one batch per interval. The random start keeps frequent restarts from hiding any part."""
         index = self._random.randint(1, self.replica.log.last.log_index + 1)
         while True:
-            await asyncio.sleep(self._timing.scrub_interval_seconds * self._random.uniform(0.5, 1.5))
+            await asyncio.sleep(SCRUB_INTERVAL_SECONDS * self._random.uniform(0.5, 1.5))
             self._is_vote_check_due = True
             self._wake_writer()
             try:

@@ -15,6 +15,8 @@ class Followership:
         self.leader_incarnation = leader_incarnation
         self.is_leader_suspected = False
         self.silence_start_seconds = 0.0  # Its last message, or when a large entry must have arrived.
+        # After a `TransferRequest`: whether each member that has replied to this one is verified, by ID.
+        self.reachable_members: dict[int, bool] = {}
         self._match_index = 0  # The end of the prefix that is known to equal the leader's.
         self._acknowledged_index = 0
         self._accepted_sequence = 0

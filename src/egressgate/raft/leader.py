@@ -32,6 +32,7 @@ class Progress:
     next_index: int
     match_index: int = 0
     replied_sequence: int = 0
+    unanswered_heartbeat_count: int = 0  # Of those that needed a reply.
     # While probing, only heartbeats are sent. Replies to requests before `probe_sequence` are outdated.
     is_probing: bool = False
     probe_sequence: int = 0
@@ -40,6 +41,7 @@ class Progress:
     in_flight_size_bytes: int = 0
     naming_index: int | None = None  # The record of this term that names the unverified incarnation.
     is_verification_granted: bool = False
+    transfer_request_count: int = 0
 
     def can_send_entries(self) -> bool:
         return (
@@ -80,12 +82,14 @@ class Leadership:
         self._sequence = 0
         self._requested_read_sequence = 0
         self.confirmed_read_sequence = 0
-        self._heartbeat_sequences: deque[int] = deque(maxlen=timing.check_quorum_heartbeat_count)
+        # Counting heartbeats instead of seconds keeps this member's own pause from looking like a fault.
+        self._heartbeat_sequences: deque[int] = deque(maxlen=2 * timing.reply_heartbeat_count)
         self._stalled_heartbeat_count = 0
         self._blocked_link_seconds = 0.0  # For this long, unanswered heartbeats do not count.
         self.is_transferring = False
         self._is_transfer_request_due = False
         self._transfer_sequence = 0
+        self._successor_id: int | None = None  # None: any follower.
         # Whether the last round of requests makes the next heartbeat unnecessary for one interval.
         self.is_heartbeat_replaced = False
         # The last index and read sequence at the last round that reached every follower.
@@ -108,11 +112,17 @@ class Leadership:
         return [member_id for member_id, progress in self._followers if progress.match_index >= index]
 
     def is_follower_silent(self, member_id: int) -> bool:
-        """Return whether the follower has answered none of the heartbeats that check-quorum counts."""
-        sequences = self._heartbeat_sequences
-        return len(sequences) > 1 and self._members[member_id].replied_sequence < sequences[0]
+        return self._members[member_id].unanswered_heartbeat_count > 1
 
-    def start_transfer(self) -> None:
+    def is_own_sync_behind(self) -> bool:
+        """Return whether a majority may do without this member. A silent one may still reach the others."""
+        ahead_ids = self.list_current_followers(self._own.match_index + 1)
+        return bool(ahead_ids) and self._replica.member_count // 2 < sum(
+            member_id in ahead_ids or self.is_follower_silent(member_id) for member_id, _ in self._followers
+        )
+
+    def start_transfer(self, successor_id: int | None = None) -> None:
+        self._successor_id = successor_id
         self.is_transferring = self._is_transfer_request_due = True
         self._transfer_sequence = self._sequence + 1
         self._schedule_requests()
@@ -125,7 +135,7 @@ class Leadership:
         log, sequences = self._replica.log, self._heartbeat_sequences
         is_write_pending = log.durable_index < log.last.log_index
         self._stalled_heartbeat_count = self._stalled_heartbeat_count + 1 if is_write_pending else 0
-        if self._stalled_heartbeat_count > self._timing.stalled_disk_heartbeat_count:
+        if self._stalled_heartbeat_count * self._timing.heartbeat_seconds > self._timing.max_sync_seconds:
             return False
         if self._blocked_link_seconds > 0:
             self._blocked_link_seconds -= self._timing.heartbeat_seconds
@@ -133,6 +143,8 @@ class Leadership:
             return False
         else:
             sequences.append(self._sequence + 1)
+            for _, progress in self._followers:
+                progress.unanswered_heartbeat_count += not self._is_follower_idle(progress)
         self._schedule_requests()
         self._is_transfer_request_due = self.is_transferring
         return True
@@ -152,6 +164,7 @@ class Leadership:
         if reply.incarnation != progress.incarnation:
             progress = self._reset_progress(member_id, reply.incarnation)
         progress.is_verified |= reply.is_verified
+        progress.unanswered_heartbeat_count = 0
         if reply.sequence > progress.replied_sequence:
             progress.replied_sequence = reply.sequence
         index = min(reply.index, self._replica.log.last.log_index)
@@ -185,7 +198,9 @@ class Leadership:
             self._sequence += 1
         if self._is_transfer_request_due and (successor_id := self._choose_successor()) is not None:
             messages.append((successor_id, TransferRequest(self._replica.incarnation, self.term)))
-            self._is_transfer_request_due = False
+            self._members[successor_id].transfer_request_count += 1
+            # The next heartbeat asks another successor, so this one gets a whole interval.
+            self._is_transfer_request_due, self.is_heartbeat_replaced = False, True
         return messages
 
     def _collect_batches(
@@ -307,11 +322,16 @@ class Leadership:
         return find_quorum_level([(member.replied_sequence, member.is_verified) for member in self._members])
 
     def _choose_successor(self) -> int | None:
-        """Return a verified follower that holds the whole, committed log and replied during the transfer."""
-        for member_id, progress in self._followers:
-            is_current = (
-                progress.match_index == self._replica.log.last.log_index == self._replica.commit_index
-            )
-            if is_current and progress.is_verified and progress.replied_sequence >= self._transfer_sequence:
-                return member_id
-        return None
+        """Return a verified follower that holds the whole log and replied during the transfer."""
+        last_index = self._replica.log.last.log_index
+        if self._replica.commit_index < last_index and not self.is_own_sync_behind():
+            return None
+        member_ids = (
+            member_id
+            for member_id, progress in self._followers
+            if progress.match_index == last_index
+            and progress.is_verified
+            and self._successor_id in (None, member_id)
+            and progress.replied_sequence >= self._transfer_sequence
+        )
+        return min(member_ids, key=lambda each: self._members[each].transfer_request_count, default=None)

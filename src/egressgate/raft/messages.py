@@ -63,7 +63,7 @@ class CommitNotice(_Frame, tag=4, frozen=True):
 
 
 class TransferRequest(_Frame, tag=5, frozen=True):
-    """Asks a follower that holds the whole log to start an election at once."""
+    """Asks a follower that holds the whole log to start an election, if it reaches a quorum."""
 
     term: Number
 

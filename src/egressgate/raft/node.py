@@ -26,6 +26,8 @@ __all__ = ["LeaderTask", "RaftNode", "RaftTiming", "StateMachine"]
 LeaderTask = Callable[[], Coroutine[Any, Any, None]]
 
 _DEFAULT_TIMING = RaftTiming()
+# The applied entries are saved at once at this size, which bounds what a restart has to replay.
+_MAX_UNSAVED_SIZE_BYTES = 256 << 10
 
 
 class RaftNode:
@@ -43,10 +45,10 @@ class RaftNode:
         self._environment = environment
         self._peers = peers
         self._timing = timing
-        self._derived = DerivedState(environment.disk, state_machine, timing.max_unsaved_size_bytes)
+        self._derived = DerivedState(environment.disk, state_machine, _MAX_UNSAVED_SIZE_BYTES)
         self._requests = PendingRequests()
         self._calls = CallChannel(self._send_call_frame, environment.random.randrange(1, MAX_NUMBER))
-        self._detector = LeaderFaultDetector(self._requests.changes, timing, self.transfer_leadership)
+        self._detector = LeaderFaultDetector(self._requests.changes, timing, peers, self.transfer_leadership)
         self.monitor_leader = self._detector.monitor_leader
         self._driver: RaftDriver | None = None  # Set once the storage is open.
 
@@ -244,18 +246,24 @@ class RaftNode:
     def is_follower_silent(self, member_id: int) -> bool:
         return self.is_leader and self._require_leadership()[1].is_follower_silent(member_id)
 
-    async def transfer_leadership(self) -> None:
+    async def transfer_leadership(self, successor_id: int | None = None) -> None:
         """Try for one election timeout to make a follower the leader. Proposals are refused meanwhile."""
         if not self.is_leader:
             return
         driver, leadership = self._require_leadership()
-        leadership.start_transfer()
+        leadership.start_transfer(successor_id)
         driver.schedule_flush()
-        try:
+        # If a commit needs this member's slow sync, its silent followers may be down, and no successor exist.
+        commit_index = driver.replica.commit_index
+        is_needed = leadership.is_own_sync_behind() and commit_index <= driver.replica.log.durable_index
+
+        def is_finished() -> bool:
             # The successor may need this member's vote, so wait for its first request.
-            await self._requests.changes.wait_until(
-                lambda: self.leader_id not in (None, self.member_id), self._timing.election_timeout_seconds
-            )
+            has_successor = self.leader_id not in (None, self.member_id)
+            return has_successor or (is_needed and driver.replica.commit_index > commit_index)
+
+        try:
+            await self._requests.changes.wait_until(is_finished, self._timing.election_timeout_seconds)
         finally:
             leadership.cancel_transfer()
 

@@ -47,6 +47,7 @@ class Quorum:
         self.exchanger = exchanger
         self.get_incarnation = get_incarnation
         self.rounds: dict[_Round, None] = {}
+        self.silent_peers: set[Peer] = set()  # Those whose last call from `repair` timed out.
 
     async def finish_rounds_forever(self) -> None:
         """Wake the rounds that lack only this replica's own sync."""
@@ -86,7 +87,7 @@ class _Round:
         self._rebuild_count = quorum.log.derived.rebuild_count
         self._restart_count = quorum.group.count_restarts()
         self._outcomes: dict[Peer, Outcome] = {}
-        self._errors: list[str] = []  # An exception would form a cycle that keeps the records alive.
+        self._errors: dict[Peer, str] = {}  # An exception would form a cycle that keeps the records alive.
 
     async def collect_outcomes(self, records: list[bytes], deadline: float) -> Snapshot | None:
         loop, log = asyncio.get_running_loop(), self._quorum.log
@@ -131,14 +132,14 @@ class _Round:
     def describe_failure(self) -> UnavailableError:
         if any(outcome.diverged_origins for outcome in self._outcomes.values()):
             return DivergedError("the shard's replicas hold conflicting branches of this site's log")
-        reasons = "".join(f"; {error}" for error in self._errors)
+        reasons = "".join(f"; {error}" for error in self._errors.values())
         return UnavailableError(f"no majority of the shard's verified replicas answered{reasons}")
 
     async def _run_exchange(self, peer: Peer, records: list[bytes]) -> None:
         try:
             self._outcomes[peer] = await self._quorum.exchanger.agree_with(peer, self._key, records)
         except EgressGateError as error:
-            self._errors.append(str(error))
+            self._errors[peer] = str(error)
         self.changes.notify_waiters()
 
     def _is_finished(self) -> bool:
@@ -146,8 +147,11 @@ class _Round:
             return False
         if self._find_majority(self._quorum.log.synced_index) is not None or self.is_outdated():
             return True
-        has_ended = len(self._outcomes) + len(self._errors) == len(self._quorum.group.peers)
-        return has_ended and self._find_majority(None) is None
+        ended_peers = {*self._outcomes, *self._errors}
+        if self._outcomes and not self._is_delivery:
+            # Gates would take a replica that holds their rechecks for a dead one, and deliver elsewhere.
+            ended_peers |= self._quorum.silent_peers
+        return len(ended_peers) == len(self._quorum.group.peers) and self._find_majority(None) is None
 
     def _find_majority(self, synced_index: int | None) -> Snapshot | None:
         """Count this replica up to `synced_index`; with None, as if it had synced everything."""

@@ -113,7 +113,9 @@ class Repairer:
             async with asyncio.timeout(self._call_timeout_seconds):
                 reply: Changes = await self._peer.call(request)
         except TimeoutError:
+            self._quorum.silent_peers.add(self._peer)
             raise UnavailableError(f"member {self._peer.member_id} did not reply") from None
+        self._quorum.silent_peers.discard(self._peer)
         return reply
 
     async def _exchange_differences(self) -> None:

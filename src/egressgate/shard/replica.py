@@ -160,6 +160,7 @@ class ShardReplica:
         self._changes.notify_waiters()
 
     def _handle_request(self, peer: Peer, call_id: int, request: PeerRequest) -> PeerReply | None:
+        self._quorum.silent_peers.discard(peer)
         if isinstance(request, Offer):
             return self._exchanger.answer_offer(peer, call_id, request)
         if isinstance(request, ChangesRequest):

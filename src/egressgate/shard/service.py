@@ -24,6 +24,7 @@ class ShardService:
     async def run(self) -> None:
         with open_task_scope() as spawn:
             spawn(self._missing_sites.count_forever())
+            spawn(self._sites.admit_stored_signers())
             await self.replica.run()
 
     def get_max_request_bytes(self, request: Request) -> int:

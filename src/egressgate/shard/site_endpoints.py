@@ -46,13 +46,21 @@ class SiteEndpoints:
         self.delivery_count = 0  # Those that this replica has answered.
         self._replica = replica
         self._store = replica.store
+        self._admission = SiteAdmission(
+            replica.settings.vendor_key, self._require_loaded, self._authorize_site, replica.run_in_worker
+        )
+
+    async def admit_stored_signers(self) -> None:
+        """Otherwise each gate's first delivery after a start would get 415, and be sent again undeflated."""
+        log = self._replica.log
+        await log.changes.wait_until(lambda: log.is_loaded)
+        for snapshot in self._store.list_changed_snapshots(0):
+            if snapshot.chain is not None:
+                self._admission.add_signers(snapshot.chain.roster.list_replica_keys(), snapshot.key)
 
     def add_routes(self, router: Router) -> None:
         settings = self._replica.settings
-        admission = SiteAdmission(
-            settings.vendor_key, self._require_loaded, self._authorize_site, self._replica.run_in_worker
-        )
-        options = (settings.shard, settings.key, admission)
+        options = (settings.shard, settings.key, self._admission)
         router.add_signed(shard.DELIVER, self._accept_delivery, *options)
         router.add_signed(shard.READ_MIRROR_HEAD, self._read_head, *options)
         router.add_signed(shard.READ_MIRROR, self._read_page, *options)

@@ -15,6 +15,7 @@ import msgspec
 from egressgate.api.replica_serials import parse_minimum_serials
 from egressgate.errors import EgressGateError, NotLeaderError, UnavailableError
 from egressgate.signedlog.replica import LogReplica
+from egressgate.signedlog.transfer_fallback import ClientPathMonitor
 from egressgate.transport.error_body import encode_error
 from egressgate.transport.interfaces import PeerIdentity, Request, Response
 from egressgate.transport.rpc import Endpoint
@@ -40,6 +41,7 @@ class Forwarder:
     def __init__(
         self,
         replica: LogReplica[Any],
+        is_halted: Callable[[], bool],
         handle_request: Callable[[Request], Awaitable[Response]],
         write_endpoints: Collection[Endpoint[Any, Any]],
         secret_endpoint: Endpoint[Any, Any],
@@ -53,6 +55,7 @@ class Forwarder:
         self._write_paths = frozenset(endpoint.path for endpoint in write_endpoints)
         self._secret_path = secret_endpoint.path
         self._running_writes: dict[tuple[object, ...], asyncio.Task[Response]] = {}
+        self._client_paths = ClientPathMonitor(replica, is_halted)
         self.forwarded_count = 0
         replica.calls.add_handler(_ForwardedRequest, self._serve_forwarded_request)
 
@@ -70,6 +73,7 @@ class Forwarder:
             if has_needed_serials and node.is_verified and loop.time() < deadline:
                 async with asyncio.timeout_at(deadline):
                     return await self._send_to_leader(request, minimum_serials or [0] * node.member_count)
+        self._client_paths.record_redirect(_get_role(request))
         return encode_error(NotLeaderError(node.leader_id))
 
     async def _send_to_leader(self, request: Request, minimum_serials: list[int]) -> Response:
@@ -136,6 +140,11 @@ class Forwarder:
 
     async def _run_handler(self, request: Request) -> Response:
         try:
-            return await self._handle_request(request)
+            with self._client_paths.track_request(_get_role(request)):
+                return await self._handle_request(request)
         except EgressGateError as error:
             return encode_error(error)
+
+
+def _get_role(request: Request) -> str:
+    return request.peer.role if request.peer else ""

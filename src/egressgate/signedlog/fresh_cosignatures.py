@@ -5,6 +5,7 @@ cosignature on can therefore withhold it, but cannot make an old checkpoint look
 """
 
 import asyncio
+import contextlib
 from collections.abc import Callable
 from typing import Any
 
@@ -14,7 +15,7 @@ from egressgate.signedlog.publisher import Publisher
 from egressgate.signedlog.replica import LogReplica
 from egressgate.tlog.keys import parse_verifier_key
 from egressgate.tlog.note import Note, parse_note, select_signatures, verify_signatures
-from egressgate.transport.timing import COSIGNATURE_REFRESH_SECONDS
+from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, COSIGNATURE_REFRESH_SECONDS
 
 
 class FreshCosignatures:
@@ -32,9 +33,12 @@ class FreshCosignatures:
         replica, spawn = self._replica, self._get_publisher().spawn
         while True:
             await asyncio.sleep(COSIGNATURE_REFRESH_SECONDS)
-            await replica.outbound.call_witnesses(
+            call = replica.outbound.call_witnesses(
                 replica.store.state, self._fetch_cosignature, lambda: False, spawn, operation="report"
             )
+            # A hung witness accepts connections, which would extend the call and delay the next refresh.
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(call, CALL_TIMEOUT_SECONDS)
 
     async def _fetch_cosignature(self, witness: Witness, attempt: WitnessAttempt) -> None:
         if witness.is_standard:

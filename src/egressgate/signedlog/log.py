@@ -38,6 +38,7 @@ from egressgate.signedlog.records import StoreSetting
 from egressgate.signedlog.refill import Refiller
 from egressgate.signedlog.replica import LogReplica, ReplicaSettings
 from egressgate.signedlog.rollback_check import describe_recovery
+from egressgate.signedlog.transfer_fallback import monitor_vendor_path
 from egressgate.signedlog.view import LogView
 from egressgate.tlog.keys import SigningKey
 from egressgate.tlog.merkle import build_inclusion_proof
@@ -70,7 +71,7 @@ class SignedLog(Generic[State]):
         self.features = FeatureNegotiator(replica, feature_names)
         self.refiller = Refiller(replica, self._get_publisher, self.get_mirror)
         self.fresh_cosignatures = FreshCosignatures(replica, self._get_publisher)
-        self.create_forwarder = functools.partial(Forwarder, replica)
+        self.create_forwarder = functools.partial(Forwarder, replica, self._is_halted)
         self._bootstrap = settings.bootstrap
         self._publisher: Publisher[State] | None = None
         self._append_lock = asyncio.Lock()
@@ -105,9 +106,10 @@ class SignedLog(Generic[State]):
                 self._mirror = MirrorLink(replica, self._publisher)
                 replica.leader_term = self._node.term
                 self.notify_waiters()
-                own_tasks = (
+                own_tasks: Sequence[LeaderTask] = (
                     self._publisher.publish_forever,
                     self.features.enable_features,
+                    functools.partial(monitor_vendor_path, replica, self._publisher, self._is_halted),
                 )
                 for leader_task in (*own_tasks, *leader_tasks):
                     spawn_task(leader_task())
@@ -123,6 +125,11 @@ class SignedLog(Generic[State]):
         if self._publisher is None or not self._node.is_leader:
             raise NotLeaderError(self.leader_id)
         return self._publisher
+
+    def _is_halted(self) -> bool:
+        """Return whether this replica leads, and has evidence of a rollback."""
+        publisher = self._publisher
+        return publisher is not None and (publisher.rollback is not None or self._mirror.has_mismatch)
 
     def require_leadership(self) -> None:
         """Raise `NotLeaderError` unless the leader tasks run here. It asks no other replica."""
@@ -240,9 +247,8 @@ class SignedLog(Generic[State]):
         async with self._append_lock:
             if not await self.wait_as_leader(lambda: self._may_admit(publisher), CALL_TIMEOUT_SECONDS):
                 raise UnavailableError(publisher.delay_reason or "earlier entries are not witnessed yet")
-            if publisher.clock.estimate_time() is None:
-                await publisher.request_round()
-            draft = Draft(self.store.state, publisher.clock.estimate_time())
+            time_seconds = await publisher.confirm_time()
+            draft = Draft(self.store.state, time_seconds)
             if is_time_required and draft.agreed_time_seconds is None:
                 raise UnavailableError(publisher.delay_reason or "the time is not confirmed yet")
             yield draft

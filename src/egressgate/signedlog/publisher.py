@@ -81,11 +81,16 @@ class Publisher(Generic[State]):
 
     async def request_round(self) -> Round | None:
         """Return the outcome of a round that starts after this call; None if it failed."""
-        if self._run_index != self._replica.ended_run_count:  # The caller held it while its task ended.
-            raise NotLeaderError(self._replica.node.leader_id)
-        number = self.start_round()
-        await self._replica.wait_as_leader(lambda: self._finished_count >= number)
+        await self._wait_for_round(self.start_round())
         return self._last_round
+
+    async def confirm_time(self) -> int | None:
+        """Return the agreed time. A running round, such as a new leader's first, spares it a further one."""
+        if self.clock.estimate_time() is None:
+            await self._wait_for_round(self._started_count)
+        if self.clock.estimate_time() is None:
+            await self.request_round()
+        return self.clock.estimate_time()
 
     async def publish_forever(self) -> None:
         replica = self._replica
@@ -107,6 +112,11 @@ class Publisher(Generic[State]):
                 await backoff.wait_after_failure()
             else:
                 backoff.reset_delay()
+
+    async def _wait_for_round(self, number: int) -> None:
+        if self._run_index != self._replica.ended_run_count:  # The caller held it while its task ended.
+            raise NotLeaderError(self._replica.node.leader_id)
+        await self._replica.wait_as_leader(lambda: self._finished_count >= number)
 
     def _has_work(self) -> bool:
         if self._requested_count > self._started_count:

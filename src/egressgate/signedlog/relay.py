@@ -6,6 +6,7 @@ leader cancels, so that the leader schedules a relayed attempt like one of its o
 """
 
 import asyncio
+import math
 import random
 from dataclasses import dataclass
 from typing import Any
@@ -24,7 +25,7 @@ from egressgate.transport.interfaces import (
     Response,
     StaleConnectionError,
 )
-from egressgate.transport.timing import MIN_OVERDUE_SECONDS
+from egressgate.transport.timing import MIN_BYTES_PER_SECOND, MIN_OVERDUE_SECONDS
 
 # Relayed requests share a link with replication. Beyond this size, a follower gets no further one.
 MAX_PENDING_BYTES = 4 * 2**20
@@ -58,6 +59,7 @@ class _PendingRelay:
     follower_id: int
     size_bytes: int
     progress: RequestProgress
+    monitor: RequestMonitor
 
 
 class RelayClient:
@@ -98,9 +100,14 @@ class RelayClient:
         if sum(sizes) > MAX_PENDING_BYTES:
             raise UnavailableError(f"member {follower_id} is relaying over {MAX_PENDING_BYTES} bytes already")
         request_id = self._random.getrandbits(63)
-        progress = RequestProgress(None, pending_step=f"member {follower_id} did not answer")
-        pending = self._pending[request_id] = _PendingRelay(follower_id, len(request.body), progress)
+        # A follower that has the request reports its progress within half of MIN_OVERDUE_SECONDS.
+        loss_seconds = MIN_OVERDUE_SECONDS + len(request.body) / MIN_BYTES_PER_SECOND
+        loss_time = asyncio.get_running_loop().time() + loss_seconds
+        progress = RequestProgress(
+            None, pending_step=f"member {follower_id} did not answer", loss_time=loss_time
+        )
         monitor = request.monitor or RequestMonitor()
+        pending = self._pending[request_id] = _PendingRelay(follower_id, len(request.body), progress, monitor)
         monitor.read_progress = lambda: pending.progress
         message = _RelayRequest(
             term,
@@ -134,6 +141,8 @@ class RelayClient:
             if send_time is None and notice.progress.send_time is not None:
                 send_time = asyncio.get_running_loop().time()
             pending.progress = notice.progress._replace(send_time=send_time)
+            if notice.progress.loss_time < math.inf:
+                pending.monitor.wake_caller()
         return b""
 
 
@@ -180,7 +189,7 @@ class RelayServer:
         self._running[message.request_id], reported_progress = (task, monitor), None
         try:
             while not (await asyncio.wait((task,), timeout=MIN_OVERDUE_SECONDS / 2))[0]:
-                if (progress := monitor.read_progress()) and progress != reported_progress:
+                if (progress := _read_relayed_progress(monitor)) and progress != reported_progress:
                     reported_progress = progress
                     notice = _ProgressNotice(message.request_id, progress)
                     node.notify_member(sender_id, msgspec.msgpack.encode(notice))
@@ -201,3 +210,11 @@ class RelayServer:
             monitor.closes_on_cancel = notice.closes_connection
             task.cancel()
         return b""
+
+
+def _read_relayed_progress(monitor: RequestMonitor) -> RequestProgress | None:
+    """The leader has another clock, so it learns only whether the loss time has passed."""
+    if (progress := monitor.read_progress()) is None:
+        return None
+    is_lost = progress.loss_time <= asyncio.get_running_loop().time()
+    return progress._replace(loss_time=-math.inf if is_lost else math.inf)

@@ -38,6 +38,7 @@ class WitnessClient:
         self._sizes: dict[tuple[str, int], int] = {}  # By witness key and generation.
         self._claimed_sizes: dict[int, dict[str, int]] = collections.defaultdict(dict)
         self._locks: dict[tuple[str, int | None], asyncio.Lock] = collections.defaultdict(asyncio.Lock)
+        self._attempted_sizes: dict[str, int] = {}  # By witness key.
         self._newest_request: tuple[LogState, Note] | None = None
 
     def get_claimed_sizes(self) -> dict[str, int]:
@@ -59,6 +60,9 @@ class WitnessClient:
 
         async def request_cosignature(witness: Witness, attempt: WitnessAttempt) -> None:
             nonlocal note
+            if self._attempted_sizes.get(witness.key) == state.size > self._store.head.witnessed_size:
+                self._outbound.open_mirror_connection()  # The shard may return together with this witness.
+            self._attempted_sizes[witness.key] = state.size
             reply = await self._request_cosignature(request, witness, attempt)
             if not is_complete():
                 key = parse_verifier_key(witness.key)

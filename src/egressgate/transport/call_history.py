@@ -5,6 +5,7 @@ import random
 from collections import Counter, defaultdict
 from collections.abc import Hashable, Iterable
 from typing import Any, Generic, NamedTuple, TypeVar
+from urllib.parse import urlsplit
 
 from egressgate.transport.throttling import Throttle
 
@@ -29,16 +30,24 @@ class CallHistory:
         self.last_latency_seconds = 0.0  # Of any operation, so it is the first to show a fleet's burst.
         # Candidates whose last attempt failed or was overdue, with the sequence number of that failure.
         self.suspects: dict[Candidate[Any], int] = {}
+        self.silent_targets: set[Hashable] = set()  # Since their last response, on any path.
         self._failure_sequences = itertools.count(1)
         # By target: the relay of its last reply, until that path fails or the direct one works again.
         self.working_relays: dict[Hashable, int] = {}
+        # By relay that could not connect: its earliest next attempt, while its target stays silent.
+        self.relay_retry_times: dict[Candidate[Any], float] = {}
         self._path_failure_counts: Counter[int | None] = Counter()  # Since the last response on each path.
         self._latencies_seconds: dict[Hashable, tuple[float, float]] = {}
         self._sort_keys: dict[Hashable, float] = defaultdict(random_source.random)
+        self._lost_hosts: set[str] = set()  # Since the last reply of a shuffled target.
 
     def shuffle_targets(self, targets: Iterable[Target]) -> list[Target]:
-        """Return `targets` in this client's own constant order, which spreads a fleet over them."""
-        return sorted(targets, key=self._sort_keys.__getitem__)
+        """Return `targets` in this client's own constant order, which spreads a fleet over them.
+
+        A host that has just lost a request comes last, because a witness and a shard replica may share it.
+        """
+        shuffled = sorted(targets, key=self._sort_keys.__getitem__)
+        return sorted(shuffled, key=lambda each: urlsplit(str(each)).hostname in self._lost_hosts)
 
     def is_path_suspect(self, via: int | None) -> bool:
         return self._path_failure_counts[via] >= PATH_FAILURE_COUNT
@@ -65,15 +74,24 @@ class CallHistory:
     def record_reply(self, candidate: Candidate[Any], *, is_first: bool) -> None:
         """`is_first` means that the target has not replied to the same call on another path."""
         self.clear_suspicion(candidate)
+        if candidate.target in self._sort_keys:
+            self._lost_hosts.clear()
         if candidate.via is None:
             self.working_relays.pop(candidate.target, None)
         elif is_first:
             self.working_relays[candidate.target] = candidate.via
 
+    def record_loss(self, candidate: Candidate[Any]) -> None:
+        """Note that the kernel of its host has stopped acknowledging packets."""
+        if candidate.via is None and (host := urlsplit(str(candidate.target)).hostname):
+            self._lost_hosts.add(host)
+
     def record_silence(self, candidate: Candidate[Any]) -> None:
         self.add_suspects([candidate])
+        self.silent_targets.add(candidate.target)
         self._path_failure_counts[candidate.via] += 1
 
     def clear_suspicion(self, candidate: Candidate[Any]) -> None:
         self.suspects.pop(candidate, None)
+        self.silent_targets.discard(candidate.target)
         self._path_failure_counts.pop(candidate.via, None)

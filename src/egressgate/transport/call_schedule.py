@@ -1,14 +1,14 @@
 """Decides when a call is sent to which candidate. Pure: the caller passes the time and the outcomes.
 
 1. A call keeps as many timely attempts running as it needs answers.
-2. An attempt that is overdue keeps running, and the next candidate starts, on a new connection. The delay
-   begins at twice the usual latency and doubles. Progress of a transfer postpones it. A target whose kernel
-   has acknowledged the request gets no copy while the request may be in its queue.
-3. The next candidate shares the least with those that failed: another target, then another path.
-4. A candidate that failed is tried again after a backoff.
-5. A busy target is asked again when it said. It counts as a timely attempt, but for a long wait only if a
-   second target is busy too.
-6. Once a server has shown that it is alive and slow, the delay is long, because a copy only adds to its load.
+2. An attempt is slow after twice the usual latency, unless its transfer makes progress. It is lost when the
+   server's kernel stops acknowledging its packets. Either makes it overdue: it keeps running, and the next
+   candidate starts, on a new connection. Both delays double with each further attempt.
+3. The next candidate shares the least with those that failed: another target, then another connection, then
+   another path. A target gets no copy while the request may be in its queue.
+4. A candidate that failed is tried again after a backoff, and a busy one when it said.
+5. An attempt is timely while it gets heartbeats, so a request waits in a server's queue without a copy.
+6. A second slow server shows an overload. The delay is then long, because a copy only adds to the load.
 
 Safety depends on none of this, because every request is idempotent.
 """
@@ -24,7 +24,7 @@ from egressgate.transport.call_history import PATH_FAILURE_COUNT, CallHistory, C
 from egressgate.transport.interfaces import RequestProgress
 from egressgate.transport.throttling import ServerBusyError
 from egressgate.transport.timing import (
-    CALL_TIMEOUT_SECONDS,
+    HANDSHAKE_TIMEOUT_SECONDS,
     LIVE_SERVER_OVERDUE_SECONDS,
     MIN_OVERDUE_SECONDS,
     MIN_REPEAT_SECONDS,
@@ -45,9 +45,42 @@ class ScheduledAttempt(Generic[Target]):
     candidate: Candidate[Target]
     start_time: float
     needs_new_connection: bool  # Its path was silent, or another was, so its old connections may be dead.
+    backoff_seconds: float = 0.0  # Extends the delay of a hedge.
+    min_loss_time: float = -math.inf  # Spaces the hedges on a path that is known to be lost.
     is_overdue: bool = False
     has_connected: bool = False
     progress: RequestProgress | None = None
+
+    def get_loss_time(self) -> float:
+        if self.progress is None:
+            return math.inf
+        # A long transfer outlasts a few retransmissions.
+        loss_time = self.progress.loss_time + min(self.progress.transfer_seconds, LIVE_SERVER_OVERDUE_SECONDS)
+        return max(loss_time, self.min_loss_time)
+
+    def may_have_arrived(self) -> bool:
+        return self.has_connected or self.progress is None
+
+    def is_slow(self, now: float) -> bool:
+        """Return whether it is overdue although its path works."""
+        return self.is_overdue and self.may_have_arrived() and now < self.get_loss_time()
+
+    def get_queue_end_time(self) -> float:
+        """Return until when its target gets no copy, on any path."""
+        if (
+            (progress := self.progress) is None
+            or progress.send_time is None
+            or progress.is_acknowledged is None
+        ):
+            return -math.inf
+        return min(progress.send_time + MIN_REPEAT_SECONDS, self.get_loss_time())
+
+    def get_repeat_time(self) -> float:
+        """Return until when its candidate gets no copy, which would wait for the same lookup or server."""
+        if (progress := self.progress) is None or progress.send_time is not None:
+            return self.get_queue_end_time()
+        wait_seconds = HANDSHAKE_TIMEOUT_SECONDS if progress.is_in_handshake else LIVE_SERVER_OVERDUE_SECONDS
+        return min(self.start_time + wait_seconds, self.get_loss_time())
 
 
 @dataclass(slots=True)
@@ -58,7 +91,6 @@ class _TargetState:
     retry_count: int = 0
     retry_time: float = -math.inf
     busy_candidate: Candidate[Any] | None = None  # Set if its last response was "busy", on a path that works.
-    is_awaited: bool = False  # It is busy, and no other target is asked instead.
 
 
 class CallSchedule(Generic[Target]):
@@ -81,6 +113,7 @@ class CallSchedule(Generic[Target]):
         self._candidates = candidates
         self._deadline = deadline
         self._start_time = self._end_time = math.inf
+        self._last_heartbeat_deadline = -math.inf  # Of any attempt.
         self._needed_count = needed_count
         self._fan_out = fan_out
         self._first_index = first_index
@@ -88,8 +121,6 @@ class CallSchedule(Generic[Target]):
         self._latencies_seconds = history.get_latencies_seconds(operation)
         # The smaller of two latencies counts, so that the end of an outage does not become the usual one.
         self._delay_seconds = max(MIN_OVERDUE_SECONDS, 2 * min(self._latencies_seconds or [0.0]))
-        # For an attempt of which no byte has arrived. A slow server on another path does not raise it.
-        self._path_delay_seconds = self._delay_seconds
         # A burst that has just queued at the witnesses queues at the shard next.
         self._queue_seconds = min(2 * history.last_latency_seconds, MIN_REPEAT_SECONDS)
         self._targets: dict[Target, _TargetState] = defaultdict(_TargetState)
@@ -98,7 +129,7 @@ class CallSchedule(Generic[Target]):
         self._ended_candidates: set[Candidate[Target]] = set()
         self._redirect_index: int | None = None
         self._followed_indexes: set[int] = set()
-        self._has_overdue_attempt = self._awaits_connection = False
+        self._has_overdue_attempt = False
 
     def start_due_attempts(self, now: float) -> list[ScheduledAttempt[Target]]:
         first_new_index = len(self.running)
@@ -115,24 +146,29 @@ class CallSchedule(Generic[Target]):
             self._start_extra_attempts(now)
         return self.running[first_new_index:]
 
-    def get_overdue_time(self) -> float:
-        """Return when the next attempt becomes overdue, unless it makes progress."""
-        return min(map(self._get_due_time, self.running), default=math.inf)
+    def get_overdue_time(self, now: float) -> float:
+        """Return when the next attempt becomes slow, unless it makes progress."""
+        return min(
+            (self._get_due_time(each, now) for each in self._list_pending_attempts()), default=math.inf
+        )
 
     def get_retry_time(self, now: float) -> float:
-        """Return the next time after `now` at which `start_due_attempts` may have more to start."""
+        """Return the next time after `now` at which an attempt may be lost, or another may start."""
         times = [state.retry_time for state in self._targets.values()]
-        for attempt in self.running:
-            if attempt.is_overdue:
-                # The end of a handshake does not wake the call, so its progress is polled.
-                repeat_time = min(_get_repeat_time(attempt), now + LIVE_SERVER_OVERDUE_SECONDS)
-                times += (repeat_time, _get_queue_end_time(attempt))
+        times += map(self._get_relay_retry_time, self._history.relay_retry_times)
+        for attempt in self._list_pending_attempts():
+            # Without a loss time, its progress is polled.
+            loss_time = attempt.get_loss_time()
+            times += (
+                attempt.get_repeat_time(),
+                loss_time if loss_time < math.inf else now + MIN_OVERDUE_SECONDS,
+            )
         return min((time for time in times if time > now), default=math.inf)
 
-    def has_packet_loss(self, now: float) -> bool:
-        """Return whether each due attempt lacks an acknowledgement, which needs no process to run."""
-        due_attempts = [each for each in self.running if self._get_due_time(each) <= now]
-        return {each.progress and each.progress.is_acknowledged for each in due_attempts} == {False}
+    def get_last_loss_time(self) -> float:
+        """Return when all pending attempts have lost their paths, which may precede the call."""
+        attempts = self._list_pending_attempts()
+        return max((each.progress.loss_time if each.progress else math.inf for each in attempts), default=0.0)
 
     def is_exhausted(self) -> bool:
         """Return whether every candidate of an unanswered target has failed, and none may still answer."""
@@ -144,45 +180,38 @@ class CallSchedule(Generic[Target]):
 
     def has_stragglers(self) -> bool:
         """Return whether an attempt is running at a target that has not responded on another path."""
-        states = [(self._targets[each.candidate.target], each) for each in self.running]
-        return any(
-            not (state.is_answered or (state.has_refused and each.is_overdue)) for state, each in states
+        attempts = self._list_pending_attempts()
+        return not all(
+            each.is_overdue and self._targets[each.candidate.target].has_refused for each in attempts
         )
 
     def record_progress(self, attempt: ScheduledAttempt[Target], progress: RequestProgress | None) -> None:
-        attempt.progress = progress
+        heartbeat_deadline, attempt.progress = self._get_heartbeat_deadline(attempt), progress
+        if self._get_heartbeat_deadline(attempt) > heartbeat_deadline:
+            attempt.is_overdue = False
+            self._last_heartbeat_deadline = self._get_heartbeat_deadline(attempt)
         if progress is None or (progress.send_time is None and not progress.is_in_handshake):
             return
         if progress.send_time is not None:
             last_progress_time = progress.send_time + progress.transfer_seconds
+            self.has_live_server |= progress.heartbeat_seconds > 0
             self.has_live_server |= last_progress_time > attempt.start_time + MIN_OVERDUE_SECONDS
-        if self._awaits_connection and attempt.needs_new_connection and not attempt.has_connected:
-            # The server accepted a connection after the call had stalled.
-            self.has_live_server, self._awaits_connection = True, False
-            self._delay_seconds = max(2 * self._delay_seconds, LIVE_SERVER_OVERDUE_SECONDS)
+        self.has_live_server |= attempt.needs_new_connection  # It accepted one after the call had stalled.
         attempt.has_connected = True
 
-    def mark_overdue_attempts(self, now: float) -> None:
-        """Attempts that started together become overdue together, so that the delay doubles once."""
-        if self.get_overdue_time() > now:
-            return
-        attempts = [
-            each for each in self.running if self._get_due_time(each) <= now + self._delay_seconds / 4
-        ]
-        for attempt in attempts:
-            attempt.is_overdue = True
-            self._record_silence(attempt.candidate)
-        self._has_overdue_attempt = self._awaits_connection = True
-        growth_factor = self._history.random.uniform(1.5, 2)
-        # Without a sign of life, a copy loads no server, and finds a path that has healed.
-        is_load = self.has_live_server and not all(map(_is_unconnected, attempts))
-        limit_seconds = math.inf if is_load else LIVE_SERVER_OVERDUE_SECONDS
-        self._delay_seconds = max(
-            self._delay_seconds, min(growth_factor * self._delay_seconds, limit_seconds)
-        )
-        self._path_delay_seconds = min(growth_factor * self._path_delay_seconds, self._delay_seconds)
-        if self._fan_out == "leader":
-            self._needed_count = len(self._candidates) - 1
+    def mark_overdue_attempts(self, now: float, *, is_stall_confirmed: bool) -> None:
+        """The caller's own saturation can make an attempt slow, but not lost."""
+        for attempt in self._list_pending_attempts():
+            is_slow = is_stall_confirmed and self._get_due_time(attempt, now) <= now
+            if is_lost := attempt.get_loss_time() <= now:
+                self._history.record_loss(attempt.candidate)
+            if not attempt.is_overdue and (is_slow or is_lost):
+                attempt.is_overdue = self._has_overdue_attempt = True
+                self._record_silence(attempt.candidate)
+                if is_lost:
+                    self._delay_relay(attempt, now)
+                if self._fan_out == "leader":
+                    self._needed_count = len(self._candidates) - 1
 
     def record_reply(self, attempt: ScheduledAttempt[Target], now: float) -> None:
         self.running.remove(attempt)
@@ -203,20 +232,16 @@ class CallSchedule(Generic[Target]):
         self.running.remove(attempt)
         candidate, state = attempt.candidate, self._targets[attempt.candidate.target]
         self._ended_candidates.add(candidate)
-        if isinstance(error, ServerBusyError) and state.is_answered:
-            return  # An answered target is not asked again, so it must not be awaited.
         if isinstance(error, ServerBusyError) and now + error.retry_after_seconds < self._deadline:
             state.retry_time, state.busy_candidate = now + error.retry_after_seconds, candidate
-            state.is_awaited = state.retry_time < self._start_time + self._get_max_busy_seconds(attempt)
             self._history.clear_suspicion(candidate)
-            if not state.is_awaited:
-                self._record_silence(candidate)
+            self._history.add_suspects(each for each in self._candidates if each.target == candidate.target)
             self.has_live_server = True
-            self._delay_seconds = max(self._delay_seconds, LIVE_SERVER_OVERDUE_SECONDS)
             return
         if isinstance(error, UnreachableError | AuthorizationError):
             self._failure_counts[candidate] += 1
             self._record_silence(candidate)
+            self._delay_relay(attempt, now)
         else:
             state.has_refused = True
             state.setback_count += 1
@@ -237,39 +262,38 @@ class CallSchedule(Generic[Target]):
     def _select_candidate(self, now: float) -> int | None:
         """Return the index of the best candidate that is needed and may start."""
         needed_count = max(1, self._needed_count)  # The caller's test may reject some answers.
-        # A further attempt at an answered target adds no answer, and never becomes overdue.
-        answered_targets = {target for target, state in self._targets.items() if state.is_answered}
-        timely_targets = {each.candidate.target for each in self.running if not each.is_overdue}
-        timely_targets -= answered_targets
-        silent_targets = {each.candidate.target for each in self.running if each.is_overdue}
-        # A repeat to a silent target may be as silent, so it holds back no other target.
-        promising_targets = timely_targets - silent_targets
-        if len(promising_targets) >= needed_count:
+        attempts = self._list_pending_attempts()
+        timely_targets = {each.candidate.target for each in attempts if not each.is_overdue}
+        silent_targets = {each.candidate.target for each in attempts if each.is_overdue}
+        if len(timely_targets - silent_targets) >= needed_count:
             return None
-        # A pending handshake shows an overload too, and so confirms a busy target.
-        has_handshake = any(each.progress and each.progress.is_in_handshake for each in self.running)
-        awaited_targets = {
-            target
-            for target, state in self._targets.items()
-            if state.busy_candidate and (state.is_awaited or has_handshake)
-        }
-        queued_targets = {each.candidate.target for each in self.running if now < _get_queue_end_time(each)}
+        slow_targets = {each.candidate.target for each in attempts if each.is_slow(now)}
+        queued_targets = {each.candidate.target for each in self.running if now < each.get_queue_end_time()}
+        if now < min(self._last_heartbeat_deadline, self._start_time + LIVE_SERVER_OVERDUE_SECONDS):
+            queued_targets |= slow_targets  # They get the same burst, and have not read that far.
+
+        def list_rivals(target: Target) -> set[Target]:
+            """A repeat may be as silent as the first attempt, so it holds back no more promising target."""
+            if target not in silent_targets or self._fan_out == "all":
+                return timely_targets - silent_targets
+            return timely_targets if target in slow_targets else timely_targets - slow_targets
 
         def may_start(index: int) -> bool:
             candidate = self._candidates[index]
             state = self._targets[candidate.target]
             if state.is_answered or candidate.target in timely_targets:
                 return False
+            if self._end_time < math.inf and candidate.target not in silent_targets - slow_targets:
+                return False  # Of the stragglers, only lost ones are repeated.
             if state.busy_candidate is not None:
                 return state.retry_time <= now
             if self._has_failed(candidate) and now < state.retry_time and index != self._redirect_index:
                 return False
-            if any(each.candidate == candidate and now < _get_repeat_time(each) for each in self.running):
+            if any(each.candidate == candidate and now < each.get_repeat_time() for each in self.running):
                 return False
-            if candidate.target in queued_targets:
+            if candidate.target in queued_targets or now < self._get_relay_retry_time(candidate):
                 return False
-            rivals = timely_targets if candidate.target in silent_targets else promising_targets
-            return len(rivals | awaited_targets) < needed_count
+            return len(list_rivals(candidate.target)) < needed_count
 
         indexes = filter(may_start, range(len(self._candidates)))
         index = min(indexes, key=self._rank_candidate, default=None)
@@ -279,39 +303,55 @@ class CallSchedule(Generic[Target]):
     def _rank_candidate(self, index: int) -> tuple[int, ...]:
         """The evidence of this call counts before the history, and that before the caller's order."""
         candidate, history = self._candidates[index], self._history
-        # Silence on an old connection says nothing against a new one.
-        conclusive_attempts = (
-            each for each in self.running if each.needs_new_connection or not each.has_connected
-        )
+        conclusive_count = self._count_conclusive_attempts(candidate)
         return (
             index != self._redirect_index,
             candidate != self._targets[candidate.target].busy_candidate,
-            self._failure_counts[candidate]
-            + sum(each.candidate == candidate for each in conclusive_attempts),
+            self._failure_counts[candidate] + conclusive_count,
             self._targets[candidate.target].setback_count,
+            conclusive_count > 0 or all(each.candidate != candidate for each in self.running),
             self._path_setback_counts[candidate.via] // PATH_FAILURE_COUNT,
             not history.is_working_relay(candidate),
+            candidate.target in history.silent_targets,
             candidate in history.suspects,
             history.is_path_suspect(candidate.via),
             history.suspects.get(candidate, 0),  # The oldest failure first, so that calls continue a search.
-            (candidate.target, None) in history.suspects,
+            candidate.via not in (None, *history.working_relays.values()),
             index != self._first_index,
         )
 
+    def _count_conclusive_attempts(self, candidate: Candidate[Target]) -> int:
+        """Silence on an old connection says nothing against a new one."""
+        attempts = (each for each in self.running if each.candidate == candidate)
+        return sum(each.needs_new_connection or not each.has_connected for each in attempts)
+
     def _start_attempt(self, candidate: Candidate[Target], now: float) -> ScheduledAttempt[Target]:
         # A connection that has just carried a response is alive, and one that has failed is closed.
-        is_hedge = self._has_overdue_attempt and candidate not in self._ended_candidates
+        overdue_attempts = [each for each in self.running if each.is_overdue]
+        is_stalled = self._has_overdue_attempt or any(
+            each.candidate == candidate for each in overdue_attempts
+        )
+        is_hedge = is_stalled and candidate not in self._ended_candidates
         self._ended_candidates.discard(candidate)
         self._history.hedge_count += is_hedge
         # A leader that is only slow says nothing against the open connections to its followers.
         may_reuse_connection = self._fan_out == "leader" and all(
             each.candidate != candidate and each.progress and each.progress.is_acknowledged
-            for each in self.running
-            if each.is_overdue
+            for each in overdue_attempts
         )
-        self.running.append(
-            attempt := ScheduledAttempt(candidate, now, is_hedge and not may_reuse_connection)
-        )
+        attempt = ScheduledAttempt(candidate, now, is_hedge and not may_reuse_connection)
+        if is_stalled:
+            jitter_factor = self._history.random.uniform(0.5, 1)
+            stall_seconds = [now - each.start_time for each in overdue_attempts if now < each.get_loss_time()]
+            attempt.backoff_seconds = jitter_factor * max([MIN_OVERDUE_SECONDS, *stall_seconds])
+            loss_seconds = MIN_OVERDUE_SECONDS * (1 + jitter_factor) ** self._count_conclusive_attempts(
+                candidate
+            )
+            # After a slow call, the network may only be congested.
+            attempt.min_loss_time = now + min(
+                max(loss_seconds, self._queue_seconds), LIVE_SERVER_OVERDUE_SECONDS
+            )
+        self.running.append(attempt)
         return attempt
 
     def _start_extra_attempts(self, now: float) -> None:
@@ -326,33 +366,40 @@ class CallSchedule(Generic[Target]):
             if is_selected and candidate.via is None and candidate not in started:
                 self._start_attempt(candidate, now).is_overdue = is_suspect
 
-    def _get_due_time(self, attempt: ScheduledAttempt[Target]) -> float:
-        if attempt.is_overdue or self._targets[attempt.candidate.target].is_answered:
+    def _list_pending_attempts(self) -> list[ScheduledAttempt[Target]]:
+        """A further attempt at an answered target adds no answer, and never becomes overdue."""
+        return [each for each in self.running if not self._targets[each.candidate.target].is_answered]
+
+    def _get_due_time(self, attempt: ScheduledAttempt[Target], now: float) -> float:
+        if attempt.is_overdue:
             return math.inf
-        if _is_unconnected(attempt):
-            return attempt.start_time + min(self._path_delay_seconds, LIVE_SERVER_OVERDUE_SECONDS)
+        delay_seconds = min(self._delay_seconds + attempt.backoff_seconds, LIVE_SERVER_OVERDUE_SECONDS)
+        # Until a server is known to be alive, the call has a short timeout, which a hedge must precede.
+        if attempt.may_have_arrived() and self.has_live_server:
+            delay_seconds = max(delay_seconds, self._delay_seconds)
+            if attempt.needs_new_connection and any(each.is_slow(now) for each in self.running):
+                delay_seconds = max(delay_seconds, LIVE_SERVER_OVERDUE_SECONDS) + attempt.backoff_seconds
         if (progress := attempt.progress) is None or progress.send_time is None:
-            return attempt.start_time + self._delay_seconds
-        if progress.is_acknowledged is False and not progress.transfer_seconds:
-            return progress.send_time + self._path_delay_seconds
+            return attempt.start_time + delay_seconds
+        if progress.heartbeat_seconds:
+            return self._get_heartbeat_deadline(attempt) + MIN_OVERDUE_SECONDS
         # A copy would take as long again to get as far.
         extension_seconds = 2 * progress.transfer_seconds
         if self._latencies_seconds is not None and not self._has_overdue_attempt:
             # A transfer that used to be faster gets one rival, in case only this target's link is slow.
             extension_seconds = min(extension_seconds, 2 * max(self._latencies_seconds))
         queue_seconds = self._queue_seconds if progress.is_acknowledged else 0.0
-        return progress.send_time + max(extension_seconds + self._delay_seconds, queue_seconds)
+        return progress.send_time + max(extension_seconds + delay_seconds, queue_seconds)
 
-    def _get_max_busy_seconds(self, attempt: ScheduledAttempt[Target]) -> float:
-        """Return for how long after the call's start the busy target of `attempt` holds back the others."""
-        # "Busy" carries no signature, so the other targets get at least the second half of the call's time.
-        max_seconds = (self._deadline - self._start_time) / 2
-        if sum(each.busy_candidate is not None for each in self._targets.values()) > 1:
-            return max_seconds
-        if self._fan_out != "suspects":  # In an overload, asking a second target adds a handshake to it.
-            return min(max_seconds, 2 * CALL_TIMEOUT_SECONDS)
-        # A recheck finds a target that alone is busy, so that the next release avoids it.
-        return 0.0 if attempt.is_overdue else min(max_seconds, LIVE_SERVER_OVERDUE_SECONDS)
+    def _get_heartbeat_deadline(self, attempt: ScheduledAttempt[Target]) -> float:
+        """Heartbeats carry no signature, so the other targets get the second half of the call's time."""
+        if (
+            (progress := attempt.progress) is None
+            or progress.send_time is None
+            or not progress.heartbeat_seconds
+        ):
+            return -math.inf
+        return min(progress.send_time + progress.heartbeat_seconds, (self._start_time + self._deadline) / 2)
 
     def _has_failed(self, candidate: Candidate[Target]) -> bool:
         """A target's failure also counts for its suspect paths, so an outage costs one request a target."""
@@ -360,24 +407,17 @@ class CallSchedule(Generic[Target]):
         is_presumed = state.retry_count > 0 and candidate in self._history.suspects
         return state.has_refused or is_presumed or candidate in self._failure_counts
 
+    def _delay_relay(self, attempt: ScheduledAttempt[Target], now: float) -> None:
+        """In an outage every path fails, and relayed retries would take most of the replicas' CPU time."""
+        if attempt.candidate.via is not None and not attempt.has_connected:
+            self._history.relay_retry_times[attempt.candidate] = now + LIVE_SERVER_OVERDUE_SECONDS / 2
+
+    def _get_relay_retry_time(self, candidate: Candidate[Target]) -> float:
+        history = self._history
+        is_silent = candidate in history.suspects and candidate.target in history.silent_targets
+        return history.relay_retry_times.get(candidate, -math.inf) if is_silent else -math.inf
+
     def _record_silence(self, candidate: Candidate[Target]) -> None:
         self._targets[candidate.target].setback_count += 1
         self._path_setback_counts[candidate.via] += 1
         self._history.record_silence(candidate)
-
-
-def _is_unconnected(attempt: ScheduledAttempt[Target]) -> bool:
-    return attempt.progress is not None and not attempt.has_connected
-
-
-def _get_queue_end_time(attempt: ScheduledAttempt[Target]) -> float:
-    if (progress := attempt.progress) is None or progress.send_time is None or not progress.is_acknowledged:
-        return -math.inf
-    return progress.send_time + MIN_REPEAT_SECONDS
-
-
-def _get_repeat_time(attempt: ScheduledAttempt[Target]) -> float:
-    """TCP itself repeats a pending connect. A pending handshake waits for a server that is overloaded."""
-    if attempt.progress is None or attempt.progress.send_time is not None:
-        return -math.inf
-    return math.inf if attempt.progress.is_in_handshake else attempt.start_time + LIVE_SERVER_OVERDUE_SECONDS

@@ -4,6 +4,7 @@ import asyncio
 import math
 from collections.abc import Awaitable, Callable, Coroutine, Hashable, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 from typing import Any, Generic, TypeVar
 
 from msgspec.structs import replace
@@ -20,7 +21,14 @@ from egressgate.transport.interfaces import (
 )
 from egressgate.transport.stall import StallTimer
 from egressgate.transport.throttling import Throttle, ThrottledError
-from egressgate.transport.timing import MAX_CALL_SECONDS, MAX_CONFIRMATION_SECONDS, MIN_OVERDUE_SECONDS
+from egressgate.transport.timing import (
+    MAX_CALL_SECONDS,
+    MAX_CONFIRMATION_SECONDS,
+    MIN_OVERDUE_SECONDS,
+    MIN_REPEAT_SECONDS,
+)
+
+_HEARTBEAT_DUE_SECONDS = 0.1 + MIN_OVERDUE_SECONDS  # A heartbeat promises at least 0.1 s.
 
 Answer = TypeVar("Answer")
 Spawn = Callable[[Coroutine[Any, Any, None]], object]
@@ -35,13 +43,13 @@ class Attempt(Generic[Target]):
         self.target: Target = scheduled.candidate.target
         self.via = scheduled.candidate.via
         self.timeout_seconds = timeout_seconds
-        self.needs_new_connection = scheduled.needs_new_connection
+        self.needs_new_connection = scheduled.needs_new_connection  # Until its first request.
         self.monitor = RequestMonitor()
-        self._throttle = throttle
+        self.throttle = throttle
 
     def bind_client(self, http: HttpClient) -> HttpClient:
         """Return the client for this attempt's requests over the path `http`."""
-        return _AttemptClient(http, self._throttle, self.monitor, self.needs_new_connection)
+        return _AttemptClient(http, self)
 
 
 @dataclass(slots=True)
@@ -49,21 +57,20 @@ class _AttemptClient:
     """Obeys the target's pauses, reports progress, and raises `UnreachableError` if no response arrives."""
 
     http: HttpClient
-    throttle: Throttle
-    monitor: RequestMonitor
-    needs_new_connection: bool
+    attempt: Attempt[Any]
 
     async def send_request(self, base_url: str, request: Request, timeout_seconds: float) -> Response:
-        is_new, self.needs_new_connection = self.needs_new_connection, False
-        request = replace(request, monitor=self.monitor, needs_new_connection=is_new)
+        attempt = self.attempt
+        is_new, attempt.needs_new_connection = attempt.needs_new_connection, False
+        request = replace(request, monitor=attempt.monitor, needs_new_connection=is_new)
         try:
-            return await self.throttle.send_request(self.http, base_url, request, timeout_seconds)
+            return await attempt.throttle.send_request(self.http, base_url, request, timeout_seconds)
         except ThrottledError:
             raise
         except UnavailableError as error:
             if is_new or not isinstance(error, StaleConnectionError):
                 raise UnreachableError(str(error)) from None
-        self.needs_new_connection = True
+        attempt.needs_new_connection = True
         return await self.send_request(base_url, request, timeout_seconds)
 
 
@@ -104,7 +111,10 @@ async def run_call(
     `straggler_seconds`, plus the last reply's latency, is how long running attempts may still add answers.
     `spawn` lets the remaining attempts run until the timeout, instead of being cancelled.
     """
-    call = _RunningCall(history, send)
+    # Followers confirm a leader's stall themselves, and their extension would add to this one.
+    call = _RunningCall(
+        history, send, MIN_OVERDUE_SECONDS if fan_out == "leader" else MAX_CONFIRMATION_SECONDS / 2
+    )
     if timeout_seconds <= 0:
         return call.answers
     now = call.loop.time()
@@ -118,33 +128,27 @@ async def run_call(
         first_index=first_index,
         operation=operation,
     )
-    # Half of the limit, so that a client asks the followers by the time that they have elected a leader.
-    stall_timer = StallTimer(MAX_CONFIRMATION_SECONDS / 2)
+
+    def is_complete() -> bool:
+        return is_enough(call.answers) if is_enough else len(call.answers.replies) >= needed_count
+
     try:
-        while not (is_enough(call.answers) if is_enough else len(call.answers.replies) >= needed_count):
+        if not (history.suspects or history.working_relays or is_complete()):
+            call.start_due_attempts(schedule, now, max_deadline)
+            now = await call.collect_timely_replies(schedule, is_complete, deadline)
+        while not is_complete():
             call.report_progress(schedule)
             if now >= (deadline := max_deadline if schedule.has_live_server else deadline):
                 schedule.record_timeout()
                 break
-            confirmation_time = stall_timer.get_confirmation_time(schedule.get_overdue_time())
-            if now >= confirmation_time or schedule.has_packet_loss(now):
-                schedule.mark_overdue_attempts(now)
-            for scheduled in schedule.start_due_attempts(now):
-                # The timeout of hedges bounds their number in a call of any length.
-                limit_seconds = MAX_CALL_SECONDS if scheduled.needs_new_connection else math.inf
-                call.start_attempt(scheduled, min(max_deadline - now, limit_seconds))
+            call.start_due_attempts(schedule, now, max_deadline)
             if fails_fast and schedule.is_exhausted():
                 break
-            wakeup_time = min(schedule.get_retry_time(now), deadline)
-            await call.sample_stalls(stall_timer, schedule.get_overdue_time(), wakeup_time)
-            now = call.collect_outcomes(schedule)
+            now = await call.wait_for_change(schedule, now, deadline)
         else:
             schedule.record_success(call.last_latency_seconds, now)
             if straggler_seconds is not None:
-                end_time = min(now + call.last_latency_seconds + straggler_seconds, deadline)
-                while now < end_time and schedule.has_stragglers():
-                    await call.wait_for_outcome(end_time)
-                    now = call.collect_outcomes(schedule)
+                await call.wait_for_stragglers(schedule, straggler_seconds, deadline)
             if spawn is not None and schedule.running:
                 call.describe_silence()
                 spawn(call.detach_attempts().finish_attempts(schedule, deadline))
@@ -158,7 +162,12 @@ async def run_call(
 class _RunningCall(Generic[Target, Answer]):
     """The tasks of one call's attempts, and their outcomes."""
 
-    def __init__(self, history: CallHistory, send: Callable[[Attempt[Target]], Awaitable[Answer]]) -> None:
+    def __init__(
+        self,
+        history: CallHistory,
+        send: Callable[[Attempt[Target]], Awaitable[Answer]],
+        max_extension_seconds: float = 0.0,
+    ) -> None:
         self.loop = asyncio.get_running_loop()
         self.answers: Answers[Target, Answer] = Answers()
         self.last_latency_seconds = 0.0
@@ -168,27 +177,75 @@ class _RunningCall(Generic[Target, Answer]):
         self._attempts: dict[
             asyncio.Task[Answer | EgressGateError], tuple[ScheduledAttempt[Target], RequestMonitor]
         ] = {}
+        self._has_new_progress = False
+        # Until this time, a heartbeat only postpones its attempt's earliest due time.
+        self._grace_end_time = -math.inf
+        self._due_times: dict[ScheduledAttempt[Target], float] = {}
+        self._stall_timer = StallTimer(max_extension_seconds, MIN_OVERDUE_SECONDS / 2)
 
-    def start_attempt(self, scheduled: ScheduledAttempt[Target], timeout_seconds: float) -> None:
-        attempt = Attempt(scheduled, timeout_seconds, self._history.throttle)
-        task = self.loop.create_task(self._run_attempt(attempt))
-        task.add_done_callback(self._end_wait)
-        self._attempts[task] = scheduled, attempt.monitor
+    def start_due_attempts(self, schedule: CallSchedule[Target], now: float, deadline: float) -> None:
+        confirmation_time = self._stall_timer.get_confirmation_time(schedule.get_overdue_time(now))
+        schedule.mark_overdue_attempts(now, is_stall_confirmed=now >= confirmation_time)
+        for scheduled in schedule.start_due_attempts(now):
+            # The timeout of hedges bounds their number in a call of any length.
+            limit_seconds = MAX_CALL_SECONDS if scheduled.needs_new_connection else math.inf
+            attempt = Attempt(scheduled, min(deadline - now, limit_seconds), self._history.throttle)
+            attempt.monitor.wake_caller = partial(self._record_new_progress, scheduled, attempt.monitor)
+            task = self.loop.create_task(self._run_attempt(attempt))
+            task.add_done_callback(self._end_wait)
+            self._attempts[task] = scheduled, attempt.monitor
 
     def report_progress(self, schedule: CallSchedule[Target]) -> None:
+        self._has_new_progress = False
         for scheduled, monitor in self._attempts.values():
             schedule.record_progress(scheduled, monitor.read_progress())
 
-    async def sample_stalls(self, stall_timer: StallTimer, overdue_time: float, end_time: float) -> None:
-        """Wait until the schedule may have to act. Running it for each sample would add to a saturation."""
-        now = self.loop.time()
-        end_time = min(end_time, overdue_time if now < overdue_time else now + MIN_OVERDUE_SECONDS)
+    async def collect_timely_replies(
+        self, schedule: CallSchedule[Target], is_complete: Callable[[], bool], deadline: float
+    ) -> float:
+        """Wait without the schedule, which has nothing to decide until an attempt fails or is almost due."""
+        start_time = now = self.loop.time()
+        self._grace_end_time = min(now + MIN_REPEAT_SECONDS, (now + deadline) / 2 - _HEARTBEAT_DUE_SECONDS)
+        while self._attempts:
+            due_time = min(
+                self._due_times.get(each, start_time + MIN_OVERDUE_SECONDS)
+                for each, _ in self._attempts.values()
+            )
+            end_time = min(self._stall_timer.get_wakeup_time(due_time, start_time), deadline)
+            await self.wait_for_outcome(end_time)
+            self._stall_timer.record_wakeup(end_time, now := self.collect_outcomes(schedule))
+            if now >= end_time or self.answers.errors or self._has_new_progress or is_complete():
+                break
+        self._grace_end_time = -math.inf
+        return now
+
+    async def wait_for_change(self, schedule: CallSchedule[Target], now: float, end_time: float) -> float:
+        """Wait until the schedule may have to act, and return the time.
+
+        Running the schedule for each sample of the stall timer would add to a saturation.
+        """
+        overdue_time, timer = schedule.get_overdue_time(now), self._stall_timer
+        end_time = min(end_time, schedule.get_retry_time(now))
         while True:
-            sample_time = min(stall_timer.get_wakeup_time(overdue_time, now), end_time)
+            sample_time = min(timer.get_wakeup_time(overdue_time, now), end_time)
             await self.wait_for_outcome(sample_time)
-            stall_timer.record_wakeup(sample_time, now := self.loop.time())
-            if self._has_outcome() or now >= min(end_time, stall_timer.get_confirmation_time(overdue_time)):
+            timer.record_wakeup(sample_time, now := self.loop.time())
+            is_due = now >= min(end_time, timer.get_confirmation_time(overdue_time))
+            if is_due or self._has_new_progress or self._has_outcome():
+                return self.collect_outcomes(schedule)
+
+    async def wait_for_stragglers(
+        self, schedule: CallSchedule[Target], wait_seconds: float, deadline: float
+    ) -> None:
+        """`wait_seconds` is for slow servers. One whose repeat is lost too gets only twice the latency."""
+        now, latency_seconds = self.loop.time(), self.last_latency_seconds
+        max_end_time = min(now + latency_seconds + wait_seconds, deadline)
+        while now < max_end_time and schedule.has_stragglers():
+            self.report_progress(schedule)
+            self.start_due_attempts(schedule, now, deadline)
+            if now >= (end_time := schedule.get_last_loss_time() + 2 * latency_seconds):
                 return
+            now = await self.wait_for_change(schedule, now, min(end_time, max_end_time))
 
     async def wait_for_outcome(self, wakeup_time: float) -> None:
         """Wait until an attempt has ended, or until `wakeup_time`."""
@@ -216,6 +273,7 @@ class _RunningCall(Generic[Target, Answer]):
                 self.last_latency_seconds = now - scheduled.start_time
                 replies.setdefault(target, outcome)
                 errors.pop(target, None)
+                self._cancel_copies(scheduled.candidate)
         return now
 
     def describe_silence(self) -> None:
@@ -247,8 +305,28 @@ class _RunningCall(Generic[Target, Answer]):
             monitor.closes_on_cancel = closes_connections
             task.cancel()
 
+    def _cancel_copies(self, answered: Candidate[Target]) -> None:
+        """A first attempt on another path continues, to show whether that path has recovered."""
+        for task, (scheduled, monitor) in list(self._attempts.items()):
+            is_hedge = scheduled.candidate.target == answered.target and scheduled.needs_new_connection
+            if (is_hedge or scheduled.candidate == answered) and task.cancel():
+                monitor.closes_on_cancel = True
+                del self._attempts[task]
+
     def _has_outcome(self) -> bool:
         return any(task.done() for task in self._attempts)
+
+    def _record_new_progress(self, scheduled: ScheduledAttempt[Target], monitor: RequestMonitor) -> None:
+        now = self.loop.time()
+        if (
+            now < self._grace_end_time
+            and (progress := monitor.read_progress())
+            and progress.heartbeat_seconds
+        ):
+            self._due_times[scheduled] = now + _HEARTBEAT_DUE_SECONDS
+        else:
+            self._has_new_progress = True
+        self._end_wait()
 
     def _end_wait(self, *_: object) -> None:
         if not self._wakeup.done():

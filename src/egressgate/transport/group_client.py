@@ -6,10 +6,13 @@ from collections.abc import Coroutine, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any
 
+from msgspec.structs import replace
+
 from egressgate.errors import (
     AuthorizationError,
     EgressGateError,
     InputError,
+    NotLeaderError,
     UnavailableError,
     UnreachableError,
 )
@@ -24,6 +27,9 @@ from egressgate.transport.timing import MAX_CALL_SECONDS, MIN_BYTES_PER_SECOND
 
 # The client of each path, by `Candidate.via`, in the order of preference.
 Paths = Mapping[int | None, HttpClient]
+
+# In a retry: the leader to which the receiver has redirected. A follower of 0.2.0 then reports the client.
+_OVERDUE_MEMBER_HEADER = "egressgate-overdue-member"
 
 # The event loop holds only weak references to tasks.
 _probe_tasks: set[asyncio.Task[None]] = set()
@@ -103,6 +109,9 @@ class ShardClient:
     ) -> Reply:
         """Like `GroupClient.call`. A probe is cheap, so it also goes to members that may have recovered."""
         call = Call(endpoint, message, self._credentials)
+        return await self.send_call(call, timeout_seconds, is_probe=is_probe)
+
+    async def send_call(self, call: Call[Reply], timeout_seconds: float, *, is_probe: bool = False) -> Reply:
         size_bytes = len(call.request.body)
         _, reply = await _call_group(
             self._history,
@@ -112,7 +121,7 @@ class ShardClient:
             timeout_seconds,
             self._negotiator,
             fan_out="suspects" if is_probe else "needed",
-            operation=(endpoint.path, size_bytes.bit_length() // 2),  # Sizes within a factor of four.
+            operation=(call.request.path, size_bytes.bit_length() // 2),  # Sizes within a factor of four.
             fails_fast=self._fails_fast,
             max_timeout_seconds=MAX_CALL_SECONDS + size_bytes / MIN_BYTES_PER_SECOND
             if self._fails_fast
@@ -136,11 +145,17 @@ async def _call_group(
     if timeout_seconds <= 0:
         raise UnavailableError(f"{path} was not sent, because its timeout had expired")
 
+    redirect_ids: dict[str, int | None] = {}  # By URL.
+
     async def send_request(attempt: Attempt[str]) -> Reply | _Refusal:
         http = attempt.bind_client(paths[attempt.via])
         if negotiator is None:
-            sent_call = call
-            response = await http.send_request(attempt.target, call.request, attempt.timeout_seconds)
+            sent_call, request = call, call.request
+            if (leader_id := redirect_ids.get(attempt.target)) is not None:
+                request = replace(
+                    request, headers={**request.headers, _OVERDUE_MEMBER_HEADER: str(leader_id)}
+                )
+            response = await http.send_request(attempt.target, request, attempt.timeout_seconds)
         else:
             sent_call, response = await negotiator.send_call(
                 http, attempt.target, call, attempt.timeout_seconds
@@ -148,6 +163,8 @@ async def _call_group(
         try:
             return sent_call.decode_reply(response)
         except EgressGateError as error:
+            if isinstance(error, NotLeaderError):
+                redirect_ids[attempt.target] = error.leader_id
             if isinstance(error, UnavailableError):
                 raise
             return _Refusal(error)
@@ -157,6 +174,12 @@ async def _call_group(
         rejections = [error for error in answers.errors.values() if isinstance(error, AuthorizationError)]
         return rejections[-1] if len(rejections) > len(urls) // 2 else None
 
+    def is_enough(answers: Answers[str, Any]) -> bool:
+        """A read needs a majority, so a probe that a majority has refused does not wait for a dead member."""
+        refusal_count = sum(type(error) is UnavailableError for error in answers.errors.values())
+        is_refused = options["fan_out"] == "suspects" and refusal_count > len(urls) // 2
+        return bool(answers.replies or is_refused or find_rejection(answers))
+
     loop = asyncio.get_running_loop()
     deadline = loop.time() + timeout_seconds
     answers = await run_call(
@@ -164,7 +187,7 @@ async def _call_group(
         [Candidate(url, via) for via in paths for url in urls],
         send_request,
         timeout_seconds,
-        is_enough=lambda answers: bool(answers.replies or find_rejection(answers)),
+        is_enough=is_enough,
         **options,
     )
     for url, reply in answers.replies.items():

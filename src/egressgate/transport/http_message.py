@@ -13,9 +13,6 @@ from egressgate.errors import EgressGateError, FormatError
 Parser = TypeVar("Parser", HttpRequestParser, HttpResponseParser)
 
 MAX_HEADER_BYTES = 65536  # Checked after each read, so one read of up to 256 KiB may exceed it.
-# Asks a server of this organisation for interim replies while it receives the body. They show the progress
-# of an upload that a relay has buffered, which TCP cannot.
-PROGRESS_HEADER = "egressgate-progress"
 
 
 def encode_head(start_line: str, headers: Mapping[str, str]) -> bytes:

@@ -1,7 +1,8 @@
 """The HTTP/1.1 server, with bounded connections, requests and memory.
 
 A connection serves one request at a time. Idle connections have no timeout, because sites keep theirs open
-between nights; at the connection limit, an idle one is closed.
+between nights; at the connection limit, an idle one is closed. A request waits in the queue for as long as
+its client does, and gets heartbeats meanwhile, so that a burst causes no further upload or connection.
 """
 
 import asyncio
@@ -21,11 +22,13 @@ from httptools import HttpRequestParser
 from msgspec.structs import replace
 
 from egressgate.errors import AuthorizationError, EgressGateError, FormatError, UnavailableError
+from egressgate.transport import heartbeats
+from egressgate.transport.deferred_response import DeferredResponse, QueuedResponses
 from egressgate.transport.error_body import OverloadedError, encode_error, encode_exception
-from egressgate.transport.http_message import PROGRESS_HEADER, MessageReader, encode_head
+from egressgate.transport.http_message import MessageReader, encode_head
 from egressgate.transport.interfaces import PeerIdentity, Request, Response
 from egressgate.transport.refusal_log import handshake_refusals, request_refusals
-from egressgate.transport.request_queue import MAX_WAIT_SECONDS, MIN_BATCH_SIZE, RequestQueue
+from egressgate.transport.request_queue import MIN_BATCH_SIZE, SMALLEST_CLASS_BYTES, RequestQueue
 from egressgate.transport.rpc import check_request_size
 from egressgate.transport.sliced_write import write_message
 from egressgate.transport.sockets import create_listener, enable_keepalive
@@ -35,7 +38,14 @@ from egressgate.transport.tls import get_peer_identity
 DRAIN_TIMEOUT_SECONDS = 0.5
 # Closing a socket that still receives data resets it, which can discard the reply before the client reads it.
 LINGER_SECONDS = 5.0
-PROGRESS_INTERVAL_SECONDS = 0.05
+# A request gets its first heartbeat after this time, or at once if its backlog usually takes longer.
+HEARTBEAT_DELAY_SECONDS = 0.05
+USUAL_SERVICE_SECONDS = 0.001
+# A client that reads no heartbeats would time out, so its request is refused instead of waiting longer.
+MAX_SILENT_WAIT_SECONDS = 1.5
+MAX_SILENT_BACKLOG = 500
+# By the consecutive refusals on a connection. Jitter adds up to as much again.
+RETRY_DELAYS_SECONDS = (1.0, 2.0, 4.0)
 _MAX_EVICTION_DRAW_COUNT = 64
 
 _STATUS_LINES = {status.value: f"HTTP/1.1 {status.value} {status.phrase}" for status in HTTPStatus}
@@ -75,7 +85,8 @@ class HttpServer:
         self.buffered_bytes = 0
         self.request_count = 0
         self.queue = RequestQueue()
-        self._overload_count = 0
+        self.queued_responses = QueuedResponses()
+        self.overload_count = 0
         self._connection_count = 0
         # The remaining descriptors are for the log's files and for peer links.
         max_open_files, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
@@ -84,7 +95,7 @@ class HttpServer:
     def collect_metrics(self) -> dict[str, float]:
         return {
             "http_requests_total": self.request_count,
-            "http_overload_rejections_total": self._overload_count,
+            "http_overload_rejections_total": self.overload_count,
             "refused_credentials_total": handshake_refusals.refusal_count + request_refusals.refusal_count,
             "http_active_requests": len(self.tasks),
             "http_queued_requests": len(self.queue),
@@ -110,12 +121,6 @@ class HttpServer:
         for connection in list(self.connections):
             connection.retire_connection()
 
-    def create_overload_error(self, retry_delay_seconds: float | None = None) -> OverloadedError:
-        """The default delay is for a limit on memory, where the queue has no estimate."""
-        self._overload_count += 1
-        delay_seconds = retry_delay_seconds or MAX_WAIT_SECONDS * random.uniform(1, 2)
-        return OverloadedError("the server is overloaded", delay_seconds)
-
     def _evict_connection(self) -> bool:
         """Close a random idle connection. Clients return in turn, so the least recently used is due next."""
         for _ in range(_MAX_EVICTION_DRAW_COUNT):
@@ -134,7 +139,7 @@ class _HttpConnection(MessageReader[HttpRequestParser]):
         server.queue.record_accept()
         self.index: int | None = None  # In `server.connections`.
         self.has_request = False  # A complete request is queued, or its handler is running.
-        self.refusal_count = 0
+        self._refusal_count = 0  # Since the last request that was started.
         self._server = server
         self._peer: PeerIdentity | None = None
         self._timer: asyncio.TimerHandle | None = None
@@ -143,7 +148,9 @@ class _HttpConnection(MessageReader[HttpRequestParser]):
         self._is_writing_paused = False  # The client has not read an earlier response.
         self._url = b""
         self._request = Request("", "")  # The current request. It has its body only while it is queued.
-        self._progress_time: float | None = None  # Of the head, or of the last interim response.
+        self._heartbeat_time = 0.0  # Of the request's head, or of the last heartbeat during its body.
+        self._deferred: DeferredResponse | None = None  # From the current request's first heartbeat.
+        self._is_http_1_1 = False
         self._max_request_bytes = 0
         self._buffered_bytes = 0
         self._refusal: Response | None = None
@@ -174,6 +181,9 @@ class _HttpConnection(MessageReader[HttpRequestParser]):
         if self not in self._server.tasks:
             self._server.queue.remove_request(self)
             self._release_body()
+        if self._deferred is not None:
+            self._deferred.handle_disconnect()
+        self._request = Request("", "")  # Its `send_heartbeat` forms a reference cycle.
 
     def data_received(self, data: bytes) -> None:
         super().data_received(data)
@@ -204,11 +214,13 @@ class _HttpConnection(MessageReader[HttpRequestParser]):
     def receive_headers(self, headers: dict[str, str]) -> None:
         server = self._server
         server.request_count += 1
-        reports_progress = self._peer is not None and headers.get(PROGRESS_HEADER) == "1"
-        self._progress_time = server.loop.time() if reports_progress else None
-        self._should_keep_alive = self.parser.should_keep_alive() and self.parser.get_http_version() == "1.1"
+        self._heartbeat_time = server.loop.time()
+        self._is_http_1_1 = self.parser.get_http_version() == "1.1"
+        self._should_keep_alive = self.parser.should_keep_alive() and self._is_http_1_1
         method, path = self.parser.get_method().decode(), self._url.decode("latin-1")
-        self._request = Request(method, path, b"", headers, self._peer)
+        reads_heartbeats = headers.get(heartbeats.HEARTBEATS_HEADER) == heartbeats.HEARTBEATS_VERSION
+        send_heartbeat = self._send_heartbeat if reads_heartbeats and method != "HEAD" else None
+        self._request = Request(method, path, b"", headers, self._peer, send_heartbeat=send_heartbeat)
         try:
             self._max_request_bytes = server.handler.get_max_request_bytes(self._request)
             check_request_size(int(headers.get("content-length", 0)), self._max_request_bytes)
@@ -231,8 +243,9 @@ class _HttpConnection(MessageReader[HttpRequestParser]):
             self._refuse_largest_body(body_bytes)
         self._server.buffered_bytes += chunk_bytes
         self._buffered_bytes += chunk_bytes
-        if self._progress_time is not None:
-            self._report_progress(self._progress_time)
+        # A reverse proxy may end an upload at the response's head, but it has no client certificate.
+        if self._peer is not None and self._request.send_heartbeat is not None:
+            self._report_progress()
         return True
 
     def receive_body(self, body: bytes) -> None:
@@ -246,21 +259,28 @@ class _HttpConnection(MessageReader[HttpRequestParser]):
         self._request, self.has_request = replace(self._request, body=body), True
         if len(server.tasks) < MIN_BATCH_SIZE and not server.queue:
             self.start_handler()
+        elif (
+            len(body) >= SMALLEST_CLASS_BYTES and server.buffered_bytes > server.limits.max_buffered_bytes / 2
+        ):
+            self.refuse_request()  # Queued bodies cannot be evicted, so large ones leave room for small ones.
         else:
-            server.queue.add_request(self, len(body))
+            self._enqueue_request(len(body))
 
     def start_handler(self) -> None:
         server = self._server
         if len(server.tasks) >= server.limits.max_active_requests:
             self.refuse_request()
-        else:
-            self.refusal_count = 0
-            server.tasks[self] = server.loop.create_task(self._serve_request(self._take_request()))
+            return
+        self._cancel_timer()
+        if self._deferred is not None:
+            server.queued_responses.remove_response(self._deferred)
+        self._refusal_count = 0
+        server.tasks[self] = server.loop.create_task(self._serve_request(self._take_request()))
 
-    def refuse_request(self, retry_delay_seconds: float | None = None) -> None:
+    def refuse_request(self) -> None:
+        self._server.queue.remove_request(self)
         self._take_request()
-        self.refusal_count += 1
-        self._send_response(encode_error(self._server.create_overload_error(retry_delay_seconds)))
+        self._send_response(encode_error(self._create_overload_error()))
 
     def handle_error(self, error: EgressGateError) -> None:
         if not self.has_request:  # Otherwise the connection closes after that request's response.
@@ -270,11 +290,42 @@ class _HttpConnection(MessageReader[HttpRequestParser]):
         request, self._request = self._request, replace(self._request, body=b"")
         return request
 
-    def _report_progress(self, previous_time: float) -> None:
-        now = self._server.loop.time()
-        if now - previous_time >= PROGRESS_INTERVAL_SECONDS and not self._is_writing_paused:
-            self._progress_time = now
-            self.transport.write(encode_head(_STATUS_LINES[102], {}))
+    def _create_overload_error(self) -> OverloadedError:
+        self._server.overload_count += 1
+        self._refusal_count += 1
+        delay_seconds = RETRY_DELAYS_SECONDS[: self._refusal_count][-1] * random.uniform(1, 2)
+        return OverloadedError("the server is overloaded", delay_seconds)
+
+    def _enqueue_request(self, size_bytes: int) -> None:
+        loop, backlog = self._server.loop, self._server.queue.add_request(self, size_bytes)
+        if self._request.send_heartbeat is None:
+            if backlog > MAX_SILENT_BACKLOG:
+                self.refuse_request()
+            else:
+                self._timer = loop.call_later(MAX_SILENT_WAIT_SECONDS, self.refuse_request)
+        elif backlog * USUAL_SERVICE_SECONDS > HEARTBEAT_DELAY_SECONDS:
+            self._start_heartbeats()
+        else:
+            self._timer = loop.call_later(HEARTBEAT_DELAY_SECONDS, self._start_heartbeats)
+
+    def _start_heartbeats(self) -> None:
+        self._defer_response().start_heartbeats()
+
+    def _report_progress(self) -> None:
+        """Show the progress of an upload that a TCP relay has buffered, which its acknowledgements hide."""
+        if (now := self._server.loop.time()) - self._heartbeat_time >= HEARTBEAT_DELAY_SECONDS:
+            self._heartbeat_time = now
+            self._defer_response().send_heartbeat(0)
+
+    def _send_heartbeat(self, timeout_seconds: float) -> None:
+        if self.has_request and self._request.send_heartbeat is not None:
+            self._defer_response().send_heartbeat(timeout_seconds)
+
+    def _defer_response(self) -> DeferredResponse:
+        if self._deferred is None:
+            queued = self._server.queued_responses
+            self._deferred = DeferredResponse(queued, self.transport, is_chunked=self._is_http_1_1)
+        return self._deferred
 
     async def _serve_request(self, request: Request) -> None:
         server = self._server
@@ -295,17 +346,17 @@ class _HttpConnection(MessageReader[HttpRequestParser]):
         receivers = (other for other in server.connections if not other.has_request)
         largest = max(receivers, key=lambda other: other._buffered_bytes, default=self)
         if largest._buffered_bytes <= own_body_bytes:
-            raise server.create_overload_error()
-        largest._refuse_and_close(encode_error(server.create_overload_error()))
+            raise self._create_overload_error()
+        largest._refuse_and_close(encode_error(largest._create_overload_error()))
 
     def _refuse_and_close(self, response: Response) -> None:
         """Reply to a request that has not arrived completely. The rest of it is discarded unparsed."""
         self.is_parsing = False
-        self._cancel_timer()
         self._send_response(response)
 
     def _send_response(self, response: Response) -> None:
         self.has_request = False
+        self._cancel_timer()
         self._release_body()
         if self.transport.is_closing():
             return
@@ -317,8 +368,12 @@ class _HttpConnection(MessageReader[HttpRequestParser]):
         }
         if not (self.is_parsing and self._should_keep_alive):
             headers["connection"] = "close"
-        body = b"" if self._request.method == "HEAD" else response.body
-        write_message(self.transport, encode_head(_STATUS_LINES[response.status], headers), body)
+        if self._deferred is not None:
+            self._deferred.send_response(replace(response, headers=headers))
+            self._deferred = None
+        else:
+            body = b"" if self._request.method == "HEAD" else response.body
+            write_message(self.transport, encode_head(_STATUS_LINES[response.status], headers), body)
         if not self.is_parsing:
             self._timer = self._server.loop.call_later(LINGER_SECONDS, self.transport.close)
         elif not self._should_keep_alive:

@@ -1,5 +1,6 @@
 """HTTP and peer links, as production and the simulator implement them."""
 
+import math
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from typing import NamedTuple, Protocol, TypeVar
@@ -27,6 +28,9 @@ class PeerNetwork(Protocol):
 
     def send_frame(self, member_id: int, frame: bytes) -> None:
         """Queue `frame` without blocking. It is dropped if the link is down or its buffer is full."""
+
+    def repair_link(self, member_id: int) -> bool:
+        """Dial now if the link has unacknowledged data. Return whether a dial has just been accepted."""
 
     def get_link_serial(self, member_id: int) -> int | None:
         """Return the serial of the certificate to which `send_frame` would send now; None without a link."""
@@ -57,6 +61,10 @@ class RequestProgress(NamedTuple):
     is_in_handshake: bool = False
     # Whether the server's kernel has acknowledged every byte that was sent; None if that is unknown.
     is_acknowledged: bool | None = None
+    # The server has promised a reply or another heartbeat this long after `send_time`; 0 without a heartbeat.
+    heartbeat_seconds: float = 0.0
+    # When the connection counts as lost, unless the server's kernel acknowledges a packet first.
+    loss_time: float = math.inf
 
 
 @dataclass(slots=True)
@@ -64,6 +72,8 @@ class RequestMonitor:
     """Connects a caller with the `HttpClient` that sends its request. A client may ignore it."""
 
     read_progress: Callable[[], RequestProgress | None] = lambda: None  # Set by the client.
+    # Set by the caller. The client calls it at a heartbeat, and if `loss_time` is unusually early.
+    wake_caller: Callable[[], None] = lambda: None
     closes_on_cancel: bool = False  # Set by the caller. Otherwise the connection is kept for a later request.
 
 
@@ -84,6 +94,9 @@ class Request(msgspec.Struct, frozen=True):
     check_server: CheckServer | None = None
     needs_new_connection: bool = False  # Set by a client that suspects its idle connections to be dead.
     monitor: RequestMonitor | None = None
+    # Set by a server, if the client reads heartbeats. A call promises the reply, or another call, within the
+    # given number of seconds. The client sends no hedge until then.
+    send_heartbeat: Callable[[float], None] | None = None
 
 
 class Response(msgspec.Struct, frozen=True):

@@ -4,7 +4,8 @@ A member dials every peer to which it has no link, so a restarted member reconne
 peers' backoff. When both ends dial together the pair has two links; each end sends on its newest.
 
 A firewall may forget a link. So a member also dials when the peer's kernel stops acknowledging, and repeats
-its latest frames on the new link. A slow or paused process still acknowledges, and causes no dial.
+its latest frames on the new link. A slow or paused process still acknowledges, and causes no dial. A firewall
+may also reset a link, so a disconnect is reported only after the first new dial.
 
 Both ends offer two ALPN protocols: one derived from their group identity, then `OTHER_GROUP_PROTOCOL`.
 The handshake selects the second only if the identities differ.
@@ -12,6 +13,7 @@ The handshake selects the second only if the identities differ.
 
 import asyncio
 import logging
+import math
 import random
 import socket
 import ssl
@@ -64,6 +66,8 @@ class _Peer:
     link_failure: asyncio.Event = field(default_factory=asyncio.Event)  # Wakes the task that dials.
     minimum_serial: int = 0
     is_in_other_group: bool = False  # As of its last handshake.
+    connect_time: float = -math.inf  # When its machine last accepted a connection that was needed.
+    disconnect_timer: asyncio.TimerHandle | None = None  # Set until the loss of its last link is reported.
 
     def needs_link(self) -> bool:
         return not self.links or self.links[-1].is_stalled()
@@ -99,6 +103,12 @@ class _Link(asyncio.Protocol):
         write_message(self.transport, encode_frame_header(frame), frame)
         return True
 
+    def mark_stall(self) -> None:
+        """If data is unacknowledged, count this link as stalled until the next acknowledgement."""
+        if (state := read_transfer_state(self._socket)).has_unacknowledged_data:
+            self._stall_position = state.acknowledged_bytes
+            self._network.report_stall(self.member_id)
+
     def is_stalled(self) -> bool:
         return self._stall_position == read_transfer_state(self._socket).acknowledged_bytes
 
@@ -120,8 +130,7 @@ class _Link(asyncio.Protocol):
             self._recent_frames.clear()
             return
         if state.acknowledged_bytes == earlier_bytes:
-            self._stall_position = state.acknowledged_bytes
-            self._network.report_stall(self.member_id)
+            self.mark_stall()
         else:
             del self._recent_frames[:-1]
         self._schedule_check()
@@ -130,11 +139,7 @@ class _Link(asyncio.Protocol):
         self.transport = cast(asyncio.Transport, transport)
         try:
             self.member_id, self.serial = self._network.authorize_link(self, get_peer_identity(transport))
-            tcp_socket = self._socket = transport.get_extra_info("socket")
-            enable_keepalive(tcp_socket, PEER_TIMEOUT_SECONDS)
-            set_socket_option(
-                tcp_socket, socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, 1000 * PEER_TIMEOUT_SECONDS
-            )
+            self._socket = transport.get_extra_info("socket")
         except (AuthorizationError, OSError) as error:
             self._reject_link(error)
             return
@@ -172,6 +177,7 @@ class _Link(asyncio.Protocol):
     def _establish_link(self, first_frame: bytes) -> None:
         if first_frame != HELLO_FRAME:
             raise UpgradeNeededError(f"member {self.member_id} does not use {HELLO_FRAME.decode()}")
+        _limit_silence(self._socket, PEER_TIMEOUT_SECONDS)
         self._network.add_link(self)
         self.is_established = True
         self.is_setup_finished.set()
@@ -189,6 +195,12 @@ class _Link(asyncio.Protocol):
     def _close_unless_established(self) -> None:
         if not self.is_setup_finished.is_set():
             self.close()
+
+
+def _limit_silence(tcp_socket: socket.socket, timeout_seconds: int) -> None:
+    """Make the kernel close the connection if data or a keepalive probe stays unacknowledged this long."""
+    enable_keepalive(tcp_socket, timeout_seconds)
+    set_socket_option(tcp_socket, socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, 1000 * timeout_seconds)
 
 
 def _offer_group(context: ssl.SSLContext, group: GroupIdentity) -> ssl.SSLContext:
@@ -230,6 +242,12 @@ class TlsPeerNetwork:
         links = self._peers[member_id].links
         if not (links and links[-1].send_frame(frame)):
             self._dropped_frame_count += 1
+
+    def repair_link(self, member_id: int) -> bool:
+        peer = self._peers[member_id]
+        for link in peer.links[-1:]:
+            link.mark_stall()
+        return asyncio.get_running_loop().time() - peer.connect_time < MIN_OVERDUE_SECONDS
 
     def get_link_serial(self, member_id: int) -> int | None:
         links = self._peers[member_id].links
@@ -323,8 +341,9 @@ class TlsPeerNetwork:
         peer.links.remove(link)
         if not peer.links:
             peer.link_failure.set()
-            # Deferred, because the receiver may be the caller, through set_minimum_serial.
-            asyncio.get_running_loop().call_soon(self._report_disconnect, link.member_id)
+            peer.disconnect_timer = peer.disconnect_timer or asyncio.get_running_loop().call_later(
+                MIN_OVERDUE_SECONDS, self._report_disconnect, link.member_id
+            )
 
     def deliver_frame(self, member_id: int, frame: bytes) -> None:
         try:
@@ -334,6 +353,11 @@ class TlsPeerNetwork:
             self._record_failure(error)
 
     def _report_disconnect(self, member_id: int) -> None:
+        peer = self._peers[member_id]
+        if peer.disconnect_timer is None:
+            return
+        peer.disconnect_timer.cancel()
+        peer.disconnect_timer = None
         try:
             if self._receiver is not None and self._is_serving:
                 logger.info("lost the link to member %d", member_id)
@@ -364,22 +388,26 @@ class TlsPeerNetwork:
                     if repr(error) != last_error_text:
                         last_error_text = repr(error)
                         logger.info("cannot connect to member %d: %s", member_id, last_error_text)
+            self._report_disconnect(member_id)
+            # A group has few members, so even a long outage does not lengthen the backoff.
+            dial_count = min(dial_count + 1, LONG_OUTAGE_FAILURE_COUNT - 1)
+            await asyncio.sleep(draw_backoff_seconds(dial_count, random.SystemRandom()))
             if not peer.needs_link():
                 peer.link_failure.clear()
                 await peer.link_failure.wait()
                 dial_count, last_error_text = 0, ""
-            # A group has few members, so even a long outage does not lengthen the backoff.
-            dial_count = min(dial_count + 1, LONG_OUTAGE_FAILURE_COUNT - 1)
-            await asyncio.sleep(draw_backoff_seconds(dial_count, random.SystemRandom()))
 
     async def _dial_member(self, member_id: int) -> None:
         loop = asyncio.get_running_loop()
-        addresses = await self._resolver.resolve_host(*parse_address(self._config.peer_addresses[member_id]))
-        async with asyncio.timeout(PEER_TIMEOUT_SECONDS / 3):
+        host, port = parse_address(self._config.peer_addresses[member_id])
+        addresses = await self._resolver.resolve_host(host, port, wait_seconds=0)
+        async with asyncio.timeout(PEER_TIMEOUT_SECONDS // 3):
             tcp_socket = await race_addresses(addresses)
         if not self._peers[member_id].needs_link():  # The old link was only slow, or the peer has dialled.
             tcp_socket.close()
             return
+        self._peers[member_id].connect_time = loop.time()
+        _limit_silence(tcp_socket, PEER_TIMEOUT_SECONDS // 3)
         _, link = await loop.create_connection(
             partial(_Link, self, member_id),
             sock=tcp_socket,

@@ -1,10 +1,10 @@
 """Name lookups that a slow or dead name server delays only once."""
 
+import _thread
 import asyncio
 import contextlib
 import itertools
 import socket
-import threading
 from typing import Any
 
 from egressgate.transport.timing import CONNECTION_ATTEMPT_DELAY_SECONDS
@@ -20,14 +20,16 @@ class Resolver:
         self._lookups: dict[tuple[str, int], _Lookup] = {}
         self._last_addresses: dict[tuple[str, int], list[SocketAddress]] = {}
 
-    async def resolve_host(self, host: str, port: int) -> list[SocketAddress]:
-        """Return the addresses of `host`. While its lookup is slow or fails, those of the last one apply."""
+    async def resolve_host(
+        self, host: str, port: int, wait_seconds: float = CONNECTION_ATTEMPT_DELAY_SECONDS
+    ) -> list[SocketAddress]:
+        """Return the addresses of `host`, or its last ones if the lookup fails or exceeds `wait_seconds`."""
         with contextlib.suppress(OSError):
             return look_up_host(host, port, socket.AI_NUMERICHOST)
         key = host, port
         lookup = self._lookups.get(key) or self._start_lookup(key)
         is_known = key in self._last_addresses
-        await asyncio.wait([lookup], timeout=CONNECTION_ATTEMPT_DELAY_SECONDS if is_known else None)
+        await asyncio.wait([lookup], timeout=wait_seconds if is_known else None)
         if key not in self._last_addresses:
             raise OSError(f"the name lookup (DNS) of {host} failed: {lookup.result()}")
         return self._last_addresses[key]
@@ -51,7 +53,8 @@ class Resolver:
                 loop.call_soon_threadsafe(finish_lookup, result)
 
         # The event loop's own lookups run two at a time, and delay the exit of the process.
-        threading.Thread(target=run_lookup, name="name-lookup", daemon=True).start()
+        # `Thread.start` would block the loop, and so a leader's heartbeats, until the thread gets a CPU.
+        _thread.start_new_thread(run_lookup, ())
         return lookup
 
 

@@ -2,32 +2,28 @@
 
 import asyncio
 import contextlib
+import errno
 import functools
+import os
 import socket
 import ssl
 import struct
 from asyncio.staggered import staggered_race
 from asyncio.trsock import TransportSocket
-from collections.abc import AsyncIterator, Callable
+from collections.abc import Callable
 from typing import Any, NamedTuple
 
 from egressgate.errors import InputError
 from egressgate.transport.config import parse_address
 from egressgate.transport.resolver import SocketAddress
-from egressgate.transport.timing import (
-    CONNECTION_ATTEMPT_DELAY_SECONDS,
-    HANDSHAKE_TIMEOUT_SECONDS,
-    MIN_OVERDUE_SECONDS,
-)
+from egressgate.transport.timing import CONNECTION_ATTEMPT_DELAY_SECONDS, HANDSHAKE_TIMEOUT_SECONDS
 
 # A dropped SYN costs its client a second, so the backlog must hold every site connecting at once.
 LISTEN_BACKLOG = 4096
 KEEPALIVE_PROBE_COUNT = 3
-# Of Linux's `struct tcp_info`: unacked, last_data_sent, last_data_recv, last_ack_recv, bytes_acked and
-# bytes_received.
-_TRANSFER_INFO = struct.Struct("=24xI16xI4xII60xQQ")
-# Of the same: retransmits, probes, rto and last_ack_recv.
-_LOSS_INFO = struct.Struct("=2xBB4xI44xI")
+# Of Linux's `struct tcp_info`: unacked, last_data_sent, last_data_recv, last_ack_recv, rtt, bytes_acked,
+# bytes_received, segs_in, min_rtt and busy_time.
+_TRANSFER_INFO = struct.Struct("=24xI16xI4xII8xI48xQQ4xI4xI16xQ")
 
 # A transport can lose its socket before it tells its protocol. So the functions for an established connection
 # accept None and a closed socket, and leave it to the transport to report the failure.
@@ -55,14 +51,24 @@ async def create_listener(
         raise InputError(f"cannot listen on {address}: {getattr(error, 'strerror', error)}") from error
 
 
-async def race_addresses(addresses: list[SocketAddress]) -> socket.socket:
-    """Return the first socket that connects. An attempt starts when the previous one fails or is overdue."""
-    sockets: list[socket.socket] = []
+async def race_addresses(
+    addresses: list[SocketAddress], sockets: list[socket.socket] | None = None
+) -> socket.socket:
+    """Return the first socket that connects. An attempt starts when the previous one fails or is overdue.
+
+    Each attempt's socket is appended to `sockets`.
+    """
+    sockets = [] if sockets is None else sockets
+    connected_sockets: list[socket.socket] = []
 
     async def connect_socket(family: socket.AddressFamily, address: tuple[Any, ...]) -> socket.socket:
         sockets.append(tcp_socket := socket.socket(family, socket.SOCK_STREAM))
-        tcp_socket.setblocking(False)
-        await asyncio.get_running_loop().sock_connect(tcp_socket, address)
+        try:
+            await _connect_socket(tcp_socket, address)
+        except BaseException:
+            tcp_socket.close()
+            raise
+        connected_sockets.append(tcp_socket)
         return tcp_socket
 
     winner = None
@@ -73,13 +79,28 @@ async def race_addresses(addresses: list[SocketAddress]) -> socket.socket:
             attempts = [functools.partial(connect_socket, *each) for each in addresses]
             winner, _, errors = await staggered_race(attempts, CONNECTION_ATTEMPT_DELAY_SECONDS)
     finally:
-        for tcp_socket in sockets:
+        for tcp_socket in connected_sockets:
             if tcp_socket is not winner:
                 tcp_socket.close()
     if winner is None:
         raise next(error for error in errors if error is not None)
     winner.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     return winner
+
+
+async def _connect_socket(tcp_socket: socket.socket, address: tuple[Any, ...]) -> None:
+    """uvloop's `sock_connect` would resolve the numeric `address` again, in a thread."""
+    tcp_socket.setblocking(False)
+    if (error_number := tcp_socket.connect_ex(address)) == errno.EINPROGRESS:
+        loop, is_writable = asyncio.get_running_loop(), asyncio.Event()
+        loop.add_writer(tcp_socket, is_writable.set)
+        try:
+            await is_writable.wait()
+        finally:
+            loop.remove_writer(tcp_socket)
+        error_number = tcp_socket.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
+    if error_number:
+        raise OSError(error_number, f"{os.strerror(error_number)} ({address[0]}, port {address[1]})")
 
 
 def set_socket_option(tcp_socket: ConnectionSocket, level: int, option: int, value: int | bytes) -> None:
@@ -103,52 +124,33 @@ class TransferState(NamedTuple):
     received_bytes: int
     has_unacknowledged_data: bool
     idle_seconds: float  # Since either count last grew.
-
-
-def _read_tcp_info(tcp_socket: ConnectionSocket, fields: struct.Struct) -> tuple[int, ...]:
-    info = b""
-    if tcp_socket is not None:
-        with contextlib.suppress(OSError, ValueError):
-            info = tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, fields.size)
-    return fields.unpack(info.ljust(fields.size, b"\0"))
+    silence_seconds: float  # Since the last packet arrived.
+    busy_seconds: float  # The total time with unacknowledged data.
+    round_trip_seconds: float
+    min_round_trip_seconds: float
+    received_segment_count: int
 
 
 def read_transfer_state(tcp_socket: ConnectionSocket) -> TransferState:
-    segment_count, sent_ms, received_ms, acknowledged_ms, acknowledged_bytes, received_bytes = _read_tcp_info(
-        tcp_socket, _TRANSFER_INFO
+    info = b""
+    if tcp_socket is not None:
+        with contextlib.suppress(OSError, ValueError):
+            info = tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TRANSFER_INFO.size)
+    segment_count, sent_ms, received_ms, acknowledged_ms, round_trip_us, *counts, busy_us = (
+        _TRANSFER_INFO.unpack(info.ljust(_TRANSFER_INFO.size, b"\0"))
     )
-    # Neither a retransmission nor the acknowledgement of a window probe is progress by itself.
-    idle_seconds = min(max(sent_ms, acknowledged_ms), received_ms) / 1000
-    return TransferState(acknowledged_bytes, received_bytes, segment_count > 0, idle_seconds)
-
-
-@contextlib.asynccontextmanager
-async def limit_packet_loss(tcp_socket: socket.socket, max_loss_count: int) -> AsyncIterator[None]:
-    """Raise `TimeoutError` after more than `max_loss_count` consecutive packets get no acknowledgement.
-
-    The kernel of an overloaded server still acknowledges segments and keepalive probes. A firewall that has
-    forgotten the connection drops both.
-    """
-    timer: asyncio.TimerHandle
-
-    def check_losses() -> None:
-        nonlocal timer
-        retransmission_count, probe_count, timeout_us, silence_ms = _read_tcp_info(tcp_socket, _LOSS_INFO)
-        lost_probe_count = min(probe_count, int(silence_ms / 1e3 - timeout_us / 1e6))
-        if max(retransmission_count, lost_probe_count) > max_loss_count:
-            discard_unsent_data(tcp_socket)
-            timeout.reschedule(0)
-        else:
-            timer = loop.call_later(MIN_OVERDUE_SECONDS / 2, check_losses)
-
-    loop = asyncio.get_running_loop()
-    enable_keepalive(tcp_socket, 1)  # The kernel's minimum: one probe for each second of silence.
-    async with asyncio.timeout(None) as timeout:
-        timer = loop.call_later(MIN_OVERDUE_SECONDS, check_losses)
-        try:
-            yield
-        finally:
-            timer.cancel()
+    return TransferState(
+        counts[0],
+        counts[1],
+        segment_count > 0,
+        # Neither a retransmission nor the acknowledgement of a window probe is progress by itself.
+        idle_seconds=min(max(sent_ms, acknowledged_ms), received_ms) / 1e3,
+        silence_seconds=min(acknowledged_ms, received_ms) / 1e3,
+        busy_seconds=busy_us / 1e6,
+        round_trip_seconds=round_trip_us / 1e6,
+        min_round_trip_seconds=min(counts[3], round_trip_us) / 1e6,  # It is 2^32 - 1 without a sample.
+        received_segment_count=counts[2],
+    )
 
 
 def discard_unsent_data(tcp_socket: ConnectionSocket) -> None:

@@ -14,19 +14,22 @@ class StallTimer:
     it probably delays the peers too.
     """
 
-    def __init__(self, max_extension_seconds: float) -> None:
+    def __init__(self, max_extension_seconds: float, pause_seconds: float = 0.0) -> None:
+        """Each sample adds to a saturation, so a late one is followed by `pause_seconds`."""
+        self._pause_seconds = pause_seconds
         self._max_extension_seconds = max_extension_seconds
-        self._late_time = -math.inf
+        self._window_start_time = -math.inf  # No sample since then has been late.
 
     def get_confirmation_time(self, due_time: float) -> float:
         """Return when a timeout that expires at `due_time` counts, unless another timer is late."""
-        return min(max(due_time, self._late_time + _WINDOW_SECONDS), due_time + self._max_extension_seconds)
+        end_time = max(due_time, self._window_start_time + _WINDOW_SECONDS)
+        return min(end_time, due_time + self._max_extension_seconds)
 
     def get_wakeup_time(self, due_time: float, now: float) -> float:
         """Return the time of the next sample."""
-        sample_time = max(now, due_time - _WINDOW_SECONDS) + STALL_SAMPLE_SECONDS
+        sample_time = max(now, due_time - _WINDOW_SECONDS, self._window_start_time) + STALL_SAMPLE_SECONDS
         return min(sample_time, self.get_confirmation_time(due_time))
 
     def record_wakeup(self, wakeup_time: float, now: float) -> None:
         if now - wakeup_time > MAX_TIMER_LATENESS_SECONDS:
-            self._late_time = now
+            self._window_start_time = now + self._pause_seconds

@@ -1,4 +1,4 @@
-"""The timing constants of the release path, each with its reason. Safety depends on none of them."""
+"""The timing constants of releases and audits, each with its reason. Safety depends on none of them."""
 
 import random
 
@@ -14,6 +14,10 @@ MIN_BYTES_PER_SECOND = 100e3
 CALL_TIMEOUT_SECONDS = 5.0
 # The same, for a call whose servers are busy or whose transfer is slow. It covers a burst of the whole fleet.
 MAX_CALL_SECONDS = 60.0
+# The default timeout of a command or an API call, which outlasts such a burst.
+DEFAULT_TIMEOUT_SECONDS = MAX_CALL_SECONDS
+# A client that waits for a state checks it this often. A longer interval would show in a command's time.
+POLL_INTERVAL_SECONDS = 0.1
 # After a quorum has replied, the others get its time again, plus this. One may hold the only proof of a fork.
 STRAGGLER_SECONDS = 0.5
 # The same for a new leader that may have lost entries. It is shorter, because releases wait for it.
@@ -54,7 +58,7 @@ FIRST_RECHECK_SECONDS = 60.0
 # The model log renews its cosignatures this often. A watch accepts one up to the maximum age, and otherwise
 # asks that witness itself. The age adds to the time in which it finds a fork of the model log.
 COSIGNATURE_REFRESH_SECONDS = 10.0
-MAX_COSIGNATURE_AGE_SECONDS = 20
+MAX_COSIGNATURE_AGE_SECONDS = 2 * COSIGNATURE_REFRESH_SECONDS
 
 
 def draw_recheck_seconds(

@@ -14,21 +14,26 @@ from egressgate.api.witness import (
     LogQuery,
     LogQueryBatch,
 )
-from egressgate.errors import EgressGateError, UnavailableError, UnreachableError
+from egressgate.errors import EgressGateError, UnavailableError
 from egressgate.transport.call_history import CallHistory, Candidate
 from egressgate.transport.calls import Answers, Attempt, run_call
 from egressgate.transport.interfaces import HttpClient
-from egressgate.transport.rpc import Endpoint, Message, Reply, call_endpoint
+from egressgate.transport.rpc import Call, Endpoint, Message, Reply
 from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, STRAGGLER_SECONDS
 
 # Each running call needs its own connection, and so a handshake, with every server.
 MAX_RUNNING_BATCHES = 4
 MAX_RUNNING_SINGLE_QUERIES = 16
+# A batch collects queries for this long, because one call costs as much CPU time as tens of queries.
+BATCH_DELAY_SECONDS = 0.01
+# A server that is starting, or the load balancer before a stopped one, would fail a single query too.
+_OUTAGE_STATUSES = (502, 503, 504)
 
 
 class _Servers(NamedTuple):
     peer_urls: tuple[str, ...]
     shard_urls: tuple[str, ...]
+    includes_silent: bool  # Whether servers that were recently silent are asked too.
 
     def get_required_count(self) -> int:
         """Half of the peers (2 of 3) share a member with every quorum of 3 of 4, and are up if one can form.
@@ -45,7 +50,7 @@ class _Servers(NamedTuple):
 class _QueryBatch:
     """The queries that arrived while the first of them waited for a slot."""
 
-    queries: list[LogQuery] = field(default_factory=list)
+    queries: dict[LogQuery, None] = field(default_factory=dict)
     has_ended: asyncio.Event = field(default_factory=asyncio.Event)
     replies: dict[LogQuery, dict[str, KnownCheckpoints]] = field(default_factory=dict)  # Then by URL.
 
@@ -61,13 +66,13 @@ class PeerClient:
         self._single_query_slots = asyncio.Semaphore(MAX_RUNNING_SINGLE_QUERIES)
 
     async def fetch_known_checkpoints(
-        self, origin: str, peer_urls: tuple[str, ...], shard_urls: tuple[str, ...]
+        self, origin: str, peer_urls: tuple[str, ...], shard_urls: tuple[str, ...], *, includes_silent: bool
     ) -> dict[str, KnownCheckpoints]:
         """Return the replies by URL, or raise `UnavailableError` if fewer than half of `peer_urls` reply.
 
         Every reply is to a request that was sent after this call began.
         """
-        servers, query = _Servers(peer_urls, shard_urls), LogQuery(origin=origin)
+        servers, query = _Servers(peer_urls, shard_urls, includes_silent), LogQuery(origin=origin)
         if (replies := await self._join_batch(servers, query)) is None:
             async with self._single_query_slots:
                 replies, _ = await self._call_servers(servers, READ_KNOWN_CHECKPOINTS, query)
@@ -82,15 +87,15 @@ class PeerClient:
     async def _join_batch(self, servers: _Servers, query: LogQuery) -> dict[str, KnownCheckpoints] | None:
         """Return None unless every server that responded to the batch has answered `query`."""
         batch = self._unsent_batches.setdefault(servers, _QueryBatch())
-        batch.queries.append(query)
+        is_first, batch.queries[query] = not batch.queries, None
         if len(batch.queries) == MAX_BATCHED_LOG_COUNT:
             self._close_batch(servers, batch)
-        if len(batch.queries) == 1:
+        if is_first:
             try:
-                await asyncio.sleep(0)  # The other queries of this loop iteration join too.
+                await asyncio.sleep(BATCH_DELAY_SECONDS)
                 async with self._batch_slots:
                     self._close_batch(servers, batch)
-                    batch.replies = await self._send_batch(servers, batch.queries)
+                    batch.replies = await self._send_batch(servers, list(batch.queries))
             finally:
                 self._close_batch(servers, batch)
                 batch.has_ended.set()
@@ -120,21 +125,26 @@ class PeerClient:
     async def _call_servers(
         self, servers: _Servers, endpoint: Endpoint[Message, Reply], message: Message
     ) -> tuple[dict[str, Reply], bool]:
-        """Return the replies by URL, and whether any other server responded with an error."""
+        """Return the replies by URL, and whether any other server refused the request."""
         loop = asyncio.get_running_loop()
         excluded_urls = {url for url, end_time in self._exclusion_times.items() if loop.time() < end_time}
-        if not servers.has_enough_peers(set(servers.peer_urls) - excluded_urls):
+        if servers.includes_silent:
+            excluded_urls.clear()
+        elif not servers.has_enough_peers(set(servers.peer_urls) - excluded_urls):
             excluded_urls -= set(servers.peer_urls)
         urls = [url for url in (*servers.peer_urls, *servers.shard_urls) if url not in excluded_urls]
-        unreachable_urls: set[str] = set()
+        call = Call(endpoint, message, None)
+        failed_urls: set[str] = set()
         refusing_urls: set[str] = set()
 
         async def fetch_reply(attempt: Attempt[str]) -> Reply:
-            client, url = attempt.bind_client(self._http), attempt.target
+            client, url, response = attempt.bind_client(self._http), attempt.target, None
             try:
-                return await call_endpoint(client, url, endpoint, message, attempt.timeout_seconds)
-            except EgressGateError as error:
-                (unreachable_urls if isinstance(error, UnreachableError) else refusing_urls).add(url)
+                response = await client.send_request(url, call.request, attempt.timeout_seconds)
+                return call.decode_reply(response)
+            except EgressGateError:
+                is_refusal = response is not None and response.status not in _OUTAGE_STATUSES
+                (refusing_urls if is_refusal else failed_urls).add(url)
                 raise
 
         def is_enough(answers: Answers[str, Reply]) -> bool:
@@ -155,6 +165,7 @@ class PeerClient:
         )
         if servers.has_enough_peers(answers.replies):
             # Unlike silence, a failure costs no time.
-            silent_urls = set(urls) - answers.replies.keys() - unreachable_urls - refusing_urls
-            self._exclusion_times |= dict.fromkeys(silent_urls, loop.time() + CALL_TIMEOUT_SECONDS)
+            silent_urls = set(urls) - answers.replies.keys() - failed_urls - refusing_urls
+            for url in urls:
+                self._exclusion_times[url] = loop.time() + (CALL_TIMEOUT_SECONDS if url in silent_urls else 0)
         return answers.replies, bool(refusing_urls - answers.replies.keys())

@@ -1,12 +1,14 @@
 """The logs that a witness knows: their roster chains, their records, and their catch-up."""
 
 import asyncio
+import collections
 import contextlib
+import itertools
 from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from egressgate.api.witness import KnownCheckpoints
+from egressgate.api.witness import MAX_BATCHED_LOG_COUNT, KnownCheckpoints
 from egressgate.errors import AuthorizationError, EgressGateError, UnavailableError, VerificationError
 from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
 from egressgate.ledger.roster import Enrolment
@@ -16,16 +18,14 @@ from egressgate.tlog.keys import SigningKey
 from egressgate.tlog.note import NoteSignature, cosign_text, parse_note
 from egressgate.tlog.witness_protocol import hash_origin
 from egressgate.transport.error_body import OverloadedError
-from egressgate.transport.request_queue import MAX_EXPECTED_WAIT_SECONDS
+from egressgate.transport.timing import LONG_OUTAGE_FAILURE_COUNT, MIN_REPEAT_SECONDS, draw_backoff_seconds
 from egressgate.witness import rules
 from egressgate.witness.config import WitnessConfig
 from egressgate.witness.peers import PeerClient
 from egressgate.witness.store import ChainRecord, LogRecord, WitnessStore
 
 MAX_QUEUED_CATCH_UPS = 2**14
-CATCH_UP_SECONDS = 0.001  # About the CPU time of one, with its share of a batch of queries.
-# This long after a start, the witness catches up on the logs that nobody has asked for.
-IDLE_CATCH_UP_DELAY_SECONDS = 5.0
+CATCH_UP_SECONDS = 0.0003  # About the CPU time of one, with its share of a batch of queries.
 MAX_NOTES_PER_REPLY = 2
 
 
@@ -105,7 +105,7 @@ class LogRegistry:
             return
         if origin not in self._catch_ups:
             delay_seconds = len(self._catch_ups) * CATCH_UP_SECONDS
-            is_overloaded = delay_seconds > MAX_EXPECTED_WAIT_SECONDS
+            is_overloaded = delay_seconds > MIN_REPEAT_SECONDS  # The client would send a copy.
             # Anyone can name an unknown origin, so only a known log joins a long queue.
             if not is_overloaded or (origin in self.sites and len(self._catch_ups) < MAX_QUEUED_CATCH_UPS):
                 self._catch_ups[origin] = asyncio.create_task(self._run_catch_up(origin))
@@ -120,15 +120,27 @@ class LogRegistry:
             raise UnavailableError("the log was added after the witness had queried its peers")
 
     async def catch_up_idle_logs(self) -> None:
-        """Spare the next night the catch-ups. Nothing waits for these, so each needs every server's reply."""
-        delay_seconds = IDLE_CATCH_UP_DELAY_SECONDS
-        while origins := [origin for origin in self.sites if not self.is_caught_up(origin)]:
-            await asyncio.sleep(delay_seconds)
-            delay_seconds *= 2
-            with contextlib.suppress(UnavailableError):
-                for origin in origins:
-                    if not self.is_caught_up(origin):
-                        await self._catch_up_log(origin, needs_every_reply=True)
+        """Spare requests their catch-ups. Nothing waits for these, so each needs every server's reply.
+
+        Until then, each pass shows which servers are silent, so that no request has to wait for those.
+        """
+        for failure_count in range(1, LONG_OUTAGE_FAILURE_COUNT):
+            origins_by_shard = collections.defaultdict(list)
+            for origin in self.list_unverified_origins():
+                origins_by_shard[self._get_shard_urls(origin)].append(origin)
+            if not origins_by_shard:
+                return
+            for origins in origins_by_shard.values():
+                await self._catch_up_in_batches(origins)
+            await asyncio.sleep(draw_backoff_seconds(failure_count, self._environment.random))
+
+    def list_unverified_origins(self) -> list[str]:
+        """Return those of the newest generations only."""
+        return [
+            origin
+            for origin, site in self.sites.items()
+            if origin == site.chain.roster.origin and not self.is_caught_up(origin)
+        ]
 
     def cancel_catch_ups(self) -> None:
         for task in self._catch_ups.values():
@@ -144,6 +156,19 @@ class LogRegistry:
             self.sites[roster.origin] = site
             self.origins_by_hash[hash_origin(roster.origin)] = roster.origin
 
+    async def _catch_up_in_batches(self, origins: list[str]) -> None:
+        """The first batch has one log, so a pass is cheap while a server is down. A failed batch ends it."""
+
+        async def try_catch_up(origin: str) -> bool:
+            with contextlib.suppress(UnavailableError):
+                await self._catch_up_log(origin, needs_every_reply=True)
+                return True
+            return False
+
+        pending_origins, batch_size = itertools.filterfalse(self.is_caught_up, origins), 1
+        while any(await asyncio.gather(*map(try_catch_up, itertools.islice(pending_origins, batch_size)))):
+            batch_size = MAX_BATCHED_LOG_COUNT
+
     async def _run_catch_up(self, origin: str) -> EgressGateError | None:
         try:
             await self._catch_up_log(origin)
@@ -156,9 +181,11 @@ class LogRegistry:
     async def _catch_up_log(self, origin: str, *, needs_every_reply: bool = False) -> None:
         # 1. Ask the peers and the shard. A longer chain may name a shard that was not asked yet.
         shard_urls = self._get_shard_urls(origin)
-        replies = await self._fetch_and_add_chains(origin, self._config.peer_urls, shard_urls)
+        replies = await self._fetch_and_add_chains(
+            origin, self._config.peer_urls, shard_urls, needs_every_reply
+        )
         if (current_shard_urls := self._get_shard_urls(origin)) != shard_urls:
-            replies |= await self._fetch_and_add_chains(origin, (), current_shard_urls)
+            replies |= await self._fetch_and_add_chains(origin, (), current_shard_urls, needs_every_reply)
         if origin not in self.sites:
             return
         if needs_every_reply and not replies.keys() >= {*self._config.peer_urls, *current_shard_urls}:
@@ -185,9 +212,11 @@ class LogRegistry:
         return mirror.urls if mirror else ()
 
     async def _fetch_and_add_chains(
-        self, origin: str, peer_urls: tuple[str, ...], shard_urls: tuple[str, ...]
+        self, origin: str, peer_urls: tuple[str, ...], shard_urls: tuple[str, ...], includes_silent: bool
     ) -> dict[str, KnownCheckpoints]:
-        replies = await self._peers.fetch_known_checkpoints(origin, peer_urls, shard_urls)
+        replies = await self._peers.fetch_known_checkpoints(
+            origin, peer_urls, shard_urls, includes_silent=includes_silent
+        )
         known_notes = self.sites[origin].chain.notes if origin in self.sites else ()
         for reply in (each for each in replies.values() if each.roster_notes != known_notes):
             with contextlib.suppress(EgressGateError):

@@ -78,15 +78,22 @@ def record_conflict(record: LogRecord, note: Note) -> LogRecord:
 
 
 def merge_peer_notes(record: LogRecord, peer_notes: Iterable[bytes], chain: RosterChain) -> LogRecord:
-    """Remember the largest checkpoint on which the cosignatures in all the notes together reach a quorum."""
+    """Remember the largest checkpoint on which the cosignatures in all the notes together reach a quorum.
+
+    Only one that exceeds or contradicts the cosigned checkpoint counts, so a plain reboot verifies nothing.
+    """
     own_notes = [note.encode() for note in (record.cosigned, record.witnessed) if note is not None]
     witnessed_size = read_checkpoint(record.origin, record.witnessed).size
+    cosigned = read_checkpoint(record.origin, record.cosigned)
+    cosigned_prefix = cosigned.encode() + b"\n"
     merged: dict[bytes, Note] = {}
     for data in dict.fromkeys((*own_notes, *peer_notes)):
+        if data.startswith(cosigned_prefix):
+            continue
         with contextlib.suppress(VerificationError):
             note = parse_note(data)
-            if parse_checkpoint(note.text).size <= witnessed_size:
-                continue  # `record_if_witnessed` would ignore it, so its signatures need no verification.
+            if parse_checkpoint(note.text).size < max(witnessed_size + 1, cosigned.size):
+                continue
             note = select_valid_signatures(note, chain)
             merged[note.text] = merged.get(note.text, note).add_signatures(note.signatures)
     for note in merged.values():

@@ -84,12 +84,9 @@ class WitnessService:
 
     def collect_metrics(self) -> Mapping[str, float]:
         logs = self._logs
-        current_origins = [
-            origin for origin, site in logs.sites.items() if origin == site.chain.roster.origin
-        ]
         return {
-            "witness_logs": len(current_origins),
-            "witness_unverified_logs": sum(not logs.is_caught_up(origin) for origin in current_origins),
+            "witness_logs": sum(origin == site.chain.roster.origin for origin, site in logs.sites.items()),
+            "witness_unverified_logs": len(logs.list_unverified_origins()),
             "witness_conflicts": sum(len(record.conflicts) for record in logs.records.values()),
             "witness_cosignatures_total": self._cosignature_count,
             "witness_syncs_total": logs.store.sync_count,

@@ -69,7 +69,10 @@ class RandomSchedule:
                 for voter_id in self.simulator.member_ids
                 if not self.simulator.members[voter_id].leadership
             ]
-        self.simulator.start_campaign(member_id, subset)
+        if self._random.random() < 0.3:
+            self.simulator.start_election(member_id)
+        else:
+            self.simulator.start_campaign(member_id, subset)
         self._run_events(subset)
 
     def _run_leader(self, member_id: int) -> None:

@@ -116,7 +116,17 @@ class CoreSimulator:
             member.core.step_down(member.now_seconds)
             if member.core.leader_id is not None:
                 member.core.handle_disconnect(member.core.leader_id, member.now_seconds)
+            if member.write is None:
+                self._flush_effects(member)
+                while member.write is not None:  # The probe of its disk, which precedes any pre-vote.
+                    self.advance_write(member_id)
         self.fire_timer(candidate_id)
+
+    def start_election(self, member_id: int) -> None:
+        """Skip the pre-vote, as a successor of version 0.2.0 does. Safety must not depend on it."""
+        member = self.members[member_id]
+        member.core._start_election(member.now_seconds)
+        self._flush_effects(member)
 
     def propose_record(self, member_id: int) -> None:
         member = self.members[member_id]

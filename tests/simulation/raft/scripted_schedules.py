@@ -1,6 +1,6 @@
 """Short schedules that attack one clause of the restart rule each. All start with member 0 as the leader."""
 
-from egressgate.raft.messages import AppendRequest, TransferRequest, VoteReply
+from egressgate.raft.messages import AppendRequest, VoteReply
 from tests.simulation.raft.core_schedule import heal_group
 from tests.simulation.raft.core_simulator import CoreSimulator, Packet
 
@@ -40,6 +40,9 @@ def elect_after_rollback(member_count: int = 3, extra_lost_disk_count: int = 0) 
         simulator.restore_backup(member_id, backup)
         simulator.restart_process(member_id)
     run_election(simulator, member_count - 1, *range(lost_ids[0], member_count - 1))
+    # An unverified member grants no pre-vote to a higher ID with the same log.
+    simulator.start_election(member_count - 1)
+    run_partition(simulator, list(range(lost_ids[0], member_count)))
     if extra_lost_disk_count:
         heal_group(simulator)
     return simulator
@@ -101,7 +104,7 @@ def replay_verification_notice() -> CoreSimulator:
 
 
 def campaign_twice_in_one_term() -> CoreSimulator:
-    """A leader forgets its term. Duplicates of a transfer and of its votes reach its next incarnation."""
+    """A leader forgets its term. Duplicates of its votes reach its next incarnation."""
     simulator = create_simulator(3)
     backup = simulator.take_backup(1)
     simulator.delivered_packets.clear()
@@ -110,9 +113,10 @@ def campaign_twice_in_one_term() -> CoreSimulator:
     duplicates = [
         packet
         for packet in simulator.delivered_packets
-        if packet.receiver_id == 1 and isinstance(packet.message, AppendRequest | TransferRequest | VoteReply)
+        if packet.receiver_id == 1 and isinstance(packet.message, VoteReply)
     ]
     simulator.restore_backup(1, backup)
+    simulator.start_election(1)
     for packet in duplicates:
         simulator.deliver_packet(packet)
     run_partition(simulator, simulator.member_ids)

@@ -14,10 +14,11 @@ from egressgate.errors import EgressGateError, InputError, UnavailableError
 from egressgate.node.environment import Service
 from egressgate.transport.error_body import encode_error
 from egressgate.transport.interfaces import PeerIdentity, PeerReceiver, Request, RequestProgress, Response
-from egressgate.transport.timing import MIN_BYTES_PER_SECOND
-from tests.simulation.runtime.loop import Process
+from egressgate.transport.timing import MIN_BYTES_PER_SECOND, MIN_OVERDUE_SECONDS
+from tests.simulation.runtime.loop import Process, get_loop_seconds
 
 PACKET_SIZE_BYTES = 1400
+PROBE_TIMEOUT_SECONDS = 1.3  # A keepalive probe shows a loss after this much silence.
 
 
 @dataclass
@@ -40,6 +41,8 @@ class Network:
         self.refused_links: set[tuple[str, str]] = set()  # HTTP connections fail at once.
         self.slow_links: dict[tuple[str, str], float] = {}  # Bytes a second, shared by all HTTP uploads.
         self.forget_times: dict[tuple[str, str], float] = {}  # Older HTTP connections are silently dead.
+        # The next HTTP connects that get no answer, as when a fault depends on the source port.
+        self.lost_connect_counts: Counter[tuple[str, str]] = Counter()
         self.services: dict[str, tuple[Process, Service]] = {}
         # By host: the subject of its certificate, if that is not its own name with serial 0.
         self.server_identities: dict[str, PeerIdentity] = {}
@@ -68,7 +71,7 @@ class Network:
         return {source for source, destination in self._last_arrival_seconds if destination == name}
 
     def heal_links(self) -> None:
-        for links in (self.blocked_links, self.refused_links, self.slow_links):
+        for links in (self.blocked_links, self.refused_links, self.slow_links, self.lost_connect_counts):
             links.clear()
         self.faults = LinkFaults()
 
@@ -100,13 +103,19 @@ class FakePeerNetwork:
         self._member_names = member_names
         self._member_id = member_names.index(process.name)
         self._receiver: PeerReceiver | None = None
+        self._closed_member_id: int | None = None  # Set while its disconnect is reported.
         self.minimum_serials: dict[int, int] = {}
         network.peer_endpoints[process.name] = self
 
     def set_receiver(self, receiver: PeerReceiver) -> None:
         self._receiver = receiver
 
+    def repair_link(self, member_id: int) -> bool:
+        return False
+
     def get_link_serial(self, member_id: int) -> int | None:
+        if member_id == self._closed_member_id:
+            return None
         identity = self._network.server_identities.get(self._member_names[member_id])
         return identity.serial if identity else 0
 
@@ -142,9 +151,59 @@ class FakePeerNetwork:
         if self._receiver is None or not self._process.is_alive:
             return
         if frame is None:
+            self._closed_member_id = sender_id
             self._receiver.handle_disconnect(sender_id)
+            self._closed_member_id = None
         else:
             self._receiver.receive_frame(sender_id, frame)
+
+
+class _FakeConnection:
+    """What the kernel shows of the connection that carries one request."""
+
+    def __init__(self, network: Network, link: tuple[str, str], connect_time: float) -> None:
+        self.connect_time = connect_time
+        self._network = network
+        self._link = link
+        self._progress = RequestProgress(None)
+
+    def is_blocked(self) -> bool:
+        return not self._network.blocked_links.isdisjoint((self._link, self._link[::-1]))
+
+    def is_forgotten(self) -> bool:
+        return self.connect_time < self._network.forget_times.get(self._link, 0)
+
+    def set_progress(self, progress: RequestProgress, timeout_seconds: float) -> None:
+        self._progress = progress._replace(loss_time=get_loop_seconds() + timeout_seconds)
+
+    def read_progress(self) -> RequestProgress:
+        is_probed = self._progress.is_acknowledged or self._progress.is_in_handshake
+        if is_probed and not (self.is_blocked() or self.is_forgotten()):
+            self.set_progress(self._progress, PROBE_TIMEOUT_SECONDS)
+        return self._progress
+
+    async def wait_for_packet(self, delay_seconds: float) -> None:
+        """Wait for a packet that TCP retransmits until the link works. A one-way block loses only replies."""
+        await asyncio.sleep(delay_seconds)
+        timeout_seconds = 1.0
+        while self._link in self._network.blocked_links or self.is_forgotten():
+            await asyncio.sleep(timeout_seconds)
+            timeout_seconds *= 2
+
+    async def run_handshake(self) -> None:
+        """The kernel of a paused process accepts the connection, but TLS needs the process."""
+        network, round_trip_seconds = self._network, self._network.faults.max_latency_seconds
+        self.set_progress(RequestProgress(None), MIN_OVERDUE_SECONDS)
+        if network.lost_connect_counts[self._link]:
+            network.lost_connect_counts[self._link] -= 1
+            await asyncio.Future()
+        await self.wait_for_packet(round_trip_seconds)
+        self.connect_time = get_loop_seconds()
+        self.set_progress(RequestProgress(None, is_in_handshake=True), PROBE_TIMEOUT_SECONDS)
+        server, _ = network.services.get(self._link[1], (None, None))
+        while server and server.is_alive and server.is_paused:
+            await self.wait_for_packet(0.05)
+        await self.wait_for_packet(round_trip_seconds)
 
 
 class FakeHttpClient:
@@ -179,44 +238,44 @@ class FakeHttpClient:
         return response
 
     async def _run_exchange(self, destination: str, request: Request) -> Response | None:
-        """A handshake takes no time, but a client can tell that one has not completed."""
         loop, network, link = asyncio.get_running_loop(), self._network, (self._process.name, destination)
-        server, _ = network.services.get(destination, (None, None))
-        is_blocked = bool({link, link[::-1]} & network.blocked_links)
-        is_silent = is_blocked or (server and server.is_paused)
         if request.needs_new_connection:
             self._connect_times.pop(destination, None)
-        if not is_silent:
-            self._connect_times.setdefault(destination, loop.time())
-        progress = RequestProgress(None)
-        if destination in self._connect_times:
-            progress = RequestProgress(loop.time(), is_acknowledged=False)
+        connection = _FakeConnection(network, link, self._connect_times.get(destination, math.inf))
         if request.monitor is not None:
-            request.monitor.read_progress = lambda: progress
-        reply: asyncio.Future[Response | None] = loop.create_future()
+            request.monitor.read_progress = connection.read_progress
         if link in network.refused_links:
-            progress = RequestProgress(None)
             return await asyncio.sleep(network.faults.max_latency_seconds)
-        if self._connect_times.get(destination, math.inf) < network.forget_times.get(link, 0):
-            return await reply
-        if link in network.slow_links and progress.send_time is not None:
+        if destination not in self._connect_times:
+            await connection.run_handshake()
+            self._connect_times[destination] = connection.connect_time
+        progress = RequestProgress(send_time := loop.time(), is_acknowledged=False)
+        connection.set_progress(progress, MIN_OVERDUE_SECONDS)
+        if connection.is_forgotten():
+            await asyncio.Future()
+        if link in network.slow_links:
             self._upload_counts[destination] += 1
             try:
                 for sent_bytes in range(
                     PACKET_SIZE_BYTES, len(request.body) + PACKET_SIZE_BYTES, PACKET_SIZE_BYTES
                 ):
                     rate = network.slow_links.get(link, math.inf) / self._upload_counts[destination]
-                    await asyncio.sleep(PACKET_SIZE_BYTES / rate)
-                    seconds = min(loop.time() - progress.send_time, sent_bytes / MIN_BYTES_PER_SECOND)
-                    progress = RequestProgress(progress.send_time, seconds)
+                    await asyncio.sleep(packet_seconds := PACKET_SIZE_BYTES / rate)
+                    seconds = min(loop.time() - send_time, sent_bytes / MIN_BYTES_PER_SECOND)
+                    progress = RequestProgress(send_time, seconds, is_acknowledged=False)
+                    connection.set_progress(progress, max(MIN_OVERDUE_SECONDS, 2.5 * packet_seconds))
             finally:
                 self._upload_counts[destination] -= 1
-        if progress.send_time is not None:
-            progress = progress._replace(is_acknowledged=not is_blocked)
+        if not connection.is_blocked():
+            connection.set_progress(progress._replace(is_acknowledged=True), PROBE_TIMEOUT_SECONDS)
+        reply: asyncio.Future[Response | None] = loop.create_future()
         for arrival_seconds in network.draw_arrival_times(*link):
             network.pending_request_count += 1
             loop.call_at(arrival_seconds, self._accept, destination, request, reply, context=network.context)
-        return await reply
+        response = await reply
+        if connection.is_forgotten():
+            await asyncio.Future()
+        return response
 
     def _accept(self, destination: str, request: Request, reply: asyncio.Future[Response | None]) -> None:
         process, service = self._network.services.get(destination, (None, None))

@@ -7,6 +7,7 @@ Every answer must be current, except that to a delivery while a member has lost 
 import asyncio
 import contextlib
 from collections import Counter
+from collections.abc import Callable
 from dataclasses import dataclass
 
 from egressgate.api import shard, vendor
@@ -100,6 +101,13 @@ class ShardSchedule:
         lost_hosts = [host for host in self.shard.hosts if host.name in self._domain.lost_hosts]
         return not all(host.is_running and self._domain.has_recovered(host) for host in lost_hosts)
 
+    def _track_data_loss(self) -> Callable[[], bool]:
+        """Return a test for a lost member from now on. One can be restored and recover in one request."""
+        had_lost_member, restore_count = self._has_lost_member(), self._nemesis.restore_count
+        return lambda: (
+            had_lost_member or self._nemesis.restore_count > restore_count or self._has_lost_member()
+        )
+
     async def _run_client(self, operation, member_id: int) -> None:
         with contextlib.suppress(UnavailableError):
             await operation(member_id, self._random.choice(self._sites))
@@ -115,13 +123,13 @@ class ShardSchedule:
             return
         end = self._random.choice(ends[:2])
         while True:
-            had_lost_member, confirmed_size = self._has_lost_member(), site.confirmed_size
+            overlaps_data_loss, confirmed_size = self._track_data_loss(), site.confirmed_size
             try:
                 head = await self.shard.deliver_range(member_id, branch, start, end)
             except (VerificationError, AuthorizationError) as error:
                 require(len(site.sent_branches) > 1, "P7-refused", f"an honest delivery was refused: {error}")
                 return
-            if not (had_lost_member or self._has_lost_member()):
+            if not overlaps_data_loss():
                 self._record_head(site, confirmed_size, head)
                 require(
                     len(site.sent_branches) > 1 or head.size > start,
@@ -171,10 +179,10 @@ class ShardSchedule:
             (shard.READ_MIRROR_HEAD, branch.build_request()),
             (shard.DELIVER, branch.build_delivery(0, branch.sizes[0])),
         ]
-        (endpoint, message), had_lost_member = self._random.choice(calls), self._has_lost_member()
+        (endpoint, message), overlaps_data_loss = self._random.choice(calls), self._track_data_loss()
         with contextlib.suppress(AuthorizationError):
             head = await self.shard.call_signed(member_id, endpoint, message, branch.replaced_key)
-            may_be_stale = endpoint is shard.DELIVER and (had_lost_member or self._has_lost_member())
+            may_be_stale = endpoint is shard.DELIVER and overlaps_data_loss()
             require(not is_revoked or may_be_stale, "revoked-key", "a replaced key got an answer")
             require(head.size < revocation_size, "revoked-key", "a replaced key saw a later head")
 
@@ -223,7 +231,10 @@ class ShardSchedule:
             require(len(stored) == 1, "P7-no-repair", f"the replicas still differ: {stored}")
             for member_id in range(len(self.shard.hosts)):
                 await self._read_every_leaf(member_id, site)
-        await wait_until(lambda: all(host.program.is_ready() for host in self.shard.hosts))
+        try:
+            await wait_until(lambda: all(host.program.is_ready() for host in self.shard.hosts))
+        except TimeoutError:
+            raise ViolationError("P7-no-repair", "a replica is not ready after healing") from None
 
     async def _read_every_leaf(self, member_id: int, site: SiteHistory) -> None:
         branch = site.sent_branches[0]

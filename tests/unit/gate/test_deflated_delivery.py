@@ -43,12 +43,21 @@ async def test_journal_has_the_plain_size_and_digest_and_the_size_on_the_wire(si
 
 
 @simulate_site()
-async def test_restarted_shard_gets_one_plain_delivery(site: SimulatedSite) -> None:
+async def test_restarted_shard_accepts_the_first_deflated_delivery(site: SimulatedSite) -> None:
     await asyncio.sleep(1)
     for host in site.shards:
         host.kill_process()
         host.start_process()
     await asyncio.sleep(3)
+    assert list_codings(await release_and_capture(site, 0)) == ["deflate"]
+    assert list_codings(await release_and_capture(site, 1)) == ["deflate"]
+
+
+@simulate_site()
+async def test_shard_that_has_evicted_the_signer_gets_one_plain_delivery(site: SimulatedSite) -> None:
+    await asyncio.sleep(1)
+    for host in site.shards:
+        host.program._sites._admission._sites.clear()
     assert list_codings(await release_and_capture(site, 0)) == ["deflate", None]
     assert list_codings(await release_and_capture(site, 1)) == ["deflate"]
 

@@ -198,3 +198,18 @@ def test_held_release_completes_within_100_ms_of_the_election(fault, fault_delay
         assert get_loop_seconds() - election_seconds < 0.1
 
     simulate_site()(run_scenario)()
+
+
+@pytest.mark.parametrize(("sync_seconds", "expected_count"), [(0.001, 0), (0.1, 2), (100, 0)])
+def test_only_a_commit_of_a_slow_release_causes_a_heartbeat(sync_seconds, expected_count):
+    async def run_scenario(site):
+        for host in site.gates:
+            host.drive.wait_for_sync = lambda: asyncio.sleep(sync_seconds)
+        heartbeats, call = [], Call(gate.RELEASE, site.build_request(wait_seconds=1), None)
+        peer = PeerIdentity("releaser", "releaser")
+        request = replace(call.request, peer=peer, send_heartbeat=heartbeats.append)
+        reply = call.decode_reply(await site.gates[0].program.handle_request(request))
+        assert set(list_statuses(reply.outcomes)) == {"delivered" if sync_seconds < 1 else "pending"}
+        assert len(heartbeats) == expected_count
+
+    simulate_site()(run_scenario)()

@@ -4,6 +4,7 @@ import asyncio
 import functools
 from collections.abc import Sequence
 from typing import Any
+from unittest import mock
 
 import msgspec
 from msgspec.structs import replace
@@ -11,7 +12,9 @@ from msgspec.structs import replace
 from egressgate.api import gate, shard
 from egressgate.api.log import CHANGE_ROSTER, Empty, RosterChange
 from egressgate.api.witness import ADD_ROSTER, AddRoster
+from egressgate.errors import UnavailableError
 from egressgate.ledger.roster import Replica
+from egressgate.signedlog.outbound import Outbound
 from egressgate.tlog.checkpoint import Checkpoint
 from egressgate.tlog.keys import KeyType
 from egressgate.tlog.note import Note, cosign_text, sign_text
@@ -71,7 +74,8 @@ async def start_shard_until_halted(site: SimulatedSite) -> None:
 
 async def recover_with_successor(site: SimulatedSite) -> gate.RecoveryReply:
     reply = await site.call_gate("owner", gate.RECOVER, Empty())
-    await site.call_gate("owner", gate.START_SUCCESSOR, sign_successor(site, reply.last_witnessed))
+    bootstrap = sign_successor(site, reply.last_witnessed, roster_notes=reply.roster_notes)
+    await site.call_gate("owner", gate.START_SUCCESSOR, bootstrap)
     return reply
 
 
@@ -218,6 +222,48 @@ async def test_successor_that_only_the_mirror_knows_halts_a_complete_predecessor
     await start_shard_until_halted(site)
     assert (await site.call_gate("owner", gate.RECOVER, Empty())).last_witnessed is None
     assert [each.payload for each in await site.release_window(-60)] == [each.payload for each in original]
+
+
+@simulate_site()
+async def test_restored_gate_finds_its_successor_behind_one_that_delivered_nothing(
+    site: SimulatedSite,
+) -> None:
+    with mock.patch.object(Outbound, "send_leaves", side_effect=UnavailableError("the path is down")):
+        backups = await force_successor(site)
+        await site.restore_gates(backups)
+    await recover_with_successor(site)
+    site.world.time_offset_seconds += 100 * 86_400
+    original = await site.release_window(-160)
+    assert list_statuses(original) == ["delivered"] * 2
+    await restore_without_evidence(site, backups)
+    for host in site.witnesses:  # They would learn the newest roster from the shard.
+        host.kill_process()
+    await start_shard_until_halted(site)
+    for host in site.witnesses:
+        host.start_process()
+    assert (await site.call_gate("owner", gate.RECOVER, Empty())).last_witnessed is None
+    assert [each.payload for each in await site.release_window(-160)] == [each.payload for each in original]
+
+
+@simulate_site()
+async def test_new_leader_rebuilds_a_damaged_table_while_it_loads_the_proof_of_a_halt(
+    site: SimulatedSite,
+) -> None:
+    backups = take_backups(site.gates)
+    await site.release_window()
+    await restore_without_evidence(site, backups)
+    for age_days in range(2):
+        await site.release_window(age_days)
+    await start_shard_until_halted(site)
+    await asyncio.sleep(10)
+    for host in site.gates:
+        for database in host.program.log.environment.disk.databases.values():
+            database.execute("UPDATE segments SET value = x'00'")
+            database.commit()
+        host.start_process()
+    await wait_until(lambda: get_halt_reason(site))
+    assert all(host.is_running for host in site.gates)
+    assert sum(host.program.collect_metrics()["raft_rebuilds_total"] for host in site.gates) > 0
 
 
 @simulate_site()

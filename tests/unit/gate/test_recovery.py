@@ -10,6 +10,7 @@ from egressgate.api.log import CHANGE_ROSTER, Bootstrap, Empty, RosterChange
 from egressgate.api.withdrawals import LIST_WITHDRAWALS
 from egressgate.api.witness import ADD_ROSTER, REPORT_LOG, AddRoster, LogReport
 from egressgate.errors import RefusedError, UnavailableError
+from egressgate.ledger.chain import verify_chain
 from egressgate.ledger.commands import Command, SetBudget, Withdraw
 from egressgate.ledger.roster import Replica, Witness
 from egressgate.tlog.checkpoint import Checkpoint
@@ -22,9 +23,17 @@ from tests.support.site_log import START_DATE, derive_key
 from tests.unit.gate.site import list_statuses, simulate_site
 
 
-def sign_successor(site, last_witnessed, withdrawals=()) -> Bootstrap:
-    log_key = site.keys.log_key.rename_key(site.keys.ledger.chain.enrolment.format_origin(1)).verifier
-    roster = site.keys.sign_roster(generation=1, log_key=log_key.encode(), last_witnessed=last_witnessed)
+def sign_successor(site, last_witnessed, withdrawals=(), roster_notes=()) -> Bootstrap:
+    chain = verify_chain(roster_notes or site.keys.ledger.roster_notes)
+    generation = chain.roster.generation + 1
+    log_key = site.keys.log_key.rename_key(chain.enrolment.format_origin(generation)).verifier
+    roster = site.keys.sign_roster(
+        epoch=len(chain.notes),
+        previous_sha256=chain.head_sha256,
+        generation=generation,
+        log_key=log_key.encode(),
+        last_witnessed=last_witnessed,
+    )
     plan_action = site.keys.ledger.decode_entry(site.keys.leaves[2].entry).parse_command().action
     actions = [(SetBudget(epsilon="8", delta="1e-6"), b""), (plan_action, site.keys.ledger.plan)]
     actions += [(withdrawal, b"") for withdrawal in withdrawals]
@@ -35,7 +44,7 @@ def sign_successor(site, last_witnessed, withdrawals=()) -> Bootstrap:
         )
         for sequence, (action, payload) in enumerate(actions)
     )
-    return Bootstrap(roster_notes=(*site.keys.ledger.roster_notes, roster), commands=commands)
+    return Bootstrap(roster_notes=(*chain.notes, roster), commands=commands)
 
 
 def start_new_witnesses(site) -> tuple[Witness, ...]:

@@ -86,6 +86,14 @@ def test_balancer_listens_on_443_routes_an_added_shard_and_is_renewed(tmp_path: 
         set_public_url(config_file, "https://other.vendor.example")
 
 
+def test_routes_are_rewritten_after_the_key_has_moved_to_the_balancer(tmp_path: Path) -> None:
+    config_file, _ = provision_directories(tmp_path, PUBLIC_URL)
+    directory = config_file.with_name("balancer")
+    (directory / "tls/key.pem").unlink()
+    add_shard(config_file, allocate_addresses(15, 16, 17))
+    assert "backend shard-1-2\n" in (directory / "backends.conf").read_text()
+
+
 def test_move_keeps_edited_values_comments_and_the_certificate_serial(tmp_path: Path) -> None:
     _, config_file = provision_directories(tmp_path, None)
     site = Organisation(config_file.parent, load_site_record(config_file.parent).layout)

@@ -1,6 +1,7 @@
 """Properties of `run_call` and its schedule, over seeded faults and in virtual time."""
 
 import asyncio
+import math
 import random
 from collections.abc import Callable
 from dataclasses import dataclass, replace
@@ -35,9 +36,11 @@ class Behaviour:
     handshake_seconds: float = 0.0
     transfer_seconds: float = 0.0
     is_acknowledged: bool | None = None
+    loss_seconds: float = math.inf
+    heartbeats_end_seconds: float = 0.0  # When the timeout of the last heartbeat expires.
 
 
-HEALTHY, DROPPED = Behaviour(), Behaviour(NEVER, handshake_seconds=NEVER)
+HEALTHY, DROPPED = Behaviour(), Behaviour(NEVER, handshake_seconds=NEVER, loss_seconds=MIN_OVERDUE_SECONDS)
 REFUSED = Behaviour(outcome=UnavailableError("connection refused"), handshake_seconds=NEVER)
 Script = Callable[[Candidate[str], Request], Behaviour]
 
@@ -58,10 +61,19 @@ class Path:
         send_time = start_time + (behaviour.handshake_seconds if request.needs_new_connection else 0)
 
         def read_progress() -> RequestProgress:
+            is_lost = behaviour.is_acknowledged is False
+            loss_time = start_time + (MIN_OVERDUE_SECONDS if is_lost else behaviour.loss_seconds)
             if (elapsed_seconds := get_loop_seconds() - send_time) < 0:
-                return RequestProgress(None, is_in_handshake=behaviour.handshake_seconds < NEVER)
+                is_in_handshake = behaviour.handshake_seconds < NEVER
+                return RequestProgress(None, is_in_handshake=is_in_handshake, loss_time=loss_time)
             transfer_seconds = min(elapsed_seconds, behaviour.transfer_seconds)
-            return RequestProgress(send_time, transfer_seconds, is_acknowledged=behaviour.is_acknowledged)
+            return RequestProgress(
+                send_time,
+                transfer_seconds,
+                is_acknowledged=behaviour.is_acknowledged,
+                loss_time=loss_time,
+                heartbeat_seconds=min(elapsed_seconds + 0.5, behaviour.heartbeats_end_seconds),
+            )
 
         if request.monitor and self.via is None:
             request.monitor.read_progress = read_progress
@@ -205,6 +217,14 @@ def test_saturation_of_the_client_does_not_excuse_lost_packets(
     assert network.run_call() == pytest.approx(MIN_OVERDUE_SECONDS + extension_seconds, abs=0.04)
 
 
+def test_saturated_client_asks_the_followers_after_twice_the_delay(monkeypatch: pytest.MonkeyPatch) -> None:
+    record_wakeup = StallTimer.record_wakeup
+    monkeypatch.setattr(StallTimer, "record_wakeup", lambda timer, _, now: record_wakeup(timer, now - 1, now))
+    silent = Behaviour(NEVER, is_acknowledged=True)
+    network = Network(lambda candidate, _: silent if candidate.target == "a" else HEALTHY)
+    assert network.run_call(fan_out="leader") == pytest.approx(2 * MIN_OVERDUE_SECONDS, abs=0.04)
+
+
 def test_connection_to_one_witness_does_not_prolong_the_wait_for_a_dropped_path() -> None:
     def get_behaviour(candidate: Candidate[str], request: Request) -> Behaviour:
         return HEALTHY if request.needs_new_connection and candidate.target != "a" else DROPPED
@@ -334,28 +354,41 @@ def test_end_of_an_outage_is_noticed_within_the_backoff(needed_count: int) -> No
         assert seconds < end_seconds + MAX_BACKOFF_SECONDS + 4 * LATENCY_SECONDS, seed
 
 
-def test_busy_server_is_asked_again_when_it_said_and_no_other_is() -> None:
-    network = Network(lambda *_: reply_busy(3000) if get_loop_seconds() < 8 else Behaviour(1.0))
-    assert network.run_call(5, fails_fast=True, max_timeout_seconds=60) == pytest.approx(10.03, abs=0.01)
-    assert network.requests == [(Candidate("a"), False)] * 4
+def test_busy_servers_are_asked_again_when_they_said_and_through_no_relay() -> None:
+    network = Network(lambda *_: reply_busy(9000) if get_loop_seconds() < 25 else HEALTHY)
+    assert network.run_call(5, fails_fast=True, max_timeout_seconds=60) == pytest.approx(27.04, abs=0.01)
+    assert network.requests == [(Candidate(target), False) for target in "abcabcabca"]
 
 
-def test_two_busy_servers_are_asked_again_when_they_said_and_one_serves_the_request() -> None:
-    network = Network(lambda *_: reply_busy(9000) if get_loop_seconds() < 25 else Behaviour(1.0))
-    assert network.run_call(5, fails_fast=True, max_timeout_seconds=60) == pytest.approx(28.03, abs=0.01)
-    assert network.requests == [(Candidate(target), False) for target in "aababa"]
+@parametrize_groups
+def test_request_that_gets_heartbeats_has_no_copy(needed_count: int) -> None:
+    network = Network(lambda *_: Behaviour(29, heartbeats_end_seconds=29), needed_count)
+    assert network.run_call(5, fails_fast=True, max_timeout_seconds=60) == pytest.approx(29)
+    assert network.history.hedge_count == 0 and len(network.answers.replies) >= needed_count
 
 
-def test_busy_server_and_pending_handshake_cause_no_third_handshake() -> None:
-    async def send(attempt: Attempt[str]) -> Response:
-        attempt.needs_new_connection = attempt.target != "a"
-        http = attempt.bind_client(Path(network, None))
-        return await http.send_request(attempt.target, Request("POST", "/"), attempt.timeout_seconds)
+@pytest.mark.parametrize(("delay_seconds", "has_copy"), [(2.9, False), (3.5, True)])
+def test_heartbeats_of_one_witness_delay_the_copies_to_the_others(
+    delay_seconds: float, has_copy: bool
+) -> None:
+    silent = Behaviour(delay_seconds, is_acknowledged=True)
+    queued = replace(silent, heartbeats_end_seconds=NEVER)
+    network = Network(lambda candidate, _: queued if candidate.target == "a" else silent, 3)
+    assert network.run_call() == pytest.approx(delay_seconds)
+    assert (len(network.requests) > 4) == has_copy
 
-    slow = Behaviour(12, handshake_seconds=11.9)
-    network = Network(lambda candidate, _: reply_busy(20_000) if candidate.target == "a" else slow)
-    assert list(run_simulation(run_call(network.history, network.candidates, send, 60)).replies) == ["b"]
-    assert len(network.requests) == 2
+
+@pytest.mark.parametrize(("end_seconds", "expected_seconds"), [(1.0, 1.0), (12.0, 12.0), (NEVER, 30.0)])
+def test_hedge_follows_the_last_heartbeat_or_half_of_the_timeout(
+    end_seconds: float, expected_seconds: float
+) -> None:
+    network = Network(lambda *_: Behaviour(20, heartbeats_end_seconds=20))
+    for _ in range(2):
+        network.run_call(operation="delivery")
+    hung = Behaviour(NEVER, heartbeats_end_seconds=end_seconds)
+    network.script = lambda candidate, _: hung if candidate.target == "a" else HEALTHY
+    seconds = network.run_call(operation="delivery") - MIN_OVERDUE_SECONDS - LATENCY_SECONDS
+    assert seconds == pytest.approx(expected_seconds, abs=SLACK_SECONDS)
 
 
 def test_rechecks_keep_releases_away_from_a_server_that_alone_is_busy() -> None:
@@ -368,7 +401,7 @@ def test_rechecks_keep_releases_away_from_a_server_that_alone_is_busy() -> None:
 @pytest.mark.parametrize("milliseconds", [0, 1000, 9900, 29_000, 10**400])
 def test_server_that_is_always_busy_does_not_block_a_call(milliseconds: int) -> None:
     network = Network(lambda candidate, _: reply_busy(milliseconds) if candidate.target == "a" else HEALTHY)
-    assert network.run_call() < 10.1
+    assert network.run_call() == pytest.approx(2 * LATENCY_SECONDS)
     assert network.run_call() == pytest.approx(LATENCY_SECONDS)
     assert list(network.answers.replies) == ["b"]
 
@@ -391,6 +424,15 @@ def test_silent_overloaded_group_gets_few_copies(
     assert len(network.requests) <= max_copy_count
 
 
+def test_call_to_a_silent_group_outlasts_its_timeout_after_slow_calls() -> None:
+    network = Network(lambda *_: Behaviour(20, handshake_seconds=0.1))
+    del network.candidates[3:]  # Unlike real relays, those of `Path` report no progress.
+    for _ in range(4):
+        seconds = network.run_call(5, operation="delivery", fails_fast=True, max_timeout_seconds=60)
+        assert seconds == pytest.approx(20)
+    assert len(network.requests) == 2
+
+
 def test_slow_upload_is_sent_once_unless_it_used_to_be_fast() -> None:
     slow = Behaviour(10.1, transfer_seconds=10)
     network = Network(lambda *_: slow)
@@ -403,11 +445,69 @@ def test_slow_upload_is_sent_once_unless_it_used_to_be_fast() -> None:
     assert network.run_call(operation="upload") < MIN_OVERDUE_SECONDS + 4 * LATENCY_SECONDS
 
 
-def test_pending_connect_is_not_repeated_soon() -> None:
-    network = Network(lambda *_: DROPPED)
+@pytest.mark.parametrize(("loss_seconds", "request_count"), [(math.inf, 2), (MIN_OVERDUE_SECONDS, 6)])
+def test_pending_connect_is_repeated_only_if_lost_and_with_a_backoff(
+    loss_seconds: float, request_count: int
+) -> None:
+    network = Network(lambda *_: replace(DROPPED, loss_seconds=loss_seconds))
     network.candidates = [Candidate("a")]
     network.run_call(LIVE_SERVER_OVERDUE_SECONDS)
-    assert network.requests == [(Candidate("a"), False), (Candidate("a"), True)]
+    assert network.requests == [(Candidate("a"), index > 0) for index in range(request_count)]
+
+
+PAUSED = Behaviour(NEVER, handshake_seconds=NEVER / 2, is_acknowledged=True)
+FORGOTTEN = Behaviour(NEVER, is_acknowledged=False)
+PROBE_SECONDS = 1.3  # Until a keepalive probe shows a loss.
+
+
+@parametrize_groups
+@pytest.mark.parametrize("fault", [PAUSED, REFUSED, DROPPED], ids=["paused", "refused", "dropped"])
+@pytest.mark.parametrize(
+    ("losses", "max_seconds"),
+    [
+        ([FORGOTTEN], 0.7),
+        ([FORGOTTEN, DROPPED], 0.7),
+        ([replace(PAUSED, loss_seconds=PROBE_SECONDS)], 1.4),
+        ([FORGOTTEN, replace(PAUSED, loss_seconds=PROBE_SECONDS)], 1.6),
+    ],
+    ids=["idle", "idle-and-connect", "after-acknowledgement", "idle-and-handshake"],
+)
+def test_failed_server_does_not_hold_back_the_repeat_of_a_lost_request(
+    needed_count: int, fault: Behaviour, losses: list[Behaviour], max_seconds: float
+) -> None:
+    def get_behaviour(candidate: Candidate[str], _: Request) -> Behaviour:
+        if candidate.target == "a":
+            return next(remaining_losses, HEALTHY)
+        return fault if candidate.target == "b" else HEALTHY
+
+    for seed in range(20):
+        remaining_losses, network = iter(losses), Network(get_behaviour, needed_count, seed)
+        network.candidates = network.candidates[: len(network.targets)]
+        assert network.run_call() < max_seconds, seed
+
+
+def test_straggler_on_a_forgotten_connection_is_repeated() -> None:
+    def get_behaviour(candidate: Candidate[str], request: Request) -> Behaviour:
+        return FORGOTTEN if candidate.target == "a" and not request.needs_new_connection else HEALTHY
+
+    network = Network(get_behaviour, 3)
+    assert network.run_call(straggler_seconds=0.5) < MIN_OVERDUE_SECONDS + LATENCY_SECONDS + SLACK_SECONDS
+    assert (len(network.answers.replies), network.requests[4:]) == (4, [(Candidate("a"), True)])
+
+
+@pytest.mark.parametrize(
+    ("loss_time", "expected_seconds"),
+    [(-1, LATENCY_SECONDS), (MIN_OVERDUE_SECONDS, MIN_OVERDUE_SECONDS + 2 * LATENCY_SECONDS)],
+)
+def test_straggler_that_is_cut_off_is_not_awaited(loss_time: float, expected_seconds: float) -> None:
+    def get_behaviour(candidate: Candidate[str], request: Request) -> Behaviour:
+        if candidate.target != "a":
+            return HEALTHY
+        request.monitor.wake_caller()
+        return replace(DROPPED, loss_seconds=loss_time - get_loop_seconds())
+
+    seconds = Network(get_behaviour, 3).run_call(straggler_seconds=0.5)
+    assert seconds == pytest.approx(expected_seconds, abs=SLACK_SECONDS)
 
 
 @pytest.mark.parametrize(("delay_seconds", "expected_count"), [(0.5, 4), (0.6, 3)])
@@ -428,3 +528,36 @@ def test_late_timers_extend_a_timeout_up_to_their_limit(
         wakeup_time = timer.get_wakeup_time(1, now)
         timer.record_wakeup(wakeup_time, now := wakeup_time + lateness_seconds)
     assert now == pytest.approx(expected_time, abs=0.011)
+
+
+def test_saturated_caller_takes_few_samples_and_confirms_soon_after_the_saturation() -> None:
+    timer, now, sample_count = StallTimer(max_extension_seconds=2, pause_seconds=0.1), 0.0, 0
+    while now < timer.get_confirmation_time(0.2):
+        wakeup_time = timer.get_wakeup_time(0.2, now)
+        timer.record_wakeup(wakeup_time, now := wakeup_time + (0.01 if wakeup_time < 1 else 0))
+        sample_count += 1
+    assert 1 < now < 1.2
+    assert sample_count <= 12
+
+
+@pytest.mark.parametrize(("heartbeat_count", "expected_seconds"), [(1, 0.4), (3, 0.6), (9, 1.2), (99, 2.2)])
+def test_heartbeats_that_wake_the_call_give_the_same_hedge_times(
+    heartbeat_count: int, expected_seconds: float
+) -> None:
+    async def send(attempt: Attempt[str]) -> float:
+        if attempt.target == "a":
+            progress = RequestProgress(start_time := get_loop_seconds())
+            attempt.monitor.read_progress = lambda: progress
+            for _ in range(heartbeat_count):
+                await asyncio.sleep(0.1)
+                progress = progress._replace(heartbeat_seconds=get_loop_seconds() + 0.1 - start_time)
+                attempt.monitor.wake_caller()
+            await asyncio.sleep(NEVER)
+        return get_loop_seconds()
+
+    async def time_call() -> float:
+        start_time, history = get_loop_seconds(), CallHistory(random.Random(0))
+        answers = await run_call(history, [Candidate("a"), Candidate("b")], send, 4)
+        return answers.replies["b"] - start_time
+
+    assert run_simulation(time_call()) == pytest.approx(expected_seconds, abs=0.02)

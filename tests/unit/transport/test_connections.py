@@ -2,11 +2,14 @@
 
 import asyncio
 import contextlib
+import math
+import random
 import socket
 import threading
 from collections.abc import AsyncIterator
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
 import pytest
 import uvloop
@@ -15,7 +18,9 @@ from cryptography.hazmat.primitives import hashes, serialization
 
 from egressgate.admin import doctor_checks
 from egressgate.errors import AuthorizationError, UnavailableError
-from egressgate.transport import http_client, resolver
+from egressgate.transport import http_connector, resolver
+from egressgate.transport.call_history import CallHistory, Candidate
+from egressgate.transport.calls import Attempt, run_call
 from egressgate.transport.certificates import create_authority
 from egressgate.transport.config import OutboundConfig
 from egressgate.transport.group_client import ShardClient
@@ -169,20 +174,135 @@ def test_call_replaces_forgotten_connections_and_none_is_used_again(organisation
             await asyncio.gather(
                 *(http.send_request(url, Request("GET", "/"), WAIT_TIMEOUT_SECONDS) for _ in range(3))
             )
-            forgotten_connections = list(http._servers[url].connections)
+            forgotten_connections = list(http._pools[url].connections)
             for connection in forgotten_connections:
                 drop_incoming_packets(connection.transport.get_extra_info("socket"))
             assert await ShardClient(http, [url]).call(ECHO, Text("a"), WAIT_TIMEOUT_SECONDS) == Text("a")
-            await wait_until(lambda: http._servers[url].connections.isdisjoint(forgotten_connections))
+            await wait_until(lambda: http._pools[url].connections.isdisjoint(forgotten_connections))
 
     uvloop.run(run())
+
+
+def test_probe_replaces_only_forgotten_idle_connections(organisation: Organisation) -> None:
+    async def run() -> None:
+        async with serve_echo(organisation) as (http, url):
+            urls = [f"{url}/forgotten", f"{url}/healthy"]
+            for each in urls:
+                await http.send_request(each, Request("GET", "/"), WAIT_TIMEOUT_SECONDS)
+            (forgotten,), (healthy,) = pools = [http._pools[each].connections for each in urls]
+            drop_incoming_packets(forgotten.detector.socket)
+            for each in urls:
+                http.open_connection(each)
+            await wait_until(lambda: pools[0] - {forgotten} and healthy.detector.probe_time == math.inf)
+            assert (len(pools[0]), pools[1]) == (1, {healthy})
+
+    uvloop.run(run())
+
+
+def test_request_after_an_unanswered_probe_reports_its_loss_at_once(organisation: Organisation) -> None:
+    async def run() -> None:
+        async with serve_echo(organisation) as (http, url):
+            await http.send_request(url, Request("GET", "/"), WAIT_TIMEOUT_SECONDS)
+            (detector,) = (each.detector for each in http._pools[url].connections)
+            drop_incoming_packets(detector.socket)
+            detector.start_probes(asyncio.get_running_loop().time())
+            await wait_until(lambda: read_transfer_state(detector.socket).silence_seconds > 1.5)
+            monitor = RequestMonitor(wake_caller=mock.Mock())
+            task = asyncio.create_task(http.send_request(url, Request("GET", "/", monitor=monitor), 1))
+            await asyncio.sleep(0)
+            monitor.wake_caller.assert_called_once()
+            assert monitor.read_progress().loss_time < asyncio.get_running_loop().time()
+            task.cancel()
+
+    uvloop.run(run())
+
+
+def test_repeat_that_overtakes_its_original_replaces_other_servers_connections(
+    organisation: Organisation,
+) -> None:
+    async def run() -> None:
+        async with serve_echo(organisation) as (http, url):
+            for each in (f"{url}/other", url):
+                request = Request("GET", "/", needs_new_connection=True)
+                await http.send_request(each, request, WAIT_TIMEOUT_SECONDS)
+            (other_connection,) = other_connections = http._pools[f"{url}/other"].connections
+            drop_incoming_packets(next(iter(http._pools[url].connections)).detector.socket)
+            assert await ShardClient(http, [url]).call(ECHO, Text("a"), WAIT_TIMEOUT_SECONDS) == Text("a")
+            assert other_connection not in other_connections
+            await wait_until(lambda: other_connections)
+
+    uvloop.run(run())
+
+
+def test_repeat_with_several_requests_opens_one_connection_and_closes_the_lost_one(
+    organisation: Organisation,
+) -> None:
+    async def run() -> None:
+        async def send_requests(attempt: Attempt[str]) -> None:
+            for _ in range(3):
+                await attempt.bind_client(http).send_request(url, Request("GET", "/"), WAIT_TIMEOUT_SECONDS)
+                connections.update(http._pools[url].connections)
+
+        async with serve_echo(organisation) as (http, url):
+            await http.send_request(url, Request("GET", "/"), WAIT_TIMEOUT_SECONDS)
+            (forgotten,) = connections = set(http._pools[url].connections)
+            drop_incoming_packets(forgotten.detector.socket)
+            history = CallHistory(random.Random(0))
+            await run_call(history, [Candidate(url)], send_requests, WAIT_TIMEOUT_SECONDS, fan_out="all")
+            assert len(connections) == 2
+            await wait_until(forgotten.transport.is_closing)
+
+    uvloop.run(run())
+
+
+def test_connect_that_succeeds_ends_the_lost_ones(
+    organisation: Organisation, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def lose_first_connects(
+        addresses: list[resolver.SocketAddress], sockets: list[socket.socket]
+    ) -> socket.socket:
+        if len(lost_connects) == 2:
+            return await race_addresses(addresses, sockets)
+        with socket.socket() as tcp_socket:
+            sockets.append(tcp_socket)
+            lost_connects.append(asyncio.Future())
+            return await lost_connects[-1]
+
+    async def run() -> None:
+        async with serve_echo(organisation) as (http, url):
+            assert await ShardClient(http, [url]).call(ECHO, Text("a"), WAIT_TIMEOUT_SECONDS) == Text("a")
+            assert [each.cancelled() for each in lost_connects] == [True, True]
+
+    lost_connects: list[asyncio.Future[socket.socket]] = []
+    monkeypatch.setattr(http_connector, "race_addresses", lose_first_connects)
+    uvloop.run(run())
+
+
+def test_connect_that_succeeds_spares_one_that_has_a_further_address(
+    organisation: Organisation, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def resolve_host(_: resolver.Resolver, host: str, port: int) -> list[resolver.SocketAddress]:
+        return [(listener.family, listener.getsockname()), (socket.AF_INET, ("127.0.0.1", port))]
+
+    async def run() -> None:
+        async def call_after(delay_seconds: float) -> Text:
+            await asyncio.sleep(delay_seconds)
+            return await call_endpoint(http, url, ECHO, Text("a"), WAIT_TIMEOUT_SECONDS)
+
+        async with serve_echo(organisation) as (http, url):
+            assert await asyncio.gather(call_after(0), call_after(0.02)) == [Text("a")] * 2
+
+    monkeypatch.setattr(resolver.Resolver, "resolve_host", resolve_host)
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        drop_incoming_packets(listener)
+        uvloop.run(run())
 
 
 @pytest.mark.parametrize("is_hello_acknowledged", [False, True])
 def test_connection_that_is_forgotten_in_its_handshake_is_replaced(
     organisation: Organisation, monkeypatch: pytest.MonkeyPatch, is_hello_acknowledged: bool
 ) -> None:
-    async def connect_first_to_listener(addresses: list[resolver.SocketAddress]) -> socket.socket:
+    async def connect_first_to_listener(addresses: list[resolver.SocketAddress], _: object) -> socket.socket:
         tcp_socket = await race_addresses(
             addresses if sockets else [(listener.family, listener.getsockname())]
         )
@@ -193,7 +313,7 @@ def test_connection_that_is_forgotten_in_its_handshake_is_replaced(
 
     async def run() -> None:
         async with serve_echo(organisation) as (http, url):
-            task = asyncio.create_task(call_endpoint(http, url, ECHO, Text("a"), WAIT_TIMEOUT_SECONDS))
+            task = asyncio.create_task(ShardClient(http, [url]).call(ECHO, Text("a"), WAIT_TIMEOUT_SECONDS))
             if is_hello_acknowledged:
                 await wait_until(lambda: sockets and read_transfer_state(sockets[0]).acknowledged_bytes > 1)
                 # A server that is only slow answers the keepalive probes, and keeps its one handshake.
@@ -203,7 +323,7 @@ def test_connection_that_is_forgotten_in_its_handshake_is_replaced(
             assert (await task, len(sockets)) == (Text("a"), 2)
 
     sockets: list[socket.socket] = []
-    monkeypatch.setattr(http_client, "race_addresses", connect_first_to_listener)
+    monkeypatch.setattr(http_connector, "race_addresses", connect_first_to_listener)
     with socket.create_server(("127.0.0.1", 0)) as listener, contextlib.ExitStack() as stack:
         uvloop.run(run())
 
@@ -270,8 +390,8 @@ def test_connection_that_closes_just_after_its_handshake_fails_the_request(
                     url, Request("GET", "/", monitor=RequestMonitor()), WAIT_TIMEOUT_SECONDS
                 )
 
-    open_connection = PooledHttpClient._open_connection
-    monkeypatch.setattr(PooledHttpClient, "_open_connection", open_and_close)
+    open_connection = http_connector.Handshake._open_connection
+    monkeypatch.setattr(http_connector.Handshake, "_open_connection", open_and_close)
     uvloop.run(run())
 
 
@@ -280,9 +400,9 @@ def test_request_uses_the_connection_that_was_opened_for_it(tmp_path: Path) -> N
         async with serve_echo(Organisation(tmp_path)) as (http, url):
             http.open_connection("no URL")
             http.open_connection(url)
-            server = http._servers[url]
+            server = http._pools[url]
             handshake = server.spare_handshake
-            await wait_until(lambda: handshake.is_accepted)
+            await wait_until(lambda: handshake.read_progress().is_in_handshake)
             for _ in range(2):
                 http.open_connection(url)
                 assert await call_endpoint(http, url, ECHO, Text("a"), WAIT_TIMEOUT_SECONDS) == Text("a")

@@ -9,7 +9,7 @@ import uvloop
 from msgspec import structs
 
 from egressgate.errors import AuthorizationError, InputError, UnavailableError
-from egressgate.transport import http_client
+from egressgate.transport import http_connection
 from egressgate.transport.config import OutboundConfig
 from egressgate.transport.http_client import create_internal_client, create_outbound_client
 from egressgate.transport.http_server import ServerLimits, serve_http
@@ -299,7 +299,8 @@ def test_connection_is_reused_and_a_request_is_never_resent_or_redirected(organi
             assert (await http.send_request(url, GET_PEER, WAIT_TIMEOUT_SECONDS)).status == 302
             with pytest.raises(UnavailableError):
                 await http.send_request(url, GET_PEER, WAIT_TIMEOUT_SECONDS)
-        expected = f"GET /peer HTTP/1.1\r\nhost: {url.removeprefix('https://')}\r\n\r\n".encode()
+        host = url.removeprefix("https://")
+        expected = f"GET /peer HTTP/1.1\r\nhost: {host}\r\negressgate-heartbeats: 1\r\n\r\n".encode()
         assert requests_by_connection == [[expected, expected]]
 
     uvloop.run(run())
@@ -307,7 +308,7 @@ def test_connection_is_reused_and_a_request_is_never_resent_or_redirected(organi
 
 def test_oversized_reply_is_refused(organisation, monkeypatch):
     async def run():
-        monkeypatch.setattr(http_client, "MAX_REPLY_BYTES", 100)
+        monkeypatch.setattr(http_connection, "MAX_REPLY_BYTES", 100)
         tls, request = organisation.issue_client(), Request("POST", "/block", bytes(100))
         async with start_server(organisation.issue_server()) as (url, handlers):
             handlers.is_released.set()

@@ -1,9 +1,11 @@
 import asyncio
 import ctypes
+import random
 import socket
 import struct
 from contextlib import AsyncExitStack, suppress
 from itertools import pairwise
+from types import SimpleNamespace
 
 import pytest
 import uvloop
@@ -12,10 +14,14 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from egressgate.errors import FormatError, InputError
+from egressgate.raft.node import RaftNode, RaftTiming
+from egressgate.transport import peer_network
 from egressgate.transport.config import ReplicaConfig, parse_address
 from egressgate.transport.frame_parser import MAX_FRAME_BYTES, FrameParser, encode_frame
 from egressgate.transport.peer_network import HELLO_FRAME, MAX_WRITE_BUFFER_BYTES, TlsPeerNetwork
 from egressgate.transport.tls import create_client_context
+from tests.simulation.raft.group import RecordList
+from tests.simulation.runtime.disk import Drive
 from tests.unit.transport.support import GROUP, Organisation, wait_until
 
 
@@ -228,6 +234,50 @@ def test_forgotten_link_is_replaced_without_a_disconnect_or_a_lost_frame(configs
                     lambda frame=frame: (0, frame) in second.frames and (1, frame) in first.frames
                 )
             assert first.disconnected_ids == second.disconnected_ids == []
+
+    uvloop.run(run())
+
+
+def test_dial_that_is_dropped_during_its_handshake_does_not_block_the_next(configs, monkeypatch):
+    monkeypatch.setattr(peer_network, "HANDSHAKE_TIMEOUT_SECONDS", 3600)
+
+    async def run():
+        loop = asyncio.get_running_loop()
+        with socket.create_server(parse_address(configs[1].peer_listen)) as listener:
+            listener.setblocking(False)
+            async with Member(configs[0]), asyncio.timeout(30):
+                with (await loop.sock_accept(listener))[0] as first_connection:
+                    drop_incoming_packets(first_connection)
+                    (await loop.sock_accept(listener))[0].close()
+
+    uvloop.run(run())
+
+
+@pytest.mark.parametrize("fault", ["forgotten", "reset"])
+def test_followers_replace_their_links_instead_of_the_leader(configs, monkeypatch, fault):
+    # Only a follower's probe can find the stall, and the long timers tolerate a busy machine.
+    monkeypatch.setattr(peer_network, "MIN_OVERDUE_SECONDS", 3600)
+    monkeypatch.setattr(peer_network, "PEER_TIMEOUT_SECONDS", 3600)
+    timing = RaftTiming(heartbeat_seconds=1, election_timeout_seconds=20, stagger_seconds=0.5)
+
+    async def run():
+        networks, nodes = [TlsPeerNetwork(config, GROUP) for config in configs], []
+        async with AsyncExitStack() as stack:
+            for member_id, network in enumerate(networks):
+                await stack.enter_async_context(network.serve_links())
+                generator = random.Random(member_id)
+                environment = SimpleNamespace(disk=Drive(generator).attach_disk(), random=generator)
+                nodes.append(RaftNode(member_id, 3, environment, network, RecordList({}), timing))
+                stack.callback(asyncio.create_task(nodes[-1].run()).cancel)
+            await wait_until(lambda: all(node.is_verified for node in nodes))
+            leader, term = nodes[nodes[0].leader_id], nodes[0].term
+            for link in [link for peer in networks[leader.member_id]._peers.values() for link in peer.links]:
+                other_ends = networks[link.member_id]._peers[leader.member_id].links
+                stack.enter_context(nodes[link.member_id].monitor_leader())
+                for end in (link, *other_ends):
+                    end.close() if fault == "reset" else drop_incoming_packets(end._socket)
+            await asyncio.wait_for(leader.propose(b"record"), 60)
+            assert [node.term for node in nodes] == [term] * 3
 
     uvloop.run(run())
 

@@ -136,6 +136,7 @@ class Fleet:
         self.fixed_replies: dict[str, messages.KnownCheckpoints] = {}
         self.paused_urls: set[str] = set()
         self.urls_without_batches: set[str] = set()  # Like servers of 0.2.0.
+        self.error_statuses: dict[str, int] = {}  # By URL, as a proxy's replies.
         self.request_paths: list[str] = []
 
     async def start_witness(self, index: int, **settings: Any) -> None:
@@ -176,6 +177,12 @@ class Fleet:
             await asyncio.sleep(timeout_seconds)
         elif base_url in self.urls_without_batches and request.path.endswith("-batch"):
             return encode_error(NotFoundError("no endpoint has this method and path"))
+        elif base_url in self.error_statuses:
+            return Response(self.error_statuses[base_url])
+        elif base_url in self.fixed_replies and request.path.endswith("-batch"):
+            queries = msgspec.msgpack.decode(request.body, type=messages.LogQueryBatch).queries
+            batch = messages.build_reply_batch(self.fixed_replies[base_url] for _ in queries)
+            return Response(200, msgspec.msgpack.encode(batch))
         elif base_url in self.fixed_replies:
             return Response(200, msgspec.msgpack.encode(self.fixed_replies[base_url]))
         elif base_url in WITNESS_URLS and (service := self.services.get(WITNESS_URLS.index(base_url))):

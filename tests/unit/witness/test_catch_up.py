@@ -1,5 +1,6 @@
 import asyncio
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -7,6 +8,7 @@ from egressgate.api import witness as messages
 from egressgate.api.witness import KnownCheckpoints
 from egressgate.errors import UnavailableError
 from egressgate.ledger.roster import TreeHead
+from egressgate.transport.interfaces import Request
 from egressgate.witness import peers, registry
 from egressgate.witness.store import STATE_FILE_NAME
 from tests.simulation.runtime.loop import run_simulation
@@ -151,10 +153,50 @@ def test_idle_log_catches_up_once_every_server_replies() -> None:
         await asyncio.sleep(20)
         assert fleet.services[0].collect_metrics()["witness_unverified_logs"] == 1
         fleet.fixed_replies[SHARD_URL] = KnownCheckpoints(roster_notes=(), checkpoints=[])
-        await asyncio.sleep(20)
+        await asyncio.sleep(0.6)
         assert fleet.services[0].collect_metrics()["witness_unverified_logs"] == 0
 
     run_simulation(run_scenario())
+
+
+def test_rebooted_witness_adopts_every_quorum_before_any_request() -> None:
+    async def run_scenario() -> None:
+        fleet, logs = await start_with_evidence_at_one_peer(20)
+        fleet.fixed_replies[SHARD_URL] = KnownCheckpoints(roster_notes=(), checkpoints=[])
+        await fleet.restart_witness(0, fleet.disks[0].lose_power)
+        await asyncio.sleep(0.1)
+        assert len(fleet.request_paths) == 2 * 4
+        await stop_peers(fleet)
+        await check_adopted_sizes(fleet, logs)
+
+    run_simulation(run_scenario())
+
+
+def test_request_skips_a_peer_only_while_background_passes_find_it_silent() -> None:
+    async def run_scenario() -> None:
+        (fleet, logs), loop = await start_with_evidence_at_one_peer(2), asyncio.get_running_loop()
+        fleet.paused_urls = {WITNESS_URLS[3]}
+        await fleet.restart_witness(0, fleet.disks[0].lose_power)
+        await asyncio.sleep(20)
+        start_time = loop.time()
+        assert await fleet.report_size(0, logs[0].origin) == 5
+        assert loop.time() - start_time < 0.1
+        fleet.paused_urls.clear()
+        await asyncio.sleep(1.1)
+        assert await fleet.report_size(0, logs[1].origin) == 7
+
+    run_simulation(run_scenario())
+
+
+@with_fleet
+async def test_quorum_for_another_tree_of_the_same_size_is_kept_as_a_conflict(
+    fleet: Fleet, log: SubmittingLog
+) -> None:
+    await fleet.cosign_tree(log, [0], 0, 5)
+    await fleet.cosign_tree(SubmittingLog(branch=b"fork"), [1, 2, 3], 0, 5)
+    await fleet.restart_witness(0, fleet.disks[0].lose_power)
+    assert (await fleet.read_monitoring(0, log.origin)).body == log.sign_note(5, [0])
+    assert fleet.services[0].collect_metrics()["witness_conflicts"] == 1
 
 
 def test_request_behind_many_catch_ups_is_told_when_its_log_will_be_ready(monkeypatch) -> None:
@@ -186,20 +228,25 @@ def test_silent_peer_and_shard_replica_delay_only_the_first_catch_ups() -> None:
     run_simulation(run_scenario())
 
 
+def list_sizes(logs: list[SubmittingLog]) -> list[int]:
+    return [6 + index % 31 for index in range(len(logs))]
+
+
 async def start_with_evidence_at_one_peer(log_count: int) -> tuple[Fleet, list[SubmittingLog]]:
-    """Rebooted witness 0 has size 5 of each log. Only witness 3 can prove the size 6 + the log's index."""
+    """Rebooted witness 0 has size 5 of each log. Only witness 3 can prove the sizes of `list_sizes`."""
     logs = [SubmittingLog(f"site-{index}") for index in range(log_count)]
     fleet = await start_with_rebooted_witness(logs)
-    for size, log in enumerate(logs, 6):
+    for size, log in zip(list_sizes(logs), logs, strict=True):
         submission = replace(log.build_submission(5, size), note=log.sign_note(size, [1, 2, 3]))
         assert (await fleet.submit_checkpoint(3, submission)).status == 200
+    await asyncio.sleep(120)  # The shard is down, so the background passes end without a result.
     fleet.request_paths.clear()
     return fleet, logs
 
 
 async def check_adopted_sizes(fleet: Fleet, logs: list[SubmittingLog]) -> None:
     sizes = await asyncio.gather(*(fleet.report_size(0, log.origin) for log in logs))
-    assert sizes == list(range(6, 6 + len(logs)))
+    assert sizes == list_sizes(logs)
 
 
 def test_concurrent_catch_ups_share_their_requests() -> None:
@@ -210,6 +257,26 @@ def test_concurrent_catch_ups_share_their_requests() -> None:
         assert fleet.request_paths.count(messages.READ_KNOWN_CHECKPOINTS_BATCH.path) == 2 * 4
 
     run_simulation(run_scenario())
+
+
+@pytest.mark.parametrize(("status", "uses_single_queries"), [(502, False), (503, False), (403, True)])
+def test_only_a_refusal_of_the_batch_causes_single_queries(status: int, uses_single_queries: bool) -> None:
+    async def run_scenario() -> None:
+        fleet, logs = await start_with_evidence_at_one_peer(3)
+        fleet.error_statuses[SHARD_URL] = status
+        await check_adopted_sizes(fleet, logs)
+        assert (messages.READ_KNOWN_CHECKPOINTS.path in fleet.request_paths) == uses_single_queries
+
+    run_simulation(run_scenario())
+
+
+@with_fleet
+async def test_batch_with_a_repeated_origin_is_refused(fleet: Fleet, log: SubmittingLog) -> None:
+    for query_count, expected_status in ((1, 200), (2, 400)):
+        body = msgspec.msgpack.encode({"queries": [messages.LogQuery(origin=log.origin)] * query_count})
+        path, headers = messages.READ_KNOWN_CHECKPOINTS_BATCH.path, {"content-type": "application/msgpack"}
+        response = await fleet.send_request(WITNESS_URLS[0], Request("POST", path, body, headers))
+        assert response.status == expected_status
 
 
 @pytest.mark.parametrize("indexes", [[3], [2, 3]])

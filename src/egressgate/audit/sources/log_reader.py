@@ -2,19 +2,20 @@
 
 import asyncio
 from abc import ABC, abstractmethod
+from collections.abc import Awaitable, Iterator
+from contextlib import contextmanager
 from typing import ClassVar, Generic, Literal, TypeVar
 
 from egressgate.audit.checks.log_copy import Copy, LogHistory, Position
 from egressgate.audit.findings import Assessment, Finding, View
 from egressgate.audit.sources.follower import LogFollower
-from egressgate.audit.sources.peers import NODE_TIMEOUT_SECONDS, Peers, record_failure
+from egressgate.audit.sources.peers import Peers, record_failure
 from egressgate.audit.sources.witness_reader import WitnessReports, compare_witnesses
 from egressgate.audit.store import AuditStore
 from egressgate.errors import UnavailableError
+from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, draw_backoff_seconds
 
 Head = TypeVar("Head")
-
-RETRY_INTERVAL_SECONDS = 0.1
 
 
 class LogReader(ABC, Generic[Copy, Head]):
@@ -73,16 +74,26 @@ class LogReader(ABC, Generic[Copy, Head]):
         await self._apply_head(head, timeout_seconds)
         return True
 
-    async def refresh_view(self, timeout_seconds: float) -> None:
+    @contextmanager
+    def prefetch_head(self, timeout_seconds: float) -> Iterator[Awaitable[Head]]:
+        """Start reading the leader's head, for a later `refresh_view`."""
+        task = asyncio.create_task(self._read_head(True, timeout_seconds))
+        try:
+            yield task
+        finally:
+            if not (task.cancel() or task.cancelled()):
+                task.exception()  # Otherwise asyncio logs a failure that nobody has awaited.
+
+    async def refresh_view(self, timeout_seconds: float, prefetch: Awaitable[Head] | None = None) -> None:
         """Follow the leader's head or, without a quorum, that of any verified replica."""
         try:
-            head = await self._read_head(True, timeout_seconds)
+            head = await (prefetch or self._read_head(True, timeout_seconds))
             self.has_quorum, self._quorum_finding = True, None
         except UnavailableError as quorum_error:
             self.has_quorum = False
             self._quorum_finding = Finding("no-quorum", f"the {self.role} has no leader: {quorum_error}")
             try:
-                head = await self._read_head(False, min(timeout_seconds, NODE_TIMEOUT_SECONDS))
+                head = await self._read_head(False, min(timeout_seconds, CALL_TIMEOUT_SECONDS))
             except UnavailableError as error:
                 self._record_outage(error)
                 return
@@ -92,14 +103,15 @@ class LogReader(ABC, Generic[Copy, Head]):
         """Refresh until the replicas serve `position` or lose their quorum, for up to `timeout_seconds`."""
         loop = asyncio.get_running_loop()
         deadline = loop.time() + timeout_seconds
-        delay_seconds = 0.0
+        failure_count = 0
         while self._served < position and self.has_quorum and not self._is_unreadable():
-            await asyncio.sleep(delay_seconds)
+            if failure_count:
+                await asyncio.sleep(draw_backoff_seconds(failure_count, self._peers.random))
             is_last_attempt = loop.time() >= deadline
             await self.refresh_view(timeout_seconds)
             if is_last_attempt:
                 return
-            delay_seconds = min(2 * delay_seconds + RETRY_INTERVAL_SECONDS, 1.0, deadline - loop.time())
+            failure_count += 1
 
     async def reconcile_witnesses(self, reports: WitnessReports | None, timeout_seconds: float) -> None:
         """Wait for the replicas to serve everything that `reports` and the state directory prove to exist.

@@ -25,9 +25,6 @@ from egressgate.transport.signed import Credentials
 
 Reply = TypeVar("Reply")
 
-# For a request to one node, which needs no election: a witness, or a replica's journal.
-NODE_TIMEOUT_SECONDS = 3.0
-
 
 @dataclass(slots=True)
 class Peers:

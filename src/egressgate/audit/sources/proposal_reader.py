@@ -7,7 +7,7 @@ from egressgate.api import shard
 from egressgate.api.proposals import READ_SERVICE_PROPOSAL, SiteProposalRequest
 from egressgate.audit.checks.log_copy import SiteHistory
 from egressgate.audit.findings import PendingProposal
-from egressgate.audit.sources.peers import NODE_TIMEOUT_SECONDS, Peers
+from egressgate.audit.sources.peers import Peers
 from egressgate.errors import EgressGateError, NotFoundError, VerificationError
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.chain import RosterChain
@@ -15,6 +15,7 @@ from egressgate.ledger.commands import PlanProposal
 from egressgate.ledger.service_proposal import ServiceProposal, describe_changes, verify_service_proposal
 from egressgate.ledger.statement import parse_statement
 from egressgate.transport.group_client import GroupClient, ShardClient
+from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
 
 Proposals = tuple[PlanProposal | None, ServiceProposal | None]
 
@@ -44,7 +45,7 @@ class ProposalReader:
         if (mirror := chain.enrolment.mirror) is not None:
             client, timeout_seconds = (
                 self._peers.get_shard_client(mirror),
-                min(timeout_seconds, NODE_TIMEOUT_SECONDS),
+                min(timeout_seconds, CALL_TIMEOUT_SECONDS),
             )
             with suppress(EgressGateError):
                 self._proposals = await fetch_proposals(client, self._model_log, chain, timeout_seconds)

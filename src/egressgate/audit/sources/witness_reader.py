@@ -10,7 +10,7 @@ from egressgate.api.witness import REPORT_LOG, LogQuery, LogReport
 from egressgate.audit.checks.fork_evidence import ForkError
 from egressgate.audit.findings import Assessment, Finding, View
 from egressgate.audit.sources.follower import LogFollower
-from egressgate.audit.sources.peers import NODE_TIMEOUT_SECONDS, Peers, record_failure
+from egressgate.audit.sources.peers import Peers, record_failure
 from egressgate.audit.store import AuditStore
 from egressgate.errors import UpgradeNeededError, VerificationError
 from egressgate.ledger.chain import verify_chain
@@ -20,7 +20,7 @@ from egressgate.tlog.note import parse_note, verify_signatures
 from egressgate.transport.call_history import Candidate
 from egressgate.transport.calls import Answers, Attempt, run_call
 from egressgate.transport.rpc import call_endpoint
-from egressgate.transport.timing import STRAGGLER_SECONDS
+from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, STRAGGLER_SECONDS
 
 
 @dataclass(frozen=True, slots=True)
@@ -93,7 +93,7 @@ async def _fetch_reports(
         peers.history,
         [Candidate(url) for url in keys],
         fetch_report,
-        min(timeout_seconds, NODE_TIMEOUT_SECONDS),
+        min(timeout_seconds, CALL_TIMEOUT_SECONDS),
         max_timeout_seconds=timeout_seconds,
         needed_count=max(1, roster.witness_threshold - len(known)),
         is_enough=is_enough,

@@ -1,6 +1,6 @@
 """Time what a hung, slow or isolated gate leader adds to releases, on a local cluster of one site.
 
-Run `python -m benchmarks.gate_handover`. Each release uses a new client, as the `release` command does, and
+Run `python -m benchmarks.leader_faults`. Each release uses a new client, as the `release` command does, and
 waits for its receipt. An auditor polls meanwhile, and compares all views about every 2 s.
 """
 

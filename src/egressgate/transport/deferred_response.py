@@ -1,0 +1,108 @@
+"""The server's side of `heartbeats`: when a queued request gets one, and when it gets none on purpose."""
+
+import asyncio
+
+from egressgate.transport import heartbeats
+from egressgate.transport.http_message import encode_head
+from egressgate.transport.interfaces import Response
+from egressgate.transport.sliced_write import write_message
+
+# Heartbeats are as frequent as this total rate allows, so their cost does not grow with the queue.
+HEARTBEATS_PER_SECOND = 500
+MIN_INTERVAL_SECONDS = 0.1
+MAX_INTERVAL_SECONDS = 6.0
+# While requests wait, the heartbeats of this many are paused in each interval.
+PROBE_COUNT = 2
+PROBE_INTERVAL_SECONDS = 0.5
+PAUSE_SECONDS = 1.5  # Covers a client's hedge to an idle replica, with its handshake.
+PROBE_GROWTH_FACTOR = 8
+
+_HEADS = {  # By whether the body is chunked.
+    is_chunked: encode_head("HTTP/1.1 202 Accepted", heartbeats.DEFERRED_HEADERS | framing)
+    for is_chunked, framing in ((True, {"transfer-encoding": "chunked"}), (False, {"connection": "close"}))
+}
+
+
+class QueuedResponses:
+    """The deferred responses whose requests are queued. It moves their clients to replicas that are faster.
+
+    Neither side knows whether the other replicas are as busy. So the server pauses the heartbeats of its
+    newest requests, and their clients hedge. A client that disconnects during the pause was served elsewhere,
+    and causes further pauses. If every replica is busy, only the few probes are sent twice.
+    """
+
+    def __init__(self) -> None:
+        self.loop = asyncio.get_running_loop()
+        self._responses: dict[DeferredResponse, None] = {}  # Oldest first. Each is paused only once.
+        self._timer: asyncio.TimerHandle | None = None
+
+    def add_response(self, response: "DeferredResponse") -> None:
+        self._responses[response] = None
+        self._timer = self._timer or self.loop.call_later(PROBE_INTERVAL_SECONDS, self._start_probes)
+
+    def remove_response(self, response: "DeferredResponse") -> None:
+        self._responses.pop(response, None)
+
+    def get_interval_seconds(self) -> float:
+        return min(MIN_INTERVAL_SECONDS + len(self._responses) / HEARTBEATS_PER_SECOND, MAX_INTERVAL_SECONDS)
+
+    def pause_responses(self, count: int) -> None:
+        for _ in range(min(count, len(self._responses))):
+            self._responses.popitem()[0].pause_heartbeats()
+
+    def _start_probes(self) -> None:
+        self.pause_responses(PROBE_COUNT)
+        self._timer = (
+            self.loop.call_later(PROBE_INTERVAL_SECONDS, self._start_probes) if self._responses else None
+        )
+
+
+class DeferredResponse:
+    """Its head leaves with the first heartbeat. HTTP/1.0, which nginx uses by default, has no chunks."""
+
+    def __init__(self, queued: QueuedResponses, transport: asyncio.Transport, *, is_chunked: bool) -> None:
+        self._queued = queued
+        self._transport = transport
+        self._is_chunked = is_chunked
+        self._unsent_head = _HEADS[is_chunked]
+        self._timer: asyncio.TimerHandle | None = None
+        self._is_paused = False
+
+    def send_heartbeat(self, timeout_seconds: float) -> None:
+        head, self._unsent_head = self._unsent_head, b""
+        if not self._transport.is_closing() and (head or not self._transport.get_write_buffer_size()):
+            self._transport.write(head + self._encode_chunk(heartbeats.encode_heartbeat(timeout_seconds)))
+
+    def start_heartbeats(self) -> None:
+        """They continue while the handler runs, because the burst delays that too."""
+        self._queued.add_response(self)
+        self._repeat_heartbeat()
+
+    def pause_heartbeats(self) -> None:
+        self._stop_heartbeats()
+        self.send_heartbeat(MIN_INTERVAL_SECONDS)  # It replaces the timeout of the previous one.
+        self._is_paused = True
+        self._timer = self._queued.loop.call_later(PAUSE_SECONDS, self._repeat_heartbeat)
+
+    def send_response(self, response: Response) -> None:
+        self._stop_heartbeats()
+        body = heartbeats.encode_deferred_response(response)
+        write_message(self._transport, b"", self._encode_chunk(body) + self._encode_chunk(b""))
+
+    def handle_disconnect(self) -> None:
+        self._stop_heartbeats()
+        if self._is_paused:
+            self._queued.pause_responses(PROBE_GROWTH_FACTOR)
+
+    def _repeat_heartbeat(self) -> None:
+        interval_seconds, self._is_paused = self._queued.get_interval_seconds(), False
+        self.send_heartbeat(2 * interval_seconds)  # The timers of an overloaded server fire late.
+        self._timer = self._queued.loop.call_later(interval_seconds, self._repeat_heartbeat)
+
+    def _stop_heartbeats(self) -> None:
+        self._queued.remove_response(self)
+        if self._timer is not None:
+            self._timer.cancel()
+
+    def _encode_chunk(self, data: bytes) -> bytes:
+        return b"%x\r\n%b\r\n" % (len(data), data) if self._is_chunked else data

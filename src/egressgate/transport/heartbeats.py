@@ -1,0 +1,59 @@
+"""The format of a deferred response, whose heartbeats show a waiting client that the server is alive.
+
+Its head has status 202. Its body is a MessagePack stream: heartbeats, and then the actual `Response`. A
+heartbeat is an integer below 128, and promises the next item within that many tenths of a second; 0 promises
+nothing. Interim (1xx) responses cannot do this, because nginx takes one for the final response.
+"""
+
+import math
+from typing import Annotated
+
+import msgspec
+
+from egressgate.errors import FormatError
+from egressgate.transport.http_message import MAX_HEADER_BYTES
+from egressgate.transport.interfaces import Response
+
+HEARTBEATS_HEADER = "egressgate-heartbeats"  # Of a request: the version of this format that its client reads.
+HEARTBEATS_VERSION = "1"
+DEFERRED_CONTENT_TYPE = "application/vnd.egressgate.deferred"
+DEFERRED_HEADERS = {
+    "content-type": DEFERRED_CONTENT_TYPE,
+    "cache-control": "no-store, no-transform",
+    "x-accel-buffering": "no",  # nginx would otherwise hold the heartbeats until its buffer is full.
+}
+_UNITS_PER_SECOND = 10
+_HEARTBEAT_VALUES = bytes(range(128))
+
+
+class _ResponseItem(msgspec.Struct):
+    """Callers rely on HTTP's own bounds for the status and the headers, so those apply here too."""
+
+    status: Annotated[int, msgspec.Meta(ge=200, le=999)]
+    body: bytes
+    headers: msgspec.Raw
+
+
+def encode_heartbeat(timeout_seconds: float) -> bytes:
+    return bytes([min(math.ceil(timeout_seconds * _UNITS_PER_SECOND), _HEARTBEAT_VALUES[-1])])
+
+
+def split_heartbeats(chunk: bytes) -> tuple[float, bytes]:
+    """Return the timeout of the last heartbeat at the start of `chunk`, or 0, and the bytes after it."""
+    remainder = chunk.lstrip(_HEARTBEAT_VALUES)
+    count = len(chunk) - len(remainder)
+    return (chunk[count - 1] / _UNITS_PER_SECOND if count else 0.0), remainder
+
+
+def encode_deferred_response(response: Response) -> bytes:
+    return msgspec.msgpack.encode(response)
+
+
+def decode_deferred_response(body: bytes) -> Response:
+    try:
+        item = msgspec.msgpack.decode(body, type=_ResponseItem)
+        if len(item.headers) > MAX_HEADER_BYTES:
+            raise FormatError(f"invalid deferred response: its headers exceed {MAX_HEADER_BYTES} bytes")
+        return Response(item.status, item.body, msgspec.msgpack.decode(item.headers, type=dict[str, str]))
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError):
+        raise FormatError("invalid deferred response") from None

@@ -1,0 +1,125 @@
+"""Schedules in which an election could be missed, or spend a term without electing a leader."""
+
+import asyncio
+import contextlib
+import functools
+
+import pytest
+
+from egressgate.errors import NotLeaderError
+from egressgate.raft.messages import VoteRequest
+from tests.simulation.raft.core_simulator import CoreSimulator
+from tests.simulation.raft.group import RaftGroup
+from tests.simulation.raft.scripted_schedules import create_simulator
+from tests.simulation.runtime.loop import wait_until
+
+
+def deliver_packets(simulator: CoreSimulator, sender_id: int, receiver_id: int) -> None:
+    for packet in [each for each in simulator.packets if each[:2] == (sender_id, receiver_id)]:
+        simulator.packets.remove(packet)
+        simulator.deliver_packet(packet)
+
+
+def list_requester_ids(simulator: CoreSimulator) -> set[int]:
+    return {each.sender_id for each in simulator.packets if isinstance(each.message, VoteRequest)}
+
+
+@pytest.mark.parametrize("unreachable_ids", [[2, 3], [3, 4]])
+async def test_slow_leader_skips_a_successor_that_needs_its_vote(unreachable_ids: list[int]) -> None:
+    group = RaftGroup(5)
+    leader = await group.start_members()
+    term = leader.term
+    for member_id in (2, 3, 4):  # So member 1 is the first to hold the whole log.
+        group.hosts[member_id].drive.wait_for_sync = functools.partial(asyncio.sleep, 0.01)
+    group.network.block_links([group.names[1]], [group.names[each] for each in unreachable_ids])
+    group.hosts[0].drive.wait_for_sync = functools.partial(asyncio.sleep, 4)
+    proposal = asyncio.create_task(leader.propose(b"record"))
+    await asyncio.sleep(0.001)
+    await asyncio.gather(leader.transfer_leadership(), proposal, return_exceptions=True)
+    await wait_until(lambda: group.find_leader() not in (None, leader))
+    assert group.find_leader().term == term + 1
+
+
+async def test_pre_vote_does_not_count_on_a_follower_with_a_slow_disk() -> None:
+    group = RaftGroup(5)
+    await group.start_members()
+    await asyncio.sleep(1)
+    group.hosts[2].drive.wait_for_sync = functools.partial(asyncio.sleep, 4)
+    group.network.block_links(group.names[1:2], group.names[4:])
+    group.hosts[0].kill_process()
+    assert (await group.wait_for_leader()).term == 2
+
+
+def test_second_reason_to_suspect_the_leader_does_not_cancel_a_granted_pre_vote() -> None:
+    simulator = create_simulator(3)
+    simulator.start_campaign(2, [1])
+    deliver_packets(simulator, 2, 1)
+    voter = simulator.members[1]
+    voter.core.handle_disconnect(0, voter.now_seconds)
+    voter.core.handle_timer(voter.now_seconds)
+    assert not voter.core.take_ready(voter.now_seconds).messages
+
+
+def test_only_one_of_two_simultaneous_pre_votes_starts_an_election() -> None:
+    simulator = create_simulator(5)
+    for candidate_id in (1, 2):
+        simulator.start_campaign(candidate_id, [3, 4])
+    simulator.run_events(
+        [1, 2, 3, 4],
+        is_held=lambda packet: {*packet[:2]} == {1, 2} or not getattr(packet.message, "is_pre_vote", False),
+    )
+    assert [member.core.election_count for member in simulator.members[1:3]] == [1, 0]
+
+
+def test_retries_of_two_members_that_cannot_win_do_not_block_a_third() -> None:
+    simulator = create_simulator(5)
+    for period_index in range(2):
+        for candidate_id, offset_seconds in ((1, 0.0), (3, 0.01), (2, 0.1)):
+            simulator.members[4].now_seconds = 100 + 0.25 * period_index + offset_seconds
+            simulator.start_campaign(candidate_id, [4])
+            deliver_packets(simulator, candidate_id, 4)
+    assert [each.message.is_granted for each in simulator.packets if each[:2] == (4, 3)] == [False, True]
+
+
+def test_member_that_granted_a_pre_vote_does_not_become_a_rival_after_refusing_another() -> None:
+    simulator = create_simulator(5)
+    for member_id in simulator.member_ids:
+        simulator.reboot_host(member_id)
+    for candidate_id, now_seconds in ((0, 0.0), (0, 0.25), (2, 0.26)):
+        simulator.members[1].now_seconds = now_seconds
+        simulator.fire_timer(candidate_id)
+        deliver_packets(simulator, candidate_id, 1)
+    assert list_requester_ids(simulator) == {0, 2}
+
+
+async def propose_forever(group: RaftGroup) -> None:
+    while True:
+        with contextlib.suppress(NotLeaderError):
+            await group.commit_records(b"record")
+        await asyncio.sleep(0.01)
+
+
+@pytest.mark.parametrize("member_count", [3, 5])
+@pytest.mark.parametrize("idle_seconds", [0, 10])
+async def test_slow_leader_is_replaced_although_its_quorum_needs_its_own_sync(
+    member_count: int, idle_seconds: float
+) -> None:
+    group = RaftGroup(member_count)
+    leader = await group.start_members()
+    group.network.block_links(group.names[:1], group.names[1::2])
+    group.hosts[0].drive.wait_for_sync = functools.partial(asyncio.sleep, 4)
+    await asyncio.sleep(idle_seconds)
+    load = asyncio.create_task(propose_forever(group))
+    await wait_until(lambda: group.find_leader() not in (None, leader), 0.5 if idle_seconds else 2.5)
+    assert group.find_leader().term == 2
+    load.cancel()
+
+
+@pytest.mark.parametrize("sync_seconds", [0.5, 1, 4])
+async def test_slow_leader_keeps_working_while_a_follower_is_down(sync_seconds: float) -> None:
+    group = RaftGroup()
+    leader = await group.start_members()
+    group.hosts[2].kill_process()
+    group.hosts[0].drive.wait_for_sync = functools.partial(asyncio.sleep, sync_seconds)
+    await group.commit_records(*[b"record"] * 20)
+    assert leader.is_leader and leader.term == 1
