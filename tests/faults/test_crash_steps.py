@@ -1,7 +1,6 @@
 """A crash, a power loss or a full disk at every step of a release, a delivery and a merge."""
 
 import asyncio
-import contextlib
 import dataclasses
 import functools
 import itertools
@@ -115,10 +114,11 @@ def test_charged_release_is_delivered_after_its_client_and_leader_die(
 class CrashingHttpClient:
     """Cancels `task` before or after a request, once `step_count` such steps have passed."""
 
-    def __init__(self, http: HttpClient, step_count: int, task: asyncio.Task[object]) -> None:
+    task: asyncio.Task[object]
+
+    def __init__(self, http: HttpClient, step_count: int) -> None:
         self._http = http
         self._remaining_count = step_count
-        self._task = task
 
     async def send_request(self, base_url: str, request: Request, timeout_seconds: float) -> Response:
         await self._take_step()
@@ -128,8 +128,9 @@ class CrashingHttpClient:
 
     async def _take_step(self) -> None:
         self._remaining_count -= 1
+        if self._remaining_count == -1:
+            self.task.cancel()
         if self._remaining_count < 0:
-            self._task.cancel()
             await asyncio.Event().wait()
 
 
@@ -140,16 +141,19 @@ def test_merger_that_dies_at_every_request_is_retried_without_a_second_version(
     scenario.start_load(has_merges=False)
 
     async def merge_until_crash(session: Session, step_count: int) -> object:
-        http = CrashingHttpClient(session.http, step_count, asyncio.current_task())
-        with contextlib.suppress(asyncio.CancelledError):
-            return await merge_releases(dataclasses.replace(session, http=http), f"step-{step_count}")
-        return None
+        http = CrashingHttpClient(session.http, step_count)
+        crashing_session = dataclasses.replace(session, http=http)
+        http.task = asyncio.create_task(merge_releases(crashing_session, f"step-{step_count}"))
+        await asyncio.wait([http.task])
+        await crashing_session.model_log_client.cancel_polls()
+        return None if http.task.cancelled() else http.task.result()
 
     for step_count in itertools.count():
         scenario.release()
         operation = functools.partial(merge_until_crash, step_count=step_count)
         first_result = run_operation(scenario.cluster.operator_config, operation)
-        result = scenario.loop.run_task(scenario.merger.merge(f"step-{step_count}", SUCCESS_TIMEOUT_SECONDS))
+        retry = scenario.merger.merge_or_raise(f"step-{step_count}", SUCCESS_TIMEOUT_SECONDS)
+        result = scenario.loop.run_task(retry)
         assert result.version == step_count + 1
         if first_result is not None:
             break
