@@ -10,7 +10,6 @@ import pytest
 
 from egressgate.admin.renewal import replace_authority
 from egressgate.cluster.runtime import generate_runtime_root, get_shared_directory
-from egressgate.ledger.site_ledger import LOG_FORMAT
 from egressgate.owner.files import hold_lock
 from egressgate.provision.organisation import OUTBOUND_CA_FILE_NAME, Organisation
 from egressgate.provision.site import load_site_record
@@ -32,9 +31,9 @@ def adapt_to_this_machine(directory: Path, old_runtime_root: str) -> None:
         ca_file.write_bytes((vendor / "authority" / "ca.pem").read_bytes())
 
 
-@pytest.fixture(params=range(1, LOG_FORMAT + 1))
+@pytest.fixture(params=["format-1", "format-2", "release-0.3.0"])
 def stored_cluster(request, tmp_path):
-    with tarfile.open(FIXTURE_DIRECTORY / f"format-{request.param}.tar.xz") as archive:
+    with tarfile.open(FIXTURE_DIRECTORY / f"{request.param}.tar.xz") as archive:
         archive.extractall(tmp_path, filter="data")
     expected = json.loads((tmp_path / "expected.json").read_text())
     adapt_to_this_machine(tmp_path, expected["runtime_root"])
