@@ -107,7 +107,7 @@ class ScriptedSite:
         if not is_witnessed:
             return await self.prepare_deliveries(1, release_count)()
         await self._outbound.call_witnesses(
-            self._log.ledger,
+            self._log.ledger.list_active_rosters(),
             lambda _, attempt: self._outbound.send_roster(attempt),
             lambda: False,
             self._spawn_task,

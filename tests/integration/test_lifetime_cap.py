@@ -12,6 +12,7 @@ from typing import Any
 
 import pytest
 
+from egressgate.privacy.accounting import compute_rho_cap
 from tests.integration.test_recovery import lose_undelivered_entries
 from tests.support.cluster import SITE, START_TIME, RunningCluster, run_cli, wait_until
 
@@ -83,6 +84,29 @@ def test_successor_counts_the_forfeited_period(create_cluster: CreateCluster, is
     report, policy = cluster.run_as("auditor", "audit"), run_policy(cluster, "show")
     assert policy["lifetime_cap"]["earlier_rho"] == report["periods"][0]["rho_cap"]
     assert "lifetime-understated" not in [finding["check"] for finding in report["warnings"]]
+
+
+def test_first_cap_is_refused_while_nothing_bounds_the_lost_spend(cluster: RunningCluster) -> None:
+    cluster.run_release()
+    names = [*cluster.list_members(f"{SITE}-gate"), *cluster.list_members("shard-0")]
+    cluster.erase_disks(*names)
+    cluster.start_nodes(names)
+    origin = cluster.run_as("owner", "gate", "recover")["successor"]["origin"]
+    assert f"log {origin}+" in cluster.get_config("owner").with_name("tlog-policy.txt").read_text()
+    refusal = run_policy(cluster, "set-budget", "--lifetime-epsilon", 16, expected_exit_code=3)
+    assert "nothing bounds its spend" in refusal["error"]["message"]
+
+
+def test_first_cap_counts_a_budget_that_was_lost_with_its_entries(create_cluster: CreateCluster) -> None:
+    cluster = create_cluster(epsilon="1")
+    cluster.run_release(1)
+    cluster.kill_nodes(*cluster.list_members("shard-0"))
+    run_policy(cluster, "set-budget", "--epsilon", 8, "--yes")
+    run_policy(cluster, "set-budget", "--epsilon", 1)
+    lose_undelivered_entries(cluster)
+    assert cluster.run_as("owner", "gate", "recover")["successor"] is not None
+    run_policy(cluster, "set-budget", "--lifetime-epsilon", 16)
+    assert run_policy(cluster, "show")["lifetime_cap"]["earlier_rho"] == compute_rho_cap("8", "1e-6")
 
 
 def test_successor_of_a_log_that_diverged_across_periods_counts_each_of_them(

@@ -4,9 +4,17 @@ import asyncio
 from pathlib import Path
 
 from egressgate.audit.auditor import open_auditor
+from egressgate.audit.checks.log_copy import SiteHistory
+from egressgate.audit.checks.periods import list_lost_generations
 from egressgate.audit.config import AuditorConfig
 from egressgate.audit.reports.report import AuditReport
-from egressgate.errors import UnavailableError
+from egressgate.errors import RefusedError, UnavailableError
+from egressgate.ledger.commands import SetBudget
+from egressgate.ledger.period import convert_to_date
+from egressgate.ledger.site_ledger import SiteLedger
+from egressgate.owner.archive import Archive
+from egressgate.owner.client import Owner
+from egressgate.owner.lifetime import compute_forfeited_rho
 from egressgate.provision.site import AUDITOR_CONFIG_FILE_NAME
 from egressgate.transport.config import load_config
 
@@ -16,12 +24,35 @@ def load_auditor_config(owner_config_file: Path) -> AuditorConfig:
 
 
 def run_owner_audit(owner_config_file: Path, timeout_seconds: float) -> AuditReport:
-    async def run_audit() -> AuditReport:
+    return _audit_history(owner_config_file, timeout_seconds)[0]
+
+
+def audit_earlier_rho(owner_config_file: Path, timeout_seconds: float) -> int:
+    """Return the most that the logs before the newest, and the forfeited periods, can have spent."""
+    report, history = _audit_history(owner_config_file, timeout_seconds)
+    if not report.is_site_log_current or report.violations or report.lifetime is None:
+        raise UnavailableError("the spend of the site's earlier logs is unknown; see `egressgate audit`")
+    rho = report.lifetime.rho - sum(row.rho for row in report.releases if row.generation == report.generation)
+    for generation in list_lost_generations(history):
+        uncounted_rho = _compute_uncounted_rho(report, history, Owner(owner_config_file).archive, generation)
+        # An inherited cap was in force when the entries were lost, and so has bounded them already.
+        if uncounted_rho is None and report.lifetime.cap_epsilon is None:
+            raise RefusedError(
+                f"generation {generation} of the log is lost from before its first period, so nothing bounds "
+                f"its spend; point state_directory in {AUDITOR_CONFIG_FILE_NAME} at a copy of the state of "
+                "an auditor that saw those entries"
+            )
+        rho += uncounted_rho or 0
+    return rho
+
+
+def _audit_history(owner_config_file: Path, timeout_seconds: float) -> tuple[AuditReport, SiteHistory]:
+    async def run_audit() -> tuple[AuditReport, SiteHistory]:
         async with (
             asyncio.timeout(timeout_seconds),
             open_auditor(load_auditor_config(owner_config_file)) as auditor,
         ):
-            return await auditor.run_audit()
+            return await auditor.run_audit(), auditor.records.site
 
     try:
         return asyncio.run(run_audit())
@@ -29,11 +60,26 @@ def run_owner_audit(owner_config_file: Path, timeout_seconds: float) -> AuditRep
         raise UnavailableError("the audit did not finish within --timeout") from None
 
 
-def audit_earlier_rho(owner_config_file: Path, timeout_seconds: float) -> int:
-    """Return the spend of the logs before the newest, and of every forfeited period, from a proven audit."""
-    report = run_owner_audit(owner_config_file, timeout_seconds)
-    if not report.is_site_log_current or report.violations or report.lifetime is None:
-        raise UnavailableError("the spend of the site's earlier logs is unknown; see `egressgate audit`")
-    return report.lifetime.rho - sum(
-        row.rho for row in report.releases if row.generation == report.generation
+def _compute_uncounted_rho(
+    report: AuditReport, history: SiteHistory, archive: Archive, generation: int
+) -> int | None:
+    """Return what the lost entries of `generation` can have spent beyond `report`, or None without a bound.
+
+    An audit does not see the budgets that were lost with them. The owner's archive has those.
+    """
+    ledgers = {each: copy.state for each, copy in history.copies.items() if each <= generation}
+    known = next((ledger for ledger in reversed(ledgers.values()) if ledger.period), None)
+    if known is None or known.period is None:
+        return None
+    copies = archive.list_commands(generation, ledgers.get(generation, SiteLedger()).next_sequence)
+    actions = (known.budget, known.next_budget, *(copy.command.action for copy in copies))
+    successor = next(copy for each, copy in history.copies.items() if each > generation)
+    end_seconds = next(
+        (state for state in successor.snapshots.values() if state.period), successor.state
+    ).time
+    budgets = [action for action in actions if isinstance(action, SetBudget)]
+    max_rho = known.period.rho_spent + compute_forfeited_rho(known.period, budgets, end_seconds)
+    first_date, last_date = convert_to_date(known.period.start), convert_to_date(max(end_seconds, known.time))
+    return max(
+        0, max_rho - sum(row.rho_spent for row in report.periods if first_date <= row.start <= last_date)
     )

@@ -154,6 +154,17 @@ class RecoveryReply(Message, frozen=True, kw_only=True):
     roster_notes: RosterNotes  # The longest chain that the gate or any witness holds.
 
 
+class ChainRecoveryRequest(Message, frozen=True, kw_only=True):
+    roster_notes: RosterNotes = ()  # The owner's copy. It names the services that the log has lost.
+    skips_former_shard: bool = False
+    skips_lost_witnesses: bool = False
+
+
+class ChainRecoveryReply(Message, frozen=True, kw_only=True):
+    recovery: RecoveryReply
+    times_seconds: list[int]  # The clocks of the leader and of the witnesses that replied.
+
+
 # Roles releaser, auditor and owner. Any verified replica, for itself.
 GET_ROSTER = Endpoint("/v1/roster", Empty, RosterView)
 # The same roles. Each replica, for itself.
@@ -168,6 +179,10 @@ SUBMIT_COMMAND = Endpoint("/v1/command", CommandRequest, Acknowledgement, 2**19)
 # Role owner. Leader only. Asks the shard for the vendor's newest plan proposal.
 GET_PROPOSAL = Endpoint("/v1/proposal", Empty, Proposal)
 # Role owner. Leader only. Refills a halted log from its mirror; it changes nothing in a healthy log.
+RECOVER_FROM_CHAIN = Endpoint(
+    "/v1/recover-from-chain", ChainRecoveryRequest, ChainRecoveryReply, MAX_ROSTER_CHAIN_BYTES
+)
+# The same, without the owner's copy of the chain.
 RECOVER = Endpoint("/v1/recover", Empty, RecoveryReply)
 # The same, without the copy of any shard that the site has left.
 RECOVER_WITHOUT_FORMER_SHARD = Endpoint("/v1/recover-without-former-shard", Empty, RecoveryReply)

@@ -14,6 +14,8 @@ from egressgate.cli.common import (
 )
 from egressgate.owner.client import Owner
 from egressgate.owner.recovery import Recovery
+from egressgate.provision.organisation import POLICY_FILE_NAME
+from egressgate.storage.files import write_file
 from egressgate.transport.timing import DEFAULT_TIMEOUT_SECONDS
 
 app = create_app("Run or recover a site's gate.")
@@ -37,6 +39,13 @@ def recover_gate(
             help="Recover without the shard that the site left. Entries that only it holds are lost.",
         ),
     ] = False,
+    skips_lost_witnesses: Annotated[
+        bool,
+        typer.Option(
+            "--skip-lost-witnesses",
+            help="Start a successor without a witness quorum. Audits that saw later entries then fail.",
+        ),
+    ] = False,
     timeout_seconds: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
     is_json: JsonOption = False,
 ) -> None:
@@ -46,7 +55,12 @@ def recover_gate(
     diverged from it, a successor log starts, which forfeits the rest of the period's budget.
     A healthy gate is left unchanged.
     """
-    recovery = Owner(config, timeout_seconds).recover_gate(skips_former_shard=skips_former_shard)
+    owner = Owner(config, timeout_seconds)
+    recovery = owner.recover_gate(
+        skips_former_shard=skips_former_shard, skips_lost_witnesses=skips_lost_witnesses
+    )
+    if (policy_file := config.parent / POLICY_FILE_NAME).exists():  # A successor has another origin.
+        write_file(policy_file, owner.archive.read_chain().roster.format_policy().encode())
     stop_text = "\nThe stop in the owner's archive is in force. `egressgate policy resume` ends it."
     print_result(recovery, _describe_recovery(recovery) + stop_text * recovery.is_stopped, is_json)
 

@@ -1,11 +1,11 @@
 """Brings back a log that halted because most of its replicas lost acknowledged entries."""
 
-from egressgate.api.gate import RecoveryReply
+from egressgate.api.gate import ChainRecoveryReply, ChainRecoveryRequest, RecoveryReply
 from egressgate.api.log import Acknowledgement, Bootstrap
 from egressgate.errors import ConflictError, RefusedError, UnavailableError
 from egressgate.gate.periods import GateLog
 from egressgate.gate.withdrawals import read_withdrawals
-from egressgate.ledger.chain import verify_chain
+from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
 from egressgate.ledger.commands import Command
 from egressgate.ledger.entries import CommandEntry
 from egressgate.ledger.log_state import build_genesis_leaf
@@ -20,31 +20,64 @@ from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
 
 
 async def recover_log(log: GateLog, *, skips_former_shard: bool = False) -> RecoveryReply:
+    return (
+        await recover_from_chain(log, ChainRecoveryRequest(skips_former_shard=skips_former_shard))
+    ).recovery
+
+
+async def recover_from_chain(log: GateLog, request: ChainRecoveryRequest) -> ChainRecoveryReply:
     """Copy the missing leaves back from the mirror, and report whether the log needs a successor."""
-    refilled_count = await log.refiller.refill_log(skips_former_shard=skips_former_shard)
-    rollback = await log.refiller.recheck_log()
-    return RecoveryReply(
+    await log.confirm_leadership()
+    refiller, archived = log.refiller, _accept_archive(log, request.roster_notes)
+    await refiller.survey_witnesses(archived)
+    refilled_count = await refiller.refill_log(archived, skips_former_shard=request.skips_former_shard)
+    reports, failure = await refiller.survey_witnesses(archived)  # The mirror may have shown a longer chain.
+    rollback = await refiller.recheck_log()
+    if rollback is not None and failure is not None and not request.skips_lost_witnesses:
+        raise UnavailableError(
+            "a successor must name the last witnessed checkpoint; retry when a witness quorum answers, "
+            f"or pass --skip-lost-witnesses if it is lost permanently: {failure}"
+        )
+    chain = refiller.select_chain(archived if rollback else None)
+    recovery = RecoveryReply(
         refilled_count=refilled_count,
-        last_witnessed=_select_last_witnessed(log, rollback) if rollback else None,
-        roster_notes=log.refiller.select_chain().notes,
+        last_witnessed=_select_last_witnessed(log, chain, rollback) if rollback else None,
+        roster_notes=chain.notes,
     )
+    witness_times = [report.time_seconds for report in reports if report.time_seconds]
+    return ChainRecoveryReply(
+        recovery=recovery, times_seconds=[int(log.environment.get_time_seconds()), *witness_times]
+    )
+
+
+def _accept_archive(log: GateLog, roster_notes: RosterNotes) -> RosterChain:
+    """Return the owner's chain. A roster that the log lacks can be logged again, but a successor cannot."""
+    own_chain = log.store.state.chain
+    with refuse_invalid_entry():
+        archived = verify_chain(roster_notes or own_chain.notes).verify_anchor(own_chain.anchor)
+        own_chain.select_longer(archived)
+    if archived.roster.generation > own_chain.roster.generation:
+        log.refiller.add_archive("the owner's archive", archived)
+    return archived
 
 
 async def start_successor(log: GateLog, bootstrap: Bootstrap) -> Acknowledgement:
     """Start the next generation. Its ledger counts the open period as spent and closes earlier windows."""
     await log.confirm_leadership()
     if log.store.state.roster_notes[: len(bootstrap.roster_notes)] != bootstrap.roster_notes:
-        await log.refiller.inspect_mirror()
+        archived = _accept_archive(log, bootstrap.roster_notes[:-1])
+        await log.refiller.survey_witnesses(archived)
+        await log.refiller.inspect_mirror(archived)
         if (rollback := await log.refiller.recheck_log()) is None:
             raise RefusedError("the log is complete, so it needs no successor")
-        chain, last_witnessed = log.refiller.select_chain(), _select_last_witnessed(log, rollback)
+        chain = log.refiller.select_chain(archived)
+        last_witnessed = _select_last_witnessed(log, chain, rollback)
         draft = Draft(SiteLedger())
         with refuse_invalid_entry():
             roster = verify_chain(bootstrap.roster_notes).roster
             draft.add_leaves([build_genesis_leaf(bootstrap.roster_notes)])
             for command_note, payload in bootstrap.commands:
                 draft.add_entry(CommandEntry(time=draft.time_seconds, command=command_note), payload)
-        # The owner's archive may know rosters that only a lost or diverged part of the log had.
         is_extension = bootstrap.roster_notes[: len(chain.notes)] == chain.notes
         is_next = roster.generation == chain.roster.generation + 1
         if not is_extension or not is_next or roster.last_witnessed != last_witnessed:
@@ -82,9 +115,9 @@ async def _wait_for_delivery(log: GateLog) -> None:
         raise UnavailableError("the log's witnessed entries have not reached the mirror yet")
 
 
-def _select_last_witnessed(log: GateLog, rollback: Rollback) -> TreeHead:
+def _select_last_witnessed(log: GateLog, chain: RosterChain, rollback: Rollback) -> TreeHead:
     """Return the newest generation's largest checkpoint, or the mirror's if the log has diverged from it."""
-    origin = log.refiller.select_chain().roster.origin
+    origin = chain.roster.origin
     is_current = origin == log.store.state.chain.roster.origin
     heads = [log.get_last_witnessed() if is_current else TreeHead(0, EMPTY_ROOT.hex())]
     for report in rollback.reports:

@@ -49,6 +49,7 @@ _WRITE_ENDPOINTS = (
     gate.SUBMIT_COMMAND,
     STOP,
     CHANGE_ROSTER,
+    gate.RECOVER_FROM_CHAIN,
     gate.RECOVER,
     gate.RECOVER_WITHOUT_FORMER_SHARD,
     gate.START_SUCCESSOR,
@@ -97,6 +98,9 @@ class GateService:
         router.add_endpoint(CHANGE_ROSTER, lambda message, _: log.change_roster(message.roster), owner)
         router.add_endpoint(gate.GET_PROPOSAL, self._get_proposal, owner)
         router.add_endpoint(PROBE_PROPOSAL, lambda message, _: probe_proposal(log, message), owner)
+        router.add_endpoint(
+            gate.RECOVER_FROM_CHAIN, lambda message, _: recovery.recover_from_chain(log, message), owner
+        )
         router.add_endpoint(gate.RECOVER, lambda *_: recovery.recover_log(log), owner)
         router.add_endpoint(
             gate.RECOVER_WITHOUT_FORMER_SHARD,

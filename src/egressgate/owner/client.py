@@ -189,12 +189,19 @@ class Owner(LogClient):
             self._stop_releases()
         return self.run_operation(submit_close)
 
-    def recover_gate(self, *, skips_former_shard: bool = False) -> Recovery:
+    def recover_gate(
+        self, *, skips_former_shard: bool = False, skips_lost_witnesses: bool = False
+    ) -> Recovery:
         time_seconds = int(read_time_seconds(self.config.clock_file))
 
         async def recover_stop_and_log(session: LogSession) -> Recovery:
             is_stopped = await restore_stop(session)  # First, because a recovered gate admits releases.
-            recovery = await recover_log(session, time_seconds, skips_former_shard=skips_former_shard)
+            recovery = await recover_log(
+                session,
+                time_seconds,
+                skips_former_shard=skips_former_shard,
+                skips_lost_witnesses=skips_lost_witnesses,
+            )
             return msgspec.structs.replace(recovery, is_stopped=is_stopped)
 
         return self.run_operation(recover_stop_and_log)

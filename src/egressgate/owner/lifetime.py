@@ -85,12 +85,12 @@ def list_successor_actions(
         candidates = (prefix.budget, prefix.next_budget, ledger.budget, ledger.next_budget, *lost_actions)
         budgets = [each for each in candidates if isinstance(each, SetBudget)]
         rho = max((cap.earlier_rho for cap in own_caps), default=0) + prefix.lifetime_rho
-        rho += _compute_forfeited_rho(prefix.period, budgets, time_seconds)
+        rho += compute_forfeited_rho(prefix.period, budgets, time_seconds)
     earlier_rho = max(rho, *(cap.earlier_rho for cap in caps))
     return [*activations, replace(caps[-1], earlier_rho=min(earlier_rho, MAX_COUNT))]
 
 
-def _compute_forfeited_rho(period: Period, budgets: Sequence[SetBudget], time_seconds: int) -> int:
+def compute_forfeited_rho(period: Period, budgets: Sequence[SetBudget], time_seconds: int) -> int:
     """Return the most that lost entries can have spent, from `period` up to the one of `time_seconds`."""
     rho_cap = max(compute_rho_cap(budget.epsilon, budget.delta) for budget in budgets)
     rho = max(rho_cap, period.highest_rho_cap) - period.rho_spent

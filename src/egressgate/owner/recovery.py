@@ -2,7 +2,9 @@
 
 import asyncio
 import datetime
+import statistics
 from collections.abc import Sequence
+from typing import Literal
 
 import msgspec
 
@@ -19,12 +21,16 @@ from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.owner.acknowledgement import verify_acknowledgement
 from egressgate.owner.archive import CommandCopy
 from egressgate.owner.bootstrap import sign_bootstrap
+from egressgate.owner.files import read_json_file, write_json_file
 from egressgate.owner.lifetime import fetch_delivered_ledger, fetch_successor_actions
 from egressgate.owner.policy import build_approval, summarize_policy
 from egressgate.owner.session import LogSession, fetch_policy, submit_action
+from egressgate.owner.stop import fetch_command_base
 from egressgate.privacy.plan import decode_plan
 from egressgate.tlog.keys import parse_verifier_key
 from egressgate.transport.timing import POLL_INTERVAL_SECONDS
+
+_UNFINISHED_FILE_NAME = "unfinished-recovery.json"
 
 
 class Successor(msgspec.Struct, frozen=True, kw_only=True):
@@ -44,19 +50,60 @@ class Recovery(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     is_stopped: bool = False  # The stop in the owner's archive was repeated.
 
 
+class _UnfinishedRecovery(msgspec.Struct, frozen=True, kw_only=True):
+    """What a later run needs once the successor has started, and the gate no longer shows the halted log."""
+
+    format: Literal[1] = 1
+    refilled_count: int
+    successor: Successor
+    bootstrap_command_count: int
+    next_budget: SetBudget | None
+
+
 async def recover_log(
-    session: LogSession, time_seconds: int, *, skips_former_shard: bool = False
+    session: LogSession,
+    time_seconds: int,
+    *,
+    skips_former_shard: bool = False,
+    skips_lost_witnesses: bool = False,
 ) -> Recovery:
     """Refill the log from its mirror, and start a successor log if that leaves it halted."""
-    endpoint = gate.RECOVER_WITHOUT_FORMER_SHARD if skips_former_shard else gate.RECOVER
-    reply = await session.call_endpoint(endpoint, Empty())
-    if reply.last_witnessed is None:
+    reply = await _request_refill(session, skips_former_shard, skips_lost_witnesses)
+    refill = reply.recovery
+    if refill.last_witnessed is None:
         # The gate can lose a roster that it committed before any witness saw it, and still be consistent.
-        for roster_note in session.archive.extend_chain(reply.roster_notes).notes[len(reply.roster_notes) :]:
+        for roster_note in session.archive.extend_chain(refill.roster_notes).notes[
+            len(refill.roster_notes) :
+        ]:
             await session.submit_roster(roster_note)
-        return Recovery(refilled_count=reply.refilled_count, successor=None)
+    else:
+        agreed_seconds = statistics.median_high([time_seconds, *reply.times_seconds])
+        await _start_successor(session, refill, agreed_seconds)
+    return await _finish_successor(session) or Recovery(refilled_count=refill.refilled_count, successor=None)
+
+
+async def _request_refill(
+    session: LogSession, skips_former_shard: bool, skips_lost_witnesses: bool
+) -> gate.ChainRecoveryReply:
+    chain = session.archive.find_chain()
+    request = gate.ChainRecoveryRequest(
+        roster_notes=chain.notes if chain else (),
+        skips_former_shard=skips_former_shard,
+        skips_lost_witnesses=skips_lost_witnesses,
+    )
+    try:
+        return await session.call_endpoint(gate.RECOVER_FROM_CHAIN, request)
+    except NotFoundError:  # The gate is older than 0.4.0.
+        endpoint = gate.RECOVER_WITHOUT_FORMER_SHARD if skips_former_shard else gate.RECOVER
+        return gate.ChainRecoveryReply(
+            recovery=await session.call_endpoint(endpoint, Empty()), times_seconds=[]
+        )
+
+
+async def _start_successor(session: LogSession, reply: gate.RecoveryReply, time_seconds: int) -> None:
     halted_reply = await fetch_policy(session)
     ledger = halted_reply.ledger
+    time_seconds = max(time_seconds, ledger.time)
     chain = session.archive.extend_chain(reply.roster_notes)
     lost_copies = session.archive.list_commands(ledger.chain.roster.generation, ledger.next_sequence)
     for generation in range(ledger.chain.roster.generation + 1, chain.roster.generation + 1):
@@ -66,21 +113,57 @@ async def recover_log(
     lost_commands = [copy.command for copy in lost_copies]
     cap_actions = await fetch_successor_actions(session, ledger, lost_commands, time_seconds)
     actions = [(action, b"") for action in cap_actions] + actions
-    await _start_successor(session, chain, reply.last_witnessed, actions)
 
-    policy_reply = await _wait_for_period(session)
-    if next_budget is not None:
-        await submit_action(session, policy_reply.ledger, next_budget)
-    period = summarize_policy(policy_reply).period
+    # `next_budget` is signed and archived now too, so an offline key is needed only once.
+    later_actions: list[tuple[Action, bytes]] = [(next_budget, b"")] if next_budget else []
+    roster = _build_successor_roster(chain, reply.last_witnessed)
+    bootstrap = sign_bootstrap(session.signer, session.archive, chain.notes, roster, actions + later_actions)
+    bootstrap = msgspec.structs.replace(bootstrap, commands=bootstrap.commands[: len(actions)])
+    kept_count = ledger.size if ledger.chain.roster.origin == chain.roster.origin else 0
     successor = Successor(
-        origin=policy_reply.ledger.chain.roster.origin,
+        origin=roster.origin,
         cause=halted_reply.halt_reason and halted_reply.halt_reason.partition(";")[0],
-        lost_entry_count=max(0, reply.last_witnessed.size - ledger.size),
+        lost_entry_count=max(0, reply.last_witnessed.size - kept_count) if reply.last_witnessed else 0,
         restored_command_count=len(lost_copies),
-        forfeited_until=period.end if period else None,
-        closed_through=policy_reply.ledger.closed_through,
+        forfeited_until=None,
+        closed_through=None,
     )
-    return Recovery(refilled_count=reply.refilled_count, successor=successor)
+    unfinished = _UnfinishedRecovery(
+        refilled_count=reply.refilled_count,
+        successor=successor,
+        bootstrap_command_count=len(actions),
+        next_budget=next_budget,
+    )
+    write_json_file(session.archive.directory / _UNFINISHED_FILE_NAME, unfinished)
+    acknowledgement = await session.call_endpoint(gate.START_SUCCESSOR, bootstrap)
+    verify_acknowledgement(acknowledgement, session.archive, bootstrap.roster_notes[-1])
+
+
+async def _finish_successor(session: LogSession) -> Recovery | None:
+    """Take the steps that follow a successor's start, if this run or an interrupted one started it."""
+    if not (path := session.archive.directory / _UNFINISHED_FILE_NAME).exists():
+        return None
+    unfinished, reply = read_json_file(path, _UnfinishedRecovery), await _wait_for_period(session)
+    ledger, recovery = reply.ledger, None
+    if ledger.chain.roster.origin == unfinished.successor.origin:
+        copies = session.archive.list_commands(
+            ledger.chain.roster.generation, unfinished.bootstrap_command_count
+        )
+        has_later_budget = any(
+            isinstance(copy.command.action, SetBudget) and copy.command.sequence < ledger.next_sequence
+            for copy in copies
+        )
+        if unfinished.next_budget is not None and not has_later_budget and not ledger.is_closed:
+            await submit_action(session, await fetch_command_base(session), unfinished.next_budget)
+        period = summarize_policy(reply).period if ledger.period and ledger.period.is_forfeited else None
+        successor = msgspec.structs.replace(
+            unfinished.successor,
+            forfeited_until=period.end if period else None,
+            closed_through=ledger.closed_through,
+        )
+        recovery = Recovery(refilled_count=unfinished.refilled_count, successor=successor)
+    path.unlink()
+    return recovery
 
 
 async def _fetch_withdrawals(session: LogSession, ledger: SiteLedger) -> list[commands.Withdraw]:
@@ -139,18 +222,13 @@ def build_next_roster(chain: RosterChain, **changes: object) -> Roster:
     return msgspec.structs.replace(chain.roster, **(fields | changes))
 
 
-async def _start_successor(
-    session: LogSession, chain: RosterChain, last_witnessed: TreeHead, actions: list[tuple[Action, bytes]]
-) -> None:
+def _build_successor_roster(chain: RosterChain, last_witnessed: TreeHead | None) -> Roster:
     generation = chain.roster.generation + 1
     origin = chain.enrolment.format_origin(generation)
     log_key = msgspec.structs.replace(parse_verifier_key(chain.roster.log_key), name=origin)
-    roster = build_next_roster(
+    return build_next_roster(
         chain, generation=generation, log_key=log_key.encode(), last_witnessed=last_witnessed
     )
-    bootstrap = sign_bootstrap(session.signer, session.archive, chain.notes, roster, actions)
-    acknowledgement = await session.call_endpoint(gate.START_SUCCESSOR, bootstrap)
-    verify_acknowledgement(acknowledgement, session.archive, bootstrap.roster_notes[-1])
 
 
 async def _wait_for_period(session: LogSession) -> gate.PolicyReply:

@@ -34,7 +34,11 @@ class FreshCosignatures:
         while True:
             await asyncio.sleep(COSIGNATURE_REFRESH_SECONDS)
             call = replica.outbound.call_witnesses(
-                replica.store.state, self._fetch_cosignature, lambda: False, spawn, operation="report"
+                replica.store.state.list_active_rosters(),
+                self._fetch_cosignature,
+                lambda: False,
+                spawn,
+                operation="report",
             )
             # A hung witness accepts connections, which would extend the call and delay the next refresh.
             with contextlib.suppress(TimeoutError):

@@ -14,8 +14,8 @@ from egressgate.api import shard, witness
 from egressgate.api.gate import SendRecord
 from egressgate.errors import AuthorizationError, EgressGateError, UnavailableError, VerificationError
 from egressgate.ledger.chain import RosterChain, verify_chain
-from egressgate.ledger.log_state import Leaf, LogState, verify_payload_digest
-from egressgate.ledger.roster import Mirror, Witness
+from egressgate.ledger.log_state import Leaf, verify_payload_digest
+from egressgate.ledger.roster import Mirror, Roster, Witness
 from egressgate.node.environment import Environment
 from egressgate.signedlog.keyring import Keyring
 from egressgate.signedlog.records import StoreCheckpoint
@@ -128,7 +128,7 @@ class Outbound:
 
     async def call_witnesses(
         self,
-        state: LogState,
+        rosters: Sequence[Roster],
         send: Callable[[Witness, WitnessAttempt], Awaitable[None]],
         is_enough: Callable[[], bool],
         spawn: Spawn,
@@ -136,8 +136,7 @@ class Outbound:
         operation: str,
         straggler_seconds: float | None = None,
     ) -> Answers[str, None]:
-        """Run `send` for every active witness until `is_enough()`. The slower ones continue in `spawn`."""
-        rosters = state.list_active_rosters()
+        """Run `send` for each witness of `rosters` until `is_enough()`. The rest continue in `spawn`."""
         witnesses = {each.key: each for roster in rosters for each in roster.witnesses}.values()
 
         async def send_request(attempt: WitnessAttempt) -> None:
@@ -191,8 +190,11 @@ class Outbound:
         message = witness.AddRoster(roster_notes=chain.notes)
         await call_endpoint(client, attempt.target, witness.ADD_ROSTER, message, attempt.timeout_seconds)
 
-    async def fetch_report(self, attempt: WitnessAttempt, target: Witness) -> witness.LogReport:
-        roster = self._get_chain().roster
+    async def fetch_report(
+        self, attempt: WitnessAttempt, target: Witness, roster: Roster | None = None
+    ) -> witness.LogReport:
+        """Ask for the generation of `roster`, by default the log's own."""
+        roster = roster or self._get_chain().roster
         return await call_endpoint(
             attempt.bind_client(self._create_client(attempt.via, generation=roster.generation)),
             attempt.target,

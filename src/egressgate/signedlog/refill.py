@@ -1,6 +1,7 @@
 """Copies back from the mirror what a log has lost. `gate recover` and `model recover` both start here."""
 
 import contextlib
+import dataclasses
 from collections.abc import Callable
 from typing import Any
 
@@ -20,7 +21,13 @@ from egressgate.signedlog.mirror_link import MirrorLink, is_move_confirmation, l
 from egressgate.signedlog.publisher import Publisher
 from egressgate.signedlog.records import StoreCheckpoint
 from egressgate.signedlog.replica import LogReplica
-from egressgate.signedlog.rollback_check import Report, Rollback, find_own_checkpoint
+from egressgate.signedlog.rollback_check import (
+    Report,
+    Rollback,
+    collect_chain_reports,
+    describe_difference,
+    find_own_checkpoint,
+)
 from egressgate.tlog.note import parse_note
 
 
@@ -41,27 +48,48 @@ class Refiller:
         """Halt the log if `chain` has rosters that it lacks. The caller has confirmed its leadership."""
         self._get_publisher().keep_report(Report(source, chain, None))
 
-    async def refill_log(self, *, skips_former_shard: bool = False) -> int:
+    async def survey_witnesses(self, archived: RosterChain) -> tuple[list[Report], str | None]:
+        """Halt the log if the witnesses of the newest chain hold more. It may know only earlier ones.
+
+        Return their reports, and why those form no quorum, if they do not.
+        """
+        replica, publisher = self._replica, self._get_publisher()
+        while True:  # Each pass has a longer chain.
+            chain = self.select_chain(archived)
+            reports, failure = await collect_chain_reports(
+                replica.store, replica.outbound, publisher.spawn, chain
+            )
+            await replica.node.confirm_leadership()
+            for report in reports:
+                if describe_difference(report, replica.store) is not None:
+                    # Under its own source, a kept report would hide the witness's later ones.
+                    publisher.keep_report(dataclasses.replace(report, source=f"the {report.source}"))
+            if self.select_chain(archived) == chain:
+                return reports, failure
+
+    async def refill_log(
+        self, archived: RosterChain | None = None, *, skips_former_shard: bool = False
+    ) -> int:
         """Adopt the mirror's leaves as far as they extend the log, and return their number.
 
         It needs no witness, so that it can also precede an override.
         """
-        publisher, refilled_count = self._get_publisher(), 0
-        for _ in range(MAX_EPOCH_COUNT):  # Each generation can reveal one more in the mirror.
-            first_generation = self._replica.store.generation
+        publisher, store, refilled_count = self._get_publisher(), self._replica.store, 0
+        for _ in range(MAX_EPOCH_COUNT):  # Each refilled roster can reveal other witnesses or another mirror.
+            own_chain = store.state.chain
             is_witnessed = await publisher.request_round() is not None
-            if (await self.inspect_mirror() and is_witnessed) or self.select_chain().enrolment.mirror is None:
+            is_prefix = await self.inspect_mirror(archived)
+            chain = self.select_chain(archived)
+            if (is_prefix and is_witnessed and chain == own_chain) or chain.enrolment.mirror is None:
                 break
-            refilled_count += await self._refill_chain(
-                self.select_chain(), first_generation, skips_former_shard
-            )
-            if self._replica.store.generation == first_generation:
+            refilled_count += await self._refill_chain(chain, own_chain.roster.generation, skips_former_shard)
+            if store.state.chain == own_chain:
                 break
         return refilled_count
 
-    async def inspect_mirror(self) -> bool:
+    async def inspect_mirror(self, archived: RosterChain | None = None) -> bool:
         """Return False, with the log halted, if its mirror holds entries that it lacks."""
-        chain = self.select_chain()
+        chain = self.select_chain(archived)
         return chain.enrolment.mirror is None or await self._get_mirror().inspect_mirror(
             chain, accepts_revoked_keys=True
         )
@@ -73,9 +101,10 @@ class Refiller:
             raise UnavailableError(publisher.delay_reason or "the witnesses did not answer")
         return publisher.rollback
 
-    def select_chain(self) -> RosterChain:
-        """Return the longest chain that the log holds, or that the proof of its rollback does."""
+    def select_chain(self, archived: RosterChain | None = None) -> RosterChain:
+        """Return the longest of the log's chain, those in the proof of its rollback, and `archived`."""
         chain: RosterChain = self._replica.store.state.chain
+        chain = chain.select_longer(archived or chain)
         rollback = self._get_publisher().rollback
         for report in rollback.reports if rollback else ():
             chain = chain.select_longer(report.chain)

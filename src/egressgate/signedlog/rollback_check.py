@@ -12,7 +12,7 @@ from typing import Any
 
 from egressgate.errors import UnavailableError, VerificationError
 from egressgate.ledger.chain import RosterChain, verify_chain
-from egressgate.ledger.roster import Witness
+from egressgate.ledger.roster import Roster, Witness
 from egressgate.node.waiting import Spawn
 from egressgate.signedlog.outbound import Outbound, WitnessAttempt
 from egressgate.signedlog.store import LogStore
@@ -20,7 +20,7 @@ from egressgate.signedlog.view import LogView
 from egressgate.signedlog.witness_signing import read_conflict_size
 from egressgate.tlog.checkpoint import Checkpoint, parse_checkpoint
 from egressgate.tlog.keys import VerifierKey, parse_verifier_key
-from egressgate.tlog.note import Note, parse_note
+from egressgate.tlog.note import Note, parse_note, verify_signatures
 from egressgate.transport.timing import ROLLBACK_STRAGGLER_SECONDS
 
 # One witness may be faulty, so this many must claim a larger tree before a claim without a proof counts.
@@ -36,6 +36,7 @@ class Report:
     chain: RosterChain
     checkpoint: Checkpoint | None
     claimed_size: int = 0  # From a standard witness, which proves nothing.
+    time_seconds: int | None = None  # The witness's clock when it replied.
 
     @property
     def generation(self) -> int:
@@ -82,10 +83,42 @@ async def collect_reports(
 
     straggler_seconds = ROLLBACK_STRAGGLER_SECONDS if waits_for_stragglers else None
     answers = await outbound.call_witnesses(
-        state, request_report, has_quorum, spawn, operation="report", straggler_seconds=straggler_seconds
+        state.list_active_rosters(),
+        request_report,
+        has_quorum,
+        spawn,
+        operation="report",
+        straggler_seconds=straggler_seconds,
     )
     failure = f"no witness quorum reported its checkpoint: {answers.describe_errors()}"
     return list(received.values()), None if has_quorum() else failure
+
+
+async def collect_chain_reports(
+    store: LogStore[Any], outbound: Outbound, spawn: Spawn, chain: RosterChain
+) -> tuple[list[Report], str | None]:
+    """Like `collect_reports`, for the newest generation and witnesses of `chain`, which the log may lack."""
+    # A standard witness has no query, and the log may have no checkpoint to offer to it.
+    keys = {parse_verifier_key(witness.key) for witness in chain.roster.witnesses if witness.is_standard}
+    reports: list[Report] = []
+
+    async def request_report(witness: Witness, attempt: WitnessAttempt) -> None:
+        if not witness.is_standard:
+            reports.append(await _fetch_report(witness, attempt, store, outbound, chain.roster))
+            keys.add(parse_verifier_key(witness.key))
+
+    def has_quorum() -> bool:
+        return chain.roster.has_witness_quorum(keys)
+
+    answers = await outbound.call_witnesses(
+        chain.rosters[store.state.chain.roster.epoch :],
+        request_report,
+        has_quorum,
+        spawn,
+        operation="report",
+        straggler_seconds=ROLLBACK_STRAGGLER_SECONDS,
+    )
+    return reports, None if has_quorum() else answers.describe_errors()
 
 
 def find_rollback(store: LogStore[Any], reports: list[Report]) -> Rollback | None:
@@ -160,18 +193,23 @@ def find_own_checkpoint(store: LogStore[Any], chain: RosterChain, note: Note) ->
 
 
 async def _fetch_report(
-    witness: Witness, attempt: WitnessAttempt, store: LogStore[Any], outbound: Outbound
+    witness: Witness,
+    attempt: WitnessAttempt,
+    store: LogStore[Any],
+    outbound: Outbound,
+    roster: Roster | None = None,
 ) -> Report:
     own_chain, source = store.state.chain, f"witness {witness.url}"
-    reply = await outbound.fetch_report(attempt, witness)
+    reply = await outbound.fetch_report(attempt, witness, roster)
     chain = (
         verify_chain(reply.roster_notes).verify_anchor(own_chain.anchor) if reply.roster_notes else own_chain
     )
     if reply.checkpoint is None:
         return Report(source, chain, None)
-    if (checkpoint := find_own_checkpoint(store, chain, parse_note(reply.checkpoint))) is None:
+    note, key = parse_note(reply.checkpoint), parse_verifier_key(witness.key)
+    if (checkpoint := find_own_checkpoint(store, chain, note)) is None:
         raise UnavailableError("it reported a checkpoint that no replica majority signed")
-    return Report(source, chain, checkpoint)
+    return Report(source, chain, checkpoint, time_seconds=verify_signatures(note, [key]).get(key))
 
 
 async def _probe_standard_witness(

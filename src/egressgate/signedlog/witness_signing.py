@@ -71,7 +71,7 @@ class WitnessClient:
                 note = note.add_signatures(lines)
 
         answers = await self._outbound.call_witnesses(
-            state, request_cosignature, is_complete, self._spawn, operation="cosign"
+            state.list_active_rosters(), request_cosignature, is_complete, self._spawn, operation="cosign"
         )
         if not has_quorum():
             raise UnavailableError(f"no witness quorum cosigned: {answers.describe_errors()}")

@@ -52,7 +52,7 @@ async def sign_then_commit(replica, draft, state_type=SiteLedger):
         note = Note(text, (sign_text(text, derive_key(roster.origin)), *cosignatures))
         with open_task_scope() as spawn:
             await replica.outbound.call_witnesses(
-                state,
+                state.list_active_rosters(),
                 lambda _, attempt: replica.outbound.send_checkpoint(attempt, note, 0, []),
                 lambda: False,
                 spawn,

@@ -1,0 +1,212 @@
+"""`gate recover`, from the owner's archive, after moves, earlier successors and interruptions."""
+
+import asyncio
+import functools
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from egressgate.api import gate
+from egressgate.errors import UnavailableError
+from egressgate.ledger.commands import SetBudget, SetLifetimeCap
+from egressgate.ledger.roster import Mirror
+from egressgate.owner.archive import Archive, CommandCopy
+from egressgate.owner.lifetime import submit_lifetime_cap
+from egressgate.owner.recovery import Recovery, build_next_roster, recover_log
+from egressgate.owner.session import LogSession, submit_action
+from egressgate.owner.signer import Signer, write_key_file
+from egressgate.shard.replica import ShardSettings
+from egressgate.shard.service import ShardService
+from egressgate.tlog.keys import KeyType
+from egressgate.transport.group_client import GroupClient
+from egressgate.transport.interfaces import PeerIdentity
+from tests.simulation.runtime.disk import EMPTY_BACKUP
+from tests.simulation.runtime.host import Host
+from tests.support.site_log import START_TIME_SECONDS, VENDOR_KEY, derive_key
+from tests.unit.gate.site import SimulatedSite, list_statuses, simulate_site
+from tests.unit.gate.test_mirror_check import take_backups
+from tests.unit.gate.test_recovery import start_new_witnesses
+
+QUARTER_SECONDS = 91 * 86_400
+
+
+def simulate_owner(scenario):
+    """Like `simulate_site`, for `async def test(site, session)`."""
+
+    def run_test(tmp_path: Path) -> None:
+        simulate_site()(lambda site: scenario(site, open_session(site, tmp_path)))()
+
+    return run_test
+
+
+def open_session(site: SimulatedSite, directory: Path) -> LogSession:
+    write_key_file(directory / "owner.key", site.keys.owner_key)
+    archive = Archive(directory, site.keys.ledger.chain.anchor)
+    archive.extend_chain(site.bootstrap.roster_notes)
+    for note, payload in site.bootstrap.commands:
+        archive.store_command(0, CommandCopy(note=note, payload=payload))
+    http = site.world.create_client("owner", PeerIdentity("owner", "owner"))
+    group = GroupClient(http, [host.url for host in site.gates])
+    return LogSession(group, Signer(directory, directory), archive, asyncio.get_running_loop().time() + 600)
+
+
+def restore_hosts(hosts: list[Host], backups=None) -> None:
+    for host, backup in zip(hosts, backups or [EMPTY_BACKUP] * len(hosts), strict=True):
+        host.restore_backup(backup)
+    start_hosts(hosts)
+
+
+def start_hosts(hosts: list[Host]) -> None:
+    for host in hosts:
+        host.start_process()
+
+
+def kill_hosts(hosts: list[Host]) -> None:
+    for host in hosts:
+        host.kill_process()
+
+
+async def change_roster(site: SimulatedSite, session: LogSession, **changes: object) -> None:
+    roster = build_next_roster(session.archive.read_chain(), **changes)
+    await session.submit_roster(roster.sign_note(site.keys.owner_key))
+
+
+async def move_to_new_shard(site: SimulatedSite, session: LogSession) -> None:
+    key, names = derive_key("shard-1", KeyType.ED25519), [f"new-shard-{index}" for index in range(3)]
+
+    def create_shard(member_id: int, environment, peers) -> ShardService:
+        settings = ShardSettings(member_id, 3, "shard-1", key, VENDOR_KEY.verifier.encode())
+        return ShardService(settings, environment, peers)
+
+    hosts = [
+        Host(site.world, name, functools.partial(create_shard, index), names)
+        for index, name in enumerate(names)
+    ]
+    start_hosts(hosts)
+    mirror = Mirror("shard-1", key.verifier.encode(), tuple(host.url for host in hosts))
+    enrolment = replace(site.keys.ledger.chain.enrolment, mirror=mirror)
+    await change_roster(site, session, enrolment=enrolment.sign_note(VENDOR_KEY))
+
+
+async def recover_site(site: SimulatedSite, session: LogSession, **options: bool) -> Recovery:
+    return await recover_log(session, int(site.world.get_time_seconds()), **options)
+
+
+async def check_lossless_recovery(site: SimulatedSite, session: LogSession, stopped_hosts=()) -> None:
+    original = await site.release_window()
+    assert list_statuses(original) == ["delivered"] * 2
+    await asyncio.sleep(2)  # The gate notifies the former shard.
+    restore_hosts(site.gates)
+    start_hosts(stopped_hosts)
+    assert (await recover_site(site, session)).successor is None
+    assert [each.payload for each in await site.release_window()] == [each.payload for each in original]
+    assert list_statuses(await site.release_window(1)) == ["delivered"] * 2
+
+
+@simulate_owner
+async def test_emptied_gate_is_refilled_after_a_witness_move_and_a_shard_move(site, session):
+    await change_roster(site, session, witnesses=start_new_witnesses(site))
+    await move_to_new_shard(site, session)
+    await check_lossless_recovery(site, session)
+
+
+@simulate_owner
+async def test_emptied_gate_is_refilled_after_its_first_services_were_removed(site, session):
+    await change_roster(site, session, witnesses=start_new_witnesses(site))
+    await move_to_new_shard(site, session)
+    kill_hosts(site.witnesses + site.shards)
+    await check_lossless_recovery(site, session)
+
+
+@simulate_owner
+async def test_former_shard_that_missed_the_move_causes_no_successor(site, session):
+    await change_roster(site, session, witnesses=start_new_witnesses(site))
+    await site.release_window(2)
+    kill_hosts(site.shards)
+    await move_to_new_shard(site, session)
+    await check_lossless_recovery(site, session, site.shards)
+
+
+@simulate_owner
+async def test_successor_names_the_checkpoint_of_witnesses_that_the_gate_has_forgotten(site, session):
+    kill_hosts(site.shards)
+    await change_roster(site, session, witnesses=start_new_witnesses(site))
+    last_index = (await site.release_window())[-1].index
+    restore_hosts(site.gates)
+    start_hosts(site.shards)
+    await recover_site(site, session)
+    assert session.archive.read_chain().roster.last_witnessed.size == last_index + 1
+
+
+@simulate_owner
+async def test_successor_needs_a_witness_quorum_unless_the_owner_skips_it(site, session):
+    kill_hosts(site.shards)
+    await site.release_window()
+    kill_hosts(site.witnesses[:2])
+    restore_hosts(site.gates)
+    start_hosts(site.shards)
+    with pytest.raises(UnavailableError, match="--skip-lost-witnesses"):
+        await recover_site(site, session.limit_time(60))
+    assert (await site.fetch_ledger()).chain.roster.generation == 0
+    with pytest.raises(UnavailableError):  # The successor awaits the override of its witnesses.
+        await recover_site(site, session.limit_time(60), skips_lost_witnesses=True)
+    assert (await site.fetch_ledger()).chain.roster.generation == 1
+
+
+@simulate_owner
+async def test_second_successor_names_the_last_checkpoint_of_the_first(site, session):
+    hosts = site.gates + site.shards
+    backups = take_backups(hosts)
+    await site.release_window()
+    restore_hosts(hosts, backups)
+    await recover_site(site, session)
+    site.world.time_offset_seconds += QUARTER_SECONDS
+    size = (await site.release_window(-91))[-1].index + 1
+    restore_hosts(hosts, backups)
+    assert (await recover_site(site, session)).successor.lost_entry_count == size
+    assert session.archive.read_chain().roster.last_witnessed.size == size
+
+
+@simulate_owner
+async def test_repeated_recovery_sets_the_pending_budget_and_reports_the_successor(site, session):
+    budget = SetBudget(epsilon="1", delta="1e-6", period_length="month")
+    await submit_action(session, await site.fetch_ledger(), budget)
+    await asyncio.sleep(2)
+    kill_hosts(site.shards)
+    await site.release_window()
+    restore_hosts(site.gates)
+    start_hosts(site.shards)
+    call_gate = session.client.call
+
+    async def lose_successor_reply(endpoint, *arguments):
+        reply = await call_gate(endpoint, *arguments)
+        if endpoint is gate.START_SUCCESSOR:
+            raise UnavailableError("the reply was lost")
+        return reply
+
+    session.client.call = lose_successor_reply
+    with pytest.raises(UnavailableError, match="the reply was lost"):
+        await recover_site(site, session)
+    recovery = await recover_site(site, session)
+    assert (await site.fetch_ledger()).next_budget == budget
+    assert recovery.successor.lost_entry_count == 2
+    assert (await recover_site(site, session)).successor is None
+
+
+@pytest.mark.parametrize("owner_time_seconds", [START_TIME_SECONDS, START_TIME_SECONDS + 9 * QUARTER_SECONDS])
+def test_wrong_owner_clock_does_not_change_the_inherited_spend(tmp_path: Path, owner_time_seconds: int):
+    @simulate_site()
+    async def run_scenario(site: SimulatedSite) -> None:
+        session, hosts = open_session(site, tmp_path), site.gates + site.shards
+        await submit_lifetime_cap(session, SetLifetimeCap(epsilon="100", delta="1e-6"))
+        await site.release_window()
+        backups = take_backups(hosts)
+        site.world.time_offset_seconds += QUARTER_SECONDS
+        await site.release_window(-91)
+        restore_hosts(hosts, backups)
+        await recover_log(session, owner_time_seconds)
+        ledger = await site.fetch_ledger()
+        assert ledger.lifetime_cap.earlier_rho == 2 * ledger.period.rho_cap
+
+    run_scenario()
