@@ -58,7 +58,7 @@ class Nemesis:
         self._max_clock_skew_seconds = max_clock_skew_seconds
         self._backups: dict[str, list[Backup]] = {host.name: [EMPTY_BACKUP] for host in self._hosts}
         self._undo_timers: list[asyncio.TimerHandle] = []
-        self.fault_count = self.restore_count = 0
+        self.fault_count = 0
         base_weights = {
             self._kill_process: 4,
             self._transfer_leadership: 1,
@@ -176,7 +176,6 @@ class Nemesis:
         if domain.reserve_data_loss(host):
             if self._random.random() < 0.3:
                 host.cut_power()
-            self.restore_count += 1
             host.restore_backup(self._random.choice(self._backups[host.name]))
             self._schedule_undo(self._start_if_stopped, host)
 

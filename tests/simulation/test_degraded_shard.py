@@ -32,29 +32,46 @@ async def start_with_two_replicas_down(site: SimulatedSite, down_id: int) -> flo
     return usual_seconds
 
 
+async def measure_wait_after_return(site: SimulatedSite, release: asyncio.Task[float], down_id: int) -> float:
+    """Require that `release` still waits. Start replica `down_id`, and return the time until the receipt."""
+    assert not release.done()
+    site.world.network.heal_links()
+    site.shards[down_id].start_process()
+    start_seconds = get_loop_seconds()
+    await release
+    return get_loop_seconds() - start_seconds
+
+
 @pytest.mark.parametrize("down_id", range(3))
 @pytest.mark.parametrize(("lead_seconds", "is_emptied"), [(1, False), (1, True), (70, False), (900, False)])
-def test_failed_rechecks_do_not_delay_a_release(down_id: int, lead_seconds: int, is_emptied: bool) -> None:
+def test_release_waits_for_the_replica_that_is_down(
+    down_id: int, lead_seconds: int, is_emptied: bool
+) -> None:
     async def run_scenario() -> None:
         usual_seconds = await start_with_two_replicas_down(site := SimulatedSite(), down_id)
         if is_emptied:
             site.shards[down_id - 1].restore_backup(EMPTY_BACKUP)
         site.shards[down_id - 1].start_process()
         await asyncio.sleep(lead_seconds)
-        assert await measure_release_seconds(site, 0) < usual_seconds + MAX_ADDED_SECONDS
+        release = asyncio.create_task(measure_release_seconds(site, 0))
+        await asyncio.sleep(3)
+        assert await measure_wait_after_return(site, release, down_id) < usual_seconds + MAX_ADDED_SECONDS
 
     run_simulation(run_scenario())
 
 
 @pytest.mark.parametrize("down_id", range(3))
 @pytest.mark.parametrize("reboot_seconds", [0.5, 3, 7])
-def test_waiting_release_finishes_soon_after_the_reboot(down_id: int, reboot_seconds: float) -> None:
+def test_waiting_release_finishes_soon_after_both_replicas_return(
+    down_id: int, reboot_seconds: float
+) -> None:
     async def run_scenario() -> None:
         usual_seconds = await start_with_two_replicas_down(site := SimulatedSite(), down_id)
         release = asyncio.create_task(measure_release_seconds(site, 0))
         await asyncio.sleep(reboot_seconds)
         site.shards[down_id - 1].start_process()
-        assert await release < reboot_seconds + usual_seconds + MAX_ADDED_SECONDS
+        await asyncio.sleep(1)
+        assert await measure_wait_after_return(site, release, down_id) < usual_seconds + MAX_ADDED_SECONDS
 
     run_simulation(run_scenario())
 
@@ -85,17 +102,16 @@ def test_refused_rechecks_cost_the_shard_under_one_request_a_second() -> None:
     run_simulation(run_scenario())
 
 
-def test_unanswered_delivery_is_repeated_although_the_head_cannot_be_read() -> None:
+def test_unanswered_delivery_is_repeated_once_a_majority_is_verified() -> None:
     async def run_scenario() -> None:
         await start_with_two_replicas_down(site := SimulatedSite(), 1)
         site.shards[2].kill_process()
-        release = asyncio.create_task(site.release_window(0, wait_seconds=10))
+        release = asyncio.create_task(measure_release_seconds(site, 0))
         await asyncio.sleep(7)
         for host in site.shards[::2]:
             host.start_process()
-        start_seconds = get_loop_seconds()
-        assert set(list_statuses(await release)) == {"delivered"}
-        assert get_loop_seconds() - start_seconds < 1.5
+        await asyncio.sleep(1)
+        assert await measure_wait_after_return(site, release, 1) < 1.5
 
     run_simulation(run_scenario())
 

@@ -8,6 +8,7 @@ from collections.abc import Callable
 import pytest
 
 from egressgate.api import vendor
+from egressgate.api.shard import DELIVER
 from egressgate.errors import UnavailableError, VerificationError
 from egressgate.ledger.commands import Withdraw
 from egressgate.shard import exchange, store
@@ -28,7 +29,7 @@ SCRIPTED_MUTATIONS = {
     "shard-catch-up-from-one-peer": scripts.run_empty_disk_beside_lagging_member,
     "shard-authorises-by-stale-roster": scripts.run_revoked_key_at_lagging_member,
     "shard-drops-branch-without-majority": scripts.run_receipted_branch_beside_minority_branch,
-    "shard-reads-like-a-delivery": scripts.run_read_beside_unverified_member,
+    "shard-unverified-peer-counts": scripts.run_read_beside_unverified_member,
     "shard-unverified-replica-drops-branch": scripts.run_second_branch_beside_unverified_member,
 }
 
@@ -102,24 +103,20 @@ async def stop_one_and_reboot_another(shard: SimulatedShard) -> None:
     await asyncio.sleep(0.2)
 
 
-def test_deliveries_take_no_longer_with_one_member_down_and_another_rebooted() -> None:
+def test_delivery_waits_with_one_member_down_and_another_rebooted() -> None:
     async def run_scenario() -> None:
         shard, branch = SimulatedShard(0, 3), build_branches(0)[0]
         await stop_one_and_reboot_another(shard)
-        for index, (start, end) in enumerate(zip([0, *branch.sizes], branch.sizes, strict=False)):
-            start_seconds = get_loop_seconds()
-            assert (await shard.deliver_range(1 + index % 2, branch, start, end)).size == end
-            assert get_loop_seconds() - start_seconds < 0.02
-        shard.hosts[2].cut_power()
-        shard.hosts[2].start_process()
-        await asyncio.sleep(1)
-        with pytest.raises(UnavailableError):  # No verified member is left.
-            await shard.deliver_range(1, branch, 0, branch.sizes[0])
+        for member_id in (1, 2):
+            with pytest.raises(UnavailableError):
+                await shard.deliver_range(member_id, branch, 0, branch.sizes[0])
+        await shard.start_hosts()
+        assert (await shard.deliver_range(1, branch, 0, branch.sizes[0])).size == branch.sizes[0]
 
     run_simulation(run_scenario())
 
 
-def test_merge_sees_a_withdrawal_that_a_rebooted_member_receipted() -> None:
+def test_merge_sees_a_withdrawal_that_only_a_rebooted_member_holds() -> None:
     async def run_scenario() -> None:
         shard, log = SimulatedShard(0, 3), SiteLogBuilder().enable_releases()
         log.append_night()
@@ -127,8 +124,11 @@ def test_merge_sees_a_withdrawal_that_a_rebooted_member_receipted() -> None:
         size = log.ledger.size
         checkpoints = {size: (log.sign_checkpoint(), log.ledger.roster_notes)}
         branch = dataclasses.replace(build_branches(0)[0], leaves=log.leaves, checkpoints=checkpoints)
-        await stop_one_and_reboot_another(shard)
+        await shard.start_hosts()
+        shard.hosts[0].kill_process()
         assert (await shard.deliver_range(2, branch, 0, size)).size == size
+        shard.hosts[1].cut_power()
+        shard.hosts[1].start_process()
         request = vendor.SitesRequest(origins=[branch.origin])
         with pytest.raises(UnavailableError):
             await shard.call_as_operator(2, vendor.READ_MIRRORED_LOGS, request)
@@ -142,14 +142,14 @@ def test_merge_sees_a_withdrawal_that_a_rebooted_member_receipted() -> None:
     run_simulation(run_scenario())
 
 
-def test_gate_refills_an_emptied_member_and_a_lagging_one_while_the_third_is_down() -> None:
+def test_revoked_key_gets_no_reply_from_an_emptied_member_and_a_lagging_one() -> None:
     async def run_scenario() -> None:
         shard, branch = SimulatedShard(0, 3), build_branches(0)[0]
         await scripts.lose_both_holders(shard, branch)
-        start, end = branch.sizes[-2:]
-        assert (await shard.deliver_range(2, branch, start, end)).size == 0
-        assert (await shard.deliver_range(2, branch, 0, end)).size == end
-        assert [shard.get_stored_size(member_id, branch) for member_id in (1, 2)] == [end, end]
+        delivery = branch.build_delivery(0, branch.sizes[0])
+        for member_id in (1, 2):
+            with pytest.raises(UnavailableError):
+                await shard.call_signed(member_id, DELIVER, delivery, branch.replaced_key)
 
     run_simulation(run_scenario())
 

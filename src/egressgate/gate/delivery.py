@@ -33,8 +33,7 @@ class Deliverer:
         # Kept across terms, to last through a long outage.
         self._backoff = Backoff(log.environment.random, sleep=self._wait_for_retry)
         self._abandoned_generations: set[int] = set()  # Ended logs whose mirror holds another history.
-        # By generation. A leader keeps them for its term, because a shard that cannot answer a read may still
-        # take a delivery, and the reply to a delivery corrects them.
+        # By generation. A leader keeps them for its term, because the reply to a delivery corrects them.
         self._mirror_sizes: dict[int, int] = {}
         self._sized_mirror: Mirror | None = None  # The shard that `_mirror_sizes` describes.
         self._observed_generations: set[int] = set()  # Those whose size the current attempt has received.

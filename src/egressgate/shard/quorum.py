@@ -2,10 +2,7 @@
 
 Each member of that majority held the state at some moment after the call began, and held nothing beyond it.
 Any two majorities share a member. So the state includes all that was ever confirmed, and it cannot disappear.
-
-That needs verified members. A receipt claims only that the state cannot disappear, as is true of whatever a
-majority has synced. So a site's delivery needs only one verified member in its majority, and its answer may
-lack leaves that were confirmed earlier. The gate then sends those again (journal/rebooted-shard-replica.md).
+Only verified members count, because any other may have lost a state that it confirmed.
 """
 
 import asyncio
@@ -59,14 +56,12 @@ class Quorum:
         for each in self.rounds:
             each.changes.notify_waiters()
 
-    async def confirm_state(
-        self, key: str, new_record: bytes | None = None, *, is_delivery: bool = False
-    ) -> Snapshot:
+    async def confirm_state(self, key: str, new_record: bytes | None = None) -> Snapshot:
         """Return a majority's state of `key`. `new_record` is one that this replica has just appended."""
         deadline = asyncio.get_running_loop().time() + CONFIRM_TIMEOUT_SECONDS
         records = [new_record] if new_record else []
         while True:
-            attempt = _Round(self, key, is_delivery)
+            attempt = _Round(self, key)
             if (snapshot := await attempt.collect_outcomes(records, deadline)) is not None:
                 return snapshot
             can_progress = attempt.drop_minority_branches() or attempt.is_outdated()
@@ -78,11 +73,10 @@ class Quorum:
 class _Round:
     """One exchange with each peer, all at the same time."""
 
-    def __init__(self, quorum: Quorum, key: str, is_delivery: bool) -> None:
+    def __init__(self, quorum: Quorum, key: str) -> None:
         self.changes = ChangeSignal()
         self._quorum = quorum
         self._key = key
-        self._is_delivery = is_delivery
         self._incarnation = quorum.get_incarnation()
         self._rebuild_count = quorum.log.derived.rebuild_count
         self._restart_count = quorum.group.count_restarts()
@@ -109,15 +103,12 @@ class _Round:
         if self._restart_count != self._quorum.group.count_restarts():
             return True
         agreements = self._list_agreements()
-        members = [outcome.is_peer_verified for outcome in agreements]
-        members.append(any(outcome.is_verified for outcome in agreements))
-        return self._is_majority(members) and not self._find_majority(None)
+        own_count = any(outcome.is_verified for outcome in agreements)
+        return len(agreements) + own_count >= self._quorum.group.majority and not self._find_majority(None)
 
     def drop_minority_branches(self) -> bool:
         """Drop each own branch that contradicts a verified majority's. No read has returned it, or will."""
-        diverged = [
-            each for each in self._list_valid_outcomes() if each.diverged_origins and each.is_peer_verified
-        ]
+        diverged = [outcome for outcome in self._list_valid_outcomes() if outcome.diverged_origins]
         heads_counts = Counter(outcome.peer_heads for outcome in diverged)
         is_dropped = False
         for outcome in diverged:
@@ -148,8 +139,8 @@ class _Round:
         if self._find_majority(self._quorum.log.synced_index) is not None or self.is_outdated():
             return True
         ended_peers = {*self._outcomes, *self._errors}
-        if self._outcomes and not self._is_delivery:
-            # Gates would take a replica that holds their rechecks for a dead one, and deliver elsewhere.
+        if self._outcomes:
+            # Gates would take a replica that holds their requests for a dead one, and deliver elsewhere.
             ended_peers |= self._quorum.silent_peers
         return len(ended_peers) == len(self._quorum.group.peers) and self._find_majority(None) is None
 
@@ -158,17 +149,11 @@ class _Round:
         agreements = self._list_agreements()
         for outcome in agreements:
             snapshot = outcome.snapshot
-            members = [each.is_peer_verified for each in agreements if each.snapshot.heads == snapshot.heads]
-            if synced_index is None or snapshot.record_index <= synced_index:
-                members.append(outcome.is_verified)
-            if self._is_majority(members):
+            peer_count = sum(other.snapshot.heads == snapshot.heads for other in agreements)
+            is_synced = synced_index is None or snapshot.record_index <= synced_index
+            if peer_count + (outcome.is_verified and is_synced) >= self._quorum.group.majority:
                 return snapshot
         return None
-
-    def _is_majority(self, members: list[bool]) -> bool:
-        """`members` holds whether each is verified."""
-        majority = self._quorum.group.majority
-        return len(members) >= majority and sum(members) >= (1 if self._is_delivery else majority)
 
     def _list_agreements(self) -> list[Outcome]:
         return [outcome for outcome in self._list_valid_outcomes() if not outcome.diverged_origins]
@@ -184,5 +169,5 @@ class _Round:
         return [
             outcome
             for peer, outcome in self._outcomes.items()
-            if outcome.peer_restart_count == peer.restart_count
+            if outcome.is_peer_verified and outcome.peer_restart_count == peer.restart_count
         ]

@@ -78,27 +78,19 @@ class ShardReplica:
     def get_time_seconds(self) -> int:
         return max(0, int(self._environment.get_time_seconds()))
 
-    def require_service(self, key: str, *, is_delivery: bool = False) -> None:
-        """An unverified replica takes only deliveries, and only while its peers lack a verified majority."""
+    def require_service(self, key: str) -> None:
         self.log.require_loaded()
-        if self.verification.is_verified(key) or key in self.verification.diverged_keys:
-            return
-        if not is_delivery or self._count_reachable_peers() >= self._group.majority:
+        if not self.verification.is_verified(key) and key not in self.verification.diverged_keys:
             raise UnavailableError("this replica is catching up and serves nothing yet")
 
     def store_record(self, record: Record, replay: Replay | None = None) -> bytes | None:
         """Append `record` to this replica alone. Return its encoding, or None if it would change nothing."""
         return self._exchanger.store_record(record, replay=replay)
 
-    async def confirm_state(
-        self, key: str, new_record: bytes | None = None, *, is_delivery: bool = False
-    ) -> Snapshot:
-        """Return a state of `key` that a majority has synced.
-
-        It includes every earlier such state, unless `is_delivery` is set.
-        """
-        self.require_service(key, is_delivery=is_delivery)
-        return await self._quorum.confirm_state(key, new_record, is_delivery=is_delivery)
+    async def confirm_state(self, key: str, new_record: bytes | None = None) -> Snapshot:
+        """Return a state of `key` that a majority has synced, and that includes every earlier such state."""
+        self.require_service(key)
+        return await self._quorum.confirm_state(key, new_record)
 
     def is_ready(self) -> bool:
         is_quorum = 1 + self._count_reachable_peers() >= self._group.majority

@@ -71,10 +71,8 @@ class SiteEndpoints:
 
     async def _accept_delivery(self, delivery: shard.Delivery, signer: VerifierKey) -> shard.MirrorHead:
         # 1. A replica of a log that the vendor enrolled on this shard signed the request.
-        enrolment = verify_chain(delivery.roster_notes).enrolment
-        # The model log's leaves are not witnessed yet, so only a verified majority excludes a second branch.
-        key, is_site = enrolment.origin, not enrolment.is_model_log
-        self._replica.require_service(key, is_delivery=is_site)
+        key = verify_chain(delivery.roster_notes).enrolment.origin
+        self._replica.require_service(key)
         chain = self._select_chain(delivery.roster_notes, self._store.get_snapshot(key))
         chain.authorize_replica(signer)
         origin = chain.enrolment.format_origin(delivery.generation)
@@ -84,14 +82,14 @@ class SiteEndpoints:
         record = None
         with contextlib.suppress(VerificationError):
             record = self._store_leaves(delivery, chain, origin)
-        snapshot, chain = await self._confirm_site(delivery.roster_notes, record, is_delivery=is_site)
+        snapshot, chain = await self._confirm_site(delivery.roster_notes, record)
 
         # 3. This replica may have been behind, so only the majority's state can justify an answer.
         chain.authorize_replica(signer)
         await self._refuse_conflict(chain, mirror := snapshot.find_mirror(origin), delivery)
         if _continues_mirror(delivery, mirror):
             record = self._store_leaves(delivery, chain, origin)
-            snapshot = await self._replica.confirm_state(key, record, is_delivery=is_site)
+            snapshot = await self._replica.confirm_state(key, record)
             await self._refuse_conflict(chain, mirror := snapshot.find_mirror(origin), delivery)
         self.delivery_count += 1
         return self._build_head(mirror)
@@ -202,10 +200,10 @@ class SiteEndpoints:
         return snapshot.find_mirror(chain.enrolment.format_origin(request.generation)), chain
 
     async def _confirm_site(
-        self, roster_notes: RosterNotes, record: bytes | None, *, is_delivery: bool = False
+        self, roster_notes: RosterNotes, record: bytes | None
     ) -> tuple[Snapshot, RosterChain]:
         key = verify_chain(roster_notes).enrolment.origin
-        snapshot = await self._replica.confirm_state(key, record, is_delivery=is_delivery)
+        snapshot = await self._replica.confirm_state(key, record)
         return snapshot, self._select_chain(roster_notes, snapshot)
 
     async def _require_loaded(self) -> None:

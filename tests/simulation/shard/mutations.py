@@ -26,29 +26,24 @@ _confirm_site = SiteEndpoints._confirm_site
 _record_listing = Verification.record_listing
 
 
-async def write_alone(
-    replica: ShardReplica, key: str, record: bytes | None = None, **options: bool
-) -> Snapshot:
+async def write_alone(replica: ShardReplica, key: str, record: bytes | None = None) -> Snapshot:
     if record is None:
-        return await _confirm_state(replica, key, **options)
+        return await _confirm_state(replica, key)
     snapshot = replica.store.get_snapshot(key)
     await replica.log.wait_until_synced()
     return snapshot
 
 
-async def read_alone(
-    replica: ShardReplica, key: str, record: bytes | None = None, **options: bool
-) -> Snapshot:
-    replica.require_service(key, **options)
-    return (
-        await _confirm_state(replica, key, record, **options) if record else replica.store.get_snapshot(key)
-    )
+async def read_alone(replica: ShardReplica, key: str, record: bytes | None = None) -> Snapshot:
+    replica.require_service(key)
+    return await _confirm_state(replica, key, record) if record else replica.store.get_snapshot(key)
 
 
-async def read_like_delivery(
-    replica: ShardReplica, key: str, record: bytes | None = None, **_: bool
-) -> Snapshot:
-    return await _confirm_state(replica, key, record, is_delivery=True)
+def count_unverified_peers(attempt: quorum._Round, synced_index: int | None) -> Snapshot | None:
+    attempt._outcomes = {
+        peer: replace(outcome, is_peer_verified=True) for peer, outcome in attempt._outcomes.items()
+    }
+    return _find_majority(attempt, synced_index)
 
 
 def count_unverified_peers_for_drop(attempt: quorum._Round) -> bool:
@@ -76,12 +71,12 @@ def drop_any_diverged_branch(attempt: quorum._Round) -> bool:
 
 
 async def confirm_with_stale_chain(
-    endpoints: SiteEndpoints, notes: RosterNotes, record: bytes | None, **options: bool
+    endpoints: SiteEndpoints, notes: RosterNotes, record: bytes | None
 ) -> tuple[Snapshot, RosterChain]:
     chain = endpoints._select_chain(
         notes, endpoints._store.get_snapshot(verify_chain(notes).enrolment.origin)
     )
-    return (await _confirm_site(endpoints, notes, record, **options))[0], chain
+    return (await _confirm_site(endpoints, notes, record))[0], chain
 
 
 def trust_first_listing(verification: Verification, peer_id: int, keys: list[str]) -> None:
@@ -102,7 +97,9 @@ MUTATIONS.add_mutation(
     (quorum._Round, "_find_majority", lambda attempt, _: _find_majority(attempt, None)),
 )
 MUTATIONS.add_mutation("shard-unverified-replica-counts", (Verification, "is_verified", lambda *_: True))
-MUTATIONS.add_mutation("shard-reads-like-a-delivery", (ShardReplica, "confirm_state", read_like_delivery))
+MUTATIONS.add_mutation(
+    "shard-unverified-peer-counts", (quorum._Round, "_find_majority", count_unverified_peers)
+)
 MUTATIONS.add_mutation(
     "shard-unverified-replica-drops-branch",
     (quorum._Round, "drop_minority_branches", count_unverified_peers_for_drop),

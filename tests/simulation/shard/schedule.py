@@ -1,13 +1,11 @@
 """One seed of a shard alone: deliveries and reads at any replica, under faults, with no refill at the end.
 
 One site in some seeds sends two witnessed branches, as a gate does that was restored with its witnesses.
-Every answer must be current, except that to a delivery while a member has lost data and has not recovered.
 """
 
 import asyncio
 import contextlib
 from collections import Counter
-from collections.abc import Callable
 from dataclasses import dataclass
 
 from egressgate.api import shard, vendor
@@ -97,17 +95,6 @@ class ShardSchedule:
         self._random.choice((self._nemesis._cut_power, self._nemesis._restore_backup))(self._domain, rebooted)
         self._nemesis._start_if_stopped(rebooted)
 
-    def _has_lost_member(self) -> bool:
-        lost_hosts = [host for host in self.shard.hosts if host.name in self._domain.lost_hosts]
-        return not all(host.is_running and self._domain.has_recovered(host) for host in lost_hosts)
-
-    def _track_data_loss(self) -> Callable[[], bool]:
-        """Return a test for a lost member from now on. One can be restored and recover in one request."""
-        had_lost_member, restore_count = self._has_lost_member(), self._nemesis.restore_count
-        return lambda: (
-            had_lost_member or self._nemesis.restore_count > restore_count or self._has_lost_member()
-        )
-
     async def _run_client(self, operation, member_id: int) -> None:
         with contextlib.suppress(UnavailableError):
             await operation(member_id, self._random.choice(self._sites))
@@ -121,30 +108,15 @@ class ShardSchedule:
         branch, start = self._random.choice(site.sent_branches), site.confirmed_size
         if not (ends := [size for size in branch.sizes if size > start]):
             return
-        end = self._random.choice(ends[:2])
-        while True:
-            overlaps_data_loss, confirmed_size = self._track_data_loss(), site.confirmed_size
-            try:
-                head = await self.shard.deliver_range(member_id, branch, start, end)
-            except (VerificationError, AuthorizationError) as error:
-                require(len(site.sent_branches) > 1, "P7-refused", f"an honest delivery was refused: {error}")
-                return
-            if not overlaps_data_loss():
-                self._record_head(site, confirmed_size, head)
-                require(
-                    len(site.sent_branches) > 1 or head.size > start,
-                    "P7-not-stored",
-                    f"the size stayed {start}",
-                )
-            elif any(each.has_checkpoint(head.size, head.checkpoint) for each in site.possible_branches):
-                self._record_head(site, 0, head)
-            else:  # No read may ever return this branch.
-                require(len(site.sent_branches) > 1, "P3-fork", f"size {head.size} is of an unknown branch")
-                self._counts["receipts for a second branch"] += 1
-            if head.size >= start:
-                return
-            start = head.size  # As a gate does.
-            self._counts["refills"] += 1
+        try:
+            head = await self.shard.deliver_range(member_id, branch, start, self._random.choice(ends[:2]))
+        except (VerificationError, AuthorizationError) as error:
+            require(len(site.sent_branches) > 1, "P7-refused", f"an honest delivery was refused: {error}")
+        else:
+            self._record_head(site, start, head)
+            require(
+                len(site.sent_branches) > 1 or head.size > start, "P7-not-stored", f"the size stayed {start}"
+            )
 
     async def _read_head(self, member_id: int, site: SiteHistory) -> None:
         self._record_head(
@@ -179,11 +151,9 @@ class ShardSchedule:
             (shard.READ_MIRROR_HEAD, branch.build_request()),
             (shard.DELIVER, branch.build_delivery(0, branch.sizes[0])),
         ]
-        (endpoint, message), overlaps_data_loss = self._random.choice(calls), self._track_data_loss()
         with contextlib.suppress(AuthorizationError):
-            head = await self.shard.call_signed(member_id, endpoint, message, branch.replaced_key)
-            may_be_stale = endpoint is shard.DELIVER and overlaps_data_loss()
-            require(not is_revoked or may_be_stale, "revoked-key", "a replaced key got an answer")
+            head = await self.shard.call_signed(member_id, *self._random.choice(calls), branch.replaced_key)
+            require(not is_revoked, "revoked-key", "a replaced key got an answer")
             require(head.size < revocation_size, "revoked-key", "a replaced key saw a later head")
 
     async def _change_proposal(self, member_id: int, site: SiteHistory) -> None:

@@ -177,10 +177,12 @@ async def run_read_beside_unverified_member() -> None:
 
 
 async def run_second_branch_beside_unverified_member() -> None:
-    """Members 1 and 2 cannot know of the first branch, and receipt a second. Member 0 must keep the first."""
+    """Members 1 and 2 cannot know of the first branch, and store a second. Member 0 must keep the first."""
     shard, (branch, fork) = SimulatedShard(0, 3), build_branches(0)
     await lose_both_holders(shard, branch)
-    await shard.deliver_range(2, fork, 0, fork.sizes[3])
+    with contextlib.suppress(UnavailableError):
+        await shard.deliver_range(2, fork, 0, fork.sizes[3])
+        raise ViolationError("P3-fork", "a second branch got a receipt")
     shard.hosts[0].start_process()
     await asyncio.sleep(10)
     for member_id in range(3):
