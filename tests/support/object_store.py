@@ -77,7 +77,7 @@ def serve_object_store(root: Path, intercept: Interceptor = lambda _: None) -> I
             )
             if (response := intercept(request)) is None:
                 with lock:
-                    response = _answer_request(root / request.path, request)
+                    response = answer_request(root / request.path, request)
             self.send_response(response.status)
             for header in (*response.headers, ("Content-Length", str(len(response.body))), _DATE_HEADER):
                 self.send_header(*header)
@@ -102,11 +102,15 @@ def serve_object_store(root: Path, intercept: Interceptor = lambda _: None) -> I
             server.shutdown()
 
 
-def _answer_request(path: Path, request: StoreRequest) -> StoreResponse:
+def answer_request(path: Path, request: StoreRequest) -> StoreResponse:
     if "list-type" in request.query:
         return StoreResponse(200, _list_objects(path, request.query))
     if request.method == "PUT":
         if request.headers.keys() & {"if-none-match", "x-goog-if-generation-match"} and path.exists():
+            return StoreResponse(412)
+        if "if-match" in request.headers and request.headers["if-match"] != _compute_entity_tag(
+            path.read_bytes()
+        ):
             return StoreResponse(412)
         path.parent.mkdir(parents=True, exist_ok=True)
         path.write_bytes(request.body)

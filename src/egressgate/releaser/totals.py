@@ -22,6 +22,7 @@ from egressgate.releaser.options import (
 )
 from egressgate.releaser.readers.segments import list_segments, read_segments
 from egressgate.releaser.results import Diagnostics, QueryDiagnostics, RowStatus, Totals
+from egressgate.releaser.sources.checksums import verify_checksums
 from egressgate.releaser.sources.copies import find_equal_files
 from egressgate.releaser.sources.files import (
     FileListing,
@@ -97,6 +98,7 @@ def compute_file_totals(
     layout = compile_layout(encoded_plan, frozenset(query_names), options)
     causes = CauseCounter(options.is_unattended)
     register = None if options.unit_register is None else load_register(options.unit_register, layout, causes)
+    verify_checksums(files.checksums)
     segments = list_segments(files, layout)
     is_prefetching = any(segment.prefetched_ranges for segment in segments)
     if thread_count is None:
@@ -133,7 +135,10 @@ def compute_file_totals(
             pa.default_memory_pool().release_unused()  # The next pass has new threads, with new buffers.
     results = accumulator.get_results()
     with convert_file_errors("cannot compare the outcome files"):
-        causes.add_anomalies(find_equal_files(counts.by_file, counts.boundary_unit_hashes, read_unit_hashes))
+        column_names = compile_layout(encoded_plan, frozenset(), options).column_names
+        causes.add_anomalies(
+            find_equal_files(counts.by_file, counts.boundary_unit_hashes, read_unit_hashes, column_names)
+        )
     query_diagnostics = {query.name: results[query.name][1] for query in layout.queries}
     causes.add_anomalies(_list_table_anomalies(layout, accumulator.ambiguous_unit_count, query_diagnostics))
     return Totals(

@@ -20,8 +20,8 @@ from egressgate.releaser.parts.part_format import (
 )
 from egressgate.releaser.parts.row_encoding import encode_row, encode_row_frames
 from egressgate.releaser.parts.store_day import StoreDay
-from egressgate.releaser.sources.locations import has_url_component, is_url, resolve_location
-from egressgate.releaser.sources.marker import MARKER_FILE_NAME
+from egressgate.releaser.sources.locations import check_location, has_url_component, is_url, resolve_location
+from egressgate.releaser.sources.marker import MARKER_FILE_NAME, check_base_version
 
 if TYPE_CHECKING:
     import pyarrow as pa
@@ -74,6 +74,7 @@ class OutcomeWriter:
 
     def mark_complete(self, base_version: int | None = None) -> None:
         """Allow the day's release. `base_version` is the model version that its updates were computed on."""
+        check_base_version(base_version)
         if self._day.publish_marker(base_version).base_version != base_version:
             raise build_completion_error(self.directory)
 
@@ -101,6 +102,7 @@ class OutcomeWriter:
 
 
 def _open_day(location: str | os.PathLike[str], day_name: str) -> LocalDay | StoreDay:
+    check_location(location)
     if is_url(location):
         store, location = resolve_location(location)
         if not store.is_local:

@@ -1,6 +1,7 @@
 """Every file in a directory is read exactly once, listed as ignored, or refused."""
 
 import gzip
+import itertools
 import json
 import os
 import random
@@ -12,7 +13,8 @@ import pytest
 
 from egressgate.errors import InputError
 from egressgate.privacy.plan import Query
-from egressgate.releaser.sources.files import find_outcome_files
+from egressgate.releaser.sources.files import find_outcome_files, list_outcome_files
+from egressgate.releaser.sources.local_store import LOCAL_STORE
 from egressgate.releaser.totals import compute_totals
 from tests.unit.releaser.outcomes import build_plan, compute_values, write_table
 
@@ -192,3 +194,53 @@ def test_databricks_files_must_be_those_that_were_committed(tmp_path: Path) -> N
         find_outcome_files(tmp_path)
     write_files(tmp_path, new_name)
     assert compute_values(PLAN, tmp_path) == {"rows": [2]}
+
+
+@pytest.mark.parametrize("metadata_name", ["_delta_log/0.json", ".hoodie/a", "metadata/1.metadata.json"])
+@pytest.mark.parametrize(("link_name", "target_name"), [("day", ""), ("day/b", ""), ("day/b.csv", "a.csv")])
+def test_link_into_a_table_is_refused(
+    tmp_path: Path, metadata_name: str, link_name: str, target_name: str
+) -> None:
+    write_files(tmp_path / "table", metadata_name, "data/day=1/a.csv")
+    (tmp_path / link_name).parent.mkdir(exist_ok=True)
+    (tmp_path / link_name).symlink_to(tmp_path / "table/data/day=1" / target_name)
+    with pytest.raises(InputError, match="superseded and deleted rows"):
+        list_outcome_files(LOCAL_STORE, str(tmp_path / "day"))
+    for location in (tmp_path / "day", (tmp_path / link_name).as_uri()):
+        with pytest.raises(InputError, match="superseded and deleted rows"):
+            find_outcome_files(location)
+
+
+def test_unrelated_metadata_directory_is_not_examined(tmp_path: Path) -> None:
+    write_files(tmp_path, "data/a.csv", "metadata/a.txt")
+    (tmp_path / "metadata/lock").symlink_to("absent")
+    os.mkfifo(tmp_path / "metadata/pipe")
+    assert compute_values(PLAN, tmp_path / "data") == {"rows": [2]}
+
+
+def test_directories_that_link_to_each_other_are_refused(tmp_path: Path) -> None:
+    for source, target in itertools.permutations("abcdef", 2):
+        (tmp_path / source).mkdir(exist_ok=True)
+        (tmp_path / source / target).symlink_to(f"../{target}")
+    with pytest.raises(InputError, match="by more than 64 paths"):
+        find_outcome_files(tmp_path)
+
+
+def test_link_to_a_directory_overrides_the_partitions_that_it_names(tmp_path: Path) -> None:
+    write_files(tmp_path, "region=north/verdict=pending/a.csv")
+    (link := tmp_path / "verdict=accepted").symlink_to("region=north/verdict=pending")
+    assert find_outcome_files(link)[0].partition_values == {"region": "north", "verdict": "accepted"}
+
+
+@pytest.mark.parametrize(("column", "unit_count"), [("attempt", 100), ("attempt", 99), ("Verdict", 100)])
+def test_large_equal_files_are_copies_unless_the_plan_reads_their_partition(
+    tmp_path: Path, column: str, unit_count: int
+) -> None:
+    plan = build_plan(*PLAN.queries, Query(name="first", kind="count", where={"verdict": (1,)}, clip_norm=1))
+    text = "unit\n" + "".join(f"{index}\n" for index in range(unit_count))
+    write_files(tmp_path, f"{column}=1/a.csv", f"{column}=2/a.csv", text=text)
+    if (column, unit_count) == ("attempt", 100):
+        with pytest.raises(InputError, match="same content"):
+            compute_totals(plan, tmp_path, ["rows"], is_unattended=True)
+    else:
+        assert compute_totals(plan, tmp_path, ["rows"]).diagnostics.row_count == 2 * unit_count

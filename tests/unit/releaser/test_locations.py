@@ -38,7 +38,7 @@ def test_url_with_a_query_gives_the_local_result(tmp_path: Path, url_template: s
     ("name", "key", "message"),
     [
         ("a.csv", "bucket/absent", r"s3://\*\*\*@bucket/absent: no such file"),
-        ("_SUCCESS", "bucket/day", "holds no outcome files"),
+        ("README", "bucket/day", "holds no outcome files"),
         ("a.xlsx", "bucket/day/a.xlsx", "unknown format"),
         ("a.parquet", "bucket/day", "unreadable"),
         ("_delta_log/0.json", "bucket/day", "Delta Lake"),
@@ -77,3 +77,16 @@ def test_url_in_the_directory_setting_is_refused_without_its_credential(tmp_path
     with pytest.raises(InputError, match="set uri") as raised:
         load_config(tmp_path / "a.toml", ScheduleConfig)
     assert SECRET_KEY not in str(raised.value)
+
+
+@pytest.mark.parametrize(("suffix", "message"), [("#b", "%23"), ("?b", "%3F")])
+def test_url_is_not_cut_at_a_reserved_character(tmp_path: Path, suffix: str, message: str) -> None:
+    write_table(tmp_path / "a.csv", {"unit": [1]})
+    with pytest.raises(InputError, match=message):
+        compute_totals(PLAN, tmp_path.as_uri() + suffix)
+
+
+def test_empty_string_is_not_the_working_directory(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.chdir(write_table(tmp_path / "a.csv", {"unit": [1]}).parent)
+    with pytest.raises(InputError, match="empty string"):
+        compute_totals(PLAN, "")

@@ -32,6 +32,7 @@ def test_marker_lists_every_outcome_file(writer: OutcomeWriter, tmp_path: Path) 
         "egressgate_format": 1,
         "base_version": 3,
         "egressgate_parts": ["export/a.jsonl", "first.egrows"],
+        "egressgate_sha256": {},
     }
     assert json.loads((writer.directory / "_SUCCESS").read_text()) == expected
     (tmp_path / "2027-02-10.jsonl").write_text('{"unit": "b", "x": [10, 10]}\n')
@@ -81,3 +82,8 @@ def test_first_mebibyte_of_any_marker_is_one_that_version_0_2_reads(part_count: 
     for size_bytes in (len(data) // 3, len(data) - 1):
         with pytest.raises(InputError):
             parse_marker(data[:size_bytes])
+
+
+def test_completed_day_without_files_is_an_empty_table(tmp_path: Path) -> None:
+    (writer := OutcomeWriter(tmp_path, datetime.date(2027, 2, 10))).mark_complete()
+    assert compute_values(PLAN, writer.directory) == {"q": [0, 0]}

@@ -61,7 +61,7 @@ def test_only_the_listed_version_is_read(server: StoreServer, directory: str, ne
     store, path = resolve_location(server.url_template.format(f"{directory}/day/a.csv"))
     upload_object(server, path, b"abcdef")
     (entry,) = store.list_files(directory)
-    assert (store.find_file(path), store.list_directory_names(directory)) == (entry, ["day"])
+    assert (store.find_file(path), store.list_file_names(f"{directory}/day")) == (entry, ["a.csv"])
     assert (store.read_file(entry), store.read_file(entry, 2, 4)) == (b"abcdef", b"cd")
     if new_data is None:
         store.delete_file(path)
@@ -76,11 +76,13 @@ def test_only_the_listed_version_is_read(server: StoreServer, directory: str, ne
 @pytest.mark.parametrize("server", ["s3", "abfs"], indirect=True)  # fake-gcs-server has no XML upload.
 def test_object_is_created_only_if_it_is_absent(server: StoreServer, directory: str) -> None:
     store, path = resolve_location(server.url_template.format(f"{directory}/a.csv"))
-    entry = store.write_file(path, b"first", overwrite=False)
+    entry = store.write_file(path, b"first")
     with pytest.raises(FileExistsError):
-        store.write_file(path, b"second", overwrite=False)
+        store.write_file(path, b"second")
     assert (store.list_files(directory), store.read_file(entry)) == ([entry], b"first")
-    assert store.read_file(store.write_file(path, b"third", overwrite=True)) == b"third"
+    assert store.read_file(store.write_file(path, b"third", entry)) == b"third"
+    with pytest.raises(FileExistsError):
+        store.write_file(path, b"fourth", entry)
 
 
 def test_listing_of_several_pages_is_complete(server: StoreServer, directory: str) -> None:

@@ -88,9 +88,9 @@ def test_federated_google_credentials_are_exchanged_for_a_token(server: Server, 
 
 def test_anonymous_google_client_never_requests_a_token(server: Server) -> None:
     store, path = resolve_location(f"gs://anonymous@bucket/a?endpoint_override=http://{server.host}")
-    assert store.read_file(store.write_file(path, b"first", overwrite=False)) == b"first"
+    assert store.read_file(store.write_file(path, b"first")) == b"first"
     with pytest.raises(FileExistsError):
-        store.write_file(path, b"second", overwrite=False)
+        store.write_file(path, b"second")
     store.delete_file(path)
     assert {request.path for request in server.requests} == {path}
     assert not any("authorization" in each.headers for each in server.requests if each.method == "GET")

@@ -13,12 +13,18 @@ from egressgate.errors import ConflictError, InputError
 from egressgate.releaser.sources.marker import parse_marker
 from egressgate.releaser.sources.object_store import ObjectStore
 from egressgate.releaser.writer import OutcomeWriter
-from tests.support.object_store import SECRET_KEY, StoreResponse, serve_object_store
+from tests.support.object_store import (
+    SECRET_KEY,
+    StoreRequest,
+    StoreResponse,
+    answer_request,
+    serve_object_store,
+)
 from tests.unit.releaser.outcomes import build_vector_plan, compute_values
 
 WINDOW = datetime.date(2027, 2, 10)
 PLAN = build_vector_plan(2, clip_norm=100)
-MAX_OPERATION_COUNT = 9  # More than one call of the writer makes.
+MAX_OPERATION_COUNT = 16  # More than one call of the writer makes.
 
 
 @pytest.fixture
@@ -113,7 +119,7 @@ def test_refused_upload_is_an_error_without_a_credential(tmp_path: Path) -> None
 
 
 @pytest.mark.parametrize(
-    "directory", ["ftp://127.0.0.1/a", "s3:bucket/a", "./s3://bucket/a", Path("a/gs://b"), "s3://"]
+    "directory", ["ftp://127.0.0.1/a", "s3:bucket/a", "./s3://bucket/a", Path("a/gs://b"), "s3://", ""]
 )
 @pytest.mark.usefixtures("url")
 def test_no_local_directory_is_named_like_a_url(directory: str | Path) -> None:
@@ -124,3 +130,45 @@ def test_no_local_directory_is_named_like_a_url(directory: str | Path) -> None:
 def test_file_url_names_a_local_directory(tmp_path: Path) -> None:
     path = OutcomeWriter((tmp_path / "a b").as_uri(), WINDOW).write_rows([], name="first")
     assert path == tmp_path / "a b/2027-02-10/first.egrows" and path.exists()
+
+
+def test_replacement_is_released_if_and_only_if_it_returns(url: str) -> None:
+    def run_interleaving(operation_index: int) -> int:
+        writer = OutcomeWriter(url, window := WINDOW + datetime.timedelta(days=operation_index))
+        day_url, released_values, expected = url.replace("?", f"/{window}?"), [], 1
+
+        def release_day() -> None:
+            writer.mark_complete()
+            released_values.append(compute_values(PLAN, day_url)["q"][0])
+
+        writer.write_rows([{"unit": "a", "x": [1, 1]}], name="batch")
+        with pytest.MonkeyPatch.context() as patch, contextlib.suppress(ConflictError):
+            interleave_action(patch, operation_index, release_day)
+            writer.write_rows([{"unit": "a", "x": [2, 2]}], name="batch")
+            expected = 2
+        release_day()
+        assert set(released_values) == {expected}
+        return expected
+
+    assert set(map(run_interleaving, range(MAX_OPERATION_COUNT))) == {1, 2}
+
+
+def test_part_that_differs_from_the_digest_in_the_marker_is_refused(url: str, tmp_path: Path) -> None:
+    writer = OutcomeWriter(url, WINDOW)
+    first_data = (path := tmp_path / writer.write_rows([{"unit": "a", "x": [1, 1]}], "batch")).read_bytes()
+    writer.write_rows([{"unit": "a", "x": [2, 2]}], "batch")
+    writer.mark_complete()
+    path.write_bytes(first_data)
+    with pytest.raises(InputError, match=r"batch\.egrows: .* sha256 checksum in .*_SUCCESS"):
+        compute_values(PLAN, url)
+
+
+def test_delayed_copy_of_an_upload_does_not_undo_a_replacement(tmp_path: Path) -> None:
+    requests: list[StoreRequest] = []
+    with serve_object_store(tmp_path, requests.append) as template:
+        writer = OutcomeWriter(url := template.format("bucket/days"), WINDOW)
+        for value in (1, 2, 1):
+            writer.write_rows([{"unit": "a", "x": [value, value]}], name="batch")
+        for request in [each for each in requests if each.method == "PUT"]:
+            answer_request(tmp_path / request.path, request)
+            assert compute_values(PLAN, url) == {"q": [1, 1]}

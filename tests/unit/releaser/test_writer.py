@@ -1,11 +1,16 @@
 """OutcomeWriter and the completion marker."""
 
+import contextlib
 import datetime
+import fcntl
 import functools
-from collections.abc import Iterator
+import itertools
+import os
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import pyarrow as pa
@@ -114,3 +119,85 @@ def test_marker_may_be_empty_or_another_tools_json() -> None:
         parse_marker(b"done")
     with pytest.raises(UpgradeNeededError):
         parse_marker(b'{"egressgate_format": 2}')
+
+
+def interleave_action(patch: pytest.MonkeyPatch, call_index: int, action: Callable[[], object]) -> list[str]:
+    """Run `action` before the system call with that index, as a signal handler or another host could."""
+    calls: list[str] = []
+
+    def run_call(function: Callable[..., Any], *arguments: object, **options: object) -> Any:
+        calls.append(function.__name__)
+        if len(calls) > call_index:
+            patch.undo()
+            action()
+        return function(*arguments, **options)
+
+    for name in ("open", "stat", "replace", "listdir", "scandir", "unlink", "fsync"):
+        patch.setattr(os, name, functools.partial(run_call, getattr(os, name)))
+    return calls
+
+
+@pytest.mark.parametrize(
+    "names", [("add", "complete"), ("replace", "complete"), ("complete", "replace"), ("complete", "compete")]
+)
+def test_call_that_interrupts_another_neither_waits_nor_changes_a_completed_day(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, names: tuple[str, str]
+) -> None:
+    def run_interleaving(call_index: int) -> bool:
+        writer, returned_names, released_values = OutcomeWriter(tmp_path / str(call_index), WINDOW), [], []
+        actions = {
+            "add": lambda: writer.write_rows([{"unit": "b", "x": [1, 1]}]),
+            "replace": lambda: writer.write_rows([{"unit": "a", "x": [2, 2]}], "first"),
+            "complete": lambda: writer.mark_complete(1),
+            "compete": lambda: writer.mark_complete(2),
+        }
+
+        def run_action(name: str) -> None:
+            with contextlib.suppress(ConflictError):
+                actions[name]()
+                returned_names.append(name)
+            patch.undo()
+            if (writer.directory / MARKER_FILE_NAME).exists():
+                released_values.append(compute_values(PLAN, writer.directory)["q"][0])
+
+        writer.write_rows([{"unit": "a", "x": [1, 1]}], "first")
+        with pytest.MonkeyPatch.context() as patch:
+            calls = interleave_action(patch, call_index, lambda: run_action(names[1]))
+            run_action(names[0])
+        if is_interrupted := len(calls) > call_index:
+            assert len({"complete", "compete"}.intersection(returned_names)) == 1
+            assert set(released_values) == {len(returned_names)}
+        return is_interrupted
+
+    lock_file = fcntl.flock
+    monkeypatch.setattr(fcntl, "flock", lambda descriptor, mode: lock_file(descriptor, mode | fcntl.LOCK_NB))
+    monkeypatch.setattr(os, "fsync", lambda _: None)
+    assert len(list(itertools.takewhile(run_interleaving, itertools.count()))) > 5
+
+
+def test_inherited_descriptor_keeps_no_lock(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    def lock_and_duplicate(descriptor: int, mode: int) -> None:
+        lock_file(descriptor, mode)
+        stack.callback(os.close, os.dup(descriptor))  # As a fork does.
+
+    writer, lock_file = OutcomeWriter(tmp_path, WINDOW), fcntl.flock
+    monkeypatch.setattr(fcntl, "flock", lock_and_duplicate)
+    with contextlib.ExitStack() as stack:
+        writer.write_rows([])
+        stack.callback(os.close, descriptor := os.open(writer.directory, os.O_RDONLY))
+        assert lock_file(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB) is None
+
+
+def test_every_new_ancestor_directory_is_synced(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    synced_inodes = set()
+    monkeypatch.setattr(os, "fsync", lambda descriptor: synced_inodes.add(os.fstat(descriptor).st_ino))
+    OutcomeWriter(tmp_path / "a/b", WINDOW)
+    assert synced_inodes == {(tmp_path / name).stat().st_ino for name in ("", "a", "a/b")}
+
+
+@pytest.mark.parametrize("base_version", ["3", 3.5, True, -1, 65_536])
+def test_invalid_base_version_does_not_complete_the_day(tmp_path: Path, base_version: Any) -> None:
+    writer = OutcomeWriter(tmp_path, WINDOW)
+    with pytest.raises(InputError, match="invalid base_version"):
+        writer.mark_complete(base_version)
+    assert not list(writer.directory.iterdir())

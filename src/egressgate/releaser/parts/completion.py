@@ -3,17 +3,30 @@
 from pathlib import PurePath
 
 from egressgate.errors import ConflictError
+from egressgate.releaser.sources.checksums import compute_file_digest
 from egressgate.releaser.sources.file_names import is_ignored_path
 from egressgate.releaser.sources.marker import Marker
 from egressgate.releaser.sources.store import Store
 
+# Every version of the releaser ignores a name that starts with "._".
+PENDING_MARKER_FILE_NAME = "._SUCCESS.pending"
+
+
+def get_replacement_flag_path(directory: str, name: str) -> str:
+    """Return the path of the empty object that precedes any replacement of the part `name` in a store."""
+    return f"{directory}/._{name}.replaced"
+
 
 def build_marker(store: Store, directory: str, base_version: int | None) -> Marker:
     """Return a marker that lists the outcome files that are now under `directory`."""
-    paths = (entry.path for entry in store.list_files(directory) if not is_ignored_path(entry.path))
-    return Marker(
-        base_version=base_version, parts=tuple(path.removeprefix(f"{directory}/") for path in paths)
-    )
+    entries = {entry.path: entry for entry in store.list_files(directory)}
+    names = tuple(path.removeprefix(f"{directory}/") for path in entries if not is_ignored_path(path))
+    digests = {
+        name: compute_file_digest(store, entries[f"{directory}/{name}"], "sha256")
+        for name in names
+        if get_replacement_flag_path(directory, name) in entries
+    }
+    return Marker(base_version=base_version, parts=names, sha256_digests=digests)
 
 
 def build_completion_error(directory: PurePath) -> ConflictError:

@@ -1,24 +1,41 @@
-"""A day that OutcomeWriter publishes to a file system. A lock orders every part against the marker."""
+"""A day that OutcomeWriter publishes to a file system, which several hosts may share.
+
+A writer gives its finished file a staged name, looks for the pending marker and the marker, and then renames
+the file. Completing a day creates the pending marker, renames each staged file away, and only then lists the
+parts. Only one rename of a staged file succeeds, so a part is either listed or never published.
+No call waits for another, so a fork, a signal handler or a paused process blocks nobody.
+"""
 
 import fcntl
 import os
 import uuid
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO
 
-from egressgate.releaser.parts.completion import build_marker
+from egressgate.releaser.parts.completion import (
+    PENDING_MARKER_FILE_NAME,
+    build_completion_error,
+    build_marker,
+)
 from egressgate.releaser.sources.local_store import LOCAL_STORE
 from egressgate.releaser.sources.marker import MARKER_FILE_NAME, Marker, encode_marker, read_marker
+from egressgate.storage.files import create_directory, sync_directory
+
+_STAGED_PREFIX = (
+    "._egressgate-staged"  # Before a temporary name. Every version of the releaser ignores both names.
+)
 
 
 class LocalDay:
     def __init__(self, directory: Path) -> None:
         self.directory = directory
-        directory.mkdir(parents=True, exist_ok=True)
-        with _lock_directory(directory.parent) as descriptor:
-            os.fsync(descriptor)
+        self._marker_path = directory / MARKER_FILE_NAME
+        self._pending_path = directory / PENDING_MARKER_FILE_NAME
+        create_directory(directory.parent, mode=0o777)
+        directory.mkdir(exist_ok=True)
+        sync_directory(directory.parent)
 
     def has_file(self, name: str) -> bool:
         return (self.directory / name).exists()
@@ -26,41 +43,66 @@ class LocalDay:
     def publish_part(
         self, name: str, write_content: Callable[[BinaryIO], object], check_conflicts: Callable[[], None]
     ) -> None:
-        with self._write_temporary_file(write_content) as path, _lock_directory(self.directory) as descriptor:
+        with self._stage_file(write_content) as path, _share_directory_lock(self.directory):
+            if self._pending_path.exists():
+                raise build_completion_error(self.directory)
             check_conflicts()
-            path.replace(self.directory / name)
-            os.fsync(descriptor)
+            try:
+                path.replace(self.directory / name)
+            except FileNotFoundError:
+                raise build_completion_error(self.directory) from None
+        sync_directory(self.directory)
 
     def publish_marker(self, base_version: int | None) -> Marker:
         """Return the day's marker, which may be an earlier one."""
-        marker_path = self.directory / MARKER_FILE_NAME
-        with _lock_directory(self.directory) as descriptor:
-            if (marker := read_marker(LOCAL_STORE, str(marker_path))) is None:
-                marker = build_marker(LOCAL_STORE, str(self.directory), base_version)
-                data = encode_marker(marker)
-                with self._write_temporary_file(lambda file: file.write(data)) as path:
-                    path.replace(marker_path)
-            os.fsync(descriptor)
+        with _share_directory_lock(self.directory):
+            while (marker := read_marker(LOCAL_STORE, str(self._marker_path))) is None:
+                self._attempt_completion(base_version)
+        sync_directory(self.directory)
+        with suppress(OSError):
+            self._pending_path.unlink()
         return marker
 
+    def _attempt_completion(self, base_version: int | None) -> None:
+        with suppress(FileExistsError):
+            self._pending_path.touch(exist_ok=False)
+        self._revoke_staged_files()
+        data = encode_marker(build_marker(LOCAL_STORE, str(self.directory), base_version))
+        with self._stage_file(lambda file: file.write(data)) as path:
+            self._revoke_staged_files(own_path=path)  # A concurrent call must not replace this marker.
+            if not self._marker_path.is_file():
+                with suppress(FileNotFoundError):
+                    path.replace(self._marker_path)
+
+    def _revoke_staged_files(self, own_path: Path | None = None) -> None:
+        """Rename them, because NFS and FUSE keep a deleted file under a new name while it is open."""
+        for name in os.listdir(self.directory):  # noqa: PTH208
+            if name.startswith(_STAGED_PREFIX) and (path := self.directory / name) != own_path:
+                with suppress(FileNotFoundError):
+                    path.replace(self.directory / name.removeprefix(_STAGED_PREFIX))
+
     @contextmanager
-    def _write_temporary_file(self, write_content: Callable[[BinaryIO], object]) -> Iterator[Path]:
-        path = self.directory / f".{uuid.uuid4().hex}.tmp"
+    def _stage_file(self, write_content: Callable[[BinaryIO], object]) -> Iterator[Path]:
+        temporary_path = self.directory / f".{uuid.uuid4().hex}.tmp"
+        staged_path = temporary_path.with_name(_STAGED_PREFIX + temporary_path.name)
         try:
-            with path.open("xb") as file:
+            with temporary_path.open("xb") as file:
                 write_content(file)
                 file.flush()
                 os.fsync(file.fileno())
-            yield path
+            yield temporary_path.replace(staged_path)
         finally:
-            path.unlink(missing_ok=True)
+            staged_path.unlink(missing_ok=True)
+            temporary_path.unlink(missing_ok=True)
 
 
 @contextmanager
-def _lock_directory(directory: Path) -> Iterator[int]:
+def _share_directory_lock(directory: Path) -> Iterator[None]:
+    """Exclude this host's writers of 0.3.0, which stage no file, and hold this lock exclusively."""
     descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
     try:
-        fcntl.flock(descriptor, fcntl.LOCK_EX)
-        yield descriptor
+        fcntl.flock(descriptor, fcntl.LOCK_SH)
+        yield
     finally:
+        fcntl.flock(descriptor, fcntl.LOCK_UN)  # A forked child may hold a copy of the descriptor.
         os.close(descriptor)

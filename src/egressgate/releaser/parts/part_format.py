@@ -5,6 +5,7 @@ bytes. In a row part, the metadata is JSON Lines, and the body holds their vecto
 part, the two form one Arrow stream, of which the metadata is the schema message.
 """
 
+import os
 import struct
 import zlib
 from collections.abc import Iterable
@@ -40,3 +41,9 @@ def write_frames(file: BinaryIO, magic: bytes, frames: Iterable[tuple[FrameConte
         header = HEADER.pack(magic, PART_FORMAT, is_last, index, row_count, len(metadata), len(body))
         data = b"".join((header, metadata, bytes(-len(metadata) % 8), body, bytes(4)))
         file.write(data + zlib.crc32(data, CRC_RESIDUE).to_bytes(4, "little"))
+
+
+def add_nonce(part: bytes) -> bytes:
+    """Return a part with the same rows, and with random bytes as the padding before its last checksum."""
+    data = part[:-TRAILER_SIZE_BYTES] + os.urandom(4)
+    return data + zlib.crc32(data, CRC_RESIDUE).to_bytes(4, "little")

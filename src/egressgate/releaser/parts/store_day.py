@@ -9,24 +9,40 @@ Completing a day takes four steps, which any writer may finish:
 
 A writer uploads its part, and then looks for the pending marker and the marker, in that order. If it finds
 neither, step 2 has not started, and will list the part. Otherwise it looks its part up in the marker.
+
+Every upload names the version that it replaces, so a delayed copy of a request undoes no later write. A
+replacement can still arrive after step 2. Its writer therefore first flags the part, and step 2 records the
+digest of each flagged part. The writer then restores that content, and the releaser accepts no other.
 """
 
+import hashlib
 import io
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import PurePosixPath
-from typing import TYPE_CHECKING, BinaryIO
+from typing import TYPE_CHECKING, BinaryIO, NamedTuple
 
 from egressgate.errors import FileChangedError
-from egressgate.releaser.parts.completion import build_completion_error, build_marker
+from egressgate.releaser.parts.completion import (
+    PENDING_MARKER_FILE_NAME,
+    build_completion_error,
+    build_marker,
+    get_replacement_flag_path,
+)
+from egressgate.releaser.parts.part_format import ROW_PART_SUFFIX, TABLE_PART_SUFFIX, add_nonce
 from egressgate.releaser.sources.marker import MARKER_FILE_NAME, Marker, encode_marker, read_marker
-from egressgate.releaser.sources.store import build_change_error, convert_file_errors
+from egressgate.releaser.sources.store import FileEntry, build_change_error, convert_file_errors
 
 if TYPE_CHECKING:
     from egressgate.releaser.sources.object_store import ObjectStore
 
-_PENDING_MARKER_FILE_NAME = "._SUCCESS.pending"  # Every version of the releaser ignores such a name.
-_MAX_CREATE_ATTEMPT_COUNT = 10
+_MAX_ATTEMPT_COUNT = 100
+
+
+class _Upload(NamedTuple):
+    entry: FileEntry
+    data: bytes
+    replaced_data: bytes | None
 
 
 class StoreDay:
@@ -34,7 +50,7 @@ class StoreDay:
         self.directory = PurePosixPath(directory)
         self._store = store
         self._marker_path = f"{directory}/{MARKER_FILE_NAME}"
-        self._pending_path = f"{directory}/{_PENDING_MARKER_FILE_NAME}"
+        self._pending_path = f"{directory}/{PENDING_MARKER_FILE_NAME}"
 
     def has_file(self, name: str) -> bool:
         with convert_file_errors(path := f"{self.directory}/{name}"):
@@ -46,17 +62,42 @@ class StoreDay:
         write_content(buffer := io.BytesIO())
         check_conflicts()
         with convert_file_errors(path := f"{self.directory}/{name}"):
-            self._store.write_file(path, buffer.getvalue(), overwrite=True)
-            marker = self._finish_completion()
-        if marker is not None and marker.parts is not None and name not in marker.parts:
-            with suppress(OSError):  # The releaser leaves the part out in any case.
+            entry, data, replaced_data = self._upload_part(name, buffer.getvalue())
+            if (marker := self._finish_completion()) is None or _includes_part(marker, name, data):
+                return
+        with suppress(OSError):  # Without this, the releaser leaves the part out, or refuses the day.
+            if name not in (marker.parts or ()):
                 self._store.delete_file(path)
-            raise build_completion_error(self.directory)
+            elif replaced_data is not None and _includes_part(marker, name, replaced_data):
+                self._store.write_file(path, replaced_data, entry)
+        raise build_completion_error(self.directory)
+
+    def _upload_part(self, name: str, data: bytes) -> _Upload:
+        path, flag_path = f"{self.directory}/{name}", get_replacement_flag_path(str(self.directory), name)
+        replaced_data = None
+        for _ in range(_MAX_ATTEMPT_COUNT):
+            # Another call can change the object, and so can an attempt of this one whose reply was lost.
+            with suppress(FileExistsError, FileChangedError):
+                if (entry := self._store.find_file(path)) is not None:
+                    stored_data = self._store.read_file(entry)
+                    # With a flag, the upload of an earlier call that failed may still replace equal content.
+                    if stored_data == data and (
+                        replaced_data is not None or not self._store.find_file(flag_path)
+                    ):
+                        return _Upload(entry, data, replaced_data)
+                    self._create_file(flag_path, b"")
+                    if self._finish_completion() is not None:
+                        raise build_completion_error(self.directory)
+                    replaced_data = stored_data
+                    if name.endswith((ROW_PART_SUFFIX, TABLE_PART_SUFFIX)):
+                        data = add_nonce(data)  # In S3, earlier content would restore an earlier version.
+                return _Upload(self._store.write_file(path, data, entry), data, replaced_data)
+        raise OSError(f"the store refused {_MAX_ATTEMPT_COUNT} conditional writes")
 
     def publish_marker(self, base_version: int | None) -> Marker:
         """Return the day's marker, which may be an earlier one."""
         with convert_file_errors(self._marker_path):
-            self._create_marker(self._pending_path, Marker(base_version=base_version))
+            self._create_file(self._pending_path, encode_marker(Marker(base_version=base_version)))
             if (marker := self._finish_completion()) is None:
                 raise build_change_error(self._marker_path)
         return marker
@@ -69,15 +110,22 @@ class StoreDay:
         if pending_marker is None:
             return read_marker(self._store, self._marker_path)
         # S3 also refuses a conditional write while another is in progress, which may yet fail.
-        for _ in range(_MAX_CREATE_ATTEMPT_COUNT):
-            own_marker = build_marker(self._store, str(self.directory), pending_marker.base_version)
-            self._create_marker(self._marker_path, own_marker)
+        for _ in range(_MAX_ATTEMPT_COUNT):
+            with suppress(FileChangedError):  # A flagged part was replaced after the listing.
+                own_marker = build_marker(self._store, str(self.directory), pending_marker.base_version)
+                self._create_file(self._marker_path, encode_marker(own_marker))
             if (marker := read_marker(self._store, self._marker_path)) is not None:
                 with suppress(OSError):  # An agent need not have the permission to delete.
                     self._store.delete_file(self._pending_path)
                 return marker
         raise OSError(f"the store refused to create {MARKER_FILE_NAME}, which does not exist")
 
-    def _create_marker(self, path: str, marker: Marker) -> None:
+    def _create_file(self, path: str, data: bytes) -> None:
         with suppress(FileExistsError):
-            self._store.write_file(path, encode_marker(marker), overwrite=False)
+            self._store.write_file(path, data)
+
+
+def _includes_part(marker: Marker, name: str, data: bytes) -> bool:
+    if name in marker.sha256_digests:
+        return marker.sha256_digests[name] == hashlib.sha256(data).hexdigest()
+    return marker.parts is None or name in marker.parts

@@ -4,10 +4,11 @@ import hashlib
 import posixpath
 import re
 from collections import Counter, defaultdict
-from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Hashable, Iterable, Iterator, Mapping, Sequence
 from contextlib import closing
 
 from egressgate.errors import InputError
+from egressgate.privacy.plan import normalize_label
 from egressgate.releaser.causes import Anomaly, Cause
 from egressgate.releaser.sources.concurrency import map_requests
 from egressgate.releaser.sources.file_names import remove_copy_affix, split_file_name
@@ -31,12 +32,16 @@ def find_equal_files(
     row_counts: Mapping[OutcomeFile, int],
     boundary_unit_hashes: Mapping[OutcomeFile, Hashable],
     read_unit_hashes: Callable[[OutcomeFile, int], set[int]],
+    column_names: Collection[str],
 ) -> Iterator[Anomaly]:
     """Yield an Anomaly for each group of files that have rows and the same bytes.
 
     One unit's rows can decide whether two files of a few units are equal, so an unattended pass can neither
     refuse the day nor leave one of the files out. Equal files of many units are an export that was repeated,
     and raise InputError, also if the export has many small parts. `read_unit_hashes` may stop at a limit.
+
+    Files are no copies if they differ in a partition of `column_names`, which the plan reads. Another
+    partition, such as attempt=2, may or may not be a column of the table, so it excuses only few units.
     """
 
     def get_key(file: OutcomeFile) -> Hashable:
@@ -45,7 +50,9 @@ def find_equal_files(
         return (
             file.size_bytes,
             row_count,
-            frozenset(file.partition_values.items()),
+            frozenset(
+                item for item in file.partition_values.items() if normalize_label(item[0]) in column_names
+            ),
             name if is_own_part else None,
         )
 
@@ -65,7 +72,8 @@ def find_equal_files(
             repeated_hashes |= hashes if len(hashes) >= _MIN_REPEATED_PART_UNIT_COUNT else set()
         if len(repeated_hashes) >= _MIN_REPEATED_EXPORT_UNIT_COUNT:
             raise InputError(f"{_join_paths(group)}: {Cause.EQUAL_FILES.value}")
-        yield Anomaly(Cause.EQUAL_FILES, _join_paths(group), len(group) - 1)
+        for copies in _group_files([group], lambda file: frozenset(file.partition_values.items())):
+            yield Anomaly(Cause.EQUAL_FILES, _join_paths(copies), len(copies) - 1)
 
 
 def _check_related_names(files: list[OutcomeFile]) -> None:

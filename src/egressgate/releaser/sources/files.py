@@ -7,17 +7,20 @@ import os
 import posixpath
 from collections import defaultdict
 from collections.abc import Callable, Hashable, Iterable
+from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
 from os import PathLike
 
-from egressgate.errors import InputError, NotFoundError
+from egressgate.errors import FileChangedError, InputError, NotFoundError
 from egressgate.releaser.sources import file_names, table_formats
+from egressgate.releaser.sources.checksums import Checksum, list_checksums
 from egressgate.releaser.sources.concurrency import map_requests
 from egressgate.releaser.sources.copies import check_copy_names
 from egressgate.releaser.sources.file_names import FileFormat
+from egressgate.releaser.sources.local_store import LOCAL_STORE
 from egressgate.releaser.sources.locations import Location, is_url, resolve_location
-from egressgate.releaser.sources.marker import MARKER_FILE_NAME, find_late_parts
+from egressgate.releaser.sources.marker import MARKER_FILE_NAME, find_late_parts, read_listed_marker
 from egressgate.releaser.sources.outcome_file import OutcomeFile
 from egressgate.releaser.sources.store import FileEntry, Store, convert_file_errors
 from egressgate.transport.redaction import redact_url
@@ -41,6 +44,18 @@ class FileListing(list[OutcomeFile]):
     def __init__(self) -> None:
         self.ignored_paths: list[str] = []
         self.entries: list[FileEntry] = []  # Everything that was found, read or ignored.
+        self.base_versions: dict[str, int | None] = {}  # By the path of each marker that covers a file.
+        self.checksums: list[Checksum] = []
+
+    def choose_base_version(self, requested_version: int | None) -> int | None:
+        """Return `requested_version`, by default that of the markers. Raise InputError if they disagree."""
+        paths = {version: path for path, version in self.base_versions.items() if version is not None}
+        if requested_version is None and len(paths) <= 1:
+            return next(iter(paths), None)
+        if not paths or requested_version in paths:
+            return requested_version
+        statements = ", and ".join(f"{path} has base_version {version}" for version, path in paths.items())
+        raise InputError(f"{statements}; pass a base version that a marker has, or edit the marker")
 
 
 def find_outcome_files(locations: Location | Iterable[Location]) -> FileListing:
@@ -54,13 +69,16 @@ def find_outcome_files(locations: Location | Iterable[Location]) -> FileListing:
         lookups.append(_Lookup(store, path, name, named_path))
     if not lookups:
         raise InputError("no outcome files were named")
-    _run_lookups(lookups, [request for each in lookups for request in (each.list_files, each.find_file)])
+    requests = [
+        request for each in lookups for request in (each.find_marker, each.list_files, each.find_file)
+    ]
+    _run_lookups(lookups, requests)
     builder = _ListingBuilder(lookups)
     for lookup in lookups:
         # In a hierarchical namespace, Azure answers for a directory as for an empty file.
         if lookup.file is not None and (lookup.file.size_bytes or not lookup.entries):
             builder.add_file(lookup.store, lookup.file, lookup.named_path)
-        elif builder.add_directory(lookup) == 0:
+        elif builder.add_directory(lookup) == 0 and lookup.marker is None:
             with convert_file_errors(lookup.name):
                 if lookup.store.is_directory(lookup.path):
                     raise InputError(f"{lookup.name}: the directory holds no outcome files")
@@ -71,7 +89,7 @@ def find_outcome_files(locations: Location | Iterable[Location]) -> FileListing:
 def list_outcome_files(store: Store, directory: str) -> FileListing:
     """List the outcome files under `directory`, recursively and sorted by path. There may be none."""
     lookup = _Lookup(store, directory, directory, directory)
-    _run_lookups([lookup], [lookup.list_files])
+    _run_lookups([lookup], [lookup.find_marker, lookup.list_files])
     builder = _ListingBuilder([lookup])
     builder.add_directory(lookup)
     return builder.finish_listing()
@@ -86,15 +104,26 @@ class _Lookup:
     name: str  # For messages.
     named_path: str
     file: FileEntry | None = None
+    marker: FileEntry | None = None
     entries: list[FileEntry] = field(default_factory=list)
 
     def find_file(self) -> None:
         with convert_file_errors(self.name):
             self.file = self.store.find_file(self.path)
 
+    def find_marker(self) -> None:
+        self.marker = _find_marker(self.store, self.path)
+
     def list_files(self) -> None:
         with convert_file_errors(self.name):
             self.entries = self.store.list_files(self.path)
+
+
+def _find_marker(store: Store, directory: str) -> FileEntry | None:
+    # Credentials may be limited to the named file.
+    with convert_file_errors(path := posixpath.join(directory, MARKER_FILE_NAME)), suppress(PermissionError):
+        return store.find_file(path)
+    return None
 
 
 def _run_lookups(lookups: list[_Lookup], requests: list[Callable[[], None]]) -> None:
@@ -104,16 +133,22 @@ def _run_lookups(lookups: list[_Lookup], requests: list[Callable[[], None]]) -> 
         parents[lookup.store].append(lookup.path)
     checks = [partial(table_formats.check_enclosing_directories, *item) for item in parents.items()]
     map_requests(lambda request: request(), requests + checks, all(store.is_local for store in parents))
+    entries = (entry for lookup in lookups for entry in (lookup.file, *lookup.entries) if entry)
+    target_paths = [entry.target_path for entry in entries if entry.target_path]
+    table_formats.check_table_paths(target_paths)
+    table_formats.check_enclosing_directories(LOCAL_STORE, map(posixpath.dirname, target_paths))
 
 
 class _ListingBuilder:
     def __init__(self, lookups: list[_Lookup]) -> None:
         self.listing = FileListing()
         self._files_by_identity: dict[Hashable, OutcomeFile] = {}
+        self._named_file_directories: set[tuple[Store, str]] = set()
         self._magic_formats = _read_magic_formats(lookups)
 
     def add_file(self, store: Store, entry: FileEntry, named_path: str) -> None:
         self.listing.entries.append(entry)
+        self._named_file_directories.add((store, posixpath.dirname(named_path)))
         try:
             self._add_entry(store, entry, named_path)
         except InputError as error:
@@ -123,19 +158,25 @@ class _ListingBuilder:
         """Return the number of outcome files in the directory, including those that were added before."""
         self.listing.entries += lookup.entries
         entries = {entry.path: entry for entry in lookup.entries}
+        if lookup.marker is not None and lookup.marker.path not in entries:
+            raise FileChangedError(
+                f"{lookup.name}: the listing lacks {MARKER_FILE_NAME}, so it is incomplete or outdated"
+            )
         table_formats.check_table_paths(entries)
         ignored_paths = [path for path in entries if file_names.is_ignored_path(path)]
         ignored_entries = [entries.pop(path) for path in ignored_paths]
         with convert_file_errors(lookup.name):
             table_formats.check_commit_markers(lookup.store, entries, ignored_entries)
             for marker in (each for each in ignored_entries if each.path.endswith(f"/{MARKER_FILE_NAME}")):
-                late_paths = find_late_parts(lookup.store, marker, entries)
-                ignored_paths += [entries.pop(path).path for path in late_paths]
+                self._apply_marker(lookup.store, marker, entries)
+            self.listing.checksums += list_checksums(lookup.store, entries, ignored_entries)
         self.listing.ignored_paths += ignored_paths
+        # The partitions in the name of a link to the directory override those of its target.
+        named_directory = lookup.path if lookup.named_path == lookup.path else lookup.path + lookup.named_path
         for path, entry in entries.items():
             try:
-                file_names.check_published_path(path.removeprefix(lookup.path).strip("/"))
-                self._add_entry(lookup.store, entry, path)
+                file_names.check_published_path(relative_path := path.removeprefix(lookup.path).strip("/"))
+                self._add_entry(lookup.store, entry, f"{named_directory}/{relative_path}")
             except InputError as error:
                 raise InputError(f"{path}: {error}") from None
         return len(entries)
@@ -144,7 +185,26 @@ class _ListingBuilder:
         read_paths = {file.path for file in self.listing}
         self.listing.ignored_paths = sorted(set(self.listing.ignored_paths) - read_paths)
         check_copy_names(self.listing)
+        directories = list(self._named_file_directories)
+        map_requests(self._read_base_version, directories, all(store.is_local for store, _ in directories))
         return self.listing
+
+    def _read_base_version(self, directory: tuple[Store, str]) -> None:
+        if (entry := _find_marker(*directory)) is not None:
+            with convert_file_errors(entry.path):
+                self.listing.base_versions[entry.path] = read_listed_marker(directory[0], entry).base_version
+
+    def _apply_marker(self, store: Store, marker_entry: FileEntry, entries: dict[str, FileEntry]) -> None:
+        """Record what the marker states, and move the parts that it excludes out of `entries`."""
+        marker = read_listed_marker(store, marker_entry)
+        self.listing.base_versions[marker_entry.path] = marker.base_version
+        for path in find_late_parts(marker_entry.path, marker, entries):
+            self.listing.ignored_paths.append(entries.pop(path).path)
+        for name, digest in marker.sha256_digests.items():
+            if entry := entries.get(
+                marker_entry.path.removesuffix(MARKER_FILE_NAME) + posixpath.normpath(name)
+            ):
+                self.listing.checksums.append(Checksum(store, entry, marker_entry, "sha256", digest))
 
     def _add_entry(self, store: Store, entry: FileEntry, named_path: str) -> None:
         directory, _, name = named_path.rpartition("/")

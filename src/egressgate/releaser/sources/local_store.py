@@ -3,6 +3,7 @@
 import os
 import stat
 import time
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from itertools import islice
@@ -12,6 +13,7 @@ from egressgate.releaser.sources.concurrency import MIN_NETWORK_LATENCY_SECONDS,
 from egressgate.releaser.sources.store import MAX_FILE_COUNT, FileEntry, build_change_error, check_file_count
 
 MAX_DIRECTORY_DEPTH = 64
+_MAX_DIRECTORY_PATH_COUNT = 64  # Directories that link to each other have a factorial number of paths.
 _PROBE_COUNT = 5
 
 
@@ -30,13 +32,14 @@ class LocalStore:
     def list_files(self, directory: str) -> list[FileEntry]:
         if not self.is_directory(directory):
             return []
-        entries = list(islice(_walk_directory(directory, (os.path.realpath(directory),)), MAX_FILE_COUNT + 1))
+        walk = _walk_directory(directory, (os.path.realpath(directory),), Counter())
+        entries = list(islice(walk, MAX_FILE_COUNT + 1))
         check_file_count(directory, len(entries))
         return sorted(entries, key=lambda entry: entry.path)
 
-    def list_directory_names(self, directory: str) -> list[str]:
+    def list_file_names(self, directory: str) -> list[str]:
         with os.scandir(directory) as children:
-            return sorted(child.name for child in children if child.is_dir())
+            return sorted(child.name for child in children if not child.is_dir(follow_symlinks=False))
 
     def read_file(self, entry: FileEntry, start: int = 0, end: int | None = None) -> bytes:
         span = range(entry.size_bytes)[start:end]
@@ -115,7 +118,15 @@ def _find_status(path: str) -> os.stat_result | None:
         return None
 
 
-def _walk_directory(directory: str, real_ancestors: tuple[str, ...]) -> Iterator[FileEntry]:
+def _walk_directory(
+    directory: str, real_ancestors: tuple[str, ...], visit_counts: Counter[str]
+) -> Iterator[FileEntry]:
+    visit_counts[real_ancestors[-1]] += 1
+    if visit_counts[real_ancestors[-1]] > _MAX_DIRECTORY_PATH_COUNT:
+        raise InputError(
+            f"{real_ancestors[-1]}: symbolic links lead to this directory by more than "
+            f"{_MAX_DIRECTORY_PATH_COUNT} paths; remove the links"
+        )
     if len(real_ancestors) > MAX_DIRECTORY_DEPTH:
         raise InputError(f"{directory}: directories are nested more than {MAX_DIRECTORY_DEPTH} deep")
     with os.scandir(directory) as iterator:
@@ -132,7 +143,7 @@ def _walk_directory(directory: str, real_ancestors: tuple[str, ...]) -> Iterator
             known_path = None if child.is_symlink() else f"{real_ancestors[-1].rstrip('/')}/{child.name}"
             yield _describe_file(child.path, status, known_path)
         elif (real_path := os.path.realpath(child.path)) not in real_ancestors:
-            yield from _walk_directory(child.path, (*real_ancestors, real_path))
+            yield from _walk_directory(child.path, (*real_ancestors, real_path), visit_counts)
 
 
 def _describe_file(path: str, status: os.stat_result, real_path: str | None = None) -> FileEntry:
@@ -142,5 +153,8 @@ def _describe_file(path: str, status: os.stat_result, real_path: str | None = No
         raise InputError(f"{path!a}: the path is not UTF-8; rename the file")
     # Some network file systems give unrelated files one inode number, but then report a single link.
     is_hard_link = status.st_nlink > 1
-    identity = (status.st_dev, status.st_ino) if is_hard_link else real_path or os.path.realpath(path)
-    return FileEntry(path, status.st_size, _get_version(status), identity)
+    real_path = real_path or os.path.realpath(path)
+    identity = (status.st_dev, status.st_ino) if is_hard_link else real_path
+    return FileEntry(
+        path, status.st_size, _get_version(status), identity, None if real_path == path else real_path
+    )

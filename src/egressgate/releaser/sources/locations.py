@@ -27,6 +27,11 @@ def has_url_component(location: Location) -> bool:
     return _URL_COMPONENT.search(os.fspath(location)) is not None
 
 
+def check_location(location: Location) -> None:
+    if not os.fspath(location):
+        raise InputError('an outcome location is the empty string; use "." for the working directory')
+
+
 def resolve_location(
     location: Location, open_stores: dict[Hashable, Store] | None = None
 ) -> tuple[Store, str]:
@@ -34,16 +39,21 @@ def resolve_location(
 
     Calls with the same `open_stores` share one client, and its connections, for each bucket.
     """
+    check_location(location)
     text = os.fspath(location)
     if (prefix := URL_PREFIX.match(text)) is None:
         return LOCAL_STORE, os.path.realpath(text)
     try:
         if prefix[0].count("/") < 3 and _UNESCAPED_PASSWORD.match(text, prefix.end()):
             raise ValueError("percent-encode each /, ? and # in the password, and each @ after the host")
+        if "#" in text:
+            raise ValueError("write each # as %23, because the rest of the URL would be dropped")
         if prefix[0].rstrip("/") != "file:":
             return _resolve_store_url(text, {} if open_stores is None else open_stores)
         if prefix[0] == "file://":
             raise ValueError("a file URL must start with file:///")
+        if "?" in text:
+            raise ValueError("a file URL has no query; write each ? as %3F")
         return LOCAL_STORE, unquote(urlsplit(text).path).rstrip("/") or "/"
     except (OSError, ValueError) as error:
         raise InputError(f"invalid outcome location {redact_url(text)}: {error}") from None

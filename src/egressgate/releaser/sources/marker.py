@@ -6,6 +6,7 @@ from collections.abc import Collection
 import msgspec
 
 from egressgate.errors import InputError, UpgradeNeededError
+from egressgate.ledger.entries import ModelVersion
 from egressgate.releaser.parts.part_format import ROW_PART_SUFFIX, TABLE_PART_SUFFIX
 from egressgate.releaser.sources.store import FileEntry, Store
 
@@ -24,6 +25,15 @@ class Marker(msgspec.Struct, frozen=True):
     base_version: int | None = None
     # The path of every outcome file, relative to the marker's directory.
     parts: tuple[str, ...] | None = msgspec.field(default=None, name=_PARTS_FIELD)
+    # By path, for any of those files. OutcomeWriter lists the parts that an upload could still replace.
+    sha256_digests: dict[str, str] = msgspec.field(default_factory=dict, name="egressgate_sha256")
+
+
+def check_base_version(base_version: object) -> None:
+    try:
+        msgspec.convert(base_version, ModelVersion | None)
+    except msgspec.ValidationError as error:
+        raise InputError(f"invalid base_version: {error}") from None
 
 
 def encode_marker(marker: Marker) -> bytes:
@@ -59,17 +69,21 @@ def _read_marker_bytes(store: Store, entry: FileEntry) -> bytes:
     return bytes(store.read_file(entry)) if entry.size_bytes else b""
 
 
-def find_late_parts(store: Store, marker_entry: FileEntry, outcome_paths: Collection[str]) -> set[str]:
+def read_listed_marker(store: Store, entry: FileEntry) -> Marker:
+    """Without a field of `Marker`, the marker of another tool need not be JSON for `egressgate release`."""
+    data = _read_marker_bytes(store, entry)
+    return parse_marker(data) if b'"egressgate_' in data or b'"base_version"' in data else Marker()
+
+
+def find_late_parts(marker_path: str, marker: Marker, outcome_paths: Collection[str]) -> set[str]:
     """Return the parts of OutcomeWriter that the marker does not list, for which it raised ConflictError.
 
     Raises InputError for any other difference between the list and the files under the marker's directory.
     """
-    data = _read_marker_bytes(store, marker_entry)
-    # Without a list, the marker of another tool need not be JSON for `egressgate release`.
-    if b'"egressgate_' not in data or (parts := parse_marker(data).parts) is None:
+    if marker.parts is None:
         return set()
-    prefix = marker_entry.path.removesuffix(MARKER_FILE_NAME)
-    listed_paths = {prefix + posixpath.normpath(name) for name in parts}
+    prefix = marker_path.removesuffix(MARKER_FILE_NAME)
+    listed_paths = {prefix + posixpath.normpath(name) for name in marker.parts}
     remedy = f"or edit {_PARTS_FIELD} in {MARKER_FILE_NAME}"
     if missing_paths := listed_paths.difference(outcome_paths):
         raise InputError(

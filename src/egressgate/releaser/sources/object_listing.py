@@ -3,6 +3,7 @@
 from typing import TYPE_CHECKING
 
 import obstore
+from obstore.store import S3Store
 
 from egressgate.releaser.sources.hedging import Hedger
 from egressgate.releaser.sources.store import check_file_count
@@ -50,10 +51,23 @@ async def fetch_first_page(client: Client, hedger: Hedger, prefix: str) -> "Page
 async def list_objects(client: Client, hedger: Hedger, prefix: str) -> "list[ObjectMeta]":
     # A server that ignores the offset repeats objects. The size tells NAME from a directory marker NAME/.
     objects: dict[tuple[str, bool], ObjectMeta] = {}
-    cursor = _ListingCursor(client, hedger, prefix)
+    cursor, key_count = _ListingCursor(client, hedger, prefix), 0
     while True:
         page = await cursor.fetch_page()
         objects |= {(each["path"], each["size"] == 0): each for each in page}
         check_file_count(prefix, len(objects))
+        key_count += len(page)
         if len(page) < PAGE_KEY_COUNT:
-            return list(objects.values())
+            break
+    # The client ignores IsTruncated, so it takes a full page without a continuation token for the last.
+    if key_count and not page and isinstance(client, S3Store):
+        last_key = max(objects)[0]
+        if any(
+            each["path"] != last_key
+            for each in await _ListingCursor(client, hedger, prefix, last_key).fetch_page()
+        ):
+            raise OSError(
+                f"the listing ended after {key_count} keys, but the store has more; "
+                "either they are new, or it does not support ListObjectsV2"
+            )
+    return list(objects.values())

@@ -7,7 +7,7 @@ from contextlib import contextmanager, suppress
 from typing import TYPE_CHECKING, TypeVar
 
 import obstore
-from obstore.exceptions import AlreadyExistsError, BaseError, PreconditionError
+from obstore.exceptions import AlreadyExistsError, BaseError, InvalidPathError, PreconditionError
 from obstore.store import MemoryStore
 
 from egressgate.releaser.sources.concurrency import map_requests, start_request
@@ -24,6 +24,12 @@ Result = TypeVar("Result")
 
 _THREAD_COUNT_VARIABLE = "TOKIO_WORKER_THREADS"
 _URL_PATTERN = re.compile(r"https?://[^\s)]+")
+# The client reports a refused listing as a generic error.
+_DENIAL_PATTERN = re.compile(r"status code: (401|403) ")
+
+
+class _InvalidKeyError(OSError):
+    """A listing has a key that the client cannot represent, such as one with two slashes in a row."""
 
 
 class ObjectStore:
@@ -51,7 +57,10 @@ class ObjectStore:
         return None
 
     def is_directory(self, path: str) -> bool:
-        objects = self._run_request(fetch_first_page(self._client, self._listings, _get_key(path)))
+        try:
+            objects = self._run_request(fetch_first_page(self._client, self._listings, _get_key(path)))
+        except _InvalidKeyError:
+            return True
         return bool(objects) or not _get_key(path)
 
     def list_files(self, directory: str) -> list[FileEntry]:
@@ -60,10 +69,10 @@ class ObjectStore:
         markers = self._find_directory_markers(directory, entries)
         return [entry for entry in entries if entry.size_bytes or entry.path not in markers]
 
-    def list_directory_names(self, directory: str) -> list[str]:
+    def list_file_names(self, directory: str) -> list[str]:
         key = _get_key(directory)
         request = self._listings.run_request(lambda: obstore.list_with_delimiter_async(self._client, key))
-        return sorted(prefix.rpartition("/")[2] for prefix in self._run_request(request)["common_prefixes"])
+        return sorted(each["path"].rpartition("/")[2] for each in self._run_request(request)["objects"])
 
     def read_file(self, entry: FileEntry, start: int = 0, end: int | None = None) -> bytes:
         if span := range(entry.size_bytes)[start:end]:
@@ -93,15 +102,20 @@ class ObjectStore:
     def has_latency(self, entries: Sequence[FileEntry]) -> bool:
         return True
 
-    def write_file(self, path: str, data: bytes, *, overwrite: bool) -> FileEntry:
-        """Publish `data` atomically. Unless `overwrite`, raise FileExistsError if `path` exists.
+    def write_file(self, path: str, data: bytes, replaced_entry: FileEntry | None = None) -> FileEntry:
+        """Publish `data` atomically. Raise FileExistsError unless `path` holds `replaced_entry`, or nothing.
 
-        The client repeats a request whose reply was lost, so the existing object can be from this call.
+        A request whose reply was lost is repeated, so the conflicting object can be from this call.
         """
+        key = _get_key(path)
 
         async def put_object() -> str | None:
-            mode: obstore.PutMode = "overwrite" if overwrite else "create"
-            key = _get_key(path)
+            mode: obstore.PutMode = "create"
+            if replaced_entry is not None:  # Google's condition is on the generation, which no listing has.
+                metadata = await self._reads.run_request(lambda: obstore.head_async(self._client, key))
+                if _get_version(metadata["e_tag"]) != replaced_entry.version:
+                    raise FileExistsError(f"{path} was replaced")
+                mode = {"e_tag": metadata["e_tag"], "version": metadata["version"] or ""}
             return (await obstore.put_async(self._client, key, data, mode=mode, use_multipart=False))["e_tag"]
 
         return self._build_entry(path, len(data), self._run_request(put_object()))
@@ -116,9 +130,9 @@ class ObjectStore:
         paths = {entry.path for entry in entries if entry.size_bytes == 0}
         paths.discard(f"{directory}/{MARKER_FILE_NAME}")
         parents = {directory, *(entry.path.rpartition("/")[0] for entry in entries)} if paths else set()
-        unknown_paths = list(paths - parents)
+        unknown_paths = list(paths - parents - {entry.path for entry in entries if entry.size_bytes})
         files = map_requests(self.find_file, unknown_paths, is_local=False)
-        return paths - {file.path for file in files if file is not None and file.size_bytes == 0}
+        return paths - {file.path for file in files if file is not None}
 
     def _describe_object(self, metadata: "ObjectMeta") -> FileEntry:
         return self._build_entry(
@@ -143,8 +157,12 @@ class ObjectStore:
         except (BaseError, OSError) as error:
             summary = _URL_PATTERN.sub("URL", str(error).partition("\n\nDebug source:")[0])
             message = self._url.redact_secrets(" ".join(summary.split()))
-            if isinstance(error, AlreadyExistsError):
+            if isinstance(error, AlreadyExistsError | PreconditionError | FileExistsError):
                 raise FileExistsError(message) from None
+            if isinstance(error, InvalidPathError):
+                raise _InvalidKeyError(message) from None
+            if _DENIAL_PATTERN.search(summary):
+                raise PermissionError(message) from None
             raise (FileNotFoundError if isinstance(error, FileNotFoundError) else OSError)(message) from None
 
 

@@ -14,6 +14,7 @@ class FileEntry(NamedTuple):
     size_bytes: int
     version: str  # It changes when the content does: an ETag, or the modification time and inode.
     identity: Hashable = None  # Equal for every path that leads to one file.
+    target_path: str | None = None  # Where `path` leads, if it has a symbolic link.
 
 
 class Store(Protocol):
@@ -29,8 +30,8 @@ class Store(Protocol):
     def list_files(self, directory: str) -> list[FileEntry]:
         """Return the files under `directory`, recursively and sorted by path; none if it is no directory."""
 
-    def list_directory_names(self, directory: str) -> list[str]:
-        """Return the sorted names of the directories that are directly in `directory`."""
+    def list_file_names(self, directory: str) -> list[str]:
+        """Return the sorted names of the files that are directly in `directory`, without examining them."""
 
     def read_file(self, entry: FileEntry, start: int = 0, end: int | None = None) -> bytes:
         """Return a slice of exactly the version in `entry`, or raise FileChangedError."""

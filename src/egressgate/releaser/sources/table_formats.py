@@ -12,7 +12,7 @@ import msgspec
 
 from egressgate.errors import InputError
 from egressgate.releaser.sources.concurrency import map_requests
-from egressgate.releaser.sources.store import FileEntry, Store
+from egressgate.releaser.sources.store import FileEntry, Store, convert_file_errors
 
 _FORMATS_BY_LOG_DIRECTORY = {
     "_delta_log": "a Delta Lake table",
@@ -61,9 +61,13 @@ def check_enclosing_directories(store: Store, directories: Iterable[str]) -> Non
                 metadata_paths.add(f"{directory.rstrip('/')}/metadata")
 
     def check_metadata_path(path: str) -> None:
-        with suppress(OSError):  # Credentials may be limited to one prefix of a bucket.
+        # Credentials may be limited to one prefix of a bucket. After any other error, the answer is unknown.
+        with (
+            convert_file_errors(f"cannot check whether {path} is a table's metadata"),
+            suppress(PermissionError, FileNotFoundError, NotADirectoryError),
+        ):
             if path.endswith("/metadata"):
-                check_table_paths(entry.path for entry in store.list_files(path))
+                check_table_paths(f"{path}/{name}" for name in store.list_file_names(path))
             elif store.is_directory(path):
                 check_table_paths([f"{path}/"])
 
