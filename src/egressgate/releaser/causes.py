@@ -48,6 +48,10 @@ class Cause(Enum):
     MISSING_KEY = "no row of a JSON Lines file has a key that the plan reads; write null if it has no value"
     DUPLICATE_KEY = "a row has more than one key with the same name, ignoring letter case and spaces"
     HEADER_ROW = "a row has column names as its cells, so it may be another header; remove that row"
+    UNQUOTED_DELIMITER = (
+        "the header has one column and a row has an unquoted delimiter, so they may differ in field count; "
+        'quote that cell, or set decimal_mark to "," in releaser.toml if the delimiter is a semicolon'
+    )
     INVALID_ENCODING = "some text is not UTF-8, or has a NUL or replacement character; save it as UTF-8"
     EQUAL_FILES = (
         "files have the same content, so their rows would count twice; remove the copy, or join the files "
@@ -84,7 +88,8 @@ class FramingFault(StrEnum):
     UNDECLARED_QUOTING = (
         "the header does not show how the writer quotes fields; in releaser.toml, set field_quoting to "
         '"rfc4180" if it doubles a quote, as pandas does, to "backslash" if it escapes one, as Spark does, '
-        'or to "none" if it never quotes'
+        'to "escaped" if it escapes delimiters instead of quoting, as PostgreSQL\'s text COPY does, or to '
+        '"none" if it neither quotes nor escapes'
     )
 
 

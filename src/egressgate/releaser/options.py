@@ -7,7 +7,7 @@ from typing import Literal, get_args
 from egressgate.errors import InputError
 
 UnitMatching = Literal["exact", "normalized"]
-FieldQuoting = Literal["rfc4180", "backslash", "none"]
+FieldQuoting = Literal["rfc4180", "backslash", "escaped", "none"]
 DecimalMark = Literal[".", ","]
 
 DEFAULT_MEMORY_LIMIT_MIB, MIN_MEMORY_LIMIT_MIB = 1024, 512
@@ -34,7 +34,8 @@ class ReadOptions:
             raise InputError(f'unit_matching must be "exact" or "normalized", not {self.unit_matching!r}')
         if self.field_quoting not in (None, *get_args(FieldQuoting)):
             raise InputError(
-                f'field_quoting must be "rfc4180", "backslash" or "none", not {self.field_quoting!r}'
+                'field_quoting must be "rfc4180", "backslash", "escaped" or "none", '
+                f"not {self.field_quoting!r}"
             )
         if self.decimal_mark not in (None, *get_args(DecimalMark)):
             raise InputError(f'decimal_mark must be "." or ",", not {self.decimal_mark!r}')

@@ -1,9 +1,12 @@
 """The kernel reads Arrow's buffers in place, so slice offsets and the bytes under nulls must not matter."""
 
 import math
+from pathlib import Path
 from typing import Any
 
+import numpy as np
 import pyarrow as pa
+import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
@@ -11,7 +14,8 @@ from egressgate.privacy.plan import Query, encode_plan
 from egressgate.releaser.sums.accumulator import Accumulator
 from egressgate.releaser.sums.batches import encode_batch
 from egressgate.releaser.sums.layout import compile_layout
-from tests.unit.releaser.outcomes import build_plan
+from egressgate.releaser.totals import compute_totals
+from tests.unit.releaser.outcomes import build_plan, build_vector_plan, compute_values, write_table
 
 PLAN = build_plan(
     Query(name="h", kind="histogram", column="label", categories=("a", "bb"), clip_norm=2),
@@ -98,3 +102,36 @@ def test_sliced_lists_of_dictionary_elements_with_nan_and_null_are_read() -> Non
     columns = dict.fromkeys(("label", "value"), pa.nulls(3))
     columns |= {"unit": pa.array(["a"] * 3), "x": pa.array([[1, 2], None, [3, 4]])}
     assert sum_batches([columns | {"x": vectors[1:]}]) == sum_batches([columns])
+
+
+@pytest.mark.parametrize("file_format", ["parquet", "arrow", "egtable"])
+@pytest.mark.parametrize("permutation", [(0, 1, 2), (0, 2, 1), (2, 0, 1)])
+def test_tensor_is_summed_in_its_logical_order(
+    tmp_path: Path, file_format: str, permutation: tuple[int, ...]
+) -> None:
+    tensor_type = pa.fixed_shape_tensor(pa.int64(), (2, 3, 4), permutation=permutation)
+    tensors = tensor_type.wrap_array(pa.array([None, range(24)], tensor_type.storage_type))
+    path = write_table(tmp_path / f"a.{file_format}", {"unit": ["a", "b"], "x": tensors})
+    expected = np.arange(24).reshape(2, 3, 4).transpose(permutation).ravel().tolist()
+    assert compute_values(build_vector_plan(24, 128), path) == {"q": expected}
+
+
+@pytest.mark.parametrize("file_format", ["parquet", "arrow", "egtable"])
+@pytest.mark.parametrize(
+    ("cells", "cause"),
+    [(pa.array([[None] * 8]), "non_finite"), (pa.array([None], pa.binary()), "null_value")],
+    ids=["null elements", "null of fastparquet"],
+)
+def test_type_that_a_writer_infers_from_nulls_skips_only_its_rows(
+    tmp_path: Path, file_format: str, cells: pa.Array, cause: str
+) -> None:
+    path = write_table(tmp_path / f"a.{file_format}", {"unit": ["a"], "x": cells})
+    assert compute_totals(build_vector_plan(8), path).diagnostics.queries["q"].skipped_rows == {cause: 1}
+
+
+@pytest.mark.parametrize("file_format", ["arrow", "egtable"])
+def test_no_member_of_a_nested_unit_fails_validation(tmp_path: Path, file_format: str) -> None:
+    members = [pa.array([b"\xff"]).view(pa.string()), pa.array([[None] * 8])]
+    units = pa.StructArray.from_arrays(members, ["a", "b"])
+    path = write_table(tmp_path / f"a.{file_format}", {"unit": units, "x": [[1]]})
+    assert compute_values(build_vector_plan(1), path) == {"q": [1]}

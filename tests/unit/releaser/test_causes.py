@@ -67,8 +67,8 @@ CASES = [
 
 
 def test_every_cause_has_a_case() -> None:
-    """test_discovery.py has the other."""
-    assert {case[0] for case in CASES} == set(Cause) - {Cause.EQUAL_FILES}
+    """test_discovery.py and test_framing.py have the others."""
+    assert {case[0] for case in CASES} == set(Cause) - {Cause.EQUAL_FILES, Cause.UNQUOTED_DELIMITER}
 
 
 @pytest.mark.parametrize(

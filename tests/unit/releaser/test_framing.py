@@ -1,9 +1,12 @@
 """A text file has exactly the rows that its writer meant, or is refused on both paths."""
 
+import csv
 import gzip
+import io
 import random
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
 import msgspec
 import pytest
@@ -201,3 +204,48 @@ def test_comma_in_a_unit_follows_the_rule_of_values(
 ) -> None:
     text = "unit;x\n" + "".join(f"{unit};{QUERY.clip_norm:.0f}\n" for unit in units)
     assert compute_total(tmp_path / "a.csv", text, decimal_mark=decimal_mark) == unit_count * QUERY.clip_norm
+
+
+def test_no_cell_of_a_writer_that_escapes_changes_the_framing(tmp_path: Path) -> None:
+    notes = ["\nb,2,\n", "a,b", "C:\\", '"', "\r\n", "\r", "\\\n" * MAX_ROW_SIZE_BYTES, ""]
+    output = io.StringIO()
+    writer = csv.writer(output, quoting=csv.QUOTE_NONE, escapechar="\\", lineterminator="\n")
+    writer.writerows([("unit", "x", "a,note"), *(("a", 1, note) for note in notes)])
+    assert compute_total(tmp_path / "a.csv", output.getvalue(), field_quoting="escaped") == len(notes) - 1
+    with pytest.raises(InputError, match="line 2: the file ends inside a row"):
+        compute_total(tmp_path / "a.csv", HEADER + "a,1,\\\n", field_quoting="escaped")
+
+
+def test_escapes_of_postgresql_are_decoded() -> None:
+    text = rb"a\|b\\n\b\f\n\r\t\v|\N|\\N" + b"\n"
+    columns = split_columns(text, Dialect(b"|", Quoting.ESCAPED, False, 3), [(0, ""), (1, ""), (2, "")])
+    assert [column[0].as_py() for column in columns] == ["a|b\\n\b\f\n\r\t\v", None, "\\N"]
+
+
+@pytest.mark.parametrize(
+    ("name", "members"),
+    [("a.csv", ["", "x,unit\n", "1,a\n", "", '"1",a\n', ""]), ("a.jsonl", [JSON_ROW + "\n"] * 2 + [""])],
+)
+def test_each_appended_member_may_start_with_a_byte_order_mark(
+    tmp_path: Path, name: str, members: list[str]
+) -> None:
+    text = "".join("\ufeff" + member for member in members)
+    assert compute_total(tmp_path / name, text, is_unattended=False) == 2
+
+
+def test_comma_in_the_only_column_is_text(tmp_path: Path) -> None:
+    (tmp_path / "a.csv").write_text('unit\n"a,\nb"\nAcme, Inc.\nAcme\n')
+    plan = build_plan(Query(name="q", kind="count", clip_norm=1))
+    assert compute_totals(plan, tmp_path, decimal_mark=",").diagnostics.queries["q"].unit_count == 3
+    diagnostics = compute_totals(plan, tmp_path, is_unattended=True).diagnostics
+    assert (diagnostics.queries["q"].unit_count, diagnostics.causes) == (3, {"unquoted_delimiter": 1})
+    with pytest.raises(InputError, match="line 4: the header has one column"):
+        compute_totals(plan, tmp_path)
+
+
+@pytest.mark.parametrize("text", ["unit,x,0,1\n1,1,0,1\n", "unit,x,template,clause\ntemplate,1,nda,x\n"])
+def test_row_with_a_number_is_data_although_its_unit_is_a_column_name(tmp_path: Path, text: str) -> None:
+    """`is_data_row` takes 20 times as long as reading the row."""
+    with mock.patch("egressgate.releaser.readers.row_splitter._Header.is_data_row") as is_data_row:
+        assert compute_total(tmp_path / "a.csv", text, is_unattended=False) == 1
+    is_data_row.assert_not_called()

@@ -25,7 +25,7 @@ from egressgate.releaser.sums.units import _FOLD_CACHE, _build_fold_table, encod
 from egressgate.releaser.totals import compute_totals
 from egressgate.releaser.writer import OutcomeWriter
 from tests.unit.releaser.outcomes import FORMATS, build_plan, compute_values, write_table
-from tests.unit.releaser.unit_model import NULL_MARKERS, SUMMARY_LABELS, read_unit
+from tests.unit.releaser.unit_model import NULL_MARKERS, SUMMARY_LABELS, may_be_rounded, read_unit
 
 QUERY = Query(name="q", kind="count", clip_norm=1)
 PLAN = build_plan(QUERY)
@@ -89,6 +89,9 @@ def test_spellings_of_one_number_are_one_unit(tmp_path: Path, file_format: str, 
         ("7", "7.0 "),
         ("1.1", "1.10"),
         ("-0.50", "-0,50"),
+        ("7", "7,0"),
+        ("é", "\\xc3a9"),
+        ("Aé", "A\\xC3\\xA9"),
     ],
 )
 @pytest.mark.parametrize("file_format", FORMATS)
@@ -139,11 +142,82 @@ def test_decimal_unit_is_one_unit_in_every_format(tmp_path: Path, unit_matching:
     assert count_units(tmp_path, unit_matching=unit_matching) == 2
 
 
-@pytest.mark.parametrize("file_format", ["parquet", "egrows"])
-def test_decimal_label_loses_its_scale(tmp_path: Path, file_format: str) -> None:
-    plan = build_plan(Query(name="q", kind="count", clip_norm=1, where={"rate": ("7.5",)}))
-    path = write_table(tmp_path / f"a.{file_format}", {"unit": ["a"], "rate": [Decimal("7.50")]})
-    assert compute_values(plan, path) == {"q": [1]}
+@pytest.mark.parametrize("file_format", ["parquet", "arrow", "egrows"])
+@pytest.mark.parametrize(
+    ("cells", "categories"),
+    [
+        (pa.array([Decimal("7.50")]), ("7.5", "7")),
+        (pa.array([Decimal("7.50")]), ("7.50", "7.5")),
+        (pa.array([Decimal("7.5")], pa.decimal32(2, 1)), ("7.50", "7")),
+        (pa.array([0.5], pa.float16()), ("0.50", "0.50000001")),
+        (pa.array([1e-5]), ("0.00001", "0")),
+        (pa.array([0.7], pa.float32()), ("0.7", "0.6999999")),
+    ],
+)
+def test_label_of_a_numeric_type_matches_the_category_of_its_value(
+    tmp_path: Path, file_format: str, cells: pa.Array, categories: tuple[str, str]
+) -> None:
+    plan = build_plan(Query(name="q", kind="histogram", column="rate", categories=categories, clip_norm=1))
+    path = write_table(tmp_path / f"a.{file_format}", {"unit": ["a"], "rate": cells})
+    assert compute_values(plan, path) == {"q": [1, 0]}
+
+
+@pytest.mark.parametrize("unit_matching", [None, "exact", "normalized"])
+@pytest.mark.parametrize(
+    ("cell", "texts"),
+    [
+        (TIMESTAMP.replace(microsecond=250_000), ["2027-02-10 01:02:03.25", "2027-02-10T01:02:03.250"]),
+        (datetime.datetime(2027, 2, 10), ["2027-02-10", "2027-02-10 00:00:00.000"]),
+        (datetime.time(1, 2, 30), ["01:02:30.000000000"]),
+        (
+            TIMESTAMP.replace(tzinfo=datetime.UTC),
+            ["2027-02-10T01:02:03.000Z", "2027-02-10 02:02:03+01", "2027-02-10 06:32:03.0+0530"],
+        ),
+    ],
+)
+def test_time_is_one_unit_in_the_spelling_of_each_exporter(
+    tmp_path: Path, cell: object, texts: list[str], unit_matching: str
+) -> None:
+    write_table(tmp_path / "a.parquet", {"unit": [cell]})
+    write_table(tmp_path / "b.csv", {"unit": [*texts, "2027-02-10 01:02:03", "2027-02-10 01:02:03.250a"]})
+    assert count_units(tmp_path, unit_matching=unit_matching) == 3
+
+
+def test_conversion_to_utc_agrees_with_datetime() -> None:
+    generator, start = random.Random(1), datetime.datetime(1899, 1, 1, tzinfo=datetime.UTC)
+    times = [start + datetime.timedelta(day, generator.randrange(86_400)) for day in range(40_000)]
+    zones = [datetime.timezone(datetime.timedelta(minutes=generator.randint(-1439, 1439))) for _ in times]
+    labels: list[bytes | None] = [
+        time.astimezone(zone).isoformat().encode() for time, zone in zip(times, zones, strict=True)
+    ]
+    assert read_keys(labels, "exact") == [str(time).encode() for time in times]
+
+
+def test_integer_with_a_fraction_is_rounded_only_if_a_float_can_have_its_text() -> None:
+    floats: list[bytes | None] = [
+        b"1234567890123456768.0000",
+        b"-9007199254740992,0",
+        b"1234567890123456800.0",
+    ]
+    assert read_keys(floats, "normalized") == [None] * 3
+    assert None not in read_keys(floats, "exact")
+    integers = [b"1234567890123456789", b"1234567890123456800", b"9007199254740991", b"9" * 309, b"9" * 400]
+    assert read_keys([integer + b".00" for integer in integers], "normalized") == integers
+
+
+@pytest.mark.parametrize("file_format", ["parquet", "arrow", "egrows"])
+def test_decimal_type_is_exact_although_a_float_has_its_value(tmp_path: Path, file_format: str) -> None:
+    write_table(tmp_path / f"a.{file_format}", {"unit": [Decimal(f"{2**60 + step}.00") for step in (0, 1)]})
+    (tmp_path / "b.jsonl").write_text(f'{{"unit": {2**60 + 1}.00}}\n')
+    assert count_units(tmp_path) == 2
+
+
+@pytest.mark.parametrize("file_format", FORMATS)
+def test_files_keep_their_rows_if_directories_supply_every_column(tmp_path: Path, file_format: str) -> None:
+    (tmp_path / "unit=a").mkdir()
+    for row_count in (2, 3):
+        write_table(tmp_path / f"unit=a/{row_count}.{file_format}", {"other": range(row_count)})
+    assert compute_totals(PLAN, tmp_path).diagnostics.row_count == 5
 
 
 def test_unknown_unit_matching_is_an_error(tmp_path: Path) -> None:
@@ -181,6 +255,13 @@ def test_unknown_unit_matching_is_an_error(tmp_path: Path) -> None:
         (uuid.UUID(int=2**100), pa.array([uuid.UUID(int=2**100).bytes], pa.uuid())),
         (np.float32(7), pa.array([7])),
         ("7.50", pa.array([Decimal("7.50")])),
+        ("\\xFFA\\x5C", pa.array([b"\xffA\\"])),
+        ("\ufeffa", pa.array(["a"])),
+        *(
+            ({"id": [member]}, pa.array([{"id": [member]}]))
+            for member in (TIMESTAMP, b"C-17", Decimal("7.50"), datetime.timedelta(hours=1))
+        ),
+        (np.array([TIMESTAMP], "datetime64[ns]"), pa.array([[TIMESTAMP]])),
         ({"$oid": "5f"}, pa.array([{"$oid": "5f", "absent": None}])),
         ({"b": [7.0, None], "a": "é"}, pa.array([{"a": "é", "b": [7, None]}])),
         ({"b": 1, "a": 2}, pa.array([[("a", 2), ("b", 1)]], pa.map_(pa.string(), pa.int8()))),
@@ -214,9 +295,13 @@ def test_uuids_have_the_text_that_python_gives_them(row_count: int) -> None:
 
 def check_keys(labels: list[bytes | None]) -> None:
     units = [None if label is None else read_unit(label) for label in labels]
+    keys = [
+        unit[1] if unit and not may_be_rounded(label) else None
+        for label, unit in zip(labels, units, strict=True)
+    ]
     for table in (b"", FOLD_TABLE):
         with mock.patch.object(_FOLD_CACHE, "table", table):
-            assert read_keys(labels, "normalized") == [unit and unit[1] for unit in units]
+            assert read_keys(labels, "normalized") == keys
             assert read_keys(labels, "exact") == [unit and unit[0] for unit in units]
 
 

@@ -14,19 +14,32 @@ SUMMARY_LABELS = frozenset(("total", "totals", "subtotal", "grand total"))
 
 def read_unit(label: bytes) -> tuple[bytes, bytes] | None:
     """Return the label's text under exact and under normalized matching, or None if it is unusable."""
+    if re.fullmatch(rb"\\x([0-9a-f]{2})*", label):
+        data = bytes.fromhex(label[2:].decode())
+    elif re.fullmatch(rb"([^\\]|\\x[0-9A-F]{2})*", label):
+        data = re.sub(rb"\\x(..)", lambda match: bytes([int(match[1], 16)]), label)
+    else:
+        data = label
+    unit = _read_text(data)
+    return unit and (label, unit[1]) if data != label and spell_bytes(data).encode() == data else unit
+
+
+def _read_text(label: bytes) -> tuple[bytes, bytes] | None:
     try:
-        text = label.decode()
+        text = label.decode().lstrip("\ufeff")
     except UnicodeError:
         return label, label
     normalized = normalize_label(text)
     key = _canonicalize_text(normalized, is_normalized=True)
     if key is None or text.strip() in NULL_MARKERS or normalized in SUMMARY_LABELS or "\ufffd" in text:
         return None
-    return _canonicalize_text(text, is_normalized=False) or label, key
+    return _canonicalize_text(text, is_normalized=False) or text.encode(), key
 
 
 def _canonicalize_text(text: str, is_normalized: bool) -> bytes | None:
-    fraction_pattern = r"\.0+|[.,][0-9]*[1-9]0*" if is_normalized else r"\.0+"
+    fraction_pattern = (
+        r"[.,][0-9]+" if is_normalized and not re.fullmatch(r"-?[1-9][0-9]{,2},000", text) else r"\.0+"
+    )
     if re.fullmatch(rf"-?(0|[1-9][0-9]*)({fraction_pattern})?", text):
         return format_cell(Decimal(text.replace(",", ".")))
     if re.fullmatch(r"-?[1-9](([.,][0-9]+[eE][+-]?|[eE]\+)[0-9]{1,3}|[eE]-0[0-9]{0,2})", text):
@@ -37,3 +50,13 @@ def _canonicalize_text(text: str, is_normalized: bool) -> bytes | None:
     if re.fullmatch(r"\\x([0-9a-f]{2})+", text) and spell_bytes(data := bytes.fromhex(text[2:])) == text:
         return data
     return text.encode()
+
+
+def may_be_rounded(label: bytes | None) -> bool:
+    """Return whether `label` is usable only under exact matching."""
+    match = re.fullmatch(rb"-?([1-9][0-9]*)[.,](0+)", label or b"")
+    if not match or int(match[1]) < 2**53:
+        return False
+    return float(match[1]) == int(match[1]) or (
+        match[2] == b"0" and set(match[1][17:] + match[1][-1:]) == {48}
+    )

@@ -60,6 +60,12 @@ static inline Span make_span(const char *start, const char *end) {
     return (Span){start, (size_t)(end - start)};
 }
 
+/* A writer that appends to a compressed file, or a concatenation of files, repeats the mark in the text. */
+static inline const char *skip_byte_order_marks(const char *text, const char *end) {
+    while (end - text >= 3 && memcmp(text, "\xef\xbb\xbf", 3) == 0) text += 3;
+    return text;
+}
+
 static inline bool is_digit(char character) {
     return (uint8_t)(character - '0') < 10;
 }

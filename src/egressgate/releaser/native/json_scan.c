@@ -140,6 +140,7 @@ bool scan_json_lines(JsonScanner *scanner, const char *text, const char *end) {
     for (size_t index = 0; index < scanner->column_count; index++)
         append_offset(&scanner->columns[index].text);
     while (text < end && !scanner->has_failed) {
+        text = skip_byte_order_marks(text, end);
         size_t size_bytes = strcspn(text, "\r\n");
         uint8_t status = (uint8_t)scan_line(scanner, text, size_bytes > scanner->max_line_size_bytes);
         append_bytes(&scanner->line_statuses, &status, 1);

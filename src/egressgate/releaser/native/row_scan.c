@@ -26,7 +26,7 @@ static size_t get_line_ending_size(const Dialect *dialect, const char *text) {
 }
 
 static bool is_quoted(const Dialect *dialect, const char *field) {
-    return *field == '"' && dialect->quoting != QUOTING_NONE;
+    return *field == '"' && dialect->quoting != QUOTING_NONE && dialect->quoting != QUOTING_ESCAPED;
 }
 
 /* Return whether the character at `text`, inside quotes, only escapes the next one. */
@@ -63,6 +63,20 @@ static const char *skip_plain_field(const RowScanner *scanner, const char *text,
     return text;
 }
 
+/* Return the end of the field at `text`, in which a backslash escapes any character. */
+static const char *skip_escaped_field(const Dialect *dialect, const char *text, const char *end,
+                                      const char **suffix) {
+    for (;; text++) {
+        text = find_any(text, end, dialect->delimiter, '\r', '\n', '\\');
+        if (*text != '\\') {
+            if (*text != '\r' || get_line_ending_size(dialect, text)) return text;
+        } else if (++text == end) {
+            *suffix = "x\\";
+            return end;
+        }
+    }
+}
+
 /* Return whether each line that is not empty has the header's field count, if quotes are plain characters. */
 static bool has_complete_lines(const Dialect *dialect, const char *text, const char *end) {
     size_t field_count = 1, line_count = 0;
@@ -77,60 +91,86 @@ static bool has_complete_lines(const Dialect *dialect, const char *text, const c
     return line_count > 1;
 }
 
-/* Remove a byte-order mark, spaces and quotes. */
+/* Remove spaces and quotes. */
 static Span trim_name(Span name) {
     const char *start = name.start, *end = start + name.size_bytes;
-    if (name.size_bytes >= 3 && memcmp(start, "\xef\xbb\xbf", 3) == 0) start += 3;
     while (start < end && (*start == ' ' || *start == '"')) start++;
     while (start < end && (end[-1] == ' ' || end[-1] == '"')) end--;
     return make_span(start, end);
 }
 
-static bool has_column_name(const RowScanner *scanner) {
-    if (scanner->name_count == 0) return false;
-    Span key = trim_name(scanner->fields[scanner->key_index]);
+static bool is_column_name(const RowScanner *scanner, Span text) {
     for (size_t index = 0; index < scanner->name_count; index++) {
-        if (equals_ignoring_case(key, scanner->names[index])) return true;
+        if (equals_ignoring_case(text, scanner->names[index])) return text.size_bytes > 0;
     }
     return false;
 }
 
-/* `size_bytes` excludes the line ending. */
-static ScanStatus classify_row(const RowScanner *scanner, ScannedRow row, size_t size_bytes, bool has_quotes) {
+/* Any character outside ASCII counts as a letter. */
+static bool has_letter(Span text) {
+    for (size_t index = 0; index < text.size_bytes; index++) {
+        if ((uint8_t)text.start[index] >= 0x80 || is_upper_case(text.start[index] & ~0x20)) return true;
+    }
+    return false;
+}
+
+/* A header has a column name in the key field. Unless it also has the key's name, a number shows it to be data. */
+static bool may_be_header(const RowScanner *scanner) {
+    if (scanner->key_index >= scanner->name_count) return false;
+    Span key = trim_name(scanner->fields[scanner->key_index]), key_name = scanner->names[scanner->key_index];
+    if (!is_column_name(scanner, key)) return false;
+    size_t key_name_count = 0;
+    for (size_t index = 0; index < scanner->dialect.field_count; index++)
+        key_name_count += equals_ignoring_case(trim_name(scanner->fields[index]), key_name);
+    if (key_name_count > 0 && has_letter(key_name)) return true;
+    if (key_name_count != 1 && !has_letter(key)) return false;
+    for (size_t index = 0; index < scanner->dialect.field_count; index++) {
+        Span cell = trim_name(scanner->fields[index]);
+        if (cell.size_bytes > 0 && !has_letter(cell) && !is_column_name(scanner, cell)) return false;
+    }
+    return true;
+}
+
+/* `content` excludes any byte-order mark and the line ending. */
+static ScanStatus classify_row(const RowScanner *scanner, ScannedRow row, Span content, bool has_quotes) {
     const Dialect *dialect = &scanner->dialect;
+    size_t size_bytes = content.size_bytes;
     if (size_bytes == 0) return SCAN_BLANK;
     if (row.delimiter_count + 1 != dialect->field_count) {
         for (size_t index = 0; index < size_bytes; index++) {
-            if (memchr(",;\t| \"\r", row.start[index], 7) == NULL) return SCAN_WRONG_FIELD_COUNT;
+            if (memchr(",;\t| \"\r", content.start[index], 7) == NULL) return SCAN_WRONG_FIELD_COUNT;
         }
         return SCAN_BLANK;
     }
     if (size_bytes > scanner->max_row_size_bytes) return SCAN_OVERSIZED;
     if (has_quotes && dialect->quoting == QUOTING_UNKNOWN && has_complete_lines(dialect, row.start, row.end))
         return SCAN_COMPLETE_LINES;
-    return has_column_name(scanner) ? SCAN_COLUMN_NAME : SCAN_WELL_FORMED;
+    return may_be_header(scanner) ? SCAN_COLUMN_NAME : SCAN_WELL_FORMED;
 }
 
 static ScannedRow scan_row(RowScanner *scanner, const char *start, const char *end) {
     const Dialect *dialect = &scanner->dialect;
     ScannedRow row = {.status = SCAN_INCOMPLETE, .start = start, .end = end};
     bool has_quotes = false;
+    start = skip_byte_order_marks(start, end);
     for (const char *text = start;; row.delimiter_count++, text++) {
         const char *field = text, *field_end;
         if (is_quoted(dialect, field)) {
             has_quotes = true;
             for (text = field_end = skip_quoted_field(scanner, field, end, &row.suffix); *text == ' ';) text++;
         } else {
-            text = field_end = skip_plain_field(scanner, field, end);
             row.suffix = field == end ? "" : "x";
+            text = field_end = dialect->quoting == QUOTING_ESCAPED
+                                   ? skip_escaped_field(dialect, field, end, &row.suffix)
+                                   : skip_plain_field(scanner, field, end);
         }
         if (text == end) return row;
         if (row.delimiter_count < dialect->field_count)
             scanner->fields[row.delimiter_count] = make_span(field, field_end);
-        if (*text == dialect->delimiter) continue;
+        if (*text == dialect->delimiter && *text != '\n') continue;
         row.end = text + get_line_ending_size(dialect, text);
         row.status =
-            row.end == text ? SCAN_STRAY_QUOTE : classify_row(scanner, row, (size_t)(text - start), has_quotes);
+            row.end == text ? SCAN_STRAY_QUOTE : classify_row(scanner, row, make_span(start, text), has_quotes);
         return row;
     }
 }
@@ -159,6 +199,22 @@ static void append_quoted_text(const Dialect *dialect, Span field, ByteVector *c
     append_bytes(cells, start, (size_t)(end - start));
 }
 
+/* The letters are those of PostgreSQL's COPY. MySQL writes a NUL as \0, which is read like any other NUL. */
+static void append_escaped_text(Span field, ByteVector *cells) {
+    static const char letters[] = "bfnrtv", characters[] = "\b\f\n\r\t\v";
+    const char *start = field.start, *end = start + field.size_bytes;
+    for (const char *text; (text = memchr(start, '\\', (size_t)(end - start))) != NULL; start = text + 2) {
+        append_bytes(cells, start, (size_t)(text - start));
+        const char *letter = memchr(letters, text[1], sizeof letters - 1);
+        if (text[1] == '0') {
+            append_bytes(cells, u8"\ufffd", 3);
+        } else {
+            append_bytes(cells, letter == NULL ? text + 1 : &characters[letter - letters], 1);
+        }
+    }
+    append_bytes(cells, start, (size_t)(end - start));
+}
+
 static void replace_comma_of_integer(char *text, const char *end, bool is_declared) {
     const char *digits = text += *text == '-';
     while (text < end && is_digit(*text)) text++;
@@ -173,6 +229,9 @@ static void append_cell(const Dialect *dialect, Span field, size_t row_index, De
     size_t offset = cells->size_bytes;
     if (is_quoted(dialect, field.start)) {
         append_quoted_text(dialect, field, cells);
+    } else if (dialect->quoting == QUOTING_ESCAPED) {
+        if (field.size_bytes == 2 && memcmp(field.start, "\\N", 2) == 0) field.size_bytes = 0;
+        append_escaped_text(field, cells);
     } else {
         append_bytes(cells, field.start, field.size_bytes);
     }

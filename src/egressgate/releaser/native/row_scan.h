@@ -19,10 +19,10 @@ typedef enum {
     SCAN_COMPLETE_LINES, /* With QUOTING_UNKNOWN: it spans lines that each have the header's field count. */
 } ScanStatus;
 
-typedef enum { QUOTING_RFC_4180, QUOTING_BACKSLASH, QUOTING_NONE, QUOTING_UNKNOWN } Quoting;
+typedef enum { QUOTING_RFC_4180, QUOTING_BACKSLASH, QUOTING_NONE, QUOTING_UNKNOWN, QUOTING_ESCAPED } Quoting;
 
 typedef struct {
-    char delimiter;
+    char delimiter; /* LF if a row is one field, in which every other character is text. */
     Quoting quoting;
     bool ends_row_at_carriage_return; /* Otherwise only LF and CR LF end a row. */
     size_t field_count;
@@ -32,7 +32,7 @@ typedef struct {
     Dialect dialect;
     size_t max_row_size_bytes;
     size_t key_index;
-    Span *names; /* Of the header, with `name_count` items. */
+    Span *names; /* Of the header's fields. `name_count` is `field_count`, or 0 to recognize no header. */
     size_t name_count;
     /* Whether an RFC 4180 field has held a backslash before a quote. If the file is really in the backslash
      * dialect, that field may have ended early, and its real closing quote is then in an unquoted field. So

@@ -17,10 +17,10 @@ typedef struct {
     size_t row, last_call_row, call_count;
     KeyTable call_results; /* From a label to the Span, in `result_texts`, that `normalize_text` gave. */
     Arena result_texts;
-    bool is_ascii, has_upper_case; /* Of the CLASSIFIED_ROW_COUNT rows around the current one. */
+    bool is_ascii, has_upper_case, has_backslash; /* Of the CLASSIFIED_ROW_COUNT rows around the current one. */
     bool has_failed;
-    ByteVector normalized, spelling, key; /* Capacity for the current row. */
-    TextColumn keys;                      /* Empty for as long as each key equals its label. */
+    ByteVector blob, normalized, spelling, key; /* Capacity for the current row. */
+    TextColumn keys;                            /* Empty for as long as each key equals its label. */
     uint8_t *statuses;
     UnalignedInt64 *key_hashes, *spelling_hashes;
     Py_ssize_t fault_counts[UNIT_USABLE];
@@ -99,8 +99,9 @@ static Span normalize_label(UnitReader *reader, Span label, bool is_ascii) {
     return (Span){output, text.size_bytes};
 }
 
-/* Change `spelling` and `key`, which both start as `label`. Bytes that are not UTF-8 stay as they are. */
-static UnitFault read_unit(UnitReader *reader, Span label, Span *spelling, Span *key) {
+/* Set `spelling` and `key`. Bytes that are not UTF-8 stay as they are. */
+static UnitFault read_text(UnitReader *reader, Span label, Span *spelling, Span *key) {
+    *spelling = *key = label;
     uint8_t all_bits = 0;
     for (size_t index = 0; !reader->is_ascii && all_bits < 0x80 && index < label.size_bytes; index++)
         all_bits |= (uint8_t)label.start[index];
@@ -108,8 +109,12 @@ static UnitFault read_unit(UnitReader *reader, Span label, Span *spelling, Span 
     if (!is_ascii && !is_utf8(label))
         return is_equal(label, (Span)SPAN(OVERSIZED_LABEL)) ? UNIT_OVERSIZED : UNIT_USABLE;
     if (!is_ascii && label.size_bytes > MAX_UNIT_SIZE_BYTES) return UNIT_OVERSIZED;
+    /* The first field of a delimited row loses these marks, so the same unit must lose them everywhere. */
+    const char *end = label.start + label.size_bytes;
+    if (!is_ascii) *spelling = label = make_span(skip_byte_order_marks(label.start, end), end);
     Span normalized = *key = normalize_label(reader, label, is_ascii);
     if (is_ascii && !may_be_special(normalized)) return UNIT_USABLE;
+    if (!reader->is_exact && may_be_rounded_integer(normalized)) return UNIT_ROUNDED;
     char *output = reserve_output(reader, &reader->key, normalized);
     if (output == NULL || !canonicalize_text(key, true, output)) return UNIT_ROUNDED;
     if (!is_equal(label, *key) && (output = reserve_output(reader, &reader->spelling, label)) != NULL)
@@ -117,6 +122,19 @@ static UnitFault read_unit(UnitReader *reader, Span label, Span *spelling, Span 
     if (is_ascii && is_digit(*normalized.start)) return UNIT_USABLE;
     UnitFault fault = find_marker(label, normalized);
     return reader->allows_markers && fault <= UNIT_SUMMARY ? UNIT_USABLE : fault;
+}
+
+/* The escapes of bytes that are UTF-8 may also be a text of their own, so they share only its key. */
+static UnitFault read_unit(UnitReader *reader, Span label, Span *spelling, Span *key) {
+    Span bytes = label;
+    if (reader->has_backslash && memchr(label.start, '\\', label.size_bytes) != NULL) {
+        char *output = reserve_output(reader, &reader->blob, label);
+        if (output != NULL) bytes = decode_blob_text(label, output);
+        reader->is_ascii = false, reader->has_upper_case = true;
+    }
+    UnitFault fault = read_text(reader, bytes, spelling, key);
+    if (bytes.start != label.start && is_utf8(bytes)) *spelling = label;
+    return fault;
 }
 
 static void append_key(UnitReader *reader, Span label, Span key) {
@@ -156,11 +174,13 @@ static void classify_rows(UnitReader *reader, size_t start_row) {
     const Rows *labels = &reader->labels;
     size_t end_row = start_row + CLASSIFIED_ROW_COUNT;
     size_t end = get_offset(labels, end_row < labels->end_row ? end_row : labels->end_row);
-    uint8_t all_bits = 0, has_upper_case = 0;
+    uint8_t all_bits = 0, has_upper_case = 0, has_backslash = 0;
     for (size_t index = get_offset(labels, start_row); index < end; index++) {
         all_bits |= (uint8_t)labels->elements[index];
         has_upper_case |= is_upper_case(labels->elements[index]);
+        has_backslash |= labels->elements[index] == '\\';
     }
+    reader->has_backslash = has_backslash;
     reader->is_ascii = all_bits < 0x80, reader->has_upper_case = has_upper_case;
 }
 
@@ -226,6 +246,7 @@ PyObject *read_units(PyObject *Py_UNUSED(module), PyObject *arguments) {
     key_table_free(&reader.call_results);
     arena_free(&reader.result_texts);
     free_text_column(&reader.keys);
+    free(reader.blob.data);
     free(reader.normalized.data);
     free(reader.spelling.data);
     free(reader.key.data);

@@ -1,6 +1,11 @@
 #define _GNU_SOURCE
 #include "unit_text.h"
 
+#include <float.h>
+#include <stdio.h>
+
+#include "time_text.h"
+
 /* `may_be_special` must hold for each of these. */
 static const Span NULL_MARKERS[] = {
     SPAN("NA"),   SPAN("N/A"),  SPAN("n/a"),  SPAN("#N/A"),   SPAN("<NA>"),   SPAN("\\N"),
@@ -30,20 +35,38 @@ bool is_utf8(Span span) {
     return true;
 }
 
-static int decode_hex_digit(char digit) {
-    return is_digit(digit) ? digit - '0' : digit >= 'a' && digit <= 'f' ? digit - 'a' + 10 : -1;
+/* `first_letter` is the digit for 10. */
+static int decode_hex_digit(char digit, char first_letter) {
+    if (is_digit(digit)) return digit - '0';
+    return digit >= first_letter && digit < first_letter + 6 ? digit - first_letter + 10 : -1;
 }
 
-/* Bytes that are UTF-8 are spelled as that text, so only the escapes of other bytes name them. */
+static bool decode_hex_pair(const char *digits, char first_letter, char *output) {
+    int high = decode_hex_digit(digits[0], first_letter), low = decode_hex_digit(digits[1], first_letter);
+    *output = (char)(high * 16 + low);
+    return high >= 0 && low >= 0;
+}
+
+/* Decode PostgreSQL's notation. `text` is not empty. */
 static Span unescape_bytes(Span text, char *output) {
-    if (text.size_bytes % 2 != 0 || text.start[1] != 'x') return text;
+    if (text.size_bytes % 2 != 0 || memcmp(text.start, "\\x", 2) != 0) return text;
     Span bytes = {output, text.size_bytes / 2 - 1};
     for (size_t index = 0; index < bytes.size_bytes; index++) {
-        int high = decode_hex_digit(text.start[2 * index + 2]), low = decode_hex_digit(text.start[2 * index + 3]);
-        if (high < 0 || low < 0) return text;
-        output[index] = (char)(high << 4 | low);
+        if (!decode_hex_pair(text.start + 2 * index + 2, 'a', output + index)) return text;
     }
-    return is_utf8(bytes) ? text : bytes;
+    return bytes;
+}
+
+Span decode_blob_text(Span text, char *output) {
+    Span bytes = unescape_bytes(text, output);
+    if (bytes.start == output) return bytes;
+    char *next = output;
+    for (const char *start = text.start, *end = start + text.size_bytes; start < end; start++, next++) {
+        if ((*next = *start) != '\\') continue;
+        if (end - start < 4 || start[1] != 'x' || !decode_hex_pair(start + 2, 'A', next)) return text;
+        start += 3;
+    }
+    return make_span(output, next);
 }
 
 static const char *skip_digits(const char *text, const char *end) {
@@ -89,8 +112,13 @@ static Span canonicalize_fraction(Span number, const char *point, bool is_normal
     Span trimmed = trim_fraction(number, point);
     size_t point_index = (size_t)(point - trimmed.start);
     if (trimmed.size_bytes == point_index) return trimmed;
-    /* Only the file's dialect can show that 1,000 is the integer 1. */
-    if (!is_normalized || trimmed.size_bytes == point_index + 1) return number;
+    if (!is_normalized) return number;
+    if (trimmed.size_bytes == point_index + 1) {
+        /* Only the file's dialect can show that 1,000 is the integer 1. */
+        const char *digit = number.start + (*number.start == '-');
+        bool may_group_digits = number.size_bytes == point_index + 4 && point - digit <= 3 && *digit != '0';
+        return may_group_digits ? number : trim_fraction(make_span(number.start, point), point);
+    }
     if (*point == '.') return trimmed;
     trimmed.start = memcpy(output, trimmed.start, trimmed.size_bytes);
     output[point_index] = '.';
@@ -100,17 +128,41 @@ static Span canonicalize_fraction(Span number, const char *point, bool is_normal
 bool canonicalize_text(Span *text, bool is_normalized, char *output) {
     if (text->size_bytes == 0) return true;
     if (*text->start == '\\') {
-        *text = unescape_bytes(*text, output);
+        /* Bytes that are UTF-8 are spelled as that text, so only the escapes of other bytes name them. */
+        Span bytes = unescape_bytes(*text, output);
+        if (!is_utf8(bytes)) *text = bytes;
         return true;
     }
     const char *end = text->start + text->size_bytes, *digit = text->start + (*text->start == '-');
     const char *point = skip_digits(digit, end);
+    if (point < end && (*point == '-' || *point == ':')) {
+        *text = canonicalize_time(*text, output);
+        return true;
+    }
     if (point == digit || (*digit == '0' && point > digit + 1)) return true;
     const char *letter = point < end && (*point == '.' || *point == ',') ? skip_digits(point + 1, end) : point;
     if (letter == point + 1) return true;
     if (letter == end) *text = canonicalize_fraction(*text, point, is_normalized, output);
     bool has_exponent = end - letter > 1 && (*letter == 'e' || *letter == 'E');
     return !has_exponent || point != digit + 1 || *digit == '0' || expand_exponent(text, digit, letter, output);
+}
+
+bool may_be_rounded_integer(Span text) {
+    if (text.size_bytes <= DBL_DECIMAL_DIG) return false;
+    const char *end = text.start + text.size_bytes, *digit = text.start + (*text.start == '-');
+    const char *point = skip_digits(digit, end), *zeros = end;
+    if (end - point < 2 || (*point != '.' && *point != ',') || *digit == '0') return false;
+    while (zeros[-1] == '0') zeros--;
+    size_t digit_count = (size_t)(point - digit);
+    char digits[DBL_MAX_10_EXP + 2] = {0}, float_digits[sizeof digits];
+    if (zeros != point + 1 || digit_count >= sizeof digits) return false;
+    double value = strtod(memcpy(digits, digit, digit_count), NULL);
+    if (value < (double)FLOAT64_INTEGER_LIMIT) return false;
+    /* A writer of the shortest digits pads them with zeros, as in 1234567890123456800.0. */
+    if (end - point == 2 && digit_count - strspn(digits + DBL_DECIMAL_DIG, "0") == DBL_DECIMAL_DIG && point[-1] == '0')
+        return true;
+    snprintf(float_digits, sizeof float_digits, "%.0f", value);
+    return strcmp(digits, float_digits) == 0;
 }
 
 UnitFault find_marker(Span label, Span normalized) {

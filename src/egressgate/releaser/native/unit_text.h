@@ -32,6 +32,7 @@ static inline bool may_be_special(Span text) {
     if (text.size_bytes == 0) return false;
     char first = text.start[0], last = text.start[text.size_bytes - 1];
     if (text.size_bytes == 36 && text.start[8] == '-') return false; /* A UUID, whose digits are unpredictable. */
+    if (text.size_bytes > 19 && text.start[13] == ':') return true; /* A timestamp may end in Z. */
     return first == '\\' || (is_digit(last) ? is_digit(first) || first == '-' : text.size_bytes <= 11);
 }
 
@@ -39,8 +40,17 @@ static inline bool may_be_special(Span text) {
  *
  * A number loses its exponent and a fraction of zeros, and escaped bytes such as \xff01 become those bytes.
  * 1.1, 1.10 and 1,1 may be one number or three identifiers, so they share a text only if `is_normalized`.
- * Return false for a number that may have been rounded. */
+ * A timestamp or a time follows time_text.h. Return false for a number that may have been rounded. */
 bool canonicalize_text(Span *text, bool is_normalized, char *output);
+
+/* Return whether `text` is what a float from 2^53 gives with a fixed number of fraction digits.
+ *
+ * Unlike a number with an exponent, an exact decimal can have the same text. */
+bool may_be_rounded_integer(Span text);
+
+/* Write to `output` the bytes that PostgreSQL spells as \xff41 and DuckDB as \xFFA, or else return `text`, which
+ * must not be empty. */
+Span decode_blob_text(Span text, char *output);
 
 /* Judge a UTF-8 `label`. `normalized` is that label without letter case, padding and Unicode composition. */
 UnitFault find_marker(Span label, Span normalized);

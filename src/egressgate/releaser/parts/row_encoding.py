@@ -66,14 +66,15 @@ def _encode_value(value: Any) -> bytes:
 
 
 def _encode_irregular_value(value: Any, ancestor_ids: set[int]) -> bytes:
-    """Encode what msgspec cannot: unpaired surrogates and long integers. Excess nesting becomes null."""
+    """Encode typed scalars, unpaired surrogates and long integers, at any depth. Excess nesting is null."""
+    value = _convert_numpy_value(value)
     if isinstance(value, str):
         return json.dumps(value).encode()
     if type(value) is int:
         return format_cell(value) or b""
     if not isinstance(value, Mapping | list | tuple | set | frozenset):
         try:
-            return _ENCODER.encode(value)
+            return _ENCODER.encode(_spell_scalar(value))
         except (ValueError, RecursionError):
             return b"null"
     if id(value) in ancestor_ids or len(ancestor_ids) >= _MAX_REPAIR_DEPTH:
@@ -91,26 +92,49 @@ def _encode_key(key: object) -> bytes:
 
 def _convert_cell(cell: Any) -> Any:
     """Spell a cell that JSON has no type for as the readers spell it in a typed column."""
-    if hasattr(cell, "tolist") and not isinstance(cell, memoryview):
-        original, cell = cell, cell.tolist()
-        # NumPy returns a count for a timestamp that datetime cannot hold.
-        if type(cell) is int and (
-            scale := _NANOSECONDS_BY_NUMPY_TYPE.get(str(getattr(original, "dtype", "")))
-        ):
-            return spell_bytes(format_timestamp_count(cell * scale, has_time_zone=False))
+    cell = _convert_numpy_value(cell)
     if isinstance(cell, float) and not math.isfinite(cell):
         return msgspec.Raw(json.dumps(cell))  # msgspec would write null, on which nothing alerts.
-    if isinstance(cell, bytes | bytearray | memoryview):
-        return spell_bytes(bytes(cell))
-    if isinstance(cell, Decimal) and (cell.is_nan() or abs(cell.adjusted()) > _MAX_DECIMAL_EXPONENT):
-        return msgspec.Raw("NaN") if cell.is_nan() else str(cell)
-    if isinstance(cell, Decimal) and cell != cell.to_integral_value() and cell.as_tuple().digits[-1] == 0:
-        return msgspec.Raw(f"{cell:f}")  # A number keeps its scale as a unit, and loses it as a label.
-    if isinstance(cell, Decimal | datetime.date | datetime.time | datetime.timedelta):
-        # pandas.NaT is a datetime that differs from itself.
-        text = format_cell(cell) if cell == cell else None
-        return text and spell_bytes(text)
+    if isinstance(cell, Decimal) and _is_exact_as_json_fraction(cell):
+        return msgspec.Raw(f"{cell:f}")  # Unlike a string, it matches a label that has another scale.
+    cell = _spell_scalar(cell)
     return cell if is_plain_json(cell) else _confine_cell(cell)
+
+
+def _is_exact_as_json_fraction(cell: Decimal) -> bool:
+    """The reader keeps the text of a number that ends in 0, and reads any other as a float."""
+    if (
+        not cell.is_finite()
+        or abs(cell.adjusted()) > _MAX_DECIMAL_EXPONENT
+        or cell == cell.to_integral_value()
+    ):
+        return False
+    return cell.as_tuple().digits[-1] == 0 or repr(float(cell)) == f"{cell:f}"
+
+
+def _convert_numpy_value(value: Any) -> Any:
+    if not hasattr(value, "tolist") or isinstance(value, memoryview):
+        return value
+    if getattr(getattr(value, "dtype", None), "kind", "") != "M":
+        return value.tolist()
+    if value.ndim:
+        return list(map(_convert_numpy_value, value))
+    # NumPy returns a count for a timestamp that datetime cannot hold.
+    if type(cell := value.tolist()) is int and (scale := _NANOSECONDS_BY_NUMPY_TYPE.get(str(value.dtype))):
+        return spell_bytes(format_timestamp_count(cell * scale, has_time_zone=False))
+    return cell
+
+
+def _spell_scalar(value: Any) -> Any:
+    if isinstance(value, bytes | bytearray | memoryview):
+        return spell_bytes(bytes(value))
+    if isinstance(value, Decimal) and (value.is_nan() or abs(value.adjusted()) > _MAX_DECIMAL_EXPONENT):
+        return msgspec.Raw("NaN") if value.is_nan() else str(value)
+    if isinstance(value, Decimal | datetime.date | datetime.time | datetime.timedelta):
+        # pandas.NaT is a datetime that differs from itself.
+        text = format_cell(value) if value == value else None
+        return text and spell_bytes(text)
+    return value
 
 
 def _confine_cell(cell: Any) -> msgspec.Raw | str:

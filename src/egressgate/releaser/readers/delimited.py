@@ -5,6 +5,7 @@ can change how another is read: `007` and `7` stay distinct. An empty cell is nu
 the empty string.
 """
 
+import codecs
 import csv
 import re
 from collections.abc import Callable, Iterator
@@ -15,7 +16,7 @@ import pyarrow as pa
 
 from egressgate.errors import InputError
 from egressgate.privacy.plan import normalize_label
-from egressgate.releaser.causes import MAX_ROW_SIZE_BYTES, Anomaly, FramingFault
+from egressgate.releaser.causes import MAX_ROW_SIZE_BYTES, Anomaly, Cause, FramingFault
 from egressgate.releaser.options import ReadOptions
 from egressgate.releaser.readers.base import (
     Batches,
@@ -24,7 +25,14 @@ from egressgate.releaser.readers.base import (
     find_column_indexes,
     get_columns,
 )
-from egressgate.releaser.readers.row_splitter import Block, Dialect, Quoting, RowSplitter, split_columns
+from egressgate.releaser.readers.row_splitter import (
+    Block,
+    Dialect,
+    Quoting,
+    RowSplitter,
+    find_malformed_line,
+    split_columns,
+)
 from egressgate.releaser.readers.text import read_chunks, repair_encoding
 from egressgate.releaser.readers.workers import Workers
 from egressgate.releaser.sources.outcome_file import OutcomeFile
@@ -83,13 +91,18 @@ def _split_file(file: OutcomeFile, layout: Layout) -> Iterator[tuple[Block, _Blo
         value_names = {column.name for column in layout.value_columns}
         fields = {name: (index, "" if name in value_names else marks) for name, index in indexes.items()}
         parse_block = partial(_parse_block, dialect=dialect, fields=fields, decimal_marks=marks)
-        blocks = splitter.read_blocks(dialect, names, indexes.get(layout.unit_column))
+        blocks = splitter.read_blocks(_get_row_dialect(dialect), names, indexes.get(layout.unit_column))
         yield from ((block, parse_block) for block in blocks)
+
+
+def _get_row_dialect(dialect: Dialect) -> Dialect:
+    """A header of one column does not show its writer's delimiter, so no character divides its rows."""
+    return dialect._replace(delimiter=b"\n") if dialect.field_count == 1 else dialect
 
 
 def _read_header(lines: Iterator[bytes]) -> bytes:
     """Return the first row that is not blank, with its line ending, or nothing if there is none."""
-    header = b""
+    header, lines = b"", (line.replace(codecs.BOM_UTF8, b"") for line in lines)
     text_lines = dropwhile(lambda line: not line.strip(_BLANK_LINE_CHARACTERS), lines)
     for line in islice(text_lines, _MAX_HEADER_LINE_COUNT):
         header += line
@@ -104,9 +117,11 @@ def _read_header(lines: Iterator[bytes]) -> bytes:
 
 def _choose_delimiter(header: str, file: OutcomeFile, layout: Layout) -> tuple[str, list[str]]:
     """Split `header` at the delimiter that yields the most of the plan's columns."""
-    default_delimiter = "\t" if ".tsv" in file.path.rpartition("/")[2].lower() else ","
+    csv_delimiter = ";" if layout.options.decimal_mark == "," else ","
+    default_delimiter = "\t" if ".tsv" in file.path.rpartition("/")[2].lower() else csv_delimiter
+    escape = "\\" if layout.options.field_quoting == "escaped" else None
     return max(
-        ((delimiter, _split_header(header, delimiter)) for delimiter in _DELIMITERS),
+        ((delimiter, _split_header(header, delimiter, escape)) for delimiter in _DELIMITERS),
         key=lambda split: (
             len(set(map(normalize_label, split[1])) & set(layout.column_names)),
             len(split[1]),
@@ -124,7 +139,7 @@ def _choose_quoting(header: bytes, delimiter: bytes, file: OutcomeFile, options:
     has_quoted_name = delimiter + b'"' in delimiter + header
     if options.field_quoting is not None:
         quoting = Quoting[options.field_quoting.upper()]
-        return Quoting.RFC4180 if quoting == Quoting.NONE and has_quoted_name else quoting
+        return Quoting.RFC4180 if quoting in (Quoting.NONE, Quoting.ESCAPED) and has_quoted_name else quoting
     has_quoting = delimiter in b",;" or has_quoted_name
     is_spark_part = _SPARK_PART_PATTERN.match(file.path.rpartition("/")[2])
     if options.is_unattended and (is_spark_part or not has_quoting):
@@ -132,9 +147,9 @@ def _choose_quoting(header: bytes, delimiter: bytes, file: OutcomeFile, options:
     return Quoting.RFC4180 if has_quoting else Quoting.UNKNOWN
 
 
-def _split_header(header: str, delimiter: str) -> list[str]:
+def _split_header(header: str, delimiter: str, escape: str | None) -> list[str]:
     try:
-        return next(csv.reader([header], delimiter=delimiter))
+        return next(csv.reader([header], delimiter=delimiter, escapechar=escape))
     except csv.Error:
         return []
 
@@ -147,6 +162,10 @@ def _parse_block(
     No column of a plan has such a name. Files whose marks differ get different schemas, and are not joined.
     """
     text = repair_encoding(b"".join(block.pieces), block.first_line_number, block.anomalies)
-    arrays = split_columns(text, dialect, fields.values() or [(0, "")])
+    may_have_more_fields = dialect.field_count == 1 and dialect.delimiter in text
+    if may_have_more_fields and (line_index := find_malformed_line(text, dialect)) is not None:
+        location = f"line {block.first_line_number + line_index}"
+        block.anomalies.append(Anomaly(Cause.UNQUOTED_DELIMITER, location))
+    arrays = split_columns(text, _get_row_dialect(dialect), fields.values() or [(0, "")])
     columns = dict(zip(fields, arrays, strict=False)) | {f" {decimal_marks}": pa.nulls(len(arrays[0]))}
     return pa.Table.from_arrays(list(columns.values()), list(columns))

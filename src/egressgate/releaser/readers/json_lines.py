@@ -23,17 +23,18 @@ from egressgate.releaser.sources.file_names import split_file_name
 from egressgate.releaser.sources.outcome_file import OutcomeFile
 from egressgate.releaser.sums.batches import EncodedBatch, encode_anomalies, encode_batch
 from egressgate.releaser.sums.cell_text import MAX_UNIT_SIZE_BYTES, OVERSIZED_LABEL, format_cell, format_unit
-from egressgate.releaser.sums.layout import Layout
+from egressgate.releaser.sums.layout import LabelColumn, Layout
 from egressgate.releaser.sums.rows import build_text_array, view_texts
 
 LINE_ROW, _LINE_BLANK, _LINE_MALFORMED, _LINE_OVERSIZED = range(4)  # As in native/json_scan.h.
+_MAX_KEY_SIZE_BYTES = 2**14  # A column's name has at most 256 characters, before any escapes.
 _SCALAR_DECODER = json.JSONDecoder(parse_int=str, strict=False)
 _NESTED_DECODER = json.JSONDecoder(parse_int=Decimal, strict=False)
 # How a JSON document starts if it is an array of rows, or is indented.
 _DOCUMENT_PATTERN = re.compile(rb"\s*(?:[\[{][ \t]*[\r\n]|\[\s*\{)")
 
 # A string without escapes, an integer, or a number such as 7.50, whose scale a float would lose, is its text.
-_PLAIN_KEY_PATTERN = r'^("[^\\]*"|0|-?[1-9][0-9]*|-?[0-9]+\.[0-9]*[1-9]0+)$'
+_PLAIN_KEY_PATTERN = r'^("[^\\]*"|0|-?[1-9][0-9]*|-?[0-9]+\.([0-9]*[1-9]|0)0+)$'
 # A column of a column-oriented document: an object whose keys are row numbers, or 100 or more values.
 _COLUMN_PATTERN = re.compile(rb'\{\s*"[0-9]+"\s*:|(?:[^,]*+,){99}')
 
@@ -167,6 +168,8 @@ def _quote_names(column_names: tuple[str, ...]) -> tuple[bytes, ...]:
 
 
 def _find_column(column_names: tuple[str, ...], quoted_key: bytes) -> int:
+    if len(quoted_key) > _MAX_KEY_SIZE_BYTES:
+        return -1
     name = normalize_label(str(_decode_scalar(quoted_key.decode())))
     return column_names.index(name) if name in column_names else -1
 
@@ -179,11 +182,10 @@ def convert_column(cells: pa.Array, name: str, layout: Layout) -> pa.Array:
     if name == layout.unit_column:
         is_irregular = pc.invert(pc.match_substring_regex(cells, _PLAIN_KEY_PATTERN))
         return _replace_cells(pc.ascii_trim(cells, '"'), cells, is_irregular, _format_unit)
-    if any(column.name == name for column in layout.label_columns):
+    if column := next((column for column in layout.label_columns if column.name == name), None):
         labels = cells.dictionary_encode()
-        return pa.DictionaryArray.from_arrays(
-            labels.indices, _format_cells(labels.dictionary, _format_scalar)
-        )
+        texts = _format_cells(labels.dictionary, partial(_format_label, column))
+        return pa.DictionaryArray.from_arrays(labels.indices, texts)
     if count_byte(data, b"\\"):
         cells = _replace_cells(cells, cells, pc.match_substring(cells, "\\"), _format_scalar)
     return cells
@@ -206,6 +208,11 @@ def _format_cells(cells: pa.Array, format_value: Callable[[str], bytes | None]) 
 
 def _format_scalar(cell: str) -> bytes | None:
     return format_cell(_decode_scalar(cell))
+
+
+def _format_label(column: LabelColumn, cell: str) -> bytes | None:
+    is_listed_number = cell[-1].isdigit() and (label := column.spell_number(cell)) in column.codes_by_label
+    return label.encode() if is_listed_number else _format_scalar(cell)
 
 
 def _format_unit(cell: str) -> bytes | None:

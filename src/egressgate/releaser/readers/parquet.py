@@ -64,7 +64,8 @@ def read_small_file(file: OutcomeFile, layout: Layout, anomalies: list[Anomaly])
         table = reader.read_all(indexes, use_threads=False)
     if table.num_rows != row_count:
         raise DamagedFileError("the row groups do not have the number of rows that the footer states")
-    yield table
+    # Tables without columns would lose their rows when they are concatenated.
+    yield table if table.num_columns else pa.table({"": pa.nulls(row_count)})
 
 
 @lru_cache(maxsize=64)

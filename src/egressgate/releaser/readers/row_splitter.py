@@ -44,6 +44,7 @@ class Quoting(IntEnum):
     BACKSLASH = 1
     NONE = 2
     UNKNOWN = 3  # RFC 4180, but a quoted field whose lines are all complete rows is a fault.
+    ESCAPED = 4
 
 
 class Dialect(NamedTuple):
@@ -67,6 +68,12 @@ def split_columns(text: bytes, dialect: Dialect, fields: Iterable[tuple[int, str
     """Return a column of well-formed rows for each field index. Its decimal marks may turn 7,0 into 7.0."""
     columns = split_delimited_rows(text, dialect, tuple(fields))
     return [build_text_array(offsets, cells, validity) for validity, offsets, cells in columns]
+
+
+def find_malformed_line(text: bytes, dialect: Dialect) -> int | None:
+    """Return the index of the line that starts the first row that is not well-formed in `dialect`."""
+    start = find_irregular_row(text, 0, dialect, len(text), 0, (), False)[1]
+    return count_lines(text, 0, start) if start < len(text) else None
 
 
 class RowSplitter:
@@ -100,6 +107,8 @@ class RowSplitter:
             if block.pieces or block.anomalies:
                 yield block
         if self._offset < len(self._data):
+            if dialect.quoting == Quoting.ESCAPED:
+                raise InputError(f"line {self._line_number}: {FramingFault.TRUNCATED}")
             self._has_backslash_quote |= dialect.quoting != Quoting.BACKSLASH and b'\\"' in self._data
             raise self._build_error(_Status.INCOMPLETE, len(self._data))
 
@@ -165,7 +174,7 @@ class _Header:
         # pandas names columns 0, 1, 2 by default, and such names are ordinary units and cells too.
         self._distinctive_names = {name for name in self._names if any(map(str.isalpha, name))}
         self._repeated_row: bytes | None = None  # A writer that appends may repeat the header for each row.
-        self.encoded_names = tuple(name.strip(' "').encode() for name in names if name.strip(' "'))
+        self.encoded_names = tuple(name.strip(' "').encode() for name in names)
 
     def is_data_row(self, row: bytes, location: str, anomalies: list[Anomaly]) -> bool:
         """Judge a row that has a column's name as its unit. Raises InputError for a different header."""

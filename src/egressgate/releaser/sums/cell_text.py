@@ -40,6 +40,11 @@ def format_unit(cell: object, integer_limit: int = FLOAT64_INTEGER_LIMIT) -> byt
     return _ROUNDED_LABEL if isinstance(cell, float) and abs(cell) >= integer_limit else format_cell(cell)
 
 
+def format_decimal(cell: Decimal) -> str:
+    """A decimal keeps its scale, as in CSV. An integer does not, so that it cannot pass for a float."""
+    return f"{cell:.0f}" if cell == cell.to_integral_value() else f"{cell:f}"
+
+
 def _format_json(value: object, depth: int) -> bytes:
     """Return canonical JSON: no spaces, sorted members, and each scalar as the string of its text.
 
@@ -51,7 +56,7 @@ def _format_json(value: object, depth: int) -> bytes:
         members = (
             _format_json(key, depth + 1) + b":" + _format_json(item, depth + 1)
             for key, item in value.items()
-            if item is not None
+            if item is not None and item == item
         )
         return b"{%s}" % b",".join(sorted(members))
     if isinstance(value, list):

@@ -14,6 +14,7 @@ from egressgate.releaser.sums.cell_text import (
     EPOCH,
     FLOAT64_INTEGER_LIMIT,
     format_cell,
+    format_decimal,
     format_timestamp_count,
     format_unit,
 )
@@ -32,11 +33,12 @@ def encode_labels(array: pa.Array, column: LabelColumn, anomalies: list[Anomaly]
         used = array.indices.dictionary_encode()
         array = pa.DictionaryArray.from_arrays(used.indices, take_values(array.dictionary, used.dictionary))
     if not pa.types.is_dictionary(array.type):
-        if not pa.types.is_integer(array.type) and not pa.types.is_boolean(array.type):
+        if pa.types.is_decimal(array.type) and array.type.byte_width < 16:
+            array = array.cast(pa.decimal128(38, array.type.scale), safe=False)  # pyarrow cannot hash it.
+        elif not (pa.types.is_integer(array.type) or array.type == pa.bool_() or _is_fractional(array.type)):
             array = convert_to_text(array, column.name)
         array = array.dictionary_encode()
-    keys = _format_cells(array.dictionary, column.name)
-    texts = [None if key is None else key.decode(errors="replace") for key in keys]
+    texts = _format_labels(array.dictionary, column)
     codes = [NULL_CODE if text is None else column.get_code(text) for text in texts]
     is_similar = [
         bool(text and code == UNLISTED_CODE and column.is_similar_label(text))
@@ -50,6 +52,23 @@ def encode_labels(array: pa.Array, column: LabelColumn, anomalies: list[Anomaly]
         indexes = indexes.cast(pa.int32()).fill_null(len(codes))
         codes.append(NULL_CODE)
     return Labels(view_values(indexes), memoryview(struct.pack(f"{len(codes)}i", *codes)).cast("i"))
+
+
+def _format_labels(labels: pa.Array, column: LabelColumn) -> list[str | None]:
+    if pa.types.is_decimal(labels.type):
+        texts = _format_decimals(labels)
+    else:
+        keys = _format_cells(labels, column.name)
+        texts = [None if key is None else key.decode(errors="replace") for key in keys]
+    return [text and column.spell_number(text) for text in texts] if _is_fractional(labels.type) else texts
+
+
+def _is_fractional(data_type: pa.DataType) -> bool:
+    return bool(pa.types.is_floating(data_type) or pa.types.is_decimal(data_type))
+
+
+def _format_decimals(array: pa.Array) -> list[str | None]:
+    return [None if cell is None else format_decimal(cell) for cell in array.to_pylist()]
 
 
 def convert_to_text(array: pa.Array, name: str) -> pa.Array:
@@ -70,12 +89,11 @@ def convert_to_text(array: pa.Array, name: str) -> pa.Array:
 
 
 def convert_to_unit_text(array: pa.Array, name: str) -> pa.Array:
-    """Like `convert_to_text`, with the rules of `format_unit`. A decimal keeps its scale, as in CSV."""
+    """Like `convert_to_text`, with the rules of `format_unit` and `format_decimal`."""
     if pa.types.is_nested(array.type):
         return pa.array(list(map(format_unit, _convert_values(array, name))), pa.large_binary())
     if pa.types.is_decimal(_get_value_type(array)):
-        texts = [None if cell is None else f"{cell:f}" for cell in array.to_pylist()]
-        return pa.array(texts, pa.large_binary())
+        return pa.array(_format_decimals(array), pa.large_binary())
     return _convert_scalars(array, name)
 
 

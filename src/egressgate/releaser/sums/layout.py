@@ -1,9 +1,11 @@
 """A plan compiled for one pass over the rows: the columns to read and the queries grouped by filter."""
 
 import re
+import struct
 import unicodedata
 from collections.abc import Iterable
 from dataclasses import dataclass
+from decimal import Decimal
 from functools import lru_cache
 from typing import NamedTuple
 
@@ -15,6 +17,7 @@ NULL_CODE, UNLISTED_CODE, FIRST_LABEL_CODE = 0, 1, 2
 
 # Spreadsheets and data frames write an integer column that has empty cells as 1.0, 2.0, ...
 _INTEGER_PATTERN = re.compile(r"(-?[0-9]+)(?:\.0+)?")
+_NUMBER_PATTERN = re.compile(r"-?[0-9]{1,38}(\.[0-9]{1,256})?([eE]-[0-9]{1,3})?")
 _MAX_LABEL_CELL_LENGTH = 4096  # No longer text normalizes to a label, which has at most 256 characters.
 _BOOLEANS_BY_LETTER = {"t": "true", "f": "false"}  # As PostgreSQL writes them.
 
@@ -26,6 +29,7 @@ class LabelColumn:
     name: str
     codes_by_label: dict[str, int]
     codes_by_integer: dict[str, int]  # The labels that spell an integer, without any zero fraction.
+    labels_by_fraction: dict[Decimal, str]  # The labels that spell any other number.
 
     @property
     def code_count(self) -> int:
@@ -40,6 +44,12 @@ class LabelColumn:
         if label not in self.codes_by_label:
             label = _BOOLEANS_BY_LETTER.get(label, label)
         return self.codes_by_label.get(label, UNLISTED_CODE)
+
+    def spell_number(self, text: str) -> str:
+        """Return the label that a cell of a numeric type equals, such as 0.50 for 0.5, or else its `text`."""
+        if text in self.codes_by_label or not _NUMBER_PATTERN.fullmatch(text):
+            return text
+        return self.labels_by_fraction.get(Decimal(text), text)
 
     def is_similar_label(self, text: str) -> bool:
         """Return whether `text`, which is unlisted, looks like a listed label."""
@@ -156,6 +166,17 @@ def _build_label_column(name: str, labels: list[Label]) -> LabelColumn:
     codes_by_label = {label: code for code, label in enumerate(distinct_labels, FIRST_LABEL_CODE)}
     # If several labels spell one integer, a cell that equals none of them gets the shortest.
     matches = map(_INTEGER_PATTERN.fullmatch, sorted(distinct_labels, key=len, reverse=True))
-    return LabelColumn(
-        name, codes_by_label, {match[1]: codes_by_label[match[0]] for match in matches if match}
-    )
+    codes_by_integer = {match[1]: codes_by_label[match[0]] for match in matches if match}
+    return LabelColumn(name, codes_by_label, codes_by_integer, _index_fractions(distinct_labels))
+
+
+def _index_fractions(labels: Iterable[str]) -> dict[Decimal, str]:
+    """A label of up to 7 digits also stands for its nearest float32, as 0.7 does for 0.699999988079071."""
+    exact_labels, float32_labels = {}, {}
+    for label in sorted(filter(_NUMBER_PATTERN.fullmatch, labels), key=len, reverse=True):
+        if (number := Decimal(label)) != number.to_integral_value():
+            exact_labels[number] = label
+            [nearest] = struct.unpack("f", struct.pack("f", float(label)))
+            if Decimal(f"{nearest:.7g}") == number:
+                float32_labels[Decimal(repr(nearest))] = label
+    return float32_labels | exact_labels

@@ -44,7 +44,11 @@ def encode_numbers(array: pa.Array | NumberTexts, column: ValueColumn, anomalies
     """Return rows of a type in FORMAT_CODES. A scalar is a row of length 1, and a null element is NaN."""
     if isinstance(array, NumberTexts):
         return _parse_texts(array, column, anomalies)
+    if isinstance(array, pa.FixedShapeTensorArray) and 0 < array.storage.type.list_size <= column.max_length:
+        array = _order_tensor_elements(array)
     array = _unwrap_array(array)
+    if array.null_count == len(array):
+        array = pa.nulls(len(array))  # A writer that infers types may give such a column any type.
     if array.type in _TEXT_TYPES:
         return _parse_texts(NumberTexts(array), column, anomalies)
     statuses = build_statuses(array)
@@ -90,6 +94,25 @@ def _mark_unreadable_rows(statuses: bytearray, offsets: memoryview | int, elemen
         end = (row + 1) * offsets if isinstance(offsets, int) else offsets[row + 1]
         statuses[row] = statuses[row] or RowStatus.NOT_A_NUMBER
     return bytes(statuses)
+
+
+def _order_tensor_elements(tensors: pa.FixedShapeTensorArray) -> pa.Array:
+    """Return lists in the row-major order of the logical shape, whose axis i is stored as permutation[i]."""
+    shape, permutation, storage = tensors.type.shape, tensors.type.permutation, tensors.storage
+    if not permutation or permutation == sorted(permutation):
+        return storage
+    import pyarrow.compute as pc
+
+    elements, _ = _flatten_rows(storage)
+    indexes = pc.multiply(pa.arange(0, len(storage)), storage.type.list_size)
+    for axis in permutation:
+        positions = pa.arange(0, len(indexes) * shape[axis])
+        parents = pc.divide(positions, shape[axis])
+        coordinates = pc.subtract(positions, pc.multiply(parents, shape[axis]))
+        indexes = pc.add(indexes.take(parents), pc.multiply(coordinates, math.prod(shape[axis + 1 :])))
+    return pa.FixedSizeListArray.from_arrays(
+        elements.take(indexes), type=storage.type, mask=storage.is_null()
+    )
 
 
 def _unwrap_array(array: pa.Array) -> pa.Array:
