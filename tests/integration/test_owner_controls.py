@@ -7,7 +7,10 @@ import time
 from pathlib import Path
 
 import pytest
+from typer.testing import CliRunner
 
+from egressgate.cli.policy import app as policy_app
+from egressgate.errors import ConflictError
 from egressgate.owner.client import Owner
 from tests.support.cluster import run_cli
 
@@ -139,6 +142,27 @@ def test_withdrawal_excludes_only_unmerged_releases(cluster):
     releases = cluster.run_as("auditor", "audit", "--query", "tasks")["releases"]
     outcomes = [(row["model_version"], row["exclusion_reason"]) for row in releases]
     assert outcomes == [(1, None), (None, "withdrawn"), (2, None)]
+
+
+def test_planned_query_without_a_release_can_be_withdrawn(cluster):
+    result = cluster.run_as("owner", "policy", "withdraw", "--query", "tasks")
+    assert (result["first_window"], result["last_window"]) == (None, "2030-02-15")
+    assert list_statuses(cluster.run_release(expected_exit_code=3)) == ["refused", "delivered"]
+
+
+def test_stale_or_refused_budget_change_logs_nothing(cluster, monkeypatch):
+    cluster.run_release()
+    cluster.run_as("owner", "policy", "set-budget", "--lifetime-epsilon", 100_000)
+    stale_policy = Owner(cluster.get_config("owner")).get_policy()
+    cluster.run_as("owner", "policy", "set-budget", "--epsilon", 40_000)
+    options = ("--epsilon", 0.001, "--lifetime-epsilon", 500_000, "--yes")
+    cluster.run_as("owner", "policy", "set-budget", *options, expected_exit_code=3)
+
+    monkeypatch.setattr(Owner, "get_policy", lambda _: stale_policy)
+    arguments = ["set-budget", "--epsilon", "70000", "--config", str(cluster.get_config("owner"))]
+    assert isinstance(CliRunner().invoke(policy_app, arguments).exception, ConflictError)
+    policy = cluster.run_as("owner", "policy", "show")
+    assert (policy["budget"]["epsilon"], policy["lifetime_cap"]["epsilon"]) == ("40000", "100000")
 
 
 def test_withdrawal_reports_merges_as_unknown_without_the_model_log(cluster):

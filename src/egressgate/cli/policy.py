@@ -3,13 +3,14 @@
 import sys
 from dataclasses import asdict
 from pathlib import Path
-from typing import Annotated, Any
+from typing import Annotated
 
 import msgspec
 import typer
 
 from egressgate.admin.owner_audit import audit_earlier_rho
 from egressgate.admin.site_proposals import fetch_pending_proposals
+from egressgate.api.log import Acknowledgement
 from egressgate.cli import policy_keys, policy_releases
 from egressgate.cli.budget_options import BudgetOptions, MaxQueryCountOption
 from egressgate.cli.common import (
@@ -28,6 +29,7 @@ from egressgate.ledger import plan_text
 from egressgate.ledger.site_ledger import LOG_FORMAT
 from egressgate.ledger.weakening import list_weakenings
 from egressgate.owner.client import Owner
+from egressgate.owner.limits import BuildChange, LimitChange
 from egressgate.owner.plan_file import read_plan_file
 from egressgate.owner.policy import (
     DEFAULT_BUDGET,
@@ -95,24 +97,22 @@ def set_budget(
     build_budget(DEFAULT_BUDGET, **changes)  # Invalid values are reported even if the gate is unreachable.
     owner = Owner(config, timeout_seconds).share_timeout()
     policy = owner.get_policy()
-    budget = build_budget(policy.next_budget or policy.budget or DEFAULT_BUDGET, **changes)
-    cap = None
-    if lifetime_epsilon is not None:
-        cap = build_lifetime_cap(
-            lifetime_epsilon, budget.delta, _find_earlier_rho(config, policy, timeout_seconds)
-        )
-    _confirm_change(owner, policy, is_confirmed, budget=budget if has_changes else None, lifetime_cap=cap)
-    # With an offline key, this command runs once for each signature, and must get past a cap that is logged.
-    if cap is not None and not (has_changes and cap == policy.lifetime_cap):
-        acknowledgement = owner.set_lifetime_cap(cap)
-        if policy.log_format < LOG_FORMAT:
-            print_progress(_ACTIVATION_TEXT)
-        if not has_changes:
-            print_change(owner, acknowledgement, "The lifetime cap", is_json)
+    earlier_rho = 0 if lifetime_epsilon is None else _find_earlier_rho(config, policy, timeout_seconds)
+
+    def build_change(base: Policy) -> LimitChange:
+        budget = build_budget(base.next_budget or base.budget or DEFAULT_BUDGET, **changes)
+        if lifetime_epsilon is None:
+            return LimitChange(budget)
+        cap = build_lifetime_cap(lifetime_epsilon, budget.delta, earlier_rho)
+        return LimitChange(budget if has_changes else None, cap)
+
+    acknowledgement, new_policy = _submit_change(owner, policy, is_confirmed, build_change)
+    if policy.log_format < new_policy.log_format:
+        print_progress(_ACTIVATION_TEXT)
     if has_changes:
-        acknowledgement = owner.set_budget(**changes)
-        is_deferred = owner.get_policy().next_budget is not None
-        print_change(owner, acknowledgement, "The budget", is_json, is_deferred)
+        print_change(owner, acknowledgement, "The budget", is_json, new_policy.next_budget is not None)
+    else:
+        print_change(owner, acknowledgement, "The lifetime cap", is_json)
 
 
 @app.command("activate-format", epilog=format_example(f"egressgate policy activate-format {EXAMPLE_CONFIG}"))
@@ -191,9 +191,10 @@ def approve_plan(
     plan = read_plan_file(plan_file, max_query_count) if plan_file else owner.get_proposal()
     if proposal_sha256 not in (None, build_approval(plan)[0].plan_sha256):
         raise ConflictError(f"the vendor's newest proposal is not {proposal_sha256}; review it again")
-    _confirm_change(owner, owner.get_policy(), is_confirmed, plan=plan)
-    acknowledgement = owner.approve_plan(plan)
-    print_change(owner, acknowledgement, "The plan", is_json, owner.get_policy().next_plan_sha256 is not None)
+    acknowledgement, policy = _submit_change(
+        owner, owner.get_policy(), is_confirmed, lambda _: LimitChange(plan=plan)
+    )
+    print_change(owner, acknowledgement, "The plan", is_json, policy.next_plan_sha256 is not None)
 
 
 app.add_typer(policy_releases.app)
@@ -206,11 +207,29 @@ def _find_earlier_rho(config: Path, policy: Policy, timeout_seconds: float) -> i
     return max(stated_rho, audit_earlier_rho(config, timeout_seconds)) if policy.generation else stated_rho
 
 
-def _confirm_change(owner: Owner, policy: Policy, is_confirmed: bool, **changes: Any) -> None:
-    """Show how `changes` weaken `policy`, and raise unless the owner confirms that."""
-    time_seconds = read_time_seconds(owner.config.clock_file)
-    if not (sentences := list_weakenings(policy.get_limits(time_seconds), time_seconds, **changes)):
-        return
+def _submit_change(
+    owner: Owner, policy: Policy, is_confirmed: bool, build_change: BuildChange
+) -> tuple[Acknowledgement, Policy]:
+    """Have the owner confirm how the change weakens `policy`, and log it unless it then weakens more."""
+
+    def list_sentences(base: Policy) -> list[str]:
+        time_seconds = read_time_seconds(owner.config.clock_file)
+        return list_weakenings(base.get_limits(time_seconds), time_seconds, **build_change(base)._asdict())
+
+    def build_confirmed_change(current: Policy) -> LimitChange:
+        new_sentences = [each for each in list_sentences(current) if each not in sentences]
+        if new_sentences or current.origin != policy.origin:
+            reason = "nothing was changed, because another command has changed the policy meanwhile."
+            raise ConflictError(" ".join([reason, *new_sentences, "Review that, and run this command again"]))
+        return build_change(current)
+
+    if sentences := list_sentences(policy):
+        _confirm_change(owner, sentences, is_confirmed)
+    return owner.change_limits(build_confirmed_change)
+
+
+def _confirm_change(owner: Owner, sentences: list[str], is_confirmed: bool) -> None:
+    """Show the weakenings in `sentences`, and raise unless the owner confirms them."""
     if not is_confirmed and not sys.stdin.isatty():
         raise InputError(f"nothing was changed. {' '.join(sentences)} Confirm that with --yes")
     print_progress("\n".join(sentences))

@@ -28,6 +28,8 @@ from egressgate.cli.policy_text import (
 )
 from egressgate.errors import InputError
 from egressgate.ledger.commands import Withdraw
+from egressgate.ledger.period import convert_to_date
+from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.owner.client import Owner
 from egressgate.transport.timing import DEFAULT_TIMEOUT_SECONDS
 
@@ -86,7 +88,12 @@ def withdraw_releases(
         datetime.datetime | None, typer.Option("--from", formats=_DATE_FORMATS, help="The first window.")
     ] = None,
     last_window: Annotated[
-        datetime.datetime | None, typer.Option("--to", formats=_DATE_FORMATS, help="The last window.")
+        datetime.datetime | None,
+        typer.Option(
+            "--to",
+            formats=_DATE_FORMATS,
+            help="The last window: today (UTC), which is the default, or earlier.",
+        ),
     ] = None,
     queries: Annotated[list[str] | None, typer.Option("--query", metavar="NAME")] = None,
     is_all: Annotated[bool, typer.Option("--all", help="Every window and query.")] = False,
@@ -108,6 +115,15 @@ def withdraw_releases(
         raise InputError("give either --all, or any of --from, --to and --query")
     owner, deadline = Owner(config, timeout_seconds), time.monotonic() + timeout_seconds
     acknowledgement = owner.withdraw_releases(selection)
+    date = convert_to_date(SiteLedger.decode_entry(acknowledgement.entry).time)
+    if (selection.last_window or date) > date:  # Only a gate of version 0.3.0 or earlier logs such a range.
+        raise InputError(
+            f"the withdrawal is entry {acknowledgement.index}, but the gate may admit windows after {date}; "
+            f"run this command again on {selection.last_window} (UTC), or use `egressgate policy pause`"
+        )
+    selection = selection.limit_range(date)
     effect = audit_withdrawal(config, selection, acknowledgement, deadline - time.monotonic())
     result, text = describe_change(owner, acknowledgement, "The withdrawal")
-    print_result(result | msgspec.structs.asdict(effect), f"{text}\n{format_effect(effect)}", is_json)
+    result |= {"first_window": selection.first_window, "last_window": selection.last_window}
+    text += f"\n{format_effect(effect, selection.last_window)}"
+    print_result(result | msgspec.structs.asdict(effect), text, is_json)

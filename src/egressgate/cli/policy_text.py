@@ -33,9 +33,9 @@ def describe_change(
     return result | {"proof": acknowledgement}, text
 
 
-def format_effect(effect: WithdrawalEffect) -> str:
+def format_effect(effect: WithdrawalEffect, last_window: datetime.date | None) -> str:
     count = "an unknown number of" if effect.matched_count is None else effect.matched_count
-    lines = [f"It matches {count} logged releases. The gate refuses matching windows up to today (UTC)."]
+    lines = [f"It matches {count} logged releases. The gate refuses matching windows up to {last_window}."]
     if merged := effect.merged_releases:
         rows = [(row.index, row.window, row.query, row.model_version) for row in merged]
         lines.append(f"{len(merged)} of them are already merged, and stay in these model versions:")

@@ -7,13 +7,15 @@ import msgspec
 from egressgate.api.log import Acknowledgement, Bootstrap
 from egressgate.errors import ConflictError, InputError, RefusedError, UnavailableError
 from egressgate.gate.event_log import log_command
-from egressgate.gate.periods import GateLog, update_time
+from egressgate.gate.periods import GateLog, update_command_time
 from egressgate.gate.stop import drop_pause, end_stop, get_held_pause, get_stop, hold_pause
-from egressgate.gate.withdrawals import find_command_index
-from egressgate.ledger.commands import ActivateFormat, Command, Pause, Resume, Withdraw
+from egressgate.gate.withdrawals import exceeds_date, find_command_index, select_withdrawal_time
+from egressgate.ledger.commands import Action, ActivateFormat, Command, Pause, Resume, Withdraw
 from egressgate.ledger.entries import CommandEntry
+from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.ledger.statement import parse_statement
 from egressgate.node.backoff import Backoff
+from egressgate.signedlog.draft import Draft
 from egressgate.signedlog.log import refuse_invalid_entry
 from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
 
@@ -34,13 +36,15 @@ async def submit_command(
     if is_new := sequence >= log.store.state.next_sequence:
         if isinstance(command.action, Pause):
             await hold_pause(log, command_note)
+        if isinstance(command.action, Withdraw) and exceeds_date(command.action, log.store.state.time):
+            await log.request_round()  # An extrapolated time can lag behind midnight.
         async with log.open_draft(is_time_required=False) as draft:
             if sequence >= draft.state.next_sequence:
-                await update_time(log, draft)
+                time_seconds = await _select_entry_time(log, draft, command.action)
                 if isinstance(command.action, Resume) and get_stop(log) is not None:
                     raise RefusedError("releases are stopped, so a signed pause must precede this resume")
                 with refuse_invalid_entry():
-                    draft.add_entry(CommandEntry(time=draft.time_seconds, command=command_note), payload)
+                    draft.add_entry(CommandEntry(time=time_seconds, command=command_note), payload)
 
     generation, index = log.store.generation, find_command_index(log, sequence)
     if (
@@ -57,6 +61,16 @@ async def submit_command(
     ):
         raise UnavailableError("the withdrawal is logged, but the aggregator has not received it yet")
     return await log.acknowledge_leaf(index)
+
+
+async def _select_entry_time(log: GateLog, draft: Draft[SiteLedger], action: Action) -> int:
+    """Return the time of the entry of `action`, or raise `UnavailableError` if it would be misdated."""
+    is_time_agreed = await update_command_time(log, draft)
+    if isinstance(action, Withdraw):
+        return select_withdrawal_time(log, draft, action, is_time_agreed)
+    if not is_time_agreed and log.get_last_round() is None:
+        raise UnavailableError(log.delay_reason or "the time is not confirmed yet")
+    return draft.time_seconds
 
 
 async def submit_held_pauses(log: GateLog, bootstrap: Bootstrap) -> None:

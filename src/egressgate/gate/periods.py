@@ -1,10 +1,13 @@
 """Opens a budget period when the replicas and the witnesses agree that its time has come."""
 
+import contextlib
+
 from egressgate.errors import UnavailableError, VerificationError
 from egressgate.ledger.entries import PeriodEntry
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.signedlog.draft import Draft
 from egressgate.signedlog.log import SignedLog
+from egressgate.tlog.note import parse_note
 
 GateLog = SignedLog[SiteLedger]
 
@@ -29,3 +32,21 @@ async def update_time(log: GateLog, draft: Draft[SiteLedger], *, is_forced: bool
             draft.add_entry(PeriodEntry(time=draft.time_seconds, checkpoint=result.note.decode()))
         except VerificationError as error:
             raise UnavailableError(f"the next budget period cannot open yet: {error.detail}") from error
+
+
+async def update_command_time(log: GateLog, draft: Draft[SiteLedger]) -> bool:
+    """Like `update_time`, for a command, which does not wait for wrong clocks.
+
+    Return whether the draft has the agreed time. Otherwise it has the latest time in the open period that
+    both quorums have reached, or the previous entry's if the last round failed.
+    """
+    if draft.agreed_time_seconds is not None:
+        with contextlib.suppress(UnavailableError):
+            await update_time(log, draft)
+            return True
+    draft.agreed_time_seconds = None
+    if (result := log.get_last_round()) is not None and draft.state.period is not None:
+        roster = result.state.chain.roster
+        reached_seconds = roster.find_reached_time(roster.read_cosignatures(parse_note(result.note)))
+        draft.agreed_time_seconds = min(reached_seconds, draft.state.period.end - 1)
+    return False

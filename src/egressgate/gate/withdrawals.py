@@ -6,15 +6,16 @@ Replay does not apply this rule, so a stored log that has such a release stays v
 import datetime
 from collections.abc import Mapping
 
-from msgspec.structs import replace
-
 from egressgate.api.withdrawals import Withdrawals, WithdrawnReply, WithdrawnRequest
+from egressgate.errors import InputError, UnavailableError
 from egressgate.gate.periods import GateLog
-from egressgate.ledger.commands import Withdraw
+from egressgate.ledger.commands import Receipt, Withdraw
 from egressgate.ledger.entries import CommandEntry, format_command_key
 from egressgate.ledger.log_state import Entry
 from egressgate.ledger.period import convert_to_date
 from egressgate.ledger.site_ledger import SiteLedger
+from egressgate.ledger.statement import parse_statement
+from egressgate.signedlog.draft import Draft
 from egressgate.tlog.note import parse_note
 
 
@@ -48,14 +49,15 @@ class WithdrawalIndex:
                 action := entry.parse_command().action, Withdraw
             ):
                 date = convert_to_date(self._find_command_time(index, entry.time, now_seconds))
-                self._withdrawals[index] = replace(action, last_window=min(action.last_window or date, date))
+                self._withdrawals[index] = action.limit_range(date)
             self._next_sequence += 1
         return self._withdrawals
 
     def _find_command_time(self, index: int, entry_time_seconds: int, now_seconds: int) -> int:
         """Return when entry `index` was logged, or the closest known upper bound.
 
-        While the clocks disagree, a command repeats the previous entry's time, which may be days old.
+        Up to version 0.3.0, a withdrawal of later windows could repeat the previous entry's time, which may
+        be days old. The bound never changes the range of one that `select_withdrawal_time` has dated.
         """
         if entry_time_seconds > self._read_entry(index - 1).time:
             return entry_time_seconds
@@ -68,10 +70,39 @@ class WithdrawalIndex:
                 roster.read_cosignatures(parse_note(checkpoints[0].note))
             )
             bound_seconds = min(bound_seconds, cosigned_seconds or bound_seconds)
+            # A refill restores every receipt, but only the last checkpoint of each page.
+            for note in store.list_receipts(self._generation, after_size=index)[:1]:
+                if (receipt := parse_statement(note, Receipt).body).size < checkpoints[0].size:
+                    bound_seconds = min(bound_seconds, receipt.time)
         return max(entry_time_seconds, bound_seconds)
 
     def _read_entry(self, index: int) -> Entry:
         return SiteLedger.decode_entry(self._log.store.read_leaf(self._generation, index)[0].entry)
+
+
+def exceeds_date(withdrawal: Withdraw, time_seconds: int) -> bool:
+    """Return whether the range of `withdrawal` continues after the date of `time_seconds`."""
+    return withdrawal != withdrawal.limit_range(convert_to_date(time_seconds))
+
+
+def select_withdrawal_time(
+    log: GateLog, draft: Draft[SiteLedger], withdrawal: Withdraw, is_time_agreed: bool
+) -> int:
+    """Return a time with which the entry alone fixes the range of `withdrawal`, or raise."""
+    if not exceeds_date(withdrawal, draft.time_seconds):
+        return draft.time_seconds
+    # A time that repeats the previous entry's would not show that it is current.
+    today, time_seconds = convert_to_date(draft.time_seconds), max(draft.time_seconds, draft.state.time + 1)
+    if not is_time_agreed or convert_to_date(time_seconds) != today:
+        raise UnavailableError(
+            f"until today's date is confirmed, a withdrawal needs --to {today} or earlier: "
+            f"{log.delay_reason or 'the date is changing'}"
+        )
+    if (window := withdrawal.last_window or withdrawal.first_window or today) > today:
+        raise InputError(
+            f"nothing was withdrawn: window {window} is in the future, and today is {today} (UTC)"
+        )
+    return time_seconds
 
 
 async def predict_refusals(log: GateLog, request: WithdrawnRequest) -> WithdrawnReply:

@@ -57,6 +57,10 @@ class Withdraw(_Action, frozen=True, kw_only=True, tag="withdraw"):
         is_in_range = (self.first_window or window) <= window <= (self.last_window or window)
         return is_in_range and (not self.queries or query in self.queries)
 
+    def limit_range(self, date: datetime.date) -> "Withdraw":
+        """Return this withdrawal without the windows after `date`."""
+        return msgspec.structs.replace(self, last_window=min(self.last_window or date, date))
+
 
 class Close(_Action, frozen=True, tag="close"):
     """Refuse new releases permanently. Withdrawals and roster changes remain possible."""

@@ -159,6 +159,14 @@ class Roster(Statement, frozen=True, kw_only=True, dict=True):
         time_seconds = timestamps[-self.replica_majority]
         return time_seconds if self.has_replica_quorum(_select_near(cosignatures, time_seconds)) else None
 
+    def find_reached_time(self, cosignatures: Cosignatures) -> int:
+        """Return the latest time that both quorums have reached, however far their clocks are apart."""
+        for time_seconds in sorted(cosignatures.values(), reverse=True):
+            keys = [key for key, timestamp in cosignatures.items() if timestamp >= time_seconds]
+            if self.has_replica_quorum(keys) and self.has_witness_quorum(keys):
+                return time_seconds
+        return 0
+
     def find_agreed_time(self, cosignatures: Cosignatures, earliest_seconds: int = 0) -> int | None:
         """Return the replicas' time, if a witness quorum is within tolerance and past `earliest_seconds`."""
         time_seconds = self.find_replica_time(cosignatures)

@@ -163,6 +163,10 @@ class SiteLedger(LogState, kw_only=True, dict=True):
             raise ExhaustedError("payload-cap", detail)
         return charges, replace(period, rho_spent=period.rho_spent + rho, payload_size_bytes=size_bytes)
 
+    def verify_budget(self, budget: SetBudget) -> None:
+        """Raise unless `budget` covers the spend of the period in which it would take effect."""
+        self.copy_state()._set_budget(budget)
+
     def verify_lifetime_cap(self, cap: SetLifetimeCap) -> None:
         """Raise unless `cap` covers the spend so far. A successor may start with its cap used up."""
         rho_cap, rho_spent = _compute_cap(cap), cap.earlier_rho + self.lifetime_rho

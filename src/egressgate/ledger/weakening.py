@@ -52,7 +52,7 @@ def list_weakenings(
         return sentences
     new_budget, new_plan = budget or old_budget, plan or limits.plan
     clauses = []
-    if _is_weaker(old_budget, new_budget) or _permits_more_loss(old_budget, new_budget):
+    if _permits_more_loss(old_budget, new_budget):
         clauses.append(_describe_budget_change(old_budget, new_budget))
     if limits.plan and new_plan:
         if new_plan.privacy_unit != (old_unit := limits.plan.privacy_unit):
@@ -68,7 +68,7 @@ def list_weakenings(
 
 
 def _permits_more_loss(old: SetBudget, new: SetBudget) -> bool:
-    return Decimal(new.epsilon) > Decimal(old.epsilon) or _compute_yearly_rho(new) > _compute_yearly_rho(old)
+    return _is_weaker(old, new) or _compute_yearly_rho(new) > _compute_yearly_rho(old)
 
 
 def _describe_budget_change(old: SetBudget, new: SetBudget) -> str:

@@ -12,7 +12,8 @@ import msgspec
 
 from egressgate.api.log import Acknowledgement
 from egressgate.ledger.chain import RosterChain, RosterNotes, TrustAnchor, verify_chain
-from egressgate.ledger.commands import Command
+from egressgate.ledger.commands import Command, Withdraw
+from egressgate.ledger.period import convert_to_date
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.ledger.statement import parse_statement
 from egressgate.owner.files import read_json_file, write_json_file
@@ -25,10 +26,19 @@ class CommandCopy(msgspec.Struct, frozen=True, kw_only=True):
     note: str
     payload: bytes
     acknowledgement: Acknowledgement | None = None  # None if the outcome is unknown, or in a bootstrap.
+    log_time: int = 0  # Of the ledger that the command was signed for; 0 if unknown.
 
     @property
     def command(self) -> Command:
         return parse_statement(self.note, Command).body
+
+    def find_withdrawal(self) -> Withdraw | None:
+        """Return the command's withdrawal, ending by its own date, so that repeating it adds no window."""
+        if not isinstance(action := self.command.action, Withdraw):
+            return None
+        proof = self.acknowledgement
+        time_seconds = SiteLedger.decode_entry(proof.entry).time if proof else self.log_time
+        return action.limit_range(convert_to_date(time_seconds)) if time_seconds else action
 
 
 class _ChainCopy(msgspec.Struct, frozen=True, kw_only=True):
@@ -67,6 +77,11 @@ class Archive:
 
     def store_command(self, generation: int, copy: CommandCopy) -> None:
         write_json_file(self._get_command_file(generation, copy), copy)
+
+    def find_command(self, generation: int, copy: CommandCopy) -> CommandCopy | None:
+        """Return the stored copy that has the sequence number of `copy`."""
+        path = self._get_command_file(generation, copy)
+        return read_json_file(path, CommandCopy) if path.exists() else None
 
     def remove_command(self, generation: int, copy: CommandCopy) -> None:
         self._get_command_file(generation, copy).unlink(missing_ok=True)

@@ -6,7 +6,7 @@ import math
 import time
 from collections.abc import Awaitable, Callable
 from pathlib import Path
-from typing import Any, Self, TypeVar
+from typing import Self, TypeVar
 
 import msgspec
 
@@ -15,13 +15,14 @@ from egressgate.api.replica_serials import refuse_replaced_replicas
 from egressgate.api.stop import StopReply
 from egressgate.errors import EgressGateError, InputError, NotFoundError, RefusedError, UnavailableError
 from egressgate.ledger.chain import Trust
-from egressgate.ledger.commands import Close, SetLifetimeCap, Withdraw
+from egressgate.ledger.commands import Close, Withdraw
 from egressgate.ledger.remaining_runs import find_exhausted_cap
 from egressgate.owner.archive import Archive
 from egressgate.owner.config import OwnerConfig
 from egressgate.owner.files import hold_lock
-from egressgate.owner.lifetime import submit_activation, submit_lifetime_cap
-from egressgate.owner.policy import DEFAULT_BUDGET, Policy, build_approval, build_budget, summarize_policy
+from egressgate.owner.lifetime import submit_activation
+from egressgate.owner.limits import BuildChange, LimitChange, submit_limits
+from egressgate.owner.policy import Policy, summarize_policy
 from egressgate.owner.recovery import Recovery, recover_log
 from egressgate.owner.session import (
     LogSession,
@@ -39,7 +40,7 @@ from egressgate.owner.stop import (
     submit_resume,
     submit_stop,
 )
-from egressgate.privacy.plan import Plan
+from egressgate.privacy.plan import Plan, decode_plan
 from egressgate.transport.config import TlsConfig, load_config
 from egressgate.transport.group_client import GroupClient
 from egressgate.transport.http_client import create_internal_client
@@ -118,30 +119,17 @@ class Owner(LogClient):
             raise NotFoundError("the vendor has not proposed a plan")
         return plan
 
-    def set_budget(self, **changes: Any) -> Acknowledgement:
-        """Change the named fields of `SetBudget`, and keep the others."""
-        build_budget(**changes)  # Invalid values are reported even if the gate is unreachable.
-
-        async def submit_budget(session: LogSession) -> Acknowledgement:
-            ledger = await fetch_command_base(session)
-            budget = build_budget(ledger.next_budget or ledger.budget or DEFAULT_BUDGET, **changes)
-            return await submit_action(session, ledger, budget)
-
-        return self.run_operation(submit_budget)
+    def change_limits(self, build_change: BuildChange) -> tuple[Acknowledgement, Policy]:
+        """Log the change that `build_change` derives from the current policy. Return the new one too."""
+        time_seconds = int(read_time_seconds(self.config.clock_file))
+        return self.run_operation(lambda session: submit_limits(session, build_change, time_seconds))
 
     def activate_format(self) -> Acknowledgement | None:
         """Activate the newest log format. Returns None if it was active."""
         return self.run_operation(lambda session: submit_activation(session))
 
-    def set_lifetime_cap(self, cap: SetLifetimeCap) -> Acknowledgement:
-        """Log `cap`, after activating its format if need be."""
-        return self.run_operation(lambda session: submit_lifetime_cap(session, cap))
-
     def approve_plan(self, plan: Plan) -> Acknowledgement:
-        async def submit_approval(session: LogSession) -> Acknowledgement:
-            return await submit_action(session, await fetch_command_base(session), *build_approval(plan))
-
-        return self.run_operation(submit_approval)
+        return self.change_limits(lambda _: LimitChange(plan=plan))[0]
 
     def pause_releases(self, report_stop: Callable[[StopReply], None] = lambda _: None) -> PauseResult:
         """Stop releases with a replica majority alone, call `report_stop`, and then log a signed pause."""
@@ -171,9 +159,12 @@ class Owner(LogClient):
         async def submit_withdrawal(session: LogSession) -> Acknowledgement:
             ledger = await fetch_command_base(session)
             # A misspelt name would withdraw nothing. Releases of a predecessor log are not in `query_bits`.
-            unknown_names = [name for name in selection.queries if name not in ledger.query_bits]
+            plans = [decode_plan(data).queries_by_name for data in (ledger.plan, ledger.next_plan) if data]
+            unknown_names = sorted(set(selection.queries).difference(ledger.query_bits, *plans))
             if unknown_names and ledger.chain.roster.generation == 0:
-                raise NotFoundError(f"the log has no release of {', '.join(unknown_names)}")
+                raise NotFoundError(
+                    f"neither the plan nor any release has the query {', '.join(unknown_names)}"
+                )
             return await submit_action(session, ledger, selection)
 
         return self.run_operation(submit_withdrawal)

@@ -6,12 +6,12 @@ from msgspec.structs import replace
 
 from egressgate.api import gate
 from egressgate.api.log import Acknowledgement, LeavesRequest
-from egressgate.errors import RefusedError, UnavailableError, VerificationError
+from egressgate.errors import UnavailableError
 from egressgate.ledger.canonical import MAX_COUNT
 from egressgate.ledger.commands import Action, ActivateFormat, Command, SetBudget, SetLifetimeCap
 from egressgate.ledger.period import Period, compute_period_bounds
 from egressgate.ledger.site_ledger import LOG_FORMAT, SiteLedger
-from egressgate.owner.session import LogSession, fetch_current_ledger, submit_action
+from egressgate.owner.session import LogSession, submit_action
 from egressgate.owner.stop import fetch_command_base
 from egressgate.privacy.accounting import compute_rho_cap
 
@@ -22,16 +22,6 @@ async def submit_activation(session: LogSession) -> Acknowledgement | None:
     if ledger.log_format >= LOG_FORMAT:
         return None
     return await submit_action(session, ledger, ActivateFormat(format=LOG_FORMAT))
-
-
-async def submit_lifetime_cap(session: LogSession, cap: SetLifetimeCap) -> Acknowledgement:
-    ledger = await fetch_command_base(session)
-    try:  # An activation cannot be undone, so none is logged for a cap that would be refused.
-        ledger.verify_lifetime_cap(cap)
-    except VerificationError as error:
-        raise RefusedError(error.detail) from error
-    await submit_activation(session)
-    return await submit_action(session, await fetch_current_ledger(session), cap)
 
 
 async def fetch_successor_actions(

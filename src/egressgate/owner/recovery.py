@@ -174,7 +174,7 @@ async def _fetch_withdrawals(session: LogSession, ledger: SiteLedger) -> list[co
         generation = ledger.chain.roster.generation
         delivered = await fetch_delivered_ledger(session, generation)
         copies = session.archive.list_commands(generation, delivered.next_sequence)
-        return [action for copy in copies if isinstance(action := copy.command.action, commands.Withdraw)]
+        return list(filter(None, map(CommandCopy.find_withdrawal, copies)))
 
 
 def select_restored_actions(
@@ -186,7 +186,7 @@ def select_restored_actions(
     """Return the successor's first actions, and the budget to set once its first period is open, if any."""
     budgets = [budget for budget in (ledger.budget, ledger.next_budget) if budget is not None]
     plan = ledger.next_plan or ledger.plan
-    withdrawals = list(logged_withdrawals)
+    withdrawals = [*logged_withdrawals, *filter(None, map(CommandCopy.find_withdrawal, lost_copies))]
     is_paused, is_closed = ledger.is_paused, ledger.is_closed
     for copy in lost_copies:
         match action := copy.command.action:
@@ -194,8 +194,6 @@ def select_restored_actions(
                 budgets.append(action)
             case commands.ApprovePlan():
                 plan = copy.payload
-            case commands.Withdraw():
-                withdrawals.append(action)
             case commands.Pause() | commands.Resume():
                 is_paused = isinstance(action, commands.Pause)
             case commands.Close():

@@ -9,7 +9,7 @@ import msgspec
 from egressgate.api import gate
 from egressgate.api.log import CHANGE_ROSTER, Acknowledgement, Empty, RosterChange
 from egressgate.errors import (
-    ConflictError,
+    InputError,
     RefusedError,
     UnavailableError,
     VerificationError,
@@ -79,21 +79,25 @@ async def submit_action(
     roster = ledger.chain.roster
     command = Command(origin=roster.origin, sequence=ledger.next_sequence, action=action)
     (note,) = session.signer.sign_statements([command], roster.owner_key)
-    return await submit_note(session, roster.generation, note, payload)
+    return await submit_note(session, roster.generation, note, payload, ledger.time)
 
 
 async def submit_note(
-    session: LogSession, generation: int, note: str, payload: bytes = b""
+    session: LogSession, generation: int, note: str, payload: bytes = b"", log_time: int = 0
 ) -> Acknowledgement:
     """Submit a signed command, and return the verified proof that it is logged."""
     # The copy is stored first: the gate may log the command even if no reply arrives.
-    copy = CommandCopy(note=note, payload=payload)
+    copy = CommandCopy(note=note, payload=payload, log_time=log_time)
+    replaced_copy = session.archive.find_command(generation, copy)
     session.archive.store_command(generation, copy)
     try:
         request = gate.CommandRequest(command=note, payload=payload)
         acknowledgement = await session.call_endpoint(gate.SUBMIT_COMMAND, request)
-    except (RefusedError, ConflictError):
-        session.archive.remove_command(generation, copy)
+    except (RefusedError, InputError):
+        if replaced_copy is None or replaced_copy.note == note:
+            session.archive.remove_command(generation, copy)
+        else:  # It timed out, and may be the command that took the sequence number.
+            session.archive.store_command(generation, replaced_copy)
         raise
     verify_acknowledgement(acknowledgement, session.archive, note)
     session.archive.store_command(generation, msgspec.structs.replace(copy, acknowledgement=acknowledgement))

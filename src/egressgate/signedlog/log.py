@@ -217,6 +217,10 @@ class SignedLog(Generic[State]):
         """Return the outcome of a round of cosignatures that starts after this call; None if it failed."""
         return await self._get_publisher().request_round()
 
+    def get_last_round(self) -> Round | None:
+        """Return the outcome of the newest finished round of cosignatures; None if it failed."""
+        return self._get_publisher().last_round
+
     def schedule_rebuild(self, detail: str) -> CorruptStateError:
         """Schedule a rebuild of the derived state from the Raft log, and return the error to raise."""
         return self._replica.schedule_rebuild(detail)

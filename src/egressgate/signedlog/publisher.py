@@ -50,7 +50,7 @@ class Publisher(Generic[State]):
         self._has_passed_check = False  # In this term, and after the last rollback that was found.
         self._kept_reports: dict[tuple[str, int], Report] = {}  # By source and generation.
         self._started_count = self._finished_count = self._requested_count = 0
-        self._last_round: Round | None = None
+        self.last_round: Round | None = None
 
     @property
     def is_checked(self) -> bool:
@@ -82,7 +82,7 @@ class Publisher(Generic[State]):
     async def request_round(self) -> Round | None:
         """Return the outcome of a round that starts after this call; None if it failed."""
         await self._wait_for_round(self.start_round())
-        return self._last_round
+        return self.last_round
 
     async def confirm_time(self) -> int | None:
         """Return the agreed time. A running round, such as a new leader's first, spares it a further one."""
@@ -100,15 +100,15 @@ class Publisher(Generic[State]):
             await replica.changes.wait_until(self._has_work, replica.draw_recheck_delay_seconds())
             self._started_count += 1
             try:
-                self._last_round = await self._run_round()
+                self.last_round = await self._run_round()
             except NotLeaderError:
                 raise
             except UnavailableError as error:
-                self._last_round = None
+                self.last_round = None
                 self._set_delay_reason(str(error))
             self._finished_count = self._started_count
             replica.changes.notify_waiters()
-            if self._last_round is None or self._last_round.time_seconds is None:
+            if self.last_round is None or self.last_round.time_seconds is None:
                 await backoff.wait_after_failure()
             else:
                 backoff.reset_delay()

@@ -7,6 +7,7 @@ import msgspec
 
 from egressgate.errors import UnavailableError
 from egressgate.ledger.log_state import LogState
+from egressgate.ledger.period import SECONDS_PER_DAY
 from egressgate.node.environment import Environment
 from egressgate.raft.node import RaftNode
 from egressgate.signedlog.keyring import Keyring
@@ -72,7 +73,13 @@ class ReplicaSigner:
             return all(roster.has_replica_quorum(timestamps) for roster in rosters)
 
         def is_complete() -> bool:
-            return has_majority() and rosters[-1].find_replica_time(timestamps) is not None
+            """A majority must share the date, or one slow clock within tolerance would decide it."""
+            if not has_majority() or (time_seconds := rosters[-1].find_replica_time(timestamps)) is None:
+                return False
+            day = time_seconds // SECONDS_PER_DAY
+            return rosters[-1].has_replica_quorum(
+                [key for key, timestamp in timestamps.items() if timestamp // SECONDS_PER_DAY == day]
+            )
 
         async def request_cosignature(attempt: Attempt[int]) -> None:
             nonlocal note

@@ -6,6 +6,7 @@ from typing import Any
 
 from egressgate.errors import UnavailableError, UnreachableError
 from egressgate.ledger.log_state import LogState
+from egressgate.ledger.period import SECONDS_PER_DAY
 from egressgate.ledger.roster import Witness
 from egressgate.node.waiting import Spawn
 from egressgate.signedlog.outbound import Outbound, WitnessAttempt
@@ -56,7 +57,10 @@ class WitnessClient:
             return all(roster.has_witness_quorum(timestamps) for roster in rosters)
 
         def is_complete() -> bool:
-            return has_quorum() and rosters[-1].find_agreed_time(timestamps) is not None
+            """A period opens only with a quorum that has reached the replicas' date."""
+            replica_seconds = rosters[-1].find_replica_time(timestamps) or 0
+            midnight_seconds = replica_seconds - replica_seconds % SECONDS_PER_DAY
+            return has_quorum() and rosters[-1].find_agreed_time(timestamps, midnight_seconds) is not None
 
         async def request_cosignature(witness: Witness, attempt: WitnessAttempt) -> None:
             nonlocal note

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import logging
-import re
 from collections import Counter
 from collections.abc import Awaitable, Callable, Iterator
 
@@ -14,9 +13,6 @@ from egressgate.api import gate, vendor
 from egressgate.api.log import Empty, LeavesRequest
 from egressgate.errors import UnavailableError
 from egressgate.ledger.log_state import Leaf
-from egressgate.ledger.site_ledger import SiteLedger
-from egressgate.releaser.reports import Release
-from egressgate.tlog.note import parse_note
 from egressgate.transport.group_client import GroupClient
 from tests.simulation.nemesis import Nemesis
 from tests.simulation.outcome import RunSummary, ViolationError
@@ -155,12 +151,6 @@ class SystemSchedule:
         for site in self._sites:
             await site.resume_releases()
             report = await site.release_window(site.get_today(), ["tasks", "update"], HEALED_TIMEOUT_SECONDS)
-            if any(_is_refused_by_undated_withdrawal(site, release) for release in report.releases):
-                # That withdrawal ends with the next agreed time, which is today's.
-                self.world.time_offset_seconds += 7 * SECONDS_PER_DAY
-                report = await site.release_window(
-                    site.get_today(), ["tasks", "update"], HEALED_TIMEOUT_SECONDS
-                )
             if any(release.index is None for release in report.releases):
                 raise ViolationError("P7-no-release", f"after healing, in a new period: {report}")
             await self._wait_for_delivery(site)
@@ -214,23 +204,6 @@ class SystemSchedule:
             counts.update(f"{msgspec.json.decode(leaf.entry)['type']} entries" for leaf in leaves)
         await recompute_version(session, self._random.randint(1, len(versions)))
         return RunSummary(self.world.compute_run_digest(), counts)
-
-
-def _is_refused_by_undated_withdrawal(site: SiteClients, release: Release) -> bool:
-    """Return whether neither the withdrawal's entry nor its first checkpoint has a time of its own."""
-    if not (match := re.fullmatch(r"withdrawn: .* in entry (\d+)", release.reason or "")):
-        return False
-    index = int(match[1])
-    store = max(
-        (host.program.log.store for host in site.site.hosts), key=lambda each: each.head.witnessed_size
-    )
-    previous, entry = (
-        SiteLedger.decode_entry(store.read_leaf(store.generation, i)[0].entry) for i in (index - 1, index)
-    )
-    checkpoint = store.list_checkpoints(store.generation, after_size=index)[0]
-    roster = store.state.chain.rosters[checkpoint.epoch]
-    replica_time = roster.find_replica_time(roster.read_cosignatures(parse_note(checkpoint.note)))
-    return entry.time == previous.time and replica_time is None
 
 
 def run_system_seed(seed: int, schedule_type: type[SystemSchedule] = SystemSchedule) -> RunSummary:

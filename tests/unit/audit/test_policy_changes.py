@@ -33,9 +33,12 @@ def test_rise_is_flagged_although_a_larger_budget_was_pending(site: FakeSite) ->
 
 
 def test_cancelling_a_pending_budget_weakens_only_if_that_was_stricter(site: FakeSite) -> None:
-    set_budgets(site, (20, "1e-7"), (8, "1e-6"))
+    set_budgets(site, (20, "1e-5"), (8, "1e-6"))
     assert read_last_change(site).weakenings == []
-    set_budgets(site, (2, "1e-7"), (8, "1e-6"))
+    set_budgets(site, (8, "1e-9"), (6, "1e-6"))
+    (sentence,) = read_last_change(site).weakenings
+    assert sentence.startswith("The next period's budget changes from epsilon 8 at delta 1e-9")
+    set_budgets(site, (2, "1e-7"), (6, "1e-6"))
     (sentence,) = read_last_change(site).weakenings
     assert sentence.startswith("The next period's budget changes from epsilon 2 at delta 1e-7")
 

@@ -12,7 +12,7 @@ from egressgate.errors import UnavailableError
 from egressgate.ledger.commands import SetBudget, SetLifetimeCap
 from egressgate.ledger.roster import Mirror
 from egressgate.owner.archive import Archive, CommandCopy
-from egressgate.owner.lifetime import submit_lifetime_cap
+from egressgate.owner.limits import LimitChange, submit_limits
 from egressgate.owner.recovery import Recovery, build_next_roster, recover_log
 from egressgate.owner.session import LogSession, submit_action
 from egressgate.owner.signer import Signer, write_key_file
@@ -199,7 +199,8 @@ def test_wrong_owner_clock_does_not_change_the_inherited_spend(tmp_path: Path, o
     @simulate_site()
     async def run_scenario(site: SimulatedSite) -> None:
         session, hosts = open_session(site, tmp_path), site.gates + site.shards
-        await submit_lifetime_cap(session, SetLifetimeCap(epsilon="100", delta="1e-6"))
+        change = LimitChange(lifetime_cap=SetLifetimeCap(epsilon="100", delta="1e-6"))
+        await submit_limits(session, lambda _: change, 0)
         await site.release_window()
         backups = take_backups(hosts)
         site.world.time_offset_seconds += QUARTER_SECONDS

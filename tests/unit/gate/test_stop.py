@@ -21,6 +21,7 @@ from egressgate.signedlog.features import FeatureNegotiator
 from egressgate.signedlog.records import AppendLeaves, StoreCheckpoint, StoreReceipt
 from egressgate.storage.records import create_record_decoder
 from tests.simulation.runtime.loop import run_simulation, wait_until
+from tests.support.site_log import START_DATE
 from tests.unit.gate.site import SimulatedSite, list_statuses, simulate_site
 
 REFUSED, DELIVERED = ["refused"] * 2, ["delivered"] * 2
@@ -136,7 +137,7 @@ async def test_stop_outlasts_a_held_pause_whose_sequence_another_command_took(si
         host.kill_process()
     await wait_until(site.find_leader)
     await stop_releases(site)
-    withdrawal = asyncio.create_task(site.submit_action(Withdraw(queries=("unused",))))
+    withdrawal = asyncio.create_task(site.submit_action(Withdraw(last_window=START_DATE)))
     await asyncio.sleep(0.1)
     with pytest.raises(UnavailableError):
         await site.submit_action(Pause(), timeout_seconds=0.2)

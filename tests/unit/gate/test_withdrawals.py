@@ -1,10 +1,15 @@
 """A withdrawn window that is not logged yet is refused, up to the date of the withdrawal."""
 
 import asyncio
+import contextlib
 import datetime
 
 import pytest
 
+from egressgate.api import gate
+from egressgate.api.log import Empty
+from egressgate.errors import InputError, UnavailableError
+from egressgate.gate import commands
 from egressgate.ledger.commands import Pause, Resume, Withdraw
 from egressgate.ledger.period import SECONDS_PER_DAY
 from tests.support.site_log import START_DATE
@@ -48,30 +53,64 @@ def test_open_range_ends_at_the_date_of_the_command(idle_seconds: int) -> None:
     run_scenario()
 
 
-@simulate_site()
-async def test_withdrawal_while_clocks_disagree_covers_its_real_date(site: SimulatedSite) -> None:
-    for host in site.witnesses:
-        host.clock_skew_seconds = 3600
-    site.world.time_offset_seconds += 3 * SECONDS_PER_DAY
-    time_seconds = (await site.fetch_ledger()).time
-    await site.submit_action(Withdraw())
-    assert (await site.fetch_ledger()).time == time_seconds
-    for host in site.witnesses:
-        host.clock_skew_seconds = 0
-    site.world.time_offset_seconds += 2 * SECONDS_PER_DAY
-    assert list_statuses(await site.release_window(-3)) == REFUSED
-    assert list_statuses(await site.release_window(-4)) == DELIVERED
+@pytest.mark.parametrize("skew_days", [-2, 365, None], ids=["slow-site", "fast-site", "witness-outage"])
+def test_open_range_waits_for_an_agreed_date_but_a_closed_range_does_not(skew_days: int | None) -> None:
+    @simulate_site()
+    async def run_scenario(site: SimulatedSite) -> None:
+        for host in site.witnesses if skew_days is None else ():
+            host.kill_process()
+        for host in site.gates:
+            host.clock_skew_seconds = (skew_days or 0) * SECONDS_PER_DAY
+        site.world.time_offset_seconds += 3 * SECONDS_PER_DAY
+        with pytest.raises(UnavailableError, match="needs --to"):
+            await site.submit_action(Withdraw())
+        with pytest.raises(UnavailableError) if skew_days is None else contextlib.nullcontext():
+            await site.submit_action(Withdraw(last_window=START_DATE))
+        for host in site.gates:
+            host.clock_skew_seconds = 0
+        for host in site.witnesses if skew_days is None else ():
+            host.start_process()
+        await asyncio.sleep(10)
+        assert list_statuses(await site.release_window(0)) == REFUSED
+        assert list_statuses(await site.release_window(-1)) == DELIVERED
+
+    run_scenario()
 
 
 @simulate_site()
-async def test_withdrawal_under_clocks_that_are_a_year_ahead_does_not_cover_that_year(
-    site: SimulatedSite,
-) -> None:
-    for host in site.gates:
-        host.clock_skew_seconds = 365 * SECONDS_PER_DAY
+async def test_one_slow_clock_does_not_decide_the_date_after_midnight(site: SimulatedSite) -> None:
+    site.world.time_offset_seconds += SECONDS_PER_DAY - site.world.get_time_seconds() % SECONDS_PER_DAY + 60
+    site.find_leader().clock_skew_seconds = -240
     await site.submit_action(Withdraw())
-    for host in site.gates:
-        host.clock_skew_seconds = 0
-    assert list_statuses(await site.release_window(0)) == REFUSED
     site.world.time_offset_seconds += SECONDS_PER_DAY
-    assert list_statuses(await site.release_window(-1)) == DELIVERED
+    assert list_statuses(await site.release_window(-1)) == REFUSED
+    assert list_statuses(await site.release_window(-2)) == DELIVERED
+
+
+@simulate_site()
+async def test_future_window_is_rejected_and_not_shortened(site: SimulatedSite) -> None:
+    size, tomorrow = (await site.fetch_ledger()).size, START_DATE + datetime.timedelta(days=1)
+    for withdrawal in (Withdraw(last_window=tomorrow), Withdraw(first_window=tomorrow)):
+        with pytest.raises(InputError, match=f"today is {START_DATE}"):
+            await site.submit_action(withdrawal)
+    assert (await site.fetch_ledger()).size == size
+
+
+@pytest.mark.parametrize("is_undated", [False, True], ids=["dated", "logged-by-0.3.0"])
+def test_refill_keeps_the_range(is_undated: bool, monkeypatch: pytest.MonkeyPatch) -> None:
+    if is_undated:
+        monkeypatch.setattr(commands, "select_withdrawal_time", lambda _log, draft, *_: draft.state.time)
+
+    @simulate_site()
+    async def run_scenario(site: SimulatedSite) -> None:
+        backups = [host.drive.take_backup() for host in site.gates]
+        await site.submit_action(Resume())
+        await site.submit_action(Withdraw(last_window=datetime.date.max if is_undated else None))
+        site.world.time_offset_seconds += 5 * SECONDS_PER_DAY
+        assert list_statuses(await site.release_window(-4)) == DELIVERED
+        await site.restore_gates(backups)
+        assert (await site.call_gate("owner", gate.RECOVER, Empty())).last_witnessed is None
+        assert list_statuses(await site.release_window(0)) == REFUSED
+        assert list_statuses(await site.release_window(-1)) == DELIVERED
+
+    run_scenario()

@@ -1,0 +1,68 @@
+"""Logs a new budget, lifetime cap or plan on exactly the policy against which it was checked."""
+
+from collections.abc import Callable
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from egressgate.api.gate import PolicyReply
+from egressgate.api.log import Acknowledgement
+from egressgate.errors import EgressGateError, RefusedError, VerificationError
+from egressgate.ledger.commands import Action, ActivateFormat, SetBudget, SetLifetimeCap
+from egressgate.ledger.site_ledger import LOG_FORMAT, SiteLedger
+from egressgate.ledger.weakening import Limits, list_weakenings
+from egressgate.owner.policy import Policy, build_approval, summarize_policy
+from egressgate.owner.session import LogSession, fetch_policy, submit_action
+from egressgate.owner.stop import fetch_command_base
+from egressgate.privacy.plan import Plan
+
+
+class LimitChange(NamedTuple):
+    """The new values. At least one is present."""
+
+    budget: SetBudget | None = None
+    lifetime_cap: SetLifetimeCap | None = None
+    plan: Plan | None = None
+
+
+BuildChange = Callable[[Policy], LimitChange]
+
+
+async def submit_limits(
+    session: LogSession, build_change: BuildChange, time_seconds: int
+) -> tuple[Acknowledgement, Policy]:
+    """Return the last command's proof and the new policy. A concurrent command causes `ConflictError`."""
+    ledger = await fetch_command_base(session)
+    policy = summarize_policy(PolicyReply(ledger=ledger, last_witnessed=None, halt_reason=None))
+    logged_names: list[str] = []
+    for action, payload in _list_actions(ledger, build_change(policy), time_seconds):
+        try:
+            acknowledgement = await submit_action(session, ledger, action, payload)
+        except EgressGateError as error:
+            if logged_names:
+                error.args = (f"only part of the change is logged ({', '.join(logged_names)}): {error}",)
+            raise
+        logged_names.append(str(action.__struct_config__.tag))
+        ledger = replace(ledger, next_sequence=ledger.next_sequence + 1)
+    return acknowledgement, summarize_policy(await fetch_policy(session))
+
+
+def _list_actions(ledger: SiteLedger, change: LimitChange, time_seconds: int) -> list[tuple[Action, bytes]]:
+    budget, cap, plan = change
+    actions: list[Action] = [budget] if budget else []
+    if cap is not None:
+        try:  # No command is logged if a later one would be refused.
+            ledger.verify_lifetime_cap(cap)
+            if budget is not None and not ledger.needs_period(time_seconds):
+                ledger.verify_budget(budget)
+        except VerificationError as error:
+            raise RefusedError(error.detail) from error
+        # An interruption leaves the stricter of the two lifetime caps.
+        is_raised = list_weakenings(Limits(lifetime_cap=ledger.lifetime_cap), time_seconds, lifetime_cap=cap)
+        actions = [*actions, cap] if is_raised else [cap, *actions]
+        # With an offline key, a command runs once for each signature, and must skip what is logged.
+        if len(actions) > 1 and actions[0] in (ledger.lifetime_cap, ledger.next_budget or ledger.budget):
+            del actions[0]
+        if ledger.log_format < LOG_FORMAT:
+            actions.insert(0, ActivateFormat(format=LOG_FORMAT))
+    return [*((action, b"") for action in actions), *([build_approval(plan)] if plan else [])]

@@ -1,0 +1,50 @@
+"""The time of an entry, while clocks are wrong or the witnesses are unreachable."""
+
+import pytest
+
+from egressgate.api.log import Empty
+from egressgate.api.stop import STOP
+from egressgate.errors import UnavailableError
+from egressgate.ledger.commands import Pause, Resume
+from egressgate.ledger.period import SECONDS_PER_DAY
+from tests.simulation.runtime.loop import wait_until
+from tests.unit.gate.site import SimulatedSite, simulate_site
+
+
+@simulate_site()
+async def test_pause_during_a_witness_outage_is_not_backdated(site: SimulatedSite) -> None:
+    for host in site.witnesses:
+        host.kill_process()
+    site.world.time_offset_seconds += 5 * SECONDS_PER_DAY
+    stop = (await site.call_gate("owner", STOP, Empty())).stop
+    with pytest.raises(UnavailableError):
+        await site.submit_action(Pause(), timeout_seconds=10)
+    for host in site.witnesses:
+        host.start_process()
+    await wait_until(lambda: site.get_mirror_size() == 5)
+    assert (await site.fetch_ledger()).time >= stop.time
+
+
+@simulate_site()
+async def test_command_under_fast_site_clocks_has_the_time_of_the_witnesses(site: SimulatedSite) -> None:
+    site.world.time_offset_seconds += 5 * SECONDS_PER_DAY
+    for host in site.gates:
+        host.clock_skew_seconds = 365 * SECONDS_PER_DAY
+    await site.submit_action(Pause())
+    assert (await site.fetch_ledger()).time == pytest.approx(site.world.get_time_seconds(), abs=5)
+
+
+@pytest.mark.parametrize("slow_count", [1, 2])
+def test_slow_witness_clocks_at_the_start_of_a_period(slow_count: int) -> None:
+    @simulate_site()
+    async def run_scenario(site: SimulatedSite) -> None:
+        end_seconds = (await site.fetch_ledger()).period.end
+        site.world.time_offset_seconds += end_seconds + 5 - site.world.get_time_seconds()
+        for host in site.witnesses[:slow_count]:
+            host.clock_skew_seconds = -240
+        site.world.network.slow_links = {(host.name, site.witnesses[3].name): 20e3 for host in site.gates}
+        await site.submit_action(Resume(), timeout_seconds=10)
+        # Only a quorum opens the period, but a command does not wait for that.
+        assert ((await site.fetch_ledger()).period.start == end_seconds) == (slow_count == 1)
+
+    run_scenario()

@@ -1,0 +1,37 @@
+"""The owner's operations against a simulated gate, where they overlap with other commands."""
+
+import pytest
+
+from egressgate.errors import ConflictError, UnavailableError
+from egressgate.ledger.commands import Pause, Withdraw
+from egressgate.ledger.period import SECONDS_PER_DAY
+from egressgate.owner.recovery import select_restored_actions
+from egressgate.owner.session import LogSession, fetch_current_ledger, submit_action
+from tests.support.site_log import START_DATE
+from tests.unit.gate.site import SimulatedSite
+from tests.unit.gate.test_owner_recovery import kill_hosts, simulate_owner
+
+
+@simulate_owner
+async def test_sequence_conflict_keeps_the_copy_of_the_logged_command(
+    _: SimulatedSite, session: LogSession
+) -> None:
+    ledger = await fetch_current_ledger(session)
+    await submit_action(session, ledger, Withdraw())
+    with pytest.raises(ConflictError):
+        await submit_action(session, ledger, Pause())
+    assert session.archive.list_commands(0)[-1].command.action == Withdraw()
+
+
+@simulate_owner
+async def test_successor_repeats_a_lost_withdrawal_only_up_to_its_date(
+    site: SimulatedSite, session: LogSession
+) -> None:
+    ledger = await fetch_current_ledger(session)
+    await submit_action(session, ledger, Withdraw(queries=("tasks",)))
+    kill_hosts(site.shards)
+    with pytest.raises(UnavailableError):
+        await submit_action(session.limit_time(10), await fetch_current_ledger(session), Withdraw())
+    copies = session.archive.list_commands(0, ledger.next_sequence)
+    actions, _ = select_restored_actions(ledger, [], copies, ledger.time + 5 * SECONDS_PER_DAY)
+    assert [action.last_window for action, _ in actions[-2:]] == [START_DATE] * 2
