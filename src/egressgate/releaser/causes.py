@@ -13,6 +13,7 @@ from typing import NamedTuple
 from egressgate.errors import InputError
 
 MAX_ROW_SIZE_BYTES = 16 * 2**20
+MAX_ARROW_ROW_SIZE_BYTES = 32 * 2**20  # Of the plan's columns, with 8 bytes for each value.
 
 
 class Cause(Enum):
@@ -58,7 +59,8 @@ class Cause(Enum):
         "if each row does count"
     )
     OVERSIZED_ROW = (
-        f"a row is longer than the limit of {MAX_ROW_SIZE_BYTES // 2**20} MiB or more than 512 levels deep, "
+        f"a row is longer than the limit of {MAX_ROW_SIZE_BYTES // 2**20} MiB "
+        f"({MAX_ARROW_ROW_SIZE_BYTES // 2**20} MiB in Arrow) or more than 512 levels deep, "
         "or a quote is not closed"
     )
 

@@ -1,15 +1,17 @@
-"""A local Arrow file is memory-mapped, and its writer can change it after a batch has been validated."""
+"""An Arrow file is read in slices, and its writer can change it at any time."""
 
 import random
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
 import pyarrow as pa
 import pytest
+from pyarrow import feather
 
-from egressgate.errors import InputError
-from egressgate.privacy.plan import Query, encode_plan
+from egressgate.errors import FileChangedError, InputError
+from egressgate.privacy.plan import Plan, Query, encode_plan
 from egressgate.releaser.readers import arrow
 from egressgate.releaser.sources.files import find_outcome_files
 from egressgate.releaser.sums.layout import compile_layout
@@ -38,7 +40,7 @@ def test_overwriting_the_file_leaves_a_validated_batch_unchanged(
     path = tmp_path / "outcomes.arrow"
     table = write_table(path, key_type, vector_type)
     layout = compile_layout(encode_plan(PLAN), frozenset())
-    [batch] = arrow._read_mapped_file(find_outcome_files(path)[0], layout)
+    [batch] = arrow._read_file(find_outcome_files(path)[0], layout)
     with path.open("r+b") as file:
         file.write(bytes(path.stat().st_size))
     assert batch.to_pydict() == table.to_pydict()
@@ -68,7 +70,7 @@ def test_batches_share_one_copy_of_their_dictionary(
     with create_writer(tmp_path / "a.arrow", table.schema) as writer:
         writer.write_table(table, max_chunksize=5)
     layout = compile_layout(encode_plan(PLAN), frozenset())
-    batches = list(arrow._read_mapped_file(find_outcome_files(tmp_path)[0], layout))
+    batches = list(arrow._read_file(find_outcome_files(tmp_path)[0], layout))
     assert pa.Table.from_batches(batches).to_pydict() == table.to_pydict()
     assert len({batch["unit"].dictionary.buffers()[2].address for batch in batches}) == 1
 
@@ -83,8 +85,8 @@ def test_replaced_dictionary_of_a_stream_is_used(tmp_path: Path) -> None:
 
 
 def test_dictionary_deltas_are_concatenated_once_beside_a_replaced_dictionary(tmp_path: Path) -> None:
-    """A concatenation for each delta would take time quadratic in the row count."""
-    dictionaries = [list(names[: count + 1]) for names in ("abcde", "vwxyz") for count in range(5)]
+    """A concatenation for each delta would take quadratic time. Each dictionary occurs bare and whole."""
+    dictionaries = [[names * 999, *names[: count + 1]] for names in ("abcde", "vwxyz") for count in range(5)]
     batches = [
         pa.record_batch(
             {
@@ -99,6 +101,68 @@ def test_dictionary_deltas_are_concatenated_once_beside_a_replaced_dictionary(tm
     with pa.ipc.new_stream(tmp_path / "a.arrows", batches[0].schema, options=options) as writer:
         writer.write_table(pa.Table.from_batches(batches))
     layout = compile_layout(encode_plan(PLAN), frozenset())
-    read_batches = list(arrow._read_mapped_file(find_outcome_files(tmp_path)[0], layout))
+    read_batches = list(arrow._read_file(find_outcome_files(tmp_path)[0], layout))
     assert [batch["unit"][0].as_py() for batch in read_batches] == list("abcdevwxyz")
-    assert len({batch["unit"].dictionary.buffers()[2].address for batch in read_batches}) == 2
+    assert len({batch["unit"].dictionary.buffers()[2].address for batch in read_batches}) == 4
+
+
+def test_file_that_is_truncated_between_two_slices_is_reported_as_changed(tmp_path: Path) -> None:
+    table = pa.table({"unit": range(2**18), "x": pa.nulls(2**18)})
+    feather.write_feather(table, path := tmp_path / "a.arrow", "uncompressed")
+    batches = arrow._read_file(find_outcome_files(path)[0], compile_layout(encode_plan(PLAN), frozenset()))
+    next(batches)
+    path.write_bytes(b"")
+    with pytest.raises(FileChangedError):
+        list(batches)
+
+
+@pytest.mark.parametrize("compression", ["uncompressed", "lz4", "zstd"])
+def test_slices_of_any_type_equal_the_rows_that_were_written(tmp_path: Path, compression: str) -> None:
+    texts = [None if index % 5 == 0 else key for index, key in enumerate(KEYS)]
+    lists = [None if index % 7 == 0 else [index, None][: index % 3] for index in range(len(KEYS))]
+    unused_columns = [
+        pa.UnionArray.from_sparse(pa.array([0] * len(KEYS), pa.int8()), [pa.array(KEYS)]),
+        pa.array(KEYS, pa.run_end_encoded(pa.int32(), pa.string())),
+    ]
+    columns = [
+        *(pa.array(texts, data_type) for data_type in (*KEY_TYPES, pa.json_())),
+        *(pa.array(lists, create(pa.int16())) for create in (pa.list_, pa.large_list, pa.list_view)),
+        pa.array([text and [True, False, None] for text in texts], pa.list_(pa.bool_(), 3)),
+        pa.array([text and [(text, 1)] for text in texts], pa.map_(pa.string(), pa.decimal128(9, 2))),
+        pa.array([text and [text] for text in texts], pa.list_(KEY_TYPES[-1])),
+        pa.array([text and {"a": text, "b": [None, None]} for text in texts]),
+        pa.nulls(len(KEYS)),
+    ]
+    table = pa.table({str(index): column for index, column in enumerate(unused_columns + columns)})
+    feather.write_feather(table, path := tmp_path / "a.arrow", compression, chunksize=29)
+    for name in table.column_names[len(unused_columns) :]:
+        plan = Plan(privacy_unit=name, queries=(Query(name="q", kind="count", clip_norm=1),))
+        with mock.patch("egressgate.releaser.readers.base.BATCH_VALUE_COUNT", 11):
+            batches = list(
+                arrow._read_file(find_outcome_files(path)[0], compile_layout(encode_plan(plan), frozenset()))
+            )
+        assert list(map(len, batches)) == [11, 11, 7, 11, 10]
+        assert [cell for batch in batches for cell in batch[0].to_pylist()] == table[name].to_pylist()
+
+
+@pytest.mark.parametrize("compression", ["uncompressed", "zstd"])
+def test_oversized_row_is_skipped_and_its_neighbours_are_read(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, compression: str
+) -> None:
+    monkeypatch.setattr(arrow, "MAX_ARROW_ROW_SIZE_BYTES", 100)
+    table = pa.table(
+        {"unit": ["a", "b", "c", "d" * 99, "e"], "x": [[1, 2], [0] * 2**18, [3, 4], [9, 9], [5, 6]]}
+    )
+    feather.write_feather(table, tmp_path / "a.arrow", compression)
+    feather.write_feather(table.take([0, 2, 4]), tmp_path / "b.arrow", compression)
+    totals = compute_totals(PLAN, tmp_path / "a.arrow", is_unattended=True)
+    assert totals.payloads == compute_totals(PLAN, tmp_path / "b.arrow").payloads
+    assert totals.diagnostics.causes == {"oversized_row": 2}
+
+
+def test_view_of_a_null_text_is_not_used(tmp_path: Path) -> None:
+    validity, views, data = pa.array([KEYS[0], None], pa.string_view()).buffers()
+    views = pa.py_buffer(bytes(views)[:16] + (-(2**20)).to_bytes(16, "little", signed=True))
+    units = pa.Array.from_buffers(pa.string_view(), 2, [validity, views, data])
+    feather.write_feather(pa.table({"unit": units, "x": [[1, 2]] * 2}), tmp_path / "a.arrow")
+    assert compute_totals(PLAN, tmp_path).diagnostics.queries["v"].unit_count == 1

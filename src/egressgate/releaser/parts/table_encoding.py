@@ -4,7 +4,9 @@ from collections.abc import Iterator
 
 import pyarrow as pa
 
+from egressgate.privacy.plan import normalize_label
 from egressgate.releaser.parts import part_format
+from egressgate.releaser.parts.pandas_index import METADATA_KEY, find_range_indexes
 from egressgate.releaser.parts.part_format import FrameContent
 
 _LARGE_TYPES = {
@@ -15,8 +17,15 @@ _LARGE_TYPES = {
 
 def encode_table_frames(table: pa.Table) -> Iterator[tuple[FrameContent, bool]]:
     """Yield at least one frame, each with whether it is the last."""
+    for name, values in find_range_indexes((table.schema.metadata or {}).get(METADATA_KEY)).items():
+        if len(values) == len(table) and normalize_label(name) not in map(
+            normalize_label, table.column_names
+        ):
+            table = table.append_column(name, pa.array(values, pa.int64()))
     table = table.replace_schema_metadata()  # That of pandas differs from part to part.
-    frame_row_count = max(1, len(table) * part_format.FRAME_SIZE_BYTES // max(1, table.nbytes))
+    frame_row_count = max(
+        1, len(table) * part_format.FRAME_SIZE_BYTES // max(1, _estimate_decoded_size(table))
+    )
     for offset in range(0, max(1, len(table)), frame_row_count):
         rows = _copy_shared_values(table.slice(offset, min(frame_row_count, len(table))))
         sink = pa.BufferOutputStream()
@@ -26,6 +35,14 @@ def encode_table_frames(table: pa.Table) -> Iterator[tuple[FrameContent, bool]]:
         schema_size_bytes = 8 + int.from_bytes(stream[4:8], "little")
         frame = FrameContent(len(rows), stream[:schema_size_bytes], stream[schema_size_bytes:])
         yield frame, offset + frame_row_count >= len(table)
+
+
+def _estimate_decoded_size(table: pa.Table) -> int:
+    chunks = (
+        chunk for column in table.columns if pa.types.is_dictionary(column.type) for chunk in column.chunks
+    )
+    sizes = (len(chunk) * chunk.dictionary.nbytes // max(1, len(chunk.dictionary)) for chunk in chunks)
+    return int(table.nbytes + sum(sizes))
 
 
 def _copy_shared_values(table: pa.Table) -> pa.Table:

@@ -1,32 +1,39 @@
 """Arrow IPC, in the file format (Feather version 2) or the stream format."""
 
-import mmap
-from collections.abc import Iterator
+from bisect import bisect_right
+from collections.abc import Iterable, Iterator, Mapping
 from functools import partial
 
 import pyarrow as pa
 
-from egressgate.errors import InputError
-from egressgate.releaser.causes import Anomaly
+from egressgate.privacy.plan import normalize_label
+from egressgate.releaser.causes import MAX_ARROW_ROW_SIZE_BYTES, Anomaly, Cause
+from egressgate.releaser.parts.pandas_index import METADATA_KEY
+from egressgate.releaser.readers.arrow_columns import ColumnReader, Field, describe_field, open_columns
+from egressgate.releaser.readers.arrow_messages import FileRange, Message, read_messages
 from egressgate.releaser.readers.base import (
     Batches,
+    DamagedFileError,
     Segment,
+    build_index_columns,
     build_partition_columns,
+    check_decoded_size,
+    check_index_columns,
     find_column_indexes,
+    find_index_columns,
     get_batch_row_count,
     get_columns,
 )
-from egressgate.releaser.readers.dictionary_deltas import hoist_dictionary_deltas
 from egressgate.releaser.readers.validation import validate_structure
 from egressgate.releaser.readers.workers import Workers
-from egressgate.releaser.sources.local_store import open_listed_file
 from egressgate.releaser.sources.outcome_file import OutcomeFile
-from egressgate.releaser.sums.batches import EncodedBatch, encode_batch
+from egressgate.releaser.sums.batches import EncodedBatch, encode_anomalies, encode_batch
 from egressgate.releaser.sums.layout import Layout
 
-_FILE_FORMAT_MAGIC = b"ARROW1"
-_END_OF_STREAM_MARKER = b"\xff\xff\xff\xff\x00\x00\x00\x00"
-_MAX_RESIDENT_SIZE_BYTES = 64 * 2**20
+_DICTIONARY_ID, _DICTIONARY_DATA, _DICTIONARY_IS_DELTA = range(3)  # As in Arrow's Message.fbs.
+
+# By ID: a dictionary and its deltas so far.
+_Dictionaries = Mapping[int, list[pa.Array]]
 
 
 def list_segments(file: OutcomeFile, layout: Layout) -> list[Segment]:
@@ -34,7 +41,11 @@ def list_segments(file: OutcomeFile, layout: Layout) -> list[Segment]:
 
 
 def read_small_file(file: OutcomeFile, layout: Layout, anomalies: list[Anomaly]) -> Iterator[pa.Table]:
-    return (pa.Table.from_batches([batch]) for batch in _read_file(file, layout))
+    for item in _read_file(file, layout):
+        if isinstance(item, Anomaly):
+            anomalies.append(item)
+        else:
+            yield pa.Table.from_batches([item])
 
 
 def encode_table(
@@ -44,114 +55,127 @@ def encode_table(
 
 
 def _encode_batches(file: OutcomeFile, layout: Layout, workers: Workers) -> Batches:
-    read_file = _read_mapped_file if file.is_local and not file.codec else _read_file
-    return workers.map_items(partial(encode_record_batch, layout), read_file(file, layout))
+    return workers.map_items(partial(encode_record_batch, layout), _read_file(file, layout))
 
 
-def encode_record_batch(layout: Layout, batch: pa.RecordBatch) -> EncodedBatch:
-    return encode_batch(dict(zip(batch.schema.names, batch.columns, strict=True)), layout)
+def encode_record_batch(layout: Layout, item: pa.RecordBatch | Anomaly) -> EncodedBatch:
+    if isinstance(item, Anomaly):
+        return encode_anomalies([item], layout)
+    return encode_batch(dict(zip(item.schema.names, item.columns, strict=True)), layout)
 
 
-def _read_file(file: OutcomeFile, layout: Layout) -> Iterator[pa.RecordBatch]:
+def _read_file(file: OutcomeFile, layout: Layout) -> Iterator[pa.RecordBatch | Anomaly]:
     with file.open_random_access() as source:
-        yield from read_batches(source, file, layout)
+        content = FileRange(source, 0, file.size_bytes)
+        yield from read_batches(content.load_content() if file.is_small else content, file, layout)
 
 
-def _read_mapped_file(file: OutcomeFile, layout: Layout) -> Iterator[pa.RecordBatch]:
-    """Map the file, so that its plain columns take bounded memory even if the table is one record batch."""
-    with open_listed_file(file.entry) as descriptor:
-        mapping = mmap.mmap(descriptor, 0, access=mmap.ACCESS_READ)  # It lives as long as any batch.
-        resident_size_bytes = 0
-        for batch in read_batches(pa.BufferReader(mapping), file, layout):
-            yield batch
-            resident_size_bytes += sum(_get_row_data(column).nbytes for column in batch.columns)
-            if resident_size_bytes > _MAX_RESIDENT_SIZE_BYTES:
-                mapping.madvise(mmap.MADV_DONTNEED)  # A page that is still needed is mapped again.
-                resident_size_bytes = 0
-
-
-def read_batches(source: pa.NativeFile, file: OutcomeFile, layout: Layout) -> Iterator[pa.RecordBatch]:
-    """Yield batches whose column names are normalized."""
-    is_file_format = source.read(len(_FILE_FORMAT_MAGIC)) == _FILE_FORMAT_MAGIC
-    source.seek(0)
-    reader = pa.ipc.open_file(source) if is_file_format else pa.ipc.open_stream(source)
-    end_offset = None
-    if not is_file_format and any("dictionary<" in str(data_type) for data_type in reader.schema.types):
-        stream, end_offset = hoist_dictionary_deltas(source), source.tell()
-        reader = pa.ipc.open_stream(pa.PythonFile(stream, "r"))
-    batches = map(reader.get_batch, range(reader.num_record_batches)) if is_file_format else reader
-    copiers, slice_row_count, indexes = {}, get_batch_row_count(layout), None
-    for batch in filter(len, batches):
-        if indexes is None:  # A part without rows needs no columns.
-            indexes = find_column_indexes(reader.schema.names, file, layout)
-            copiers = {name: _ColumnCopier() for name in indexes}
-        for name, index in indexes.items():
-            copiers[name].set_column(batch.column(index))
-        for offset in range(0, batch.num_rows, slice_row_count):
-            row_count = min(slice_row_count, batch.num_rows - offset)
-            yield pa.record_batch(
-                build_partition_columns(file, layout, row_count)
-                | {name: copier.copy_rows(offset, row_count) for name, copier in copiers.items()}
-            )
-    if not is_file_format:
-        _check_end_of_stream(source, end_offset or source.tell())
-
-
-def _check_end_of_stream(source: pa.NativeFile, end_offset: int) -> None:
-    """pyarrow accepts a stream that was cut between two batches, and ignores whatever follows its end."""
-    if end_offset != source.size():
-        raise InputError(
-            "there is more data after the end of the Arrow stream; put each stream in its own file"
+def read_batches(content: FileRange, file: OutcomeFile, layout: Layout) -> Iterator[pa.RecordBatch | Anomaly]:
+    """Yield validated batches whose column names are normalized, and an anomaly for each oversized row."""
+    schema, field_tables, messages = read_messages(content)
+    if isinstance(content.source, pa.PythonFile):
+        messages = (_download_body(message, layout) for message in messages)
+    fields = list(map(describe_field, schema.types, field_tables))
+    index_columns = find_index_columns((schema.metadata or {}).get(METADATA_KEY), schema.names, layout)
+    names = [normalize_label(name) for name in schema.names]
+    used_fields = (field for name, field in zip(names, fields, strict=True) if name in layout.column_names)
+    first_row = 0
+    for message, dictionaries in _attach_dictionaries(messages, used_fields, layout):
+        row_count, columns = open_columns(
+            message.header, message.body, fields, partial(_get_dictionary, dictionaries), layout
         )
-    marker_size_bytes = len(_END_OF_STREAM_MARKER)
-    if source.read_at(marker_size_bytes, source.size() - marker_size_bytes) != _END_OF_STREAM_MARKER:
-        raise InputError("the Arrow stream has no end marker; it is truncated, or its writer was not closed")
+        if row_count and not first_row:  # A part without rows needs no columns.
+            find_column_indexes([*names, *index_columns], file, layout)
+        readers = {
+            name: column for name, column in zip(names, columns, strict=True) if name in layout.column_names
+        }
+        start = 0
+        while start < row_count:
+            end = _find_slice_end(
+                readers.values(), start, min(start + get_batch_row_count(layout), row_count)
+            )
+            if end == start:
+                yield Anomaly(Cause.OVERSIZED_ROW, f"row {first_row + start + 1}")
+            else:
+                yield pa.record_batch(
+                    build_partition_columns(file, layout, end - start)
+                    | build_index_columns(index_columns, first_row + start, first_row + end)
+                    | {name: _validate_rows(reader.read_rows(start, end)) for name, reader in readers.items()}
+                )
+            start = max(end, start + 1)
+        first_row += row_count
+    if first_row:
+        check_index_columns(index_columns, first_row)
 
 
-class _ColumnCopier:
-    """Returns validated slices of one column, in private memory.
+def _download_body(message: Message, layout: Layout) -> Message:
+    """A prefetched file must be read in order, and the columns of a slice are far apart."""
+    check_decoded_size("a record batch", message.body.size_bytes, layout)
+    return message._replace(body=message.body.load_content())
 
-    The IPC reader checks neither offsets nor dictionary indexes, and the kernel trusts both. A file's writer
-    can change mapped bytes at any time, so only the validation of a copy stays true. Batches share a
-    dictionary, which is copied once: a copy for each would take time quadratic in the row count.
+
+def _validate_rows(rows: pa.Array) -> pa.Array:
+    """A dictionary is validated once, and its indexes when they are joined to it."""
+    return rows if isinstance(rows, pa.DictionaryArray) else validate_structure(rows)
+
+
+def _find_slice_end(columns: Iterable[ColumnReader], start: int, max_end: int) -> int:
+    """Return the end of the most rows that fit MAX_ARROW_ROW_SIZE_BYTES. It is `start` if none does."""
+
+    def measure_rows(end: int) -> int:
+        return sum(column.measure_rows(start, end, MAX_ARROW_ROW_SIZE_BYTES) for column in columns)
+
+    if measure_rows(max_end) <= MAX_ARROW_ROW_SIZE_BYTES:
+        return max_end
+    return start + bisect_right(range(start + 1, max_end), MAX_ARROW_ROW_SIZE_BYTES, key=measure_rows)
+
+
+def _attach_dictionaries(
+    messages: Iterator[Message], fields: Iterable[Field], layout: Layout
+) -> Iterator[tuple[Message, _Dictionaries]]:
+    """Yield each record batch with the dictionaries that `fields` have in it.
+
+    Concatenating a dictionary for each delta would take quadratic time. A delta only appends, so batches
+    wait for further deltas until they are as large as the dictionaries that must be concatenated.
     """
-
-    def __init__(self) -> None:
-        self._rows = self._dictionary = self._source_dictionary = pa.nulls(0)
-        self._is_dictionary = self._is_copied_by_slice = False
-
-    def set_column(self, column: pa.Array) -> None:
-        column.validate()
-        self._is_dictionary = pa.types.is_dictionary(column.type)
-        if self._is_dictionary and _get_identity(column.dictionary) != _get_identity(self._source_dictionary):
-            self._source_dictionary = column.dictionary  # Holding it stops the reuse of its addresses.
-            self._dictionary = _copy_array(column.dictionary)
-        rows = _get_row_data(column)
-        self._is_copied_by_slice = _has_separable_rows(rows.type)
-        self._rows = rows if self._is_copied_by_slice else _copy_array(rows)
-
-    def copy_rows(self, offset: int, row_count: int) -> pa.Array:
-        rows = self._rows.slice(offset, row_count)
-        if self._is_copied_by_slice:
-            rows = validate_structure(pa.concat_arrays([rows]))
-        return pa.DictionaryArray.from_arrays(rows, self._dictionary) if self._is_dictionary else rows
-
-
-def _get_row_data(column: pa.Array) -> pa.Array:
-    return column.indices if pa.types.is_dictionary(column.type) else column
-
-
-def _get_identity(array: pa.Array) -> tuple[object, ...]:
-    buffers = [buffer and (buffer.address, buffer.size) for buffer in array.buffers()]
-    return array.type, array.offset, len(array), buffers
-
-
-def _copy_array(array: pa.Array) -> pa.Array:
-    return validate_structure(array.copy_to(pa.default_cpu_memory_manager()))
+    value_fields = {
+        each.dictionary_id: each.get_value_field()
+        for field in fields
+        for each in field.list_dictionary_fields()
+    }
+    dictionaries: dict[int, list[pa.Array]] = {}
+    waiting: list[tuple[Message, _Dictionaries]] = []
+    waiting_size_bytes = 0
+    for message in messages:
+        if not message.is_dictionary:
+            waiting.append((message, dictionaries.copy()))
+            waiting_size_bytes += message.body.size_bytes
+            if waiting_size_bytes >= sum(
+                chunks[0].nbytes for chunks in dictionaries.values() if len(chunks) > 1
+            ):
+                yield from waiting
+                waiting, waiting_size_bytes = [], 0
+        elif field := value_fields.get(dictionary_id := message.header.read_integer(_DICTIONARY_ID, "<q")):
+            header = message.header.read_table(_DICTIONARY_DATA)
+            _, [column] = open_columns(
+                header, message.body, [field], partial(_get_dictionary, dictionaries), layout
+            )
+            values = validate_structure(column.read_all_rows())
+            if message.header.read_integer(_DICTIONARY_IS_DELTA, "B"):
+                _get_chunks(dictionaries, dictionary_id).append(values)
+                waiting_size_bytes += values.nbytes
+            else:
+                dictionaries[dictionary_id] = [values]
+    yield from waiting
 
 
-def _has_separable_rows(data_type: pa.DataType) -> bool:
-    """Return whether copying a slice copies all its data. That of a view stays shared."""
-    if isinstance(data_type, pa.ListType | pa.LargeListType | pa.FixedSizeListType):
-        return bool(pa.types.is_primitive(data_type.value_type))
-    return pa.types.is_primitive(data_type) or data_type in (pa.string(), pa.large_string())
+def _get_chunks(dictionaries: _Dictionaries, dictionary_id: int) -> list[pa.Array]:
+    if dictionary_id not in dictionaries:
+        raise DamagedFileError("a dictionary is missing")
+    return dictionaries[dictionary_id]
+
+
+def _get_dictionary(dictionaries: _Dictionaries, dictionary_id: int) -> pa.Array:
+    if len(chunks := _get_chunks(dictionaries, dictionary_id)) > 1:
+        chunks[:] = [pa.concat_arrays(chunks)]
+    return chunks[0]

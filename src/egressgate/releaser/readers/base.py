@@ -9,6 +9,7 @@ import pyarrow as pa
 from egressgate.errors import InputError
 from egressgate.privacy.plan import normalize_label
 from egressgate.releaser.causes import Anomaly
+from egressgate.releaser.parts.pandas_index import find_range_indexes
 from egressgate.releaser.readers.workers import Workers
 from egressgate.releaser.sources.outcome_file import OutcomeFile
 from egressgate.releaser.sums.batches import EncodedBatch
@@ -59,6 +60,39 @@ class DamagedFileError(ValueError):
 
 def get_batch_row_count(layout: Layout) -> int:
     return max(1, min(32_768, BATCH_VALUE_COUNT // layout.values_per_row))
+
+
+def check_decoded_size(description: str, size_bytes: int, layout: Layout) -> None:
+    """Refuse what cannot be decoded in pieces and would get the process killed, with every other day."""
+    if size_bytes > layout.options.memory_limit_mib * 2**20:
+        raise InputError(
+            f"{description} needs about {size_bytes // 2**20} MiB to decode, which exceeds memory_limit_mib; "
+            "raise that in releaser.toml, or write the file in smaller pieces and without oversized cells"
+        )
+
+
+def find_index_columns(
+    pandas_metadata: bytes | None, file_column_names: Sequence[str], layout: Layout
+) -> dict[str, range]:
+    """Return the plan's columns that the file has only as a range, by normalized name."""
+    ranges = ((normalize_label(name), values) for name, values in find_range_indexes(pandas_metadata).items())
+    return {
+        name: values
+        for name, values in ranges
+        if name in layout.column_names and name not in map(normalize_label, file_column_names)
+    }
+
+
+def check_index_columns(index_columns: dict[str, range], row_count: int) -> None:
+    """A writer that divides or joins tables keeps their metadata, which then describes other rows."""
+    for name, values in index_columns.items():
+        if len(values) != row_count:
+            raise InputError(f"missing column {name!r}; write it as a column, with DataFrame.reset_index()")
+
+
+def build_index_columns(index_columns: dict[str, range], start: int, end: int) -> dict[str, pa.Array]:
+    check_index_columns({name: values[:end] for name, values in index_columns.items()}, end)
+    return {name: pa.array(values[start:end], pa.int64()) for name, values in index_columns.items()}
 
 
 def get_partition_values(file: OutcomeFile, layout: Layout) -> dict[str, str | None]:

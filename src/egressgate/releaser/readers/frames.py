@@ -11,8 +11,11 @@ import pyarrow as pa
 
 from egressgate.releaser._kernel import read_files
 from egressgate.releaser.parts.part_format import CRC_RESIDUE, HEADER, PART_FORMAT, TRAILER_SIZE_BYTES
+from egressgate.releaser.readers.arrow_messages import FileRange
 from egressgate.releaser.readers.base import DamagedFileError, NotSmallError
 from egressgate.releaser.sources.outcome_file import OutcomeFile
+
+_MAX_LOADED_SIZE_BYTES = 32 * 2**20
 
 
 class Frame(NamedTuple):
@@ -26,18 +29,23 @@ class Frame(NamedTuple):
     is_last: bool
 
 
-def read_frames(file: OutcomeFile, magic: bytes) -> Iterator[tuple[pa.Buffer, Frame]]:
-    """Yield each frame of `file` in its own buffer."""
+def read_frames(file: OutcomeFile, magic: bytes) -> Iterator[tuple[FileRange, Frame]]:
+    """Yield each verified frame of `file`. Its range is in memory, unless the frame is unusually large."""
     with file.open_random_access() as source:
         offset = 0
         for index in count():
-            frame = _parse_header(source.read(HEADER.size), 0, magic, index)
-            size_bytes = frame.body_end + TRAILER_SIZE_BYTES
-            if offset + size_bytes > source.size():
+            frame = _parse_header(source.read_at(HEADER.size, offset), 0, magic, index)
+            content = FileRange(source, offset, frame.body_end + TRAILER_SIZE_BYTES)
+            if (offset := offset + content.size_bytes) > source.size():
                 raise DamagedFileError(f"it ends inside frame {index}, so it is truncated or damaged")
-            source.seek(offset)
-            yield _verify_checksums(source.read_buffer(size_bytes)), frame
-            offset += size_bytes
+            if content.size_bytes <= _MAX_LOADED_SIZE_BYTES:
+                content = content.load_content()
+            stream, piece_offsets = (
+                content.open_stream(),
+                range(0, content.size_bytes, _MAX_LOADED_SIZE_BYTES),
+            )
+            _verify_checksums(stream.read_buffer(_MAX_LOADED_SIZE_BYTES) for _ in piece_offsets)
+            yield content, frame
             if frame.is_last:
                 break
         if offset != source.size():
@@ -47,7 +55,8 @@ def read_frames(file: OutcomeFile, magic: bytes) -> Iterator[tuple[pa.Buffer, Fr
 def read_run(files: list[OutcomeFile], magic: bytes) -> tuple[pa.Buffer, list[Frame]]:
     """Read files of one frame each into one buffer. If this raises, each must be read alone."""
     buffer = _concatenate_files(files)
-    data, frames, offset = memoryview(_verify_checksums(buffer)), [], 0
+    _verify_checksums([buffer])
+    data, frames, offset = memoryview(buffer), [], 0
     for file in files:
         frame = _parse_header(data, offset, magic, 0)
         offset += file.size_bytes
@@ -103,7 +112,9 @@ def _parse_header(data: bytes | memoryview, offset: int, expected_magic: bytes, 
     )
 
 
-def _verify_checksums(buffer: pa.Buffer) -> pa.Buffer:
-    if zlib.crc32(buffer, CRC_RESIDUE) != CRC_RESIDUE:
+def _verify_checksums(pieces: Iterable[pa.Buffer]) -> None:
+    checksum = CRC_RESIDUE
+    for piece in pieces:
+        checksum = zlib.crc32(piece, checksum)
+    if checksum != CRC_RESIDUE:
         raise DamagedFileError("a frame does not match its checksum")
-    return buffer

@@ -12,21 +12,39 @@ _LIST_FACTORIES = {
 }
 
 
+def replace_value_type(list_type: pa.DataType, value_type: pa.DataType) -> pa.DataType:
+    field = list_type.value_field.with_type(value_type)
+    if isinstance(list_type, pa.FixedSizeListType):
+        return pa.list_(field, list_type.list_size)
+    return _LIST_FACTORIES[type(list_type)](field)
+
+
+def build_array(
+    data_type: pa.DataType,
+    length: int,
+    buffers: list[pa.Buffer | None],
+    children: list[pa.Array],
+    offset: int = 0,
+) -> pa.Array:
+    """Like `Array.from_buffers`, but `children` may have other types than `data_type` states."""
+    if isinstance(data_type, pa.MapType):
+        # For a null key, `from_buffers` would abort the process.
+        lists = build_array(pa.list_(children[0].type), length, buffers, children, offset)
+        offsets = pa.concat_arrays([lists.offsets])
+        return pa.MapArray.from_arrays(offsets, *children[0].flatten(), mask=lists.is_null())
+    if isinstance(data_type, pa.StructType):
+        data_type = pa.struct(
+            [field.with_type(child.type) for field, child in zip(data_type, children, strict=True)]
+        )
+    elif children:
+        data_type = replace_value_type(data_type, children[0].type)
+    return pa.Array.from_buffers(data_type, length, buffers, offset=offset, children=children)
+
+
 def map_children(array: pa.Array, convert_child: Callable[[pa.Array, int], pa.Array]) -> pa.Array:
     """Replace each child with `convert_child(child, field_index)`, which must have the same length."""
     if isinstance(array, pa.StructArray):
         children = [convert_child(array.field(index), index) for index in range(array.type.num_fields)]
-        return pa.StructArray.from_arrays(
-            children, array.type.names, mask=array.is_null() if array.null_count else None
-        )
-    child = convert_child(array.values, 0)
-    if isinstance(array, pa.MapArray):
-        # Unlike `from_buffers`, which aborts the process, this raises for a null key.
-        offsets = pa.concat_arrays([array.offsets])
-        return pa.MapArray.from_arrays(offsets, child.field(0), child.field(1), mask=array.is_null())
-    if isinstance(array, pa.FixedSizeListArray):
-        data_type = pa.list_(child.type, array.type.list_size)
-    else:
-        data_type = _LIST_FACTORIES[type(array.type)](child.type)
-    buffers = array.buffers()[: data_type.num_buffers]
-    return pa.Array.from_buffers(data_type, len(array), buffers, array.null_count, array.offset, [child])
+        return pa.StructArray.from_arrays(children, array.type.names, mask=array.is_null())
+    buffers = array.buffers()[: array.type.num_buffers]
+    return build_array(array.type, len(array), buffers, [convert_child(array.values, 0)], array.offset)

@@ -15,9 +15,17 @@ import pyarrow as pa
 from egressgate.releaser._kernel import count_byte
 from egressgate.releaser.causes import Anomaly
 from egressgate.releaser.parts.part_format import MAX_VECTOR_LENGTH, ROW_PART_MAGIC, VECTOR_REFERENCE_PREFIX
-from egressgate.releaser.readers.base import Batches, DamagedFileError, FileBatch, Segment, get_columns
+from egressgate.releaser.readers.base import (
+    BATCH_VALUE_COUNT,
+    Batches,
+    DamagedFileError,
+    FileBatch,
+    NotSmallError,
+    Segment,
+    get_columns,
+)
 from egressgate.releaser.readers.frames import Frame, join_ranges, read_frames, read_run
-from egressgate.releaser.readers.json_lines import LINE_ROW, FileScanner, convert_column
+from egressgate.releaser.readers.json_lines import LINE_ROW, FileScanner, convert_column, divide_lines
 from egressgate.releaser.readers.workers import Workers
 from egressgate.releaser.sources.outcome_file import OutcomeFile
 from egressgate.releaser.sums.batches import EncodedBatch, encode_anomalies, encode_batch
@@ -33,6 +41,8 @@ def list_segments(file: OutcomeFile, layout: Layout) -> list[Segment]:
 def encode_run(files: list[OutcomeFile], layout: Layout) -> list[FileBatch]:
     """Scan the parts as one text."""
     buffer, frames = read_run(files, ROW_PART_MAGIC)
+    if sum(frame.row_count for frame in frames) * len(layout.column_names) > BATCH_VALUE_COUNT:
+        raise NotSmallError
     for frame in frames:
         _check_line_count(buffer, frame)
     scanner, anomalies = FileScanner(files[0], layout), list[Anomaly]()
@@ -42,27 +52,28 @@ def encode_run(files: list[OutcomeFile], layout: Layout) -> list[FileBatch]:
     row_counts = [statuses.count(LINE_ROW, start, end) for start, end in bounds]
     for index in _find_parts_with_nulls(table, row_counts) if scanner.has_absent_keys else ():
         scanner, frame = FileScanner(files[index], layout), frames[index]
-        _scan_frame(scanner, buffer, frame, 1, [])
+        scanner.scan_lines(_copy_text(buffer, frame), 1, [])
         anomalies += scanner.list_file_anomalies()
     batch = _encode_cells(table, buffer, frames, row_counts, layout, anomalies)
     return [(batch, list(zip(files, row_counts, strict=True)))]
 
 
 def _read_batches(file: OutcomeFile, layout: Layout, workers: Workers) -> Batches:
-    def number_frames() -> Iterator[tuple[int, pa.Buffer, Frame]]:
+    def number_blocks() -> Iterator[tuple[tuple[bytes, int], pa.Buffer, Frame]]:
         line_number = 1
-        for buffer, frame in read_frames(file, ROW_PART_MAGIC):
-            _check_line_count(buffer, frame)
-            yield line_number, buffer, frame
+        for content, frame in read_frames(file, ROW_PART_MAGIC):
+            _check_line_count(buffer := content.read_buffer(), frame)
+            blocks = divide_lines(_copy_text(buffer, frame), line_number, frame.row_count, layout)
+            yield from ((block, buffer, frame) for block in blocks)
             line_number += frame.row_count
 
-    def encode_frame(item: tuple[int, pa.Buffer, Frame]) -> EncodedBatch:
-        (line_number, buffer, frame), anomalies = item, list[Anomaly]()
-        table = _scan_frame(scanner, buffer, frame, line_number, anomalies)
+    def encode_block(item: tuple[tuple[bytes, int], pa.Buffer, Frame]) -> EncodedBatch:
+        (block, buffer, frame), anomalies = item, list[Anomaly]()
+        table = scanner.scan_lines(*block, anomalies)[0]
         return _encode_cells(table, buffer, [frame], [len(table)], layout, anomalies)
 
     scanner = FileScanner(file, layout)
-    yield from workers.map_items(encode_frame, number_frames())
+    yield from workers.map_items(encode_block, number_blocks())
     if anomalies := scanner.list_file_anomalies():
         yield encode_anomalies(anomalies, layout)
 
@@ -74,11 +85,8 @@ def _check_line_count(buffer: pa.Buffer, frame: Frame) -> None:
         raise DamagedFileError("a frame does not have the number of rows that its header states")
 
 
-def _scan_frame(
-    scanner: FileScanner, buffer: pa.Buffer, frame: Frame, line_number: int, anomalies: list[Anomaly]
-) -> pa.Table:
-    text = buffer[frame.metadata_start : frame.metadata_end].to_pybytes()
-    return scanner.scan_lines(text, line_number, anomalies)[0]
+def _copy_text(buffer: pa.Buffer, frame: Frame) -> bytes:
+    return bytes(buffer[frame.metadata_start : frame.metadata_end])
 
 
 def _find_parts_with_nulls(table: pa.Table, row_counts: list[int]) -> list[int]:

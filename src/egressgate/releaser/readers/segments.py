@@ -100,7 +100,7 @@ def _enable_prefetching(files: Sequence[OutcomeFile]) -> list[OutcomeFile]:
     return [
         replace(file, prefetched=PrefetchedFile(file.store, file.entry))
         if file.store in slow_stores and not (file.is_local and file.format == "arrow" and not file.is_small)
-        else file  # A large Arrow file on a mounted file system is mapped, and the kernel reads ahead.
+        else file  # The columns of a large Arrow file are read side by side, and the kernel reads ahead.
         for file in files
     ]
 

@@ -76,6 +76,9 @@ def _validate_column(column: pa.ChunkedArray) -> None:
 
 def _read_batches(file: OutcomeFile, layout: Layout, workers: Workers) -> Batches:
     frames = read_frames(file, TABLE_PART_MAGIC)
-    streams = (pa.BufferReader(buffer[frame.metadata_start : frame.body_end]) for buffer, frame in frames)
+    streams = (
+        content.select_range(frame.metadata_start, frame.body_end - frame.metadata_start)
+        for content, frame in frames
+    )
     batches = (batch for stream in streams for batch in arrow.read_batches(stream, file, layout))
     return workers.map_items(partial(arrow.encode_record_batch, layout), batches)
