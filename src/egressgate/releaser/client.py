@@ -28,14 +28,15 @@ from egressgate.errors import (
 )
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.chain import Trust
-from egressgate.ledger.entries import ModelVersion
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.privacy.plan import decode_plan
 from egressgate.releaser.config import ReleaserConfig
 from egressgate.releaser.reports import DryRunReport, Release, ReleaseReport
 from egressgate.releaser.sending.estimates import advance_ledger, estimate_charges
+from egressgate.releaser.sending.sent_days import get_manual_days_file, record_manual_release
 from egressgate.releaser.sending.verification import verify_reply
 from egressgate.releaser.sources.files import Location, find_outcome_files
+from egressgate.releaser.sources.marker import check_base_version
 from egressgate.releaser.totals import compute_totals_in_thread
 from egressgate.transport.config import load_config
 from egressgate.transport.http_client import create_internal_client
@@ -135,6 +136,7 @@ class ReleaseClient:
         Nothing is sent for fewer than `min_value_count` values. A failure, or a gate without the endpoint,
         only leaves the draw to the release, and raises nothing.
         """
+        query_names = tuple(query_names)
         queries = [
             each for each in decode_plan(encoded_plan).queries if not query_names or each.name in query_names
         ]
@@ -168,11 +170,15 @@ class ReleaseClient:
     ) -> ReleaseReport:
         """Release the named queries (default: all) over outcome files or directories.
 
+        `base_version` defaults to that of the files' completion marker.
         Raises InputError for bad input, and UnavailableError if the gate does not return its plan in time.
         Once the totals are submitted, refusals and timeouts are statuses in the report.
         """
         loop = asyncio.get_running_loop()
+        query_names = tuple(query_names)  # An exhausted iterator would select every query.
+        check_base_version(base_version)
         files = await asyncio.to_thread(find_outcome_files, outcomes)
+        base_version = files.choose_base_version(base_version)
         attempt_id = self._random.randbytes(16)
         deadline = loop.time() + timeout_seconds
         for _ in range(_MAX_PLAN_ATTEMPT_COUNT):
@@ -193,6 +199,13 @@ class ReleaseClient:
                 report = await self._submit_request(request, encoded_plan, deadline)
             except ConflictError:
                 continue  # The owner approved another plan while the files were read.
+            if self.config.schedule and any(
+                each.index is not None and not each.duplicate for each in report.releases
+            ):
+                path = get_manual_days_file(self.config.tls)
+                await asyncio.to_thread(
+                    record_manual_release, path, self.config.schedule, window, files.entries
+                )
             diagnostics = totals.diagnostics
             return msgspec.structs.replace(
                 report, warnings=diagnostics.list_warnings(), diagnostics=diagnostics
@@ -338,10 +351,7 @@ def _build_request(
     if not payloads:
         raise InputError("there are no totals to release")
     _check_window(window)
-    try:
-        msgspec.convert(base_version, ModelVersion | None)
-    except msgspec.ValidationError as error:
-        raise InputError(f"invalid base_version: {error}") from None
+    check_base_version(base_version)
     return ReleaseRequest(
         window=window,
         plan_sha256=compute_digest(encoded_plan),

@@ -14,7 +14,7 @@ from egressgate.releaser.options import (
     ReadOptions,
     UnitMatching,
 )
-from egressgate.releaser.sources.locations import has_url_component
+from egressgate.releaser.sources.locations import Location, has_url_component
 from egressgate.transport.config import Config, parse_address
 from egressgate.transport.site_config import SiteClientConfig
 
@@ -43,6 +43,9 @@ class ScheduleConfig(Config, frozen=True, kw_only=True):
                 f"retry_interval_seconds must divide 86400; {self.retry_interval_seconds} does not"
             )
 
+    def get_location(self) -> Location:
+        return self.directory or self.uri or ""
+
 
 class ReleaserConfig(SiteClientConfig, frozen=True, kw_only=True):
     unit_matching: UnitMatching | None = None
@@ -51,6 +54,11 @@ class ReleaserConfig(SiteClientConfig, frozen=True, kw_only=True):
     unit_register: Path | None = None
     memory_limit_mib: Annotated[int, Meta(ge=MIN_MEMORY_LIMIT_MIB, le=2**30)] = DEFAULT_MEMORY_LIMIT_MIB
     schedule: ScheduleConfig | None = None
+
+    def __post_init__(self) -> None:
+        # As for `directory`, messages would quote the password of a URL.
+        if self.unit_register is not None and has_url_component(self.unit_register):
+            raise ValueError("unit_register must be a local path")
 
     def get_read_options(self) -> ReadOptions:
         return ReadOptions(

@@ -1,6 +1,7 @@
 """Plans, outcome files and expected totals for the releaser's tests."""
 
 import json
+import os
 from pathlib import Path
 from typing import Any
 
@@ -70,3 +71,12 @@ def compute_values(plan: Plan, *paths: Path) -> dict[str, list[float]]:
 def compute_grid_values(plan: Plan, *paths: Path) -> list[int]:
     """Return the concatenated totals of all queries, in grid units."""
     return list(decode_grid_values(b"".join(compute_totals(plan, paths).payloads.values())))
+
+
+def rewrite_in_place(path: Path, content: bytes) -> None:
+    """Keep the inode, the size and the modification time. The clock of the change time can be coarse."""
+    status = path.stat()
+    assert len(content) == status.st_size
+    while path.stat().st_ctime_ns == status.st_ctime_ns:
+        path.write_bytes(content)
+        os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))

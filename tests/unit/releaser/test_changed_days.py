@@ -1,18 +1,24 @@
 """A day's release describes its files as they are at the send time, and later changes are reported."""
 
 import asyncio
+import datetime
 import shutil
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
 import pytest
+from msgspec.structs import replace
 
-from egressgate.ledger.commands import Pause, Resume
+from egressgate.ledger.commands import Pause, Resume, Withdraw
 from egressgate.privacy.payload import decode_values
 from egressgate.privacy.plan import decode_plan
 from egressgate.releaser.client import ReleaseClient
+from egressgate.releaser.config import ScheduleConfig
 from egressgate.releaser.options import ReadOptions
+from egressgate.releaser.sending.sent_days import get_manual_days_file
+from tests.support.site_log import START_DATE
+from tests.unit.releaser.outcomes import rewrite_in_place
 from tests.unit.releaser.site import CSV, ClientSite, run_scenario
 from tests.unit.releaser.test_scheduler import (
     INTERVAL_SECONDS,
@@ -46,6 +52,8 @@ async def sleep_until_offset(site: ClientSite, offset_seconds: float) -> None:
 CHANGES: dict[str, Callable[[Path], object]] = {
     "added": lambda day: replace_file(day / "b.csv", OTHER_CSV.replace("b,", "c,")),
     "replaced": lambda day: replace_file(day / "a.csv", OTHER_CSV),
+    "rewritten": lambda day: rewrite_in_place(day / "a.csv", OTHER_CSV.encode()),
+    "mode": lambda day: (day / "a.csv").chmod(0o400),
     "removed": lambda day: (day / "a.csv").unlink(),
     "marker": lambda day: replace_file(day / "_SUCCESS", '{"base_version": 0}'),
 }
@@ -68,7 +76,7 @@ def submissions(monkeypatch: pytest.MonkeyPatch) -> list[tuple[int, int | None]]
     return submissions
 
 
-@pytest.mark.parametrize("change", CHANGES)
+@pytest.mark.parametrize("change", ["added", "replaced", "rewritten", "removed", "marker"])
 def test_change_after_reading_moves_the_day_to_the_next_attempt(
     tmp_path: Path, submissions: list[tuple[int, int | None]], caplog: pytest.LogCaptureFixture, change: str
 ) -> None:
@@ -84,26 +92,118 @@ def test_change_after_reading_moves_the_day_to_the_next_attempt(
 
     day_directory = publish_unlisted_day(tmp_path)
     run_scenario(scenario)
-    expected = {"added": (3, None), "replaced": (1, None), "removed": (0, None), "marker": (2, 0)}
+    expected = {
+        "added": (3, None),
+        "replaced": (1, None),
+        "rewritten": (1, None),
+        "removed": (0, None),
+        "marker": (2, 0),
+    }
     assert submissions == [expected[change]]
     assert "its files changed after they were read" in caplog.text
 
 
-def test_register_that_changes_after_reading_changes_neither_the_totals_nor_the_send_time(
-    tmp_path: Path, submissions: list[tuple[int, int | None]]
+@pytest.mark.parametrize(
+    ("offset_seconds", "is_paused", "second_read_seconds", "expected_count", "interval_count"),
+    [
+        (-6, False, 1, 1, 0),
+        (-6, False, 9, 2, 0),
+        (-3, False, 0, 2, 0),
+        (-3, True, 0, 1, 0),
+        (-3, True, 9, 1, 1),
+    ],
+)
+def test_new_register_applies_and_moves_the_send_time_only_with_a_command_of_the_owner(
+    tmp_path: Path,
+    monkeypatch: pytest.MonkeyPatch,
+    submissions: list[tuple[int, int | None]],
+    offset_seconds: int,
+    is_paused: bool,
+    second_read_seconds: int,
+    expected_count: int,
+    interval_count: int,
 ) -> None:
+    async def run_slowly(function: Callable[..., Any], *arguments: object, **options: object) -> Any:
+        await asyncio.sleep(second_read_seconds if function.__name__ == "compute_file_totals" else 0)
+        return function(*arguments, **options)
+
     async def scenario(site: ClientSite) -> None:
         async with run_scheduler(site, tmp_path, read_options=ReadOptions(unit_register=register_file)):
-            await sleep_until_offset(site, -3)
-            replace_file(register_file, "contract_id\na\nb\n")
+            await sleep_until_offset(site, offset_seconds)
+            monkeypatch.setattr("asyncio.to_thread", run_slowly)
+            if is_paused:
+                await site.submit_action(Pause())
+            replace_file(register_file, "contract_id\na\n")
+            if is_paused:
+                await site.submit_action(Resume())
             assert await list_released_ages(site, 2) == [1]
-        assert site.release_times == [pytest.approx(SEND_TIME_SECONDS, abs=0.01)]
+        assert site.release_times == [
+            pytest.approx(SEND_TIME_SECONDS + interval_count * INTERVAL_SECONDS, abs=0.01)
+        ]
 
     (register_file := tmp_path / "register/a.csv").parent.mkdir()
-    register_file.write_text("contract_id\na\n")
+    register_file.write_text("contract_id\na\nb\n")
     publish_day(tmp_path, 1)
     run_scenario(scenario)
-    assert submissions == [(1, None)]
+    assert submissions == [(expected_count, None)]
+
+
+@pytest.mark.parametrize(("change", "expected_count"), [("rewritten", 1), ("mode", 2)])
+def test_new_change_time_causes_another_reading_before_the_send_time(
+    tmp_path: Path, submissions: list[tuple[int, int | None]], change: str, expected_count: int
+) -> None:
+    async def scenario(site: ClientSite) -> None:
+        async with run_scheduler(site, tmp_path) as scheduler:
+            await sleep_until_offset(site, -6)
+            CHANGES[change](day_directory)
+            assert await list_released_ages(site, 0) == [1]
+        assert scheduler.metrics.error_count == 0
+
+    day_directory = publish_unlisted_day(tmp_path)
+    run_scenario(scenario)
+    assert submissions == [(expected_count, None)]
+
+
+@pytest.mark.parametrize(
+    ("age_days", "has_schedule", "is_late"), [(0, False, True), (1, True, True), (1, True, False)]
+)
+def test_file_that_a_manual_release_lacks_is_reported(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, age_days: int, has_schedule: bool, is_late: bool
+) -> None:
+    async def scenario(site: ClientSite) -> None:
+        client, window = site.create_client(), START_DATE - datetime.timedelta(days=age_days)
+        if has_schedule:
+            client.config = replace(client.config, schedule=ScheduleConfig(directory=tmp_path))
+        async with run_scheduler(
+            site, tmp_path, manual_days_file=get_manual_days_file(client.config.tls)
+        ) as scheduler:
+            await list_released_ages(site, 0)
+            CHANGES["replaced"](day_directory)
+            await client.release(day_directory, window)
+            if not has_schedule:
+                await list_released_ages(site, 1)
+            if is_late:
+                CHANGES["added"](day_directory)
+            await list_released_ages(site, 2)
+        assert scheduler.metrics.changed_windows == ({window} if is_late else set())
+
+    monkeypatch.chdir(tmp_path)
+    day_directory = publish_day(tmp_path, age_days, is_complete=False).directory
+    run_scenario(scenario)
+
+
+@pytest.mark.parametrize("offset_seconds", [-15, -8, -3])
+def test_withdrawn_day_whose_part_is_deleted_is_no_error(tmp_path: Path, offset_seconds: int) -> None:
+    async def scenario(site: ClientSite) -> None:
+        async with run_scheduler(site, tmp_path) as scheduler:
+            await sleep_until_offset(site, offset_seconds)
+            await site.submit_action(Withdraw(last_window=START_DATE))
+            CHANGES["removed"](day_directory)
+            assert await list_released_ages(site, 1) == []
+        assert (scheduler.metrics.error_count, scheduler.metrics.day_counts) == (0, {})
+
+    day_directory = publish_day(tmp_path, 1).directory
+    run_scenario(scenario)
 
 
 @pytest.mark.parametrize(
@@ -160,7 +260,7 @@ def test_send_time_does_not_follow_the_time_spent_listing_again(
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])
-@pytest.mark.parametrize("change", CHANGES)
+@pytest.mark.parametrize("change", ["added", "replaced", "removed", "marker", "mode"])
 def test_new_rows_of_a_sent_day_are_reported_once(
     tmp_path: Path, caplog: pytest.LogCaptureFixture, change: str, is_restarted: bool
 ) -> None:

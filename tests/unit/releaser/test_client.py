@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from egressgate.api.gate import ReleaseReply
 from egressgate.errors import InputError, UnavailableError, VerificationError
 from egressgate.ledger.commands import Pause, Receipt
+from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.ledger.statement import parse_statement
 from egressgate.tlog.note import Note, parse_note
 from tests.support.site_log import SHARD_KEY, START_DATE, VENDOR_KEY, SiteLogBuilder
@@ -160,4 +161,26 @@ def test_bad_argument_sends_no_totals(outcomes: Path, options: dict[str, object]
             await site.create_client().release(outcomes, **{"window": START_DATE, **options})
         assert site.release_times == []
 
+    run_scenario(scenario)
+
+
+def test_iterator_of_query_names_releases_only_those_queries(outcomes: Path) -> None:
+    async def scenario(site: ClientSite) -> None:
+        report = await site.create_client().release(outcomes, START_DATE, query_names=iter(["tasks"]))
+        assert [item.query for item in report.releases] == ["tasks"]
+
+    run_scenario(scenario)
+
+
+@pytest.mark.parametrize("name", ["", "a.csv"])
+def test_base_version_is_that_of_the_marker(outcomes: Path, name: str) -> None:
+    async def scenario(site: ClientSite) -> None:
+        replies: list[ReleaseReply] = []
+        site.alter_reply = lambda reply: replies.append(reply) or reply
+        with pytest.raises(InputError, match="_SUCCESS has base_version 3"):
+            await site.create_client().release(outcomes / name, START_DATE, base_version=4)
+        await site.create_client().release(outcomes / name, START_DATE, query_names=["update"])
+        assert SiteLedger.decode_entry(replies[-1].outcomes[0].entry).base_version == 3
+
+    (outcomes / "_SUCCESS").write_text('{"base_version": 3}')
     run_scenario(scenario)

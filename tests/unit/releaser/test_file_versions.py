@@ -17,7 +17,7 @@ from egressgate.releaser.sums.accumulator import Accumulator
 from egressgate.releaser.sums.resources import divide_memory
 from egressgate.releaser.totals import compute_file_totals, compute_totals
 from tests.support.object_store import serve_object_store
-from tests.unit.releaser.outcomes import FORMATS, build_plan, write_table
+from tests.unit.releaser.outcomes import FORMATS, build_plan, rewrite_in_place, write_table
 
 PLAN = build_plan(Query(name="rows", kind="count", clip_norm=100))
 
@@ -87,13 +87,17 @@ def test_part_that_is_replaced_between_memory_passes_is_refused(
         compute_totals(PLAN, location)
 
 
-def test_new_hard_link_or_mode_is_no_change(directory: Path) -> None:
-    paths = [write_table(directory / f"{index}.egrows", {"unit": [index]}) for index in range(2)]
+@pytest.mark.parametrize("file_format", FORMATS)
+@pytest.mark.parametrize("file_count", [1, 2])
+def test_rewrite_that_restores_the_size_and_the_modification_time_is_refused(
+    directory: Path, file_format: str, file_count: int
+) -> None:
+    for index in range(file_count):
+        path = write_table(directory / f"{index}.{file_format}", {"unit": [index]})
     files = find_outcome_files(directory)
-    (directory.parent / "backup").hardlink_to(paths[0])
-    paths[1].chmod(0o400)
-    assert find_outcome_files(directory) == files
-    assert compute_file_totals(encode_plan(PLAN), files).diagnostics.row_count == 2
+    rewrite_in_place(path, write_table(directory.parent / path.name, {"unit": [7]}).read_bytes())
+    with pytest.raises(FileChangedError, match=path.name):
+        compute_file_totals(encode_plan(PLAN), files)
 
 
 def test_empty_file_that_gains_content_is_refused(directory: Path, location: str) -> None:

@@ -7,7 +7,7 @@ import pytest
 
 from egressgate.errors import InputError
 from egressgate.privacy.plan import Query
-from egressgate.releaser.config import ScheduleConfig
+from egressgate.releaser.config import ReleaserConfig, ScheduleConfig
 from egressgate.releaser.totals import compute_totals
 from egressgate.transport.config import load_config
 from tests.support.object_store import ENVIRONMENT, SECRET_KEY, serve_object_store
@@ -90,3 +90,13 @@ def test_empty_string_is_not_the_working_directory(tmp_path: Path, monkeypatch: 
     monkeypatch.chdir(write_table(tmp_path / "a.csv", {"unit": [1]}).parent)
     with pytest.raises(InputError, match="empty string"):
         compute_totals(PLAN, "")
+
+
+def test_url_in_the_register_setting_is_refused_without_its_credential(tmp_path: Path) -> None:
+    (tmp_path / "a.toml").write_text(
+        f'unit_register = "s3://key:{SECRET_KEY}@bucket/a.csv"\nsite = "site-0000"\ntrust_file = "a"\n'
+        'gate_urls = ["https://127.0.0.1:1"]\ntls = {ca_file = "a", certificate_file = "a", key_file = "a"}'
+    )
+    with pytest.raises(InputError, match="unit_register must be a local path") as raised:
+        load_config(tmp_path / "a.toml", ReleaserConfig)
+    assert SECRET_KEY not in str(raised.value)

@@ -75,3 +75,15 @@ def test_new_plan_is_not_charged_for_a_day_that_was_fully_sent(tmp_path: Path, h
 
     publish_day(tmp_path, 1)
     run_scenario(scenario)
+
+
+def test_day_that_is_partly_released_while_its_totals_wait_is_not_completed(tmp_path: Path) -> None:
+    async def scenario(site: ClientSite) -> None:
+        async with run_scheduler(site, tmp_path) as scheduler:
+            await asyncio.sleep(SEND_TIME_SECONDS - 2 - site.get_time_seconds())
+            await site.create_client().release(directory, WINDOW, query_names=["tasks"])
+            await list_released_ages(site, 1)
+        assert (len(site.release_times), scheduler.metrics.partial_windows) == (1, {WINDOW})
+
+    directory = publish_day(tmp_path, 1).directory
+    run_scenario(scenario)

@@ -9,6 +9,7 @@ from egressgate.errors import InputError
 from egressgate.privacy.plan import Query
 from egressgate.releaser.options import UnitMatching
 from egressgate.releaser.sending.schedule_metrics import count_skips
+from egressgate.releaser.sources.files import FileListing, find_outcome_files
 from egressgate.releaser.totals import compute_totals
 from tests.unit.releaser.outcomes import FORMATS, build_plan, write_table
 
@@ -79,3 +80,18 @@ def test_register_without_a_unit_is_an_error(
     path = write_table(tmp_path / "b.parquet", {"unit": ["a"], "x": [1]})
     with pytest.raises(InputError, match="unit_register lists no unit"):
         compute_totals(PLAN, path, unit_register=register, is_unattended=is_unattended)
+
+
+def test_register_that_is_replaced_while_it_is_read_is_read_again(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def list_and_replace(location: Path) -> FileListing:
+        files = find_outcome_files(location)
+        write_table(tmp_path / "next.csv", {"unit": ["a", "b"]}).replace(register)
+        monkeypatch.undo()
+        return files
+
+    register = write_table(tmp_path / "register.csv", {"unit": ["a"]})
+    path = write_table(tmp_path / "a.parquet", {"unit": ["a", "b"], "x": [1, 1]})
+    monkeypatch.setattr("egressgate.releaser.sums.register.find_outcome_files", list_and_replace)
+    assert compute_totals(PLAN, path, unit_register=register).diagnostics.queries["q"].unit_count == 2

@@ -211,13 +211,13 @@ def test_skipped_rows_are_counted_once_although_the_day_is_read_again(tmp_path: 
     run_scenario(scenario)
 
 
-def test_withdrawn_day_is_offered_once_and_is_no_error(tmp_path: Path) -> None:
+def test_withdrawn_day_is_not_offered_and_is_no_error(tmp_path: Path) -> None:
     async def scenario(site: ClientSite) -> None:
         window = START_DATE - datetime.timedelta(days=2)
         await site.submit_action(Withdraw(first_window=window, last_window=window))
         async with run_scheduler(site, tmp_path) as scheduler:
             assert await list_released_ages(site, 3) == [1]
-        assert len(site.release_times) == 2
+        assert len(site.release_times) == 1
         assert (scheduler.metrics.error_count, scheduler.metrics.logged_day_count) == (0, 1)
 
     publish_day(tmp_path, 1)
@@ -260,3 +260,22 @@ def test_unreleased_days_beyond_catch_up_days_are_reported_until_released_or_rem
     run_scenario(scenario)
     assert caplog.text.count("has expired") == 4
     assert f"window {windows[5]} has expired" in caplog.text
+
+
+def test_log_holds_no_partition_value(tmp_path: Path, caplog: pytest.LogCaptureFixture) -> None:
+    async def scenario(site: ClientSite) -> None:
+        async with run_scheduler(site, tmp_path):
+            assert await list_released_ages(site, 0) == [1]
+
+    for age_days, text in ((1, CSV), (2, "unreadable\n")):
+        writer = publish_day(tmp_path, age_days, text=None, is_complete=False)
+        (partition := writer.directory / "client=SECRET: a=SECRET/verdict=SECRET").mkdir(parents=True)
+        (partition / "a.csv").write_text(text)
+        (partition / ".keep").touch()
+        writer.mark_complete()
+    with caplog.at_level("INFO", "egressgate.releaser"):
+        run_scenario(scenario)
+    text = str([vars(record) for record in caplog.records])
+    assert (
+        "SECRET" not in text and "verdict=***/.keep" in text and "verdict=***/a.csv: missing column" in text
+    )

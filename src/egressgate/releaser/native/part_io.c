@@ -92,9 +92,14 @@ PyObject *pack_vectors(PyObject *Py_UNUSED(module), PyObject *const *arguments, 
 
 #ifdef __APPLE__
 #define st_mtim st_mtimespec
+#define st_ctim st_ctimespec
 #else
 #include <sys/sysmacros.h>
 #endif
+
+static long long count_nanoseconds(struct timespec time) {
+    return (long long)((uint64_t)time.tv_sec * 1000000000 + (uint64_t)time.tv_nsec);
+}
 
 /* Return whether one read gave the whole file, and it then had `expected_version` (see local_store.py). */
 static bool read_file(const char *path, const char *expected_version, char *output, size_t size_bytes) {
@@ -104,10 +109,10 @@ static bool read_file(const char *path, const char *expected_version, char *outp
     bool is_read = read(descriptor, output, size_bytes) == (ssize_t)size_bytes && fstat(descriptor, &status) == 0;
     close(descriptor);
     if (!is_read || (size_t)status.st_size != size_bytes) return false;
-    char version[48];
-    uint64_t nanoseconds = (uint64_t)status.st_mtim.tv_sec * 1000000000 + (uint64_t)status.st_mtim.tv_nsec;
+    char version[72];
     unsigned long long inode = major(status.st_dev) ? status.st_ino : 0;
-    snprintf(version, sizeof version, "%lld/%llu", (long long)nanoseconds, inode);
+    snprintf(version, sizeof version, "%lld/%llu %lld", count_nanoseconds(status.st_mtim), inode,
+             count_nanoseconds(status.st_ctim));
     return strcmp(version, expected_version) == 0;
 }
 

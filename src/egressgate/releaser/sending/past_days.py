@@ -3,6 +3,7 @@
 import asyncio
 import datetime
 import logging
+from pathlib import Path
 
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.releaser.client import ReleaseClient
@@ -20,6 +21,12 @@ def is_settled(ledger: SiteLedger, window: datetime.date) -> bool:
     return any(ledger.is_released(window, query) for query in ledger.query_bits)
 
 
+async def is_withdrawn(client: ReleaseClient, ledger: SiteLedger, window: datetime.date) -> bool:
+    """Return whether the owner withdrew every query of the plan in `window`."""
+    names = _get_query_names(ledger)
+    return bool(names) and (await client.fetch_withdrawn_queries(window, names)).keys() == names
+
+
 def _get_query_names(ledger: SiteLedger) -> frozenset[str]:
     schedule = ledger.get_schedule()
     return frozenset(schedule.charges if schedule else ())
@@ -33,16 +40,29 @@ def _list_earlier_windows(ledger: SiteLedger, due_windows: list[datetime.date]) 
 
 
 class PastDayMonitor:
-    def __init__(self, directories: DayDirectories, sent_days: SentDays, metrics: ScheduleMetrics) -> None:
+    def __init__(
+        self,
+        directories: DayDirectories,
+        sent_days: SentDays,
+        metrics: ScheduleMetrics,
+        manual_days_file: Path | None,
+    ) -> None:
         self._directories = directories
         self._sent_days = sent_days
         self._metrics = metrics
+        self._manual_days_file = manual_days_file
 
     async def report_changed_days(self, sent_windows: list[datetime.date]) -> None:
+        manual_days = await asyncio.to_thread(SentDays, self._manual_days_file)
         for window in sent_windows:
             with self._metrics.report_errors(f"window {window} cannot be compared with its release"):
                 versions = await asyncio.to_thread(self._directories.list_versions, window)
-                if await asyncio.to_thread(self._sent_days.record_day, window, versions):
+                records = [days.get_file_versions() for days in (self._sent_days, manual_days)]
+                known_versions = [record[window] for record in records if window in record]
+                if known_versions and not versions.without_change_times.difference(*known_versions):
+                    continue  # Deleting a sent day's files is normal.
+                await asyncio.to_thread(self._sent_days.record_day, window, versions.without_change_times)
+                if known_versions:
                     self._metrics.changed_windows.add(window)
                     logger.error(
                         "window %s changed after it was sent: its release lacks the files that were added or "
@@ -88,7 +108,6 @@ class PastDayMonitor:
     ) -> None:
         """Report each unreleased day beyond `catch_up_days`."""
         catch_up_days = len(due_windows)
-        query_names = _get_query_names(ledger)
         expired_windows = set()
         windows = [
             window
@@ -96,8 +115,7 @@ class PastDayMonitor:
             if ledger.remembers_window(window) and not is_settled(ledger, window)
         ]
         for window in await asyncio.to_thread(lambda: list(filter(self._directories.has_day, windows))):
-            refusals = await client.fetch_withdrawn_queries(window, query_names)
-            if not refusals or refusals.keys() != query_names:
+            if not await is_withdrawn(client, ledger, window):
                 expired_windows.add(window)
         for window in sorted(expired_windows - self._metrics.expired_windows):
             logger.warning(

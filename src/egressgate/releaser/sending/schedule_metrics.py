@@ -15,6 +15,7 @@ from egressgate.errors import EgressGateError
 from egressgate.node.monitoring import METRIC_PREFIX
 from egressgate.releaser.causes import Cause
 from egressgate.releaser.results import Diagnostics, RowStatus
+from egressgate.releaser.sources.file_names import redact_partition_values
 
 # Why a due day is not released: it cannot be read, the budget or the policy forbids it, or it has no marker.
 DayState = Literal["held_back", "waiting", "incomplete"]
@@ -82,7 +83,7 @@ class ScheduleMetrics(Collector):
             yield
         except EgressGateError as error:
             self.error_count += 1
-            logger.error("%s: %s", context, error)
+            logger.error("%s: %s", context, redact_partition_values(str(error)))
         except Exception:
             self.error_count += 1
             logger.exception("%s: internal error", context)  # The formatter omits text that can quote a row.

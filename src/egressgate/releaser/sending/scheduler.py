@@ -10,7 +10,8 @@ import datetime
 import itertools
 import logging
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass, replace
 from pathlib import Path
 
@@ -24,11 +25,14 @@ from egressgate.releaser.config import ScheduleConfig
 from egressgate.releaser.options import DEFAULT_READ_OPTIONS, ReadOptions
 from egressgate.releaser.results import Diagnostics, Totals
 from egressgate.releaser.sending.estimates import advance_ledger, estimate_charges
-from egressgate.releaser.sending.past_days import PastDayMonitor, is_settled
+from egressgate.releaser.sending.past_days import PastDayMonitor, is_settled, is_withdrawn
 from egressgate.releaser.sending.schedule_metrics import DayState, ScheduleMetrics, count_skips
 from egressgate.releaser.sending.sent_days import SentDays
-from egressgate.releaser.sources.day_directories import DayDirectories, FileVersions
+from egressgate.releaser.sources.day_directories import DayDirectories, DayVersions
+from egressgate.releaser.sources.file_names import redact_partition_values
 from egressgate.releaser.sources.marker import Marker
+from egressgate.releaser.sources.store import FileEntry
+from egressgate.releaser.sums.register import list_register_entries
 from egressgate.releaser.totals import compute_totals_in_thread
 
 _ANNOUNCEMENT_LEAD_SECONDS = ANNOUNCEMENT_LIFETIME_SECONDS / 2
@@ -48,8 +52,10 @@ class _PreparedDay:
     window: datetime.date
     encoded_plan: bytes
     marker: Marker
-    file_versions: FileVersions
+    file_versions: DayVersions
+    register_entries: list[FileEntry]
     listing_seconds: float
+    read_seconds: float  # Including the listing.
     totals: Totals
 
 
@@ -61,13 +67,14 @@ class Scheduler:
         get_time_seconds: Callable[[], float],
         read_options: ReadOptions = DEFAULT_READ_OPTIONS,
         sent_days_file: Path | None = None,
+        manual_days_file: Path | None = None,
     ) -> None:
         """`create_client` is called for each attempt, which thus uses the newest certificate."""
         self._config = config
         self._create_client = create_client
         self._get_time_seconds = get_time_seconds
         self._read_options = replace(read_options, is_unattended=True)
-        self._directories = DayDirectories(config.directory or config.uri or "")
+        self._directories = DayDirectories(config.get_location())
         self._sent_days = SentDays(sent_days_file)
         time = config.send_time
         self._send_offset_seconds = 3600 * time.hour + 60 * time.minute + time.second
@@ -77,7 +84,7 @@ class Scheduler:
         self._withdrawn_windows: set[datetime.date] = set()
         self._reported_diagnostics: dict[datetime.date, Diagnostics] = {}
         self.metrics = ScheduleMetrics(config.retry_interval_seconds, self._lead_seconds)
-        self._past_days = PastDayMonitor(self._directories, self._sent_days, self.metrics)
+        self._past_days = PastDayMonitor(self._directories, self._sent_days, self.metrics, manual_days_file)
 
     async def run(self) -> None:
         """Run until cancelled. An error costs one attempt."""
@@ -118,7 +125,11 @@ class Scheduler:
                 async with self._create_client() as client:
                     ledger = await client.fetch_ledger()
                     windows = self._list_windows(send_time_seconds, self._config.catch_up_days)
-                    sent_windows = [window for window in windows if is_settled(ledger, window)]
+                    # `egressgate release` also accepts the days that are not yet due, up to today.
+                    later_windows = [windows[0] + datetime.timedelta(days=count) for count in (2, 1)]
+                    sent_windows = [
+                        window for window in later_windows + windows if is_settled(ledger, window)
+                    ]
                     await asyncio.to_thread(self._sent_days.retain_days, sent_windows)
                     await self._release_due_days(client, ledger, send_time_seconds)
                     await self._past_days.report_changed_days(sent_windows)
@@ -165,7 +176,7 @@ class Scheduler:
     ) -> list[_PreparedDay]:
         self.metrics.start_reading()
         try:
-            days = await self._prepare_days(ledger, send_time_seconds, started_days)
+            days = await self._prepare_days(client, ledger, send_time_seconds, started_days)
         finally:
             read_seconds = self.metrics.finish_reading()
         if not days:
@@ -192,9 +203,13 @@ class Scheduler:
         listing_seconds = sum(day.listing_seconds for day in days)
         send_time_seconds = self._find_send_time(self._get_time_seconds())
         while True:
-            await self._sleep_until(send_time_seconds - listing_lead_seconds - 2 * listing_seconds)
+            listing_time_seconds = send_time_seconds - listing_lead_seconds - 2 * listing_seconds
+            refresh_lead_seconds = listing_lead_seconds + 2 * sum(day.read_seconds for day in days)
+            await self._sleep_until(listing_time_seconds - refresh_lead_seconds)
+            await self._refresh_days(client, ledger, days, listing_time_seconds)
+            await self._sleep_until(listing_time_seconds)
             start_seconds = asyncio.get_running_loop().time()
-            if not (days := [day for day in days if await self._is_unchanged(day)]):
+            if not (days := [day for day in days if await self._is_unchanged(client, ledger, day)]):
                 return []
             listing_seconds = asyncio.get_running_loop().time() - start_seconds
             is_on_time = self._get_time_seconds() < send_time_seconds - policy_lead_seconds
@@ -204,17 +219,78 @@ class Scheduler:
                 self.metrics.day_counts["waiting"] += len(days)
                 logger.warning("the owner paused releases, so the totals that were read are dropped")
                 return []
-            # An owner can pause, delete files and resume, so the listing must follow the last command.
-            if ledger.next_sequence == previous_sequence and (
-                is_on_time or self._get_time_seconds() < send_time_seconds
-            ):
+            days = [day for day in days if not is_settled(ledger, day.window)]
+            # An owner can pause, delete files or units and resume, so both are checked after any command.
+            if ledger.next_sequence != previous_sequence:
+                await self._reread_days(client, ledger, days, self._has_new_register)
+            elif is_on_time or self._get_time_seconds() < send_time_seconds:
                 await self._sleep_until(send_time_seconds)
                 return days
             send_time_seconds = self._find_send_time(self._get_time_seconds() + listing_seconds)
 
-    async def _is_unchanged(self, day: _PreparedDay) -> bool:
+    async def _refresh_days(
+        self, client: ReleaseClient, ledger: SiteLedger, days: list[_PreparedDay], deadline_seconds: float
+    ) -> None:
+        """Apply the changes that are routine, and that must therefore not move the send time."""
+
+        def is_outdated(day: _PreparedDay) -> bool:
+            versions = self._directories.list_versions(day.window)
+            if versions.without_change_times != day.file_versions.without_change_times:
+                return False  # The last listing holds the day back.
+            # A new mode, owner or link looks like a rewrite that keeps the size and the modification time.
+            return versions != day.file_versions or self._has_new_register(day)
+
+        if (timeout_seconds := deadline_seconds - self._get_time_seconds()) > 0:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(timeout_seconds):
+                    await self._reread_days(client, ledger, days, is_outdated)
+
+    def _has_new_register(self, day: _PreparedDay) -> bool:
+        return list_register_entries(self._read_options.unit_register) != day.register_entries
+
+    async def _reread_days(
+        self,
+        client: ReleaseClient,
+        ledger: SiteLedger,
+        days: list[_PreparedDay],
+        is_outdated: Callable[[_PreparedDay], bool],
+    ) -> None:
+        """Replace each outdated item of `days`, and remove each that can no longer be read."""
+        for day in list(days):
+            async with self._hold_back_on_error(client, ledger, day.window):
+                if await asyncio.to_thread(is_outdated, day):
+                    days[days.index(day)] = await self._read_day(day.window, day.encoded_plan, day.marker)
+                continue
+            days.remove(day)
+
+    @asynccontextmanager
+    async def _hold_back_on_error(
+        self, client: ReleaseClient, ledger: SiteLedger, window: datetime.date
+    ) -> AsyncIterator[None]:
+        """An owner who withdraws a day may also delete its files, which is no error."""
+        with self.metrics.report_errors(f"window {window} is held back"):
+            try:
+                yield
+            except Exception:
+                if not await self._record_withdrawal(client, ledger, window):
+                    self.metrics.day_counts["held_back"] += 1
+                    raise
+
+    async def _record_withdrawal(
+        self, client: ReleaseClient, ledger: SiteLedger, window: datetime.date
+    ) -> bool:
+        """Return whether the day is withdrawn. Later attempts then skip it."""
+        if await is_withdrawn(client, ledger, window):
+            self._skip_withdrawn_day(window)
+        return window in self._withdrawn_windows
+
+    def _skip_withdrawn_day(self, window: datetime.date) -> None:
+        self._withdrawn_windows.add(window)
+        logger.info("window %s is withdrawn, and will not be released", window)
+
+    async def _is_unchanged(self, client: ReleaseClient, ledger: SiteLedger, day: _PreparedDay) -> bool:
         """List the day again, and hold it back if its marker or any file differs."""
-        with self.metrics.report_errors(f"window {day.window} is held back"):
+        async with self._hold_back_on_error(client, ledger, day.window):
             marker = await asyncio.to_thread(self._directories.read_marker, day.window)
             versions = await asyncio.to_thread(self._directories.list_versions, day.window)
             if (marker, versions) == (day.marker, day.file_versions):
@@ -223,11 +299,10 @@ class Scheduler:
                 "its files changed after they were read, so the next attempt reads them again; "
                 "write the marker after the last file"
             )
-        self.metrics.day_counts["held_back"] += 1
         return False
 
     async def _prepare_days(
-        self, ledger: SiteLedger, send_time_seconds: int, started_days: _StartedDays
+        self, client: ReleaseClient, ledger: SiteLedger, send_time_seconds: int, started_days: _StartedDays
     ) -> list[_PreparedDay]:
         """Read the due days, oldest first, and count those that cannot be sent."""
         time_seconds = max(ledger.time, send_time_seconds)
@@ -239,7 +314,7 @@ class Scheduler:
         days = []
         day_counts: Counter[DayState] = Counter()
         for window in sorted(set(windows) - self._withdrawn_windows):
-            if is_settled(ledger, window):
+            if is_settled(ledger, window) or await self._record_withdrawal(client, ledger, window):
                 continue
             result: _PreparedDay | DayState | None = "held_back"
             with self.metrics.report_errors(f"window {window} is held back"):
@@ -272,21 +347,29 @@ class Scheduler:
             logger.warning("window %s waits: %s", window, reason)
             return "waiting"
         started_days.put_nowait((ledger.plan, window))
+        return await self._read_day(window, ledger.plan, marker)
+
+    async def _read_day(self, window: datetime.date, encoded_plan: bytes, marker: Marker) -> _PreparedDay:
         start_seconds = asyncio.get_running_loop().time()
         files, versions = await asyncio.to_thread(self._directories.list_files, window)
         listing_seconds = asyncio.get_running_loop().time() - start_seconds
-        totals = await compute_totals_in_thread(ledger.plan, files, options=self._read_options)
+        register_entries = await asyncio.to_thread(list_register_entries, self._read_options.unit_register)
+        totals = await compute_totals_in_thread(encoded_plan, files, options=self._read_options)
+        read_seconds = asyncio.get_running_loop().time() - start_seconds
         self._report_diagnostics(window, totals.diagnostics)
         # The record precedes the request, which can take effect without a reply.
-        await asyncio.to_thread(self._sent_days.record_day, window, versions)
-        return _PreparedDay(window, ledger.plan, marker, versions, listing_seconds, totals)
+        await asyncio.to_thread(self._sent_days.record_day, window, versions.without_change_times)
+        return _PreparedDay(
+            window, encoded_plan, marker, versions, register_entries, listing_seconds, read_seconds, totals
+        )
 
     def _report_diagnostics(self, window: datetime.date, diagnostics: Diagnostics) -> None:
         """Log names and causes, and leave the counts to the metrics. A retry does not count a day again."""
         if self._reported_diagnostics.get(window) == diagnostics:
             return
         self._reported_diagnostics[window] = diagnostics
-        logger.info("window %s is read", window, extra={"ignored_files": diagnostics.ignored_files})
+        ignored_files = sorted(set(map(redact_partition_values, diagnostics.ignored_files)))
+        logger.info("window %s is read", window, extra={"ignored_files": ignored_files})
         if skip_counts := count_skips(diagnostics):
             self.metrics.skip_counts += skip_counts
             logger.warning("window %s has skipped rows or cells: %s", window, ", ".join(sorted(skip_counts)))
@@ -303,13 +386,18 @@ class Scheduler:
             base_version=day.marker.base_version,
             wait_for="logged",
         )
+        if len({item.duplicate for item in report.releases if item.index is not None}) > 1:
+            self.metrics.warning_count += 1
+            logger.error(
+                "window %s: another client released some queries at the send time, perhaps from other files",
+                day.window,
+            )
         unlogged = {item.query: item.reason or item.status for item in report.releases if item.index is None}
         if not all(reason.startswith(_WITHDRAWN_REASON_PREFIX) for reason in unlogged.values()):
             self.metrics.error_count += 1
             logger.error("window %s is not fully logged", day.window, extra={"queries": unlogged})
         elif len(unlogged) == len(report.releases):
-            self._withdrawn_windows.add(day.window)
-            logger.info("window %s is withdrawn, and will not be released", day.window)
+            self._skip_withdrawn_day(day.window)
         else:
             self.metrics.logged_day_count += 1
             logger.info("window %s is logged", day.window, extra={"withdrawn_queries": list(unlogged)})

@@ -13,10 +13,14 @@ from typing import Literal
 import msgspec
 
 from egressgate.errors import InputError
-from egressgate.releaser.sources.day_directories import FileVersions
+from egressgate.releaser.config import ScheduleConfig
+from egressgate.releaser.sources.day_directories import DayDirectories, FileVersions
+from egressgate.releaser.sources.store import FileEntry
 from egressgate.storage.files import write_file
+from egressgate.transport.config import TlsConfig
 
 SENT_DAYS_FILE_NAME = "sent-days.json"
+_MANUAL_DAYS_FILE_NAME = "manual-days.json"  # The same format, written by `egressgate release`.
 
 logger = logging.getLogger(__name__)
 
@@ -46,13 +50,11 @@ class SentDays:
         versions = self._records.file_versions
         self._store_records(file_versions={window: versions[window] for window in versions.keys() & windows})
 
-    def record_day(self, window: datetime.date, versions: FileVersions) -> bool:
-        """Return whether `versions` has a new or replaced file. Deleting a sent day's files is normal."""
-        recorded_versions = self._records.file_versions.get(window, versions)
-        has_new_file = not versions <= recorded_versions
-        update = {window: versions if has_new_file else recorded_versions}
-        self._store_records(file_versions=self._records.file_versions | update)
-        return has_new_file
+    def get_file_versions(self) -> Mapping[datetime.date, FileVersions]:
+        return self._records.file_versions
+
+    def record_day(self, window: datetime.date, versions: FileVersions) -> None:
+        self._store_records(file_versions=self._records.file_versions | {window: versions})
 
     def get_unreleased_queries(self) -> Mapping[datetime.date, frozenset[str]]:
         return self._records.unreleased_queries
@@ -69,3 +71,21 @@ class SentDays:
             except (OSError, InputError) as error:
                 # A read-only directory must not stop releases.
                 logger.warning("cannot write %s, so its records end with the process: %s", self._path, error)
+
+
+def get_manual_days_file(tls: TlsConfig) -> Path:
+    return tls.ca_file.with_name(_MANUAL_DAYS_FILE_NAME)
+
+
+def record_manual_release(
+    path: Path, schedule: ScheduleConfig, window: datetime.date, entries: list[FileEntry]
+) -> None:
+    """Tell `releaser serve` which files of its directory were in the first release of `window`."""
+    with suppress(InputError):  # `releaser serve` reports an invalid location.
+        versions = (
+            DayDirectories(schedule.get_location()).select_versions(window, entries).without_change_times
+        )
+        days = SentDays(path)
+        if versions and window not in days.get_file_versions():
+            days.retain_days(sorted(days.get_file_versions())[-schedule.catch_up_days - 2 :])
+            days.record_day(window, versions)

@@ -17,7 +17,7 @@ from egressgate.node.monitoring import create_monitoring_router
 from egressgate.releaser.client import ReleaseClient
 from egressgate.releaser.config import ReleaserConfig, ScheduleConfig
 from egressgate.releaser.sending.scheduler import Scheduler
-from egressgate.releaser.sending.sent_days import SENT_DAYS_FILE_NAME
+from egressgate.releaser.sending.sent_days import SENT_DAYS_FILE_NAME, get_manual_days_file
 from egressgate.transport.certificates import load_certificates
 from egressgate.transport.config import load_config
 from egressgate.transport.http_server import serve_http
@@ -45,6 +45,7 @@ async def _run_schedule(config: ReleaserConfig, schedule: ScheduleConfig, sent_d
         partial(read_time_seconds, config.clock_file),
         config.get_read_options(),
         sent_days_file,
+        get_manual_days_file(config.tls),
     )
     async with AsyncExitStack() as stack:
         async with ReleaseClient(config):

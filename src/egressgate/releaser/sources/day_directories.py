@@ -2,7 +2,9 @@
 
 import datetime
 import hashlib
+import os
 from collections.abc import Iterable
+from typing import NamedTuple
 
 from egressgate.errors import InputError
 from egressgate.releaser.sources.file_names import is_ignored_path
@@ -12,6 +14,11 @@ from egressgate.releaser.sources.marker import MARKER_FILE_NAME, Marker, read_ma
 from egressgate.releaser.sources.store import FileEntry
 
 FileVersions = frozenset[bytes]  # A digest of the name, size and version of each outcome file of a day.
+
+
+class DayVersions(NamedTuple):
+    exact: bytes
+    without_change_times: FileVersions  # A new hard link, mode or owner does not alter these.
 
 
 class DayDirectories:
@@ -33,22 +40,31 @@ class DayDirectories:
         with convert_file_errors(path := f"{self._get_day_path(window)}/{MARKER_FILE_NAME}"):
             return read_marker(self._store, path)
 
-    def list_files(self, window: datetime.date) -> tuple[FileListing, FileVersions]:
+    def list_files(self, window: datetime.date) -> tuple[FileListing, DayVersions]:
         files = list_outcome_files(self._store, path := self._get_day_path(window))
         return files, _hash_versions(path, files.entries)
 
-    def list_versions(self, window: datetime.date) -> FileVersions:
+    def list_versions(self, window: datetime.date) -> DayVersions:
         with convert_file_errors(path := self._get_day_path(window)):
             return _hash_versions(path, self._store.list_files(path))
+
+    def select_versions(self, window: datetime.date, entries: Iterable[FileEntry]) -> DayVersions:
+        """Return the versions of those `entries` that are in the day's directory."""
+        path = self._get_day_path(window)
+        path = os.path.realpath(path) if self._store.is_local else path
+        return _hash_versions(path, (entry for entry in entries if entry.path.startswith(f"{path}/")))
 
     def _get_day_path(self, window: datetime.date) -> str:
         return f"{self._root.rstrip('/')}/{window}"
 
 
-def _hash_versions(directory: str, entries: Iterable[FileEntry]) -> FileVersions:
-    texts = (
-        f"{entry.path.removeprefix(directory)}\0{entry.size_bytes}\0{entry.version}"
-        for entry in entries
-        if not is_ignored_path(entry.path)
+def _hash_versions(directory: str, entries: Iterable[FileEntry]) -> DayVersions:
+    def hash_version(entry: FileEntry, version: str) -> bytes:
+        text = f"{entry.path.removeprefix(directory)}\0{entry.size_bytes}\0{version}"
+        return hashlib.blake2b(text.encode(), digest_size=9).digest()
+
+    outcome_entries = [entry for entry in entries if not is_ignored_path(entry.path)]
+    return DayVersions(
+        b"".join(hash_version(entry, entry.version) for entry in outcome_entries),
+        frozenset(hash_version(entry, entry.version.partition(" ")[0]) for entry in outcome_entries),
     )
-    return frozenset(hashlib.blake2b(text.encode(), digest_size=9).digest() for text in texts)

@@ -36,6 +36,13 @@ _IGNORED_NAME = re.compile(
 )
 # What file managers and browsers add to the name of a second copy.
 _COPY_AFFIX = re.compile(r"^copy of |( ?\(\d+\)|( -)? copy( \d+| \(\d+\))?| \(copy\))$", re.IGNORECASE)
+# The value ends its path's component, or the path at the start of a message.
+_PARTITION_VALUE = re.compile(r"(/[^/=]*=)[^/]*?(?=/|: [^/]*\Z|\Z)")
+
+
+def redact_partition_values(text: str) -> str:
+    """Remove the cells from the paths in `text`."""
+    return _PARTITION_VALUE.sub(r"\1***", text)
 
 
 def is_ignored_path(path: str) -> bool:

@@ -104,11 +104,11 @@ def open_listed_file(entry: FileEntry) -> Iterator[int]:
 
 
 def _get_version(status: os.stat_result) -> str:
-    """As in native/part_io.c. It omits the change time, which a new hard link or owner also changes.
+    """As in native/part_io.c. The change time, which no writer can restore, comes last, after a space.
 
     Only a block device has lasting inode numbers: FUSE and CIFS mounts renumber a file that left the cache.
     """
-    return f"{status.st_mtime_ns}/{status.st_ino if os.major(status.st_dev) else 0}"
+    return f"{status.st_mtime_ns}/{status.st_ino if os.major(status.st_dev) else 0} {status.st_ctime_ns}"
 
 
 def _find_status(path: str) -> os.stat_result | None:

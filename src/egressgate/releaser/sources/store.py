@@ -12,7 +12,7 @@ MAX_FILE_COUNT = 1_000_000
 class FileEntry(NamedTuple):
     path: str
     size_bytes: int
-    version: str  # It changes when the content does: an ETag, or the modification time and inode.
+    version: str  # It changes when the content does: an ETag, or a file's times and inode.
     identity: Hashable = None  # Equal for every path that leads to one file.
     target_path: str | None = None  # Where `path` leads, if it has a symbolic link.
 

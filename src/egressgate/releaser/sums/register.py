@@ -1,23 +1,27 @@
 """A site's list of its own units. Rows with any other label are skipped, so an agent cannot invent units."""
 
 from array import array
-from contextlib import closing
+from collections.abc import Iterator
+from contextlib import closing, contextmanager, suppress
 from itertools import compress
 from typing import NamedTuple
 
-from egressgate.errors import InputError, NotFoundError
+from egressgate.errors import FileChangedError, InputError
 from egressgate.privacy.plan import Plan, Query, encode_plan
 from egressgate.releaser._kernel import build_hash_set, mark_absent_rows
 from egressgate.releaser.causes import CauseCounter
 from egressgate.releaser.readers.segments import list_segments, read_segments
 from egressgate.releaser.results import RowStatus
+from egressgate.releaser.sources.checksums import verify_checksums
 from egressgate.releaser.sources.files import Location, find_outcome_files
+from egressgate.releaser.sources.store import FileEntry
 from egressgate.releaser.sums.batches import EncodedBatch
 from egressgate.releaser.sums.layout import Layout, compile_layout
 from egressgate.releaser.sums.resources import choose_thread_count, divide_memory
 from egressgate.releaser.sums.units import Units
 
 UNREGISTERED_STATUS = RowStatus.UNLISTED_CATEGORY  # Of a row's unit.
+_MAX_RETRY_COUNT = 10
 
 
 class UnitRegister(NamedTuple):
@@ -36,24 +40,46 @@ class UnitRegister(NamedTuple):
         return batch._replace(units=batch.units._replace(keys=keys._replace(statuses=statuses)))
 
 
+def list_register_entries(location: Location | None) -> list[FileEntry]:
+    """Return a value that changes whenever the register does."""
+    with _attribute_errors():
+        return [] if location is None else find_outcome_files(location).entries
+
+
 def load_register(location: Location, outcome_layout: Layout, causes: CauseCounter) -> UnitRegister:
+    with _attribute_errors():
+        for _ in range(_MAX_RETRY_COUNT):
+            with suppress(FileChangedError):  # The site may replace its register at any time.
+                return _read_register(location, outcome_layout, causes)
+        return _read_register(location, outcome_layout, causes)
+
+
+@contextmanager
+def _attribute_errors() -> Iterator[None]:
+    try:
+        yield
+    except InputError as error:
+        raise InputError(f"cannot read unit_register: {error}") from None
+
+
+def _read_register(location: Location, outcome_layout: Layout, causes: CauseCounter) -> UnitRegister:
     """Read the unit column of `location` as that of outcome files, which gives the same canonical form."""
     options = outcome_layout.options
     plan = Plan(
         privacy_unit=outcome_layout.unit_column, queries=(Query(name="units", kind="count", clip_norm=1),)
     )
-    hashes = []
-    try:
-        files = find_outcome_files(location)
-        segments = list_segments(files, compile_layout(encode_plan(plan), frozenset(), options))
-        thread_count = choose_thread_count(files, len(segments), options.memory_limit_mib)
-        budget = divide_memory(options.memory_limit_mib, thread_count, register_size_bytes=0)
-        with closing(read_segments(segments, thread_count, budget)) as batches:
-            for batch, sources in batches:
-                causes.add_anomalies(batch.anomalies, sources[0][0].path)
-                hashes.append(_get_usable_hashes(batch.units))
-    except (InputError, NotFoundError) as error:
-        raise InputError(f"cannot read unit_register: {error}") from None
+    hashes, anomalies = [], []
+    files = find_outcome_files(location)
+    verify_checksums(files.checksums)
+    segments = list_segments(files, compile_layout(encode_plan(plan), frozenset(), options))
+    thread_count = choose_thread_count(files, len(segments), options.memory_limit_mib)
+    budget = divide_memory(options.memory_limit_mib, thread_count, register_size_bytes=0)
+    with closing(read_segments(segments, thread_count, budget)) as batches:
+        for batch, sources in batches:
+            anomalies.append((batch.anomalies, sources[0][0].path))
+            hashes.append(_get_usable_hashes(batch.units))
+    for batch_anomalies, path in anomalies:
+        causes.add_anomalies(batch_anomalies, path)
     if not any(hashes):
         raise InputError("unit_register lists no unit, so every query would hold only noise; export it again")
     return UnitRegister(build_hash_set(b"".join(hashes)))
