@@ -6,6 +6,7 @@ import pytest
 
 from egressgate.admin.roster_changes import RosterEditor
 from egressgate.errors import RefusedError
+from egressgate.owner.client import Owner
 from tests.support.cluster import TODAY, run_cli, wait_until
 
 GATE = "site-0000-gate"
@@ -42,6 +43,22 @@ def wait_for_mirror(cluster):
         return metrics["log_delivered_size"] == metrics["log_size"]
 
     wait_until(is_mirror_complete)
+
+
+@pytest.mark.parametrize("is_closed_before_loss", [False, True])
+def test_site_with_a_successor_exports_its_final_evidence(cluster, tmp_path, is_closed_before_loss):
+    cluster.run_release(1)
+    cluster.kill_nodes(*(shards := cluster.list_members("shard-0")))
+    if is_closed_before_loss:
+        Owner(cluster.get_config("owner")).close_site()
+    else:
+        cluster.run_release(0, "--timeout", 2, expected_exit_code=75)
+        cluster.run_as("auditor", "audit", expected_exit_code=None)
+    erase_gate(cluster)
+    cluster.start_nodes(shards)
+    assert cluster.run_as("owner", "gate", "recover")["successor"] is not None
+    cluster.run_as("owner", "site", "close", "--confirm", "site-0000", "--export", tmp_path / "bundle")
+    assert (tmp_path / "bundle").exists()
 
 
 def test_healthy_gate_is_unchanged(cluster):

@@ -71,6 +71,16 @@ def test_restored_directory_assigns_no_slot_twice(cluster, registry_directory):
     assert "late" not in read_slots(cluster)
 
 
+def test_first_backup_does_not_let_the_registry_alone_choose_a_slot(cluster):
+    (marker_file := cluster.directory / "vendor" / "services-not-started").touch()
+    cluster.run_as("operator", "vendor", "rebuild-registry")
+    assert not marker_file.exists()
+    marker_file.touch()
+    cluster.kill_nodes("model-log-0", "model-log-1")
+    run_enrolment(cluster, REQUEST, "--timeout", 3, expected_exit_code=75)
+    assert "late" not in read_slots(cluster)
+
+
 def test_rebuild_restores_a_lost_registry_and_resolves_a_slot_that_was_assigned_twice(
     cluster, registry_directory
 ):

@@ -41,8 +41,11 @@ async def _export_final_bundle(config: AuditorConfig, bundle_file: Path) -> Audi
     async with open_auditor(config) as auditor:
         while True:
             report = await auditor.run_audit()
-            has_receipts = all(release.delivery == "delivered" for release in report.releases)
-            is_final = report.ok and has_receipts and report.budget is not None and report.budget.is_closed
+            # The undelivered releases of an ended generation never leave.
+            releases = [release for release in report.releases if release.generation == report.generation]
+            has_receipts = all(release.delivery == "delivered" for release in releases)
+            log = auditor.records.site.newest_copy
+            is_final = report.ok and has_receipts and log is not None and log.state.is_closed
             if is_final or report.violations:
                 auditor.export_bundle(bundle_file)
                 return report

@@ -13,14 +13,23 @@ def renew_certificates(organisation: Organisation) -> list[Path]:
 
     Only one file of each holder changes, atomically, so a client that starts meanwhile finds a matching pair.
     """
-    certificate_files = _list_certificate_files(organisation)
-    for certificate_file in certificate_files:
-        certificates.renew_certificate(organisation.authority, certificate_file)
+    with organisation.hold_lock():
+        certificate_files = _list_certificate_files(organisation)
+        for certificate_file in certificate_files:
+            certificates.finish_interrupted_issue(
+                organisation.get_tls_config(certificate_file.parents[1].name)
+            )
+            certificates.renew_certificate(organisation.authority, certificate_file)
     return certificate_files
 
 
 def replace_authority(organisation: Organisation) -> list[Path]:
     """Create a new authority and new TLS keys, which revokes every earlier certificate of a site."""
+    with organisation.hold_lock():
+        return _issue_under_new_authority(organisation)
+
+
+def _issue_under_new_authority(organisation: Organisation) -> list[Path]:
     # The old key is not loaded: it may be lost, or a crash in an earlier call may have replaced it alone.
     authority_directory = organisation.directory / "authority"
     old_authority = read_bounded_file(

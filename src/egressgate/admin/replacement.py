@@ -8,25 +8,51 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from egressgate.api.serial_reports import REPORT_SERIALS, StoredSerials, list_unreported_members
-from egressgate.errors import NotFoundError, UnavailableError
-from egressgate.ledger.roster import Replica
+from egressgate.errors import NotFoundError, RefusedError, UnavailableError
+from egressgate.ledger.roster import Replica, Roster
 from egressgate.node.disk import lock_directory
 from egressgate.owner.session import LogSession
 from egressgate.provision.layout import DATA_DIRECTORY_NAME, NodeLayout
 from egressgate.provision.organisation import Organisation, get_replica_config_type
-from egressgate.transport.config import load_config, write_config
+from egressgate.storage.files import sync_directory, write_file
+from egressgate.transport.config import load_config, load_signing_key, write_config
 
 
-def write_replacement(organisation: Organisation, node: NodeLayout, epoch: int, serial: int) -> Replica:
+def require_signing_majority(organisation: Organisation, node: NodeLayout, roster: Roster) -> None:
+    """Raise unless the other members keep enough keys of `roster` to cosign the replacement of `node`."""
+    replaced_ids = []
+    for member, replica in zip(organisation.layout.list_replicas(), roster.replicas, strict=True):
+        keys = {
+            load_signing_key(path).verifier.encode()
+            for path in organisation.get_key_directory(member).glob("*.key")
+        }
+        if member != node and keys and replica.key not in keys:
+            replaced_ids.append(member.member_id)
+    if len(roster.replicas) - len(replaced_ids) - 1 < roster.replica_majority:
+        raise RefusedError(
+            f"nothing was changed: the replacement of member {replaced_ids[0]} is unfinished, and a majority "
+            f"of the old keys must cosign it. Start {node.name} from "
+            f"{organisation.get_config_file(node).parent} on a machine that you trust, finish "
+            f"`roster replace-replica {replaced_ids[0]}`, and then run this command again"
+        )
+
+
+def write_replacement(
+    organisation: Organisation, node: NodeLayout, epoch: int, minimum_serial: int
+) -> Replica:
     """Replace the directory of `node`, and return the new replica's roster entry."""
     config_file, config_type = organisation.get_config_file(node), get_replica_config_type(node)
+    # Until the new directory is complete, this link tells a repeated call which one has the settings.
+    settings_link = organisation.log_directory / f"replacing-{node.directory_name}"
     if config_file.exists():
         load_config(config_file, config_type)  # An invalid file is reported before anything is moved.
-    settings_files = _retire_directory(config_file.parent)
+    serial = organisation.allocate_serial(node.directory_name, minimum_serial)
+    _retire_directory(config_file.parent, settings_link)
     replica = organisation.create_replica(node, epoch, serial)
     organisation.write_replica_config(node)
-    for path in settings_files:
-        shutil.copy(path, config_file.parent)
+    for path in filter(Path.is_file, settings_link.glob("*")):
+        write_file(config_file.parent / path.name, path.read_bytes(), is_secret=True)
+        shutil.copymode(path, config_file.parent / path.name)
 
     config, tls = load_config(config_file, config_type), organisation.get_tls_config(node.directory_name)
     new_config = replace(
@@ -38,6 +64,7 @@ def write_replacement(organisation: Organisation, node: NodeLayout, epoch: int, 
     )
     if new_config != config:  # The edits name the revoked keys at another path.
         write_config(config_file, new_config)
+    settings_link.unlink(missing_ok=True)
     return replica
 
 
@@ -60,15 +87,15 @@ async def check_reported_serials(session: LogSession, organisation: Organisation
         )
 
 
-def _retire_directory(directory: Path) -> list[Path]:
-    """Rename the old replica's directory, if it is here: its send journal is evidence for audits.
-
-    Return its top-level files, which hold its settings and no key.
-    """
+def _retire_directory(directory: Path, settings_link: Path) -> None:
+    """Rename the old replica's directory, if it is here: its send journal is evidence for audits."""
     if not directory.exists():
-        return []
+        return
     paths = (directory.with_name(f"{directory.name}.replaced-{number}") for number in itertools.count(1))
     retired_directory = next(path for path in paths if not path.exists())
     with lock_directory(directory / DATA_DIRECTORY_NAME):  # Fails if the replica is still running.
+        if not settings_link.exists():
+            settings_link.unlink(missing_ok=True)
+            settings_link.symlink_to(Path("..", retired_directory.name))
+            sync_directory(settings_link.parent)
         directory.rename(retired_directory)
-    return list(filter(Path.is_file, retired_directory.iterdir()))

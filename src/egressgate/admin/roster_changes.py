@@ -14,11 +14,12 @@ from typing import Literal
 import msgspec
 from msgspec.structs import replace
 
-from egressgate.admin.replacement import check_reported_serials, write_replacement
+from egressgate.admin.replacement import check_reported_serials, require_signing_majority, write_replacement
 from egressgate.aggregator.config import OperatorConfig
 from egressgate.api.model_log import READ_MODEL_HEAD, ModelHeadRequest
 from egressgate.api.vouching import VOUCHER_LIFETIME_SECONDS
 from egressgate.errors import (
+    AuthorizationError,
     ConflictError,
     InputError,
     RefusedError,
@@ -26,7 +27,7 @@ from egressgate.errors import (
     VerificationError,
 )
 from egressgate.ledger.canonical import compute_digest, encode_canonical
-from egressgate.ledger.chain import RosterChain, verify_chain
+from egressgate.ledger.chain import MAX_EPOCH_COUNT, RosterChain
 from egressgate.ledger.revocation import (
     ClientRole,
     compute_minimum_serials,
@@ -93,6 +94,7 @@ class RosterEditor:
             self._client = Owner(config_file, timeout_seconds)
             self.organisation = Organisation(directory, load_site_record(directory).layout)
         self._pending_file = self.organisation.log_directory / "pending-change.json"
+        self._timeout_seconds = timeout_seconds
 
     def get_chain(self) -> RosterChain:
         """Return the log's chain, or the owner's copy of it if the log does not answer."""
@@ -117,14 +119,18 @@ class RosterEditor:
         node, result_file = self.get_member(member_id), self._get_unreported_file(member_id)
 
         def prepare_replacement(chain: RosterChain, _: TreeHead | None) -> Roster:
+            require_signing_majority(self.organisation, node, chain.roster)
             replicas = list(chain.roster.replicas)
-            serial = replicas[member_id].serial + 1
+            serial = replicas[member_id].serial
             replicas[member_id] = write_replacement(self.organisation, node, len(chain.notes), serial)
             return build_next_roster(chain, replicas=tuple(replicas))
 
         if result_file.exists():
             result = replace(read_json_file(result_file, _UnreportedReplacement).result, is_check_only=True)
         else:
+            if (pending := self._read_pending_change()) is not None:  # Its handover needs the former keys.
+                former_roster = self.read_archived_chain().rosters[: pending.roster.epoch][-1]
+                require_signing_majority(self.organisation, node, former_roster)
             result = self._change_roster(f"replace-replica {member_id}", prepare_replacement, is_prepare_only)
             if is_prepare_only:
                 return result
@@ -146,6 +152,8 @@ class RosterEditor:
             keys = (*list_auditor_keys(chain.roster), encode_revocation(role, serial))
             return build_next_roster(chain, auditor_keys=keys)
 
+        if role == "owner":
+            self._restore_owner_access()
         description = f"revoke-certificate {role}"
         prepared = self._change_roster(description, prepare_revocation, is_prepare_only=True)
         if is_prepare_only:
@@ -228,15 +236,28 @@ class RosterEditor:
 
     def cancel_change(self) -> str | None:
         """Forget the unfinished change and return its description. The log may still have committed it."""
-        pending = self._read_pending_change()
-        self._pending_file.unlink(missing_ok=True)
-        if pending is not None:
-            return pending.description
-        for member_id in range(len(self.organisation.layout.list_replicas())):
-            if (result_file := self._get_unreported_file(member_id)).exists():
-                result_file.unlink()
-                return f"replace-replica {member_id}"
+        with self.organisation.hold_lock(self._timeout_seconds):
+            pending = self._read_pending_change()
+            self._pending_file.unlink(missing_ok=True)
+            if pending is not None:
+                return pending.description
+            for member_id in range(len(self.organisation.layout.list_replicas())):
+                if (result_file := self._get_unreported_file(member_id)).exists():
+                    result_file.unlink()
+                    return f"replace-replica {member_id}"
         return None
+
+    def _restore_owner_access(self) -> None:
+        """Reissue the owner's certificate until the gate accepts it. A backup may hold a revoked one."""
+        for _ in range(MAX_EPOCH_COUNT):
+            try:
+                self.get_chain()
+                return
+            except AuthorizationError as error:
+                if "revoked this owner certificate" not in str(error):
+                    raise
+            with self.organisation.hold_lock(self._timeout_seconds):
+                self.organisation.reissue_client_certificate("owner", 0)
 
     def _get_unreported_file(self, member_id: int) -> Path:
         return self.organisation.log_directory / f"unreported-replacement-{member_id}.json"
@@ -263,11 +284,14 @@ class RosterEditor:
             index = None if is_prepare_only else await self._commit_roster(session, chain, pending.roster)
             return RosterResult(roster=pending.roster, index=index, is_resumed=is_resumed)
 
-        return self._client.run_operation(run_change)
+        with self.organisation.hold_lock(self._timeout_seconds):
+            return self._client.run_operation(run_change)
 
     async def _commit_roster(self, session: LogSession, chain: RosterChain, roster: Roster) -> int:
-        earlier_notes = chain.notes[: roster.epoch]
-        (note,) = session.signer.sign_statements([roster], verify_chain(earlier_notes).roster.owner_key)
+        if roster in chain.rosters:  # The key that signed it may be deleted by now.
+            note = chain.notes[roster.epoch]
+        else:
+            (note,) = session.signer.sign_statements([roster], chain.rosters[: roster.epoch][-1].owner_key)
         try:
             acknowledgement = await session.submit_roster(note)
         except (ConflictError, RefusedError):
@@ -295,7 +319,7 @@ class RosterEditor:
     def _prepare_rotation(
         self, chain: RosterChain, kind: KeyKind, member_id: int | None, new_owner_key: str | None
     ) -> Roster:
-        organisation, epoch = self.organisation, len(chain.notes)
+        organisation, epoch = self.organisation, self.organisation.find_unused_key_label(len(chain.notes))
         match kind:
             case "replica":
                 node, replicas = self.get_member(member_id), list(chain.roster.replicas)
@@ -329,6 +353,10 @@ class RosterEditor:
                 write_file(organisation.directory / AUDITOR_KEY_PATH, key_file.read_bytes(), is_secret=True)
                 key_file.unlink()
         retired_keys = set().union(*map(_list_public_keys, chain.rosters)) - _list_public_keys(chain.roster)
+        # A cancelled or interrupted rotation has lost its epoch, and its key must reach no further replica.
+        unused_files = organisation.log_directory.glob(f"log-{chain.roster.epoch}[-.]*key")
+        unused_keys = {load_signing_key(path).verifier.public_key for path in unused_files}
+        retired_keys |= unused_keys - _list_public_keys(chain.roster)
         directories = [organisation.get_key_directory(node) for node in organisation.layout.list_replicas()]
         for directory in (*directories, organisation.log_directory, organisation.signer.key_directory):
             for key_file in list_key_files(directory):

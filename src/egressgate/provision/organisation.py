@@ -5,11 +5,15 @@ others, and refers to no file outside itself, so it is what gets copied to the n
 """
 
 import functools
+import itertools
 from collections.abc import Sequence
+from contextlib import AbstractContextManager
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
+from typing import Any, Literal
 from urllib.parse import urlsplit
+
+import msgspec
 
 from egressgate.api.log import Bootstrap
 from egressgate.api.replica_serials import ReplicaSerials, get_serials_file
@@ -18,7 +22,13 @@ from egressgate.gate.config import GateConfig
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.roster import Replica, Roster, Witness
 from egressgate.modellog.config import ModelLogConfig
-from egressgate.owner.files import MAX_INPUT_FILE_BYTES, write_json_file
+from egressgate.owner.files import (
+    LOCK_TIMEOUT_SECONDS,
+    MAX_INPUT_FILE_BYTES,
+    hold_lock,
+    read_json_file,
+    write_json_file,
+)
 from egressgate.owner.signer import Signer, create_key_file
 from egressgate.provision.layout import (
     DATA_DIRECTORY_NAME,
@@ -38,6 +48,11 @@ from egressgate.witness.config import WitnessConfig
 BOOTSTRAP_FILE_NAME = "bootstrap.json"
 OUTBOUND_CA_FILE_NAME = "outbound-ca.pem"
 POLICY_FILE_NAME = "tlog-policy.txt"
+
+
+class _IssuedSerials(msgspec.Struct, frozen=True, kw_only=True):
+    format: Literal[1] = 1
+    serials: dict[str, int] = {}  # The highest of each holder, by the name of its directory.
 
 
 @dataclass(frozen=True)
@@ -70,6 +85,10 @@ class Organisation:
     @functools.cached_property
     def authority(self) -> certificates.Authority:
         return certificates.load_authority(self.directory / "authority")
+
+    def hold_lock(self, timeout_seconds: float = LOCK_TIMEOUT_SECONDS) -> AbstractContextManager[None]:
+        """Exclude every other command that changes the directory's keys, certificates or layout."""
+        return hold_lock(self.directory / "lock", timeout_seconds)
 
     def create_directory(self) -> None:
         """Create the directory, the organisation's certificate authority and its clients' certificates."""
@@ -106,14 +125,35 @@ class Organisation:
 
     def reissue_client_certificate(self, role: str, minimum_serial: int) -> int:
         """Replace the key and certificate of `role`. Return the new serial, which is the highest yet."""
-        certificate_file = self.get_tls_config(role).certificate_file
-        # The file is ahead of `minimum_serial` after a cancelled revocation, and absent if it was moved.
-        identity = certificates.read_identity(certificate_file) if certificate_file.exists() else None
-        serial = max(minimum_serial, identity.serial if identity else 0) + 1
+        serial = self.allocate_serial(role, minimum_serial)
         certificates.issue_tls_files(
-            self.authority, certificate_file.parent, PeerIdentity(role, role, serial)
+            self.authority, self.directory / role / "tls", PeerIdentity(role, role, serial)
         )
         return serial
+
+    def allocate_serial(self, directory_name: str, minimum_serial: int) -> int:
+        """Return a serial above every one that the holder was issued, by a cancelled change too."""
+        path, certificate_file = (
+            self.log_directory / "serials.json",
+            self.get_tls_config(directory_name).certificate_file,
+        )
+        serials = read_json_file(path, _IssuedSerials).serials if path.exists() else {}
+        # The certificate is absent if it was moved to its machine.
+        identity = certificates.read_identity(certificate_file) if certificate_file.exists() else None
+        serial = max(minimum_serial, serials.get(directory_name, 0), identity.serial if identity else 0) + 1
+        write_json_file(path, _IssuedSerials(serials=serials | {directory_name: serial}))
+        return serial
+
+    def find_unused_key_label(self, epoch: int) -> str:
+        """Return `epoch` for the name of a new key file, with a suffix if a cancelled change has used it."""
+        labels = (f"{epoch}-{number}" if number else str(epoch) for number in itertools.count())
+        directories = [
+            self.log_directory,
+            self.signer.key_directory,
+            *map(self.get_key_directory, self.layout.list_replicas()),
+        ]
+        names = {path.stem.partition("-")[2] for directory in directories for path in directory.glob("*.key")}
+        return next(label for label in labels if label not in names)
 
     def write_replica_serials(self, chain: RosterChain) -> None:
         ReplicaSerials(self.serials_file).add_roster(chain.roster)
@@ -173,14 +213,14 @@ class Organisation:
         self.issue_node_certificate(node, serial)
         return Replica(self.ensure_replica_key(node, epoch), serial)
 
-    def ensure_replica_key(self, node: NodeLayout, epoch: int) -> str:
+    def ensure_replica_key(self, node: NodeLayout, epoch: int | str) -> str:
         key_file = self.get_key_directory(node) / f"replica-{epoch}.key"
         return ensure_key_file(key_file, f"{self.layout.name}/{node.directory_name}", KeyType.COSIGNATURE)
 
-    def ensure_log_key(self, origin: str, epoch: int) -> str:
+    def ensure_log_key(self, origin: str, epoch: int | str) -> str:
         return ensure_key_file(self.log_directory / f"log-{epoch}.key", origin)
 
-    def ensure_owner_key(self, epoch: int) -> str:
+    def ensure_owner_key(self, epoch: int | str) -> str:
         return ensure_key_file(self.signer.key_directory / f"owner-{epoch}.key", f"{self.layout.name}/owner")
 
     def copy_log_keys(self, node: NodeLayout) -> None:

@@ -1,6 +1,8 @@
 """The vendor's side: its services, and the enrolment of sites."""
 
+import asyncio
 import collections
+import contextlib
 import secrets
 from collections.abc import Callable, Sequence
 from pathlib import Path
@@ -11,7 +13,7 @@ import msgspec
 from egressgate.aggregator.config import OperatorConfig
 from egressgate.aggregator.registry import get_enrolment_path, load_enrolments
 from egressgate.aggregator.registry_repair import RegistryRepair, rebuild_registry
-from egressgate.aggregator.session import run_operation
+from egressgate.aggregator.session import Session, run_operation
 from egressgate.api.log import Bootstrap
 from egressgate.errors import ConflictError, InputError, NotFoundError, UnavailableError
 from egressgate.ledger.chain import TrustAnchor
@@ -28,12 +30,13 @@ from egressgate.provision.organisation import Organisation, build_first_roster
 from egressgate.shard.config import ShardConfig
 from egressgate.storage.files import read_bounded_text, write_file
 from egressgate.tlog.keys import KeyType, MessageSigner, generate_signing_key
-from egressgate.transport.config import load_config, write_config
+from egressgate.transport.config import load_config, load_signing_key, write_config
+from egressgate.transport.interfaces import Request
 from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
 
 VENDOR_FILE_NAME = "vendor.json"
 OPERATOR_CONFIG_FILE_NAME = "operator.toml"
-# An empty file from `vendor init`, which the first enrolment that reaches the model log removes.
+# An empty file from `vendor init`, which the first check of the registry against the services removes.
 UNSTARTED_FILE_NAME = "services-not-started"
 ORIGIN_SUFFIX_BYTES = 16
 
@@ -137,12 +140,18 @@ def add_shard(config_file: Path, addresses: Sequence[Address]) -> Mirror:
     load_vendor_record(directory)  # Names the cause if this is not the vendor's directory.
     with hold_lock(directory / "lock"):
         record, config = load_vendor_record(directory), load_config(config_file, OperatorConfig)
-        # `operator.toml` is written last, so it decides which shards exist after an interrupted attempt.
-        index = len(config.shards)
-        layout = msgspec.structs.replace(
-            record.layout, shards=(*record.layout.shards[:index], tuple(addresses))
-        )
-        mirror = _create_shard(Organisation(directory, layout), layout, index, config.vendor_key)
+        shards = record.layout.shards
+        # `operator.toml` is written last, so it lacks the shard of an interrupted attempt.
+        last_name = record.layout.list_shard_replicas(len(shards) - 1)[0].group
+        if shards[-1] != tuple(addresses) or any(each.shard == last_name for each in config.shards):
+            shards = (*shards, tuple(addresses))
+        layout = msgspec.structs.replace(record.layout, shards=shards)
+        name = layout.list_shard_replicas(len(shards) - 1)[0].group
+        if any(each.shard == name for each in config.shards):
+            raise InputError(
+                f"{config_file} lists {name}, which {VENDOR_FILE_NAME} lacks; restore a newer copy"
+            )
+        mirror = _create_shard(Organisation(directory, layout), layout, len(shards) - 1, config.vendor_key)
         write_vendor_record(directory, msgspec.structs.replace(record, layout=layout))
         write_config(config_file, msgspec.structs.replace(config, shards=(*config.shards, mirror)))
     return mirror
@@ -177,25 +186,34 @@ def repair_registry(
     """Run `rebuild_registry` while no other command enrols a site."""
     config = load_config(config_file, OperatorConfig)
     with hold_lock(config_file.parent / "lock"):
-        return run_operation(
+        repair = run_operation(
             config_file,
             lambda session: rebuild_registry(session, config, requires_unused_shards=requires_unused_shards),
             timeout_seconds,
         )
+        (config_file.parent / UNSTARTED_FILE_NAME).unlink(missing_ok=True)
+    return repair
 
 
 def _have_services_started(config_file: Path, timeout_seconds: float) -> bool:
-    if (marker_file := config_file.parent / UNSTARTED_FILE_NAME).exists():
-        try:
-            run_operation(
-                config_file,
-                lambda session: session.model_log_client.fetch_history(),
-                min(timeout_seconds, CALL_TIMEOUT_SECONDS),
+    """A restored backup can have the marker too, so one replica that answers outweighs it."""
+
+    async def is_listening(session: Session, url: str) -> bool:
+        with contextlib.suppress(UnavailableError):
+            await session.http.send_request(
+                url, Request("GET", "/"), min(timeout_seconds, CALL_TIMEOUT_SECONDS)
             )
-        except UnavailableError:
-            return False
-        marker_file.unlink(missing_ok=True)
-    return True
+            return True
+        return False
+
+    async def probe_replicas(session: Session) -> bool:
+        config = load_config(config_file, OperatorConfig)
+        urls = (*config.model_log_urls, *config.shards[0].urls)
+        return any(await asyncio.gather(*(is_listening(session, url) for url in urls)))
+
+    return not (config_file.parent / UNSTARTED_FILE_NAME).exists() or run_operation(
+        config_file, probe_replicas
+    )
 
 
 def enrol_sites(
@@ -288,9 +306,22 @@ def create_witness_group(
 def _create_shard(vendor: Organisation, layout: VendorLayout, shard_index: int, vendor_key: str) -> Mirror:
     nodes = layout.list_shard_replicas(shard_index)
     shard = str(nodes[0].group)
-    key = generate_signing_key(f"{layout.name}/{shard}", KeyType.ED25519)
-    for node in nodes:
-        key_file = vendor.get_key_directory(node) / "shard.key"
+    # An interrupted attempt keeps its key and its finished directories. Those of another shard are refused.
+    finished_nodes = [node for node in nodes if vendor.get_config_file(node).exists()]
+    for path in map(vendor.get_config_file, finished_nodes):
+        if list(load_config(path, ShardConfig).peer_addresses) != [
+            node.address.format_socket(1) for node in nodes
+        ]:
+            raise InputError(
+                f"{path.parent} exists with other addresses, but {VENDOR_FILE_NAME} has no such shard; "
+                f"if an interrupted call created it, delete the directories of {shard}"
+            )
+    key_files = [vendor.get_key_directory(node) / "shard.key" for node in nodes]
+    keys = map(load_signing_key, filter(Path.exists, key_files))
+    key = next(keys, None) or generate_signing_key(f"{layout.name}/{shard}", KeyType.ED25519)
+    for node, key_file in zip(nodes, key_files, strict=True):
+        if node in finished_nodes:
+            continue
         write_key_file(key_file, key)
         vendor.issue_node_certificate(node)
         fields = vendor.build_node_fields(node, nodes)

@@ -131,7 +131,7 @@ class Outbound:
         rosters: Sequence[Roster],
         send: Callable[[Witness, WitnessAttempt], Awaitable[None]],
         is_enough: Callable[[], bool],
-        spawn: Spawn,
+        spawn: Spawn | None,
         *,
         operation: str,
         straggler_seconds: float | None = None,

@@ -56,9 +56,7 @@ class Refiller:
         replica, publisher = self._replica, self._get_publisher()
         while True:  # Each pass has a longer chain.
             chain = self.select_chain(archived)
-            reports, failure = await collect_chain_reports(
-                replica.store, replica.outbound, publisher.spawn, chain
-            )
+            reports, failure = await collect_chain_reports(replica.store, replica.outbound, chain)
             await replica.node.confirm_leadership()
             for report in reports:
                 if describe_difference(report, replica.store) is not None:

@@ -95,7 +95,7 @@ async def collect_reports(
 
 
 async def collect_chain_reports(
-    store: LogStore[Any], outbound: Outbound, spawn: Spawn, chain: RosterChain
+    store: LogStore[Any], outbound: Outbound, chain: RosterChain
 ) -> tuple[list[Report], str | None]:
     """Like `collect_reports`, for the newest generation and witnesses of `chain`, which the log may lack."""
     # A standard witness has no query, and the log may have no checkpoint to offer to it.
@@ -114,7 +114,7 @@ async def collect_chain_reports(
         chain.rosters[store.state.chain.roster.epoch :],
         request_report,
         has_quorum,
-        spawn,
+        None,  # The owner's request can outlive the leader's tasks.
         operation="report",
         straggler_seconds=ROLLBACK_STRAGGLER_SECONDS,
     )

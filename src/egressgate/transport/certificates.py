@@ -4,6 +4,7 @@ A certificate's subject holds a `PeerIdentity`: OU is the role, CN the name and 
 are ECDSA P-256, which costs the same handshake CPU as Ed25519 and is accepted by every proxy.
 """
 
+import contextlib
 import ipaddress
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -19,7 +20,7 @@ from egressgate.errors import AuthorizationError, InputError
 from egressgate.storage.files import read_bounded_file, write_file
 from egressgate.transport.config import TlsConfig
 from egressgate.transport.interfaces import PeerIdentity
-from egressgate.transport.tls import parse_identity
+from egressgate.transport.tls import get_staged_file, parse_identity
 
 AUTHORITY_VALIDITY_DAYS = 3650
 CERTIFICATE_VALIDITY_DAYS = 365
@@ -92,10 +93,23 @@ def issue_tls_files(
     )
     key = ec.generate_private_key(ec.SECP256R1())
     certificate = _sign_certificate(authority, key.public_key(), identity, host_names, validity_days)
+    # After a crash between any two writes, the key matches the certificate or the staged one.
+    finish_interrupted_issue(config)
+    write_file(get_staged_file(config), certificate, is_secret=True)
     write_file(config.key_file, _encode_private_key(key), is_secret=True)
-    write_file(config.certificate_file, certificate, is_secret=True)
+    finish_interrupted_issue(config)
     write_file(config.ca_file, authority.encode_certificate(), is_secret=True)
     return config
+
+
+def finish_interrupted_issue(config: TlsConfig) -> None:
+    """Install the staged certificate, if `issue_tls_files` has written its key."""
+    with contextlib.suppress(InputError, TypeError, ValueError):
+        public_key = load_certificates(staged_file := get_staged_file(config))[0].public_key()
+        key = serialization.load_pem_private_key(read_bounded_file(config.key_file, "key"), password=None)
+        if key.public_key() == public_key:
+            write_file(config.certificate_file, staged_file.read_bytes(), is_secret=True)
+            staged_file.unlink()
 
 
 def renew_certificate(authority: Authority, certificate_file: Path) -> None:

@@ -145,6 +145,9 @@ def write_config(path: Path, config: msgspec.Struct, *, is_secret: bool = True) 
         return os.path.relpath(target, directory) if target.parts[:2] == directory.parts[:2] else str(target)
 
     table = _remove_null_values(msgspec.to_builtins(config, enc_hook=encode_path, str_keys=True))
+    if isinstance(config, NodeConfig) and not config.runtime_directory.resolve().is_relative_to(directory):
+        # It belongs to the machine, and does not move with the node's directory.
+        table["runtime_directory"] = str(config.runtime_directory.absolute())
     write_file(path, tomli_w.dumps(table).encode(), is_secret=is_secret)
 
 

@@ -3,7 +3,7 @@
 import asyncio
 import ssl
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any, Self
 
@@ -110,10 +110,19 @@ def _create_context(protocol: int) -> ssl.SSLContext:
     return context
 
 
+def get_staged_file(config: TlsConfig) -> Path:
+    """Return the file that holds a new certificate while its key replaces the old one."""
+    return config.certificate_file.with_name(f"{config.certificate_file.name}.next")
+
+
 def _create_mutual_context(protocol: int, config: TlsConfig) -> ssl.SSLContext:
     context = _create_context(protocol)
     with _report_load_error(ca_file=config.ca_file):
         context.load_verify_locations(config.ca_file)
+    with suppress(OSError):
+        if (staged_file := get_staged_file(config)).is_file():
+            context.load_cert_chain(staged_file, config.key_file, password="")
+            return context
     with _report_load_error(certificate_file=config.certificate_file, key_file=config.key_file):
         # An empty password makes an encrypted key an error instead of a terminal prompt.
         context.load_cert_chain(config.certificate_file, config.key_file, password="")
