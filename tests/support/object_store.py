@@ -45,6 +45,7 @@ class StoreResponse(NamedTuple):
     status: int
     body: bytes = b""
     headers: tuple[tuple[str, str], ...] = ()
+    byte_interval_seconds: float = 0  # The delay before each byte of the body.
 
 
 Interceptor = Callable[[StoreRequest], StoreResponse | None]
@@ -67,6 +68,7 @@ def serve_object_store(root: Path, intercept: Interceptor = lambda _: None) -> I
     `intercept` sees each request first, and may delay or answer it.
     """
     lock = threading.Lock()  # Makes each request atomic.
+    is_stopped = threading.Event()
 
     class Handler(BaseHTTPRequestHandler):
         def serve_request(self) -> None:
@@ -83,7 +85,12 @@ def serve_object_store(root: Path, intercept: Interceptor = lambda _: None) -> I
                 self.send_header(*header)
             with contextlib.suppress(ConnectionError):  # The client cancels the slower of two attempts.
                 self.end_headers()
-                self.wfile.write(b"" if self.command == "HEAD" else response.body)
+                if not response.byte_interval_seconds:
+                    self.wfile.write(b"" if self.command == "HEAD" else response.body)
+                    return
+                for byte in response.body:
+                    is_stopped.wait(response.byte_interval_seconds)
+                    self.wfile.write(bytes([byte]))
 
         do_GET = do_HEAD = do_PUT = do_POST = do_DELETE = serve_request  # noqa: N815
 
@@ -99,6 +106,7 @@ def serve_object_store(root: Path, intercept: Interceptor = lambda _: None) -> I
             query = f"endpoint_override=127.0.0.1:{server.server_port}&scheme=http&region=us-east-1"
             yield f"s3://dummy:{SECRET_KEY}@{{}}?{query}"
         finally:
+            is_stopped.set()
             server.shutdown()
 
 

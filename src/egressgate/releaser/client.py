@@ -35,6 +35,7 @@ from egressgate.releaser.reports import DryRunReport, Release, ReleaseReport
 from egressgate.releaser.sending.estimates import advance_ledger, estimate_charges
 from egressgate.releaser.sending.sent_days import get_manual_days_file, record_manual_release
 from egressgate.releaser.sending.verification import verify_reply
+from egressgate.releaser.sources.client_calls import ClientCalls
 from egressgate.releaser.sources.files import Location, find_outcome_files
 from egressgate.releaser.sources.marker import check_base_version
 from egressgate.releaser.totals import compute_totals_in_thread
@@ -177,7 +178,8 @@ class ReleaseClient:
         loop = asyncio.get_running_loop()
         query_names = tuple(query_names)  # An exhausted iterator would select every query.
         check_base_version(base_version)
-        files = await asyncio.to_thread(find_outcome_files, outcomes)
+        calls = ClientCalls()
+        files = await calls.close_if_cancelled(asyncio.to_thread(find_outcome_files, outcomes, calls))
         base_version = files.choose_base_version(base_version)
         attempt_id = self._random.randbytes(16)
         deadline = loop.time() + timeout_seconds
@@ -188,8 +190,8 @@ class ReleaseClient:
                 encoded_plan, window, query_names=query_names, timeout_seconds=announcement_timeout_seconds
             )
             remaining_seconds = deadline - loop.time()
-            totals = await compute_totals_in_thread(
-                encoded_plan, files, query_names, options=self._read_options
+            totals = await calls.close_if_cancelled(
+                compute_totals_in_thread(encoded_plan, files, query_names, options=self._read_options)
             )
             deadline = loop.time() + remaining_seconds
             request = _build_request(
@@ -241,12 +243,15 @@ class ReleaseClient:
         timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
     ) -> DryRunReport:
         """Read the outcomes and report skipped rows and cost. The totals are discarded, not sent."""
-        files = await asyncio.to_thread(find_outcome_files, outcomes)
+        calls = ClientCalls()
+        files = await calls.close_if_cancelled(asyncio.to_thread(find_outcome_files, outcomes, calls))
         ledger = await self.fetch_ledger(timeout_seconds)
         time_seconds = max(ledger.time, int(read_time_seconds(self.config.clock_file)))
         ledger = advance_ledger(ledger, time_seconds)
         encoded_plan = _require_plan(ledger.plan)
-        totals = await compute_totals_in_thread(encoded_plan, files, query_names, options=self._read_options)
+        totals = await calls.close_if_cancelled(
+            compute_totals_in_thread(encoded_plan, files, query_names, options=self._read_options)
+        )
         queries = map(decode_plan(encoded_plan).get_query, totals.payloads)
         refusals = await self.fetch_withdrawn_queries(window, totals.payloads, timeout_seconds)
         estimates = estimate_charges(ledger, queries, window, time_seconds, refusals)

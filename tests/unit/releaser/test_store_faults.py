@@ -1,24 +1,41 @@
 """A store that fails, stalls or answers in part gives the right totals or an error."""
 
+import asyncio
+import datetime
+import gzip
+import itertools
+import subprocess
+import sys
+import threading
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
 from egressgate.errors import FileChangedError, InputError
 from egressgate.privacy.plan import Query
+from egressgate.releaser.client import ReleaseClient
+from egressgate.releaser.config import ScheduleConfig
+from egressgate.releaser.sending.scheduler import Scheduler
+from egressgate.releaser.sources import object_store, store_urls
 from egressgate.releaser.sources.day_directories import DayDirectories
 from egressgate.releaser.sources.files import find_outcome_files
+from egressgate.releaser.sources.locations import resolve_location
 from egressgate.releaser.totals import compute_totals
+from egressgate.releaser.writer import OutcomeWriter
 from tests.support.object_store import (
     Interceptor,
     StoreRequest,
     StoreResponse,
+    answer_request,
     describe_object,
     serve_object_store,
 )
 from tests.unit.releaser.outcomes import build_plan
 
 PLAN = build_plan(Query(name="rows", kind="count", clip_norm=100))
+WINDOW = datetime.date(2027, 2, 10)
+TIMEOUT_SECONDS = 60
 DATA = b"unit\na\nb\n"
 
 
@@ -29,9 +46,9 @@ def root(tmp_path: Path) -> Path:
     return tmp_path
 
 
-def count_rows(root: Path, intercept: Interceptor) -> int:
+def count_rows(root: Path, intercept: Interceptor, query: str = "") -> int:
     with serve_object_store(root, intercept) as template:
-        return compute_totals(PLAN, template.format("bucket/day")).diagnostics.row_count
+        return compute_totals(PLAN, template.format("bucket/day") + query).diagnostics.row_count
 
 
 def replace_listing(objects: dict[str, bytes]) -> Interceptor:
@@ -82,3 +99,106 @@ def test_invalid_key_of_one_day_does_not_fail_the_root_directory(root: Path) -> 
         DayDirectories(template.format("bucket/day")).check_root()
         with pytest.raises(InputError, match=r"2020-01-01//a\.csv"):
             find_outcome_files(template.format("bucket/day"))
+
+
+@mock.patch.dict(
+    store_urls._BACKOFF, dict.fromkeys(("init_backoff", "max_backoff"), datetime.timedelta(milliseconds=1))
+)
+def test_only_the_time_limits_the_retries(root: Path) -> None:
+    def refuse_downloads(request: StoreRequest) -> StoreResponse | None:
+        return StoreResponse(503) if request.path.endswith("a.csv") and next(indexes) < 60 else None
+
+    indexes = itertools.count()
+    assert count_rows(root, refuse_downloads) == 2
+
+
+@mock.patch.object(store_urls, "_MIN_READ_TIMEOUT_SECONDS", 2)
+def test_body_that_stalls_after_the_retry_limit_is_requested_again(root: Path) -> None:
+    def stall_first_download(request: StoreRequest) -> StoreResponse:
+        is_stalled = request.path.endswith("a.csv") and next(indexes) == 0
+        return answer_request(root / request.path, request)._replace(
+            byte_interval_seconds=TIMEOUT_SECONDS * is_stalled
+        )
+
+    indexes = itertools.count()
+    with mock.patch("egressgate.releaser.sources.hedging._MAX_ATTEMPT_COUNT", 1):
+        assert count_rows(root, stall_first_download, "&retry_limit_seconds=1") == 2
+    assert next(indexes) >= 2
+
+
+@mock.patch.object(store_urls, "_REQUEST_TIMEOUT_SECONDS", 0.01)
+def test_download_that_makes_progress_has_no_total_timeout(root: Path) -> None:
+    def answer_slowly(request: StoreRequest) -> StoreResponse:
+        return answer_request(root / request.path, request)._replace(byte_interval_seconds=0.02)
+
+    with serve_object_store(root, answer_slowly) as template:
+        store, path = resolve_location(template.format("bucket/day/a.csv") + "&retry_limit_seconds=0")
+        assert store.read_file(store.find_file(path)) == DATA
+
+
+@mock.patch.object(object_store, "_UPLOAD_HEDGE_DELAY_SECONDS", 0)
+def test_upload_without_a_reply_is_repeated(root: Path) -> None:
+    def stall_first_upload(request: StoreRequest) -> None:
+        if request.method == "PUT" and next(indexes) == 0:
+            timeouts.append(not is_finished.wait(TIMEOUT_SECONDS))
+
+    indexes, is_finished, timeouts = itertools.count(), threading.Event(), []
+    with serve_object_store(root, stall_first_upload) as template:
+        path = OutcomeWriter(template.format("bucket"), WINDOW).write_rows([])
+        assert (root / path).exists() and not timeouts
+        is_finished.set()
+
+
+@pytest.mark.parametrize("operation", ["release", "dry_run", "serve"])
+def test_cancelled_operation_leaves_no_thread_waiting_for_the_store(root: Path, operation: str) -> None:
+    def stall_request(_: StoreRequest) -> None:
+        has_request.set()
+        timeouts.append(not is_finished.wait(TIMEOUT_SECONDS))
+
+    async def start_and_cancel(url: str) -> None:
+        if operation == "serve":
+            coroutine = Scheduler(ScheduleConfig(uri=url), mock.Mock(), lambda: 0).run()
+        else:
+            coroutine = getattr(ReleaseClient, operation)(mock.Mock(), url, WINDOW)
+        task = asyncio.create_task(coroutine)
+        assert await asyncio.to_thread(has_request.wait, TIMEOUT_SECONDS) and task.cancel()
+
+    has_request, is_finished, timeouts = threading.Event(), threading.Event(), []
+    with serve_object_store(root, stall_request) as template:
+        asyncio.run(start_and_cancel(template.format("bucket/day")))  # It joins every thread.
+        assert not timeouts
+        is_finished.set()
+
+
+def test_process_exits_only_after_the_client_has_dropped_its_calls(root: Path) -> None:
+    def stall_downloads(request: StoreRequest) -> StoreResponse:
+        interval_seconds = TIMEOUT_SECONDS * request.path.endswith(".csv")
+        return answer_request(root / request.path, request)._replace(byte_interval_seconds=interval_seconds)
+
+    script = """
+import atexit, sys, weakref, obstore
+calls, get_async = weakref.WeakSet(), obstore.get_async
+atexit.register(lambda: print(len(calls)))
+obstore.get_async = lambda *args, **options: calls.add(call := get_async(*args, **options)) or call
+from egressgate.privacy.plan import Plan, Query
+from egressgate.releaser import compute_totals
+compute_totals(Plan(privacy_unit="unit", queries=(Query(name="a", kind="count", clip_norm=1),)), sys.argv[1])
+"""
+    for name in ("0.parquet", *(f"b{index}.csv" for index in range(100))):
+        (root / "bucket/day" / name).write_bytes(DATA)
+    with serve_object_store(root, stall_downloads) as template:
+        command = [sys.executable, "-c", script, template.format("bucket/day")]
+        result = subprocess.run(command, capture_output=True, text=True, check=False)
+    assert (result.returncode, result.stdout) == (1, "0\n") and "unreadable parquet file" in result.stderr
+
+
+def test_google_object_with_a_content_encoding_is_read_as_stored(root: Path) -> None:
+    def transcode_object(request: StoreRequest) -> StoreResponse:
+        response = answer_request(root / request.path, request)
+        is_decompressed = request.path.endswith(".gz") and request.headers.get("accept-encoding") != "gzip"
+        return response._replace(body=DATA) if is_decompressed else response
+
+    (root / "bucket/day/b.csv.gz").write_bytes(gzip.compress(DATA))
+    with serve_object_store(root, transcode_object) as template:
+        url = "gs://anonymous@" + template.format("bucket/day").partition("@")[2].partition("&region")[0]
+        assert compute_totals(PLAN, url).diagnostics.row_count == 4

@@ -1,20 +1,28 @@
 """The forms and options of a store's URL, and the sources of its credentials."""
 
+import html
 import json
 import os
+import ssl
 import subprocess
 import sys
-from collections.abc import Iterator
+import threading
+from collections.abc import Callable, Iterator
+from functools import partial
+from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from typing import NamedTuple
 from unittest import mock
+from urllib.parse import quote
 
 import pytest
 
 from egressgate.errors import InputError
 from egressgate.releaser.sources import store_urls
+from egressgate.releaser.sources.day_directories import DayDirectories
 from egressgate.releaser.sources.locations import resolve_location
 from tests.support.object_store import StoreRequest, StoreResponse, serve_object_store
+from tests.unit.transport.support import Organisation
 
 TOKEN_REPLY = json.dumps({"access_token": "TOKEN", "expires_in": 3600, "expires_on": "9999999999"}).encode()
 
@@ -164,3 +172,61 @@ def test_forked_child_gets_an_error_instead_of_a_deadlock(server: Server) -> Non
         [sys.executable, "-c", script], capture_output=True, text=True, timeout=120, check=True
     )
     assert "does not survive a fork" in result.stderr
+
+
+def test_sas_token_leaves_the_other_options_in_effect(server: Server) -> None:
+    url = "abfs://account@HOST/container/a?enable_tls=0&sp=r&sig=a&retry_limit_seconds=5"
+    server.fetch_headers(url)
+    assert server.requests[-1].query == {"sp": "r", "sig": "a"}
+
+
+@pytest.mark.parametrize("encode", [str, quote, html.escape])
+def test_quoted_request_shows_no_part_of_a_secret(encode: Callable[[str], str]) -> None:
+    text = "abfs://account:KEY%2Fr%2FKEY%3D@container/a?sp=r&sig=KEY%2Br%2BKEY%3D"
+    assert "KEY" not in store_urls.parse_url(text)[0].redact_secrets(f"denied: {encode(text)}")
+
+
+def test_only_the_url_selects_a_proxy(server: Server, tmp_path: Path) -> None:
+    proxy_requests = []
+    with serve_object_store(tmp_path, proxy_requests.append):
+        proxy_url = f"http://{os.environ['GCE_METADATA_HOST']}"
+        os.environ |= {"NO_PROXY": "", "no_proxy": "", "HTTP_PROXY": proxy_url, "http_proxy": proxy_url}
+        for host in (server.host, server.host.replace("127.0.0.1", "localhost")):
+            server.fetch_headers(f"s3://bucket/a?endpoint_override=http://{host}")
+        assert not proxy_requests
+        server.fetch_headers(f"s3://bucket/b?proxy_url={proxy_url}")
+    assert {request.path for request in proxy_requests} == {"bucket/b"}
+
+
+def test_rotated_keys_are_loaded_at_the_next_attempt(server: Server, tmp_path: Path) -> None:
+    del os.environ["AWS_ACCESS_KEY_ID"], os.environ["AWS_SECRET_ACCESS_KEY"]
+    (path := tmp_path / ".aws/credentials").parent.mkdir()
+    path.write_text("[default]\naws_access_key_id=OLD\naws_secret_access_key=x\n")
+    directories = DayDirectories("s3://bucket")
+    path.write_text(path.read_text().replace("OLD", "NEW"))
+    directories.check_root()
+    assert "Credential=NEW/" in server.requests[-1].headers["authorization"]
+
+
+@pytest.mark.parametrize("has_system_roots", [True, False])
+@pytest.mark.usefixtures("server")
+def test_only_the_url_adds_an_authority(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, has_system_roots: bool
+) -> None:
+    tls, context = Organisation(tmp_path / "store").issue_server(), ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(tls.certificate_file, tls.key_file)
+    os.environ["SSL_CERT_FILE"] = str(tls.ca_file)
+    if not has_system_roots:
+        paths = mock.Mock(openssl_cafile=tmp_path / "absent", openssl_capath=tmp_path / "absent")
+        monkeypatch.setattr(ssl, "get_default_verify_paths", lambda: paths)
+    with ThreadingHTTPServer(
+        ("127.0.0.1", 0), partial(SimpleHTTPRequestHandler, directory=tmp_path)
+    ) as https_server:
+        https_server.socket = context.wrap_socket(https_server.socket, server_side=True)
+        threading.Thread(target=https_server.serve_forever, args=(0.01,), daemon=True).start()
+        url = f"s3://bucket/a?endpoint_override=127.0.0.1:{https_server.server_port}"
+        store, path = resolve_location(f"{url}&tls_ca_file_path={tls.ca_file}")
+        assert store.find_file(path) is None
+        with pytest.raises(OSError, match="error sending request"):
+            resolve_location(f"{url}&retry_limit_seconds=0")[0].find_file(path)
+        https_server.shutdown()

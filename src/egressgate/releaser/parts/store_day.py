@@ -79,13 +79,15 @@ class StoreDay:
             # Another call can change the object, and so can an attempt of this one whose reply was lost.
             with suppress(FileExistsError, FileChangedError):
                 if (entry := self._store.find_file(path)) is not None:
-                    stored_data = self._store.read_file(entry)
+                    stored_data, has_flag = (
+                        self._store.read_file(entry),
+                        bool(self._store.find_file(flag_path)),
+                    )
                     # With a flag, the upload of an earlier call that failed may still replace equal content.
-                    if stored_data == data and (
-                        replaced_data is not None or not self._store.find_file(flag_path)
-                    ):
+                    if stored_data == data and (replaced_data is not None or not has_flag):
                         return _Upload(entry, data, replaced_data)
-                    self._create_file(flag_path, b"")
+                    if not has_flag:
+                        self._store.write_file(flag_path, b"")
                     if self._finish_completion() is not None:
                         raise build_completion_error(self.directory)
                     replaced_data = stored_data

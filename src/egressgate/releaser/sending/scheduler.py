@@ -11,7 +11,7 @@ import itertools
 import logging
 from collections import Counter
 from collections.abc import AsyncIterator, Callable
-from contextlib import asynccontextmanager, suppress
+from contextlib import asynccontextmanager, closing, suppress
 from dataclasses import dataclass, replace
 from pathlib import Path
 
@@ -89,9 +89,10 @@ class Scheduler:
     async def run(self) -> None:
         """Run until cancelled. An error costs one attempt."""
         self.request_check()
-        async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._run_checks())
-            tasks.create_task(self._run_attempts())
+        with closing(self._directories):
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._run_checks())
+                tasks.create_task(self._run_attempts())
 
     def request_check(self) -> None:
         """Load the certificates and try the gate and the outcome directory now, not at the next attempt."""

@@ -7,6 +7,7 @@ from collections.abc import Iterable
 from typing import NamedTuple
 
 from egressgate.errors import InputError
+from egressgate.releaser.sources.client_calls import ClientCalls
 from egressgate.releaser.sources.file_names import is_ignored_path
 from egressgate.releaser.sources.files import FileListing, convert_file_errors, list_outcome_files
 from egressgate.releaser.sources.locations import Location, resolve_location
@@ -25,9 +26,16 @@ class DayDirectories:
     """Every method blocks, and raises InputError if the file system fails."""
 
     def __init__(self, location: Location) -> None:
-        self._store, self._root = resolve_location(location)
+        self._location, self._calls = location, ClientCalls()
+        self._store, self._root = resolve_location(location, calls=self._calls)
+
+    def close(self) -> None:
+        """End the calls of other threads, without waiting for them."""
+        self._calls.close()
 
     def check_root(self) -> None:
+        """Also load the store's credentials again, because a client keeps keys that were rotated."""
+        self._store, _ = resolve_location(self._location, calls=self._calls)
         with convert_file_errors(self._root):
             if not self._store.is_directory(self._root):
                 raise InputError(f"{self._root} is not a directory")

@@ -15,6 +15,7 @@ from os import PathLike
 from egressgate.errors import FileChangedError, InputError, NotFoundError
 from egressgate.releaser.sources import file_names, table_formats
 from egressgate.releaser.sources.checksums import Checksum, list_checksums
+from egressgate.releaser.sources.client_calls import ClientCalls
 from egressgate.releaser.sources.concurrency import map_requests
 from egressgate.releaser.sources.copies import check_copy_names
 from egressgate.releaser.sources.file_names import FileFormat
@@ -58,12 +59,14 @@ class FileListing(list[OutcomeFile]):
         raise InputError(f"{statements}; pass a base version that a marker has, or edit the marker")
 
 
-def find_outcome_files(locations: Location | Iterable[Location]) -> FileListing:
+def find_outcome_files(
+    locations: Location | Iterable[Location], calls: ClientCalls | None = None
+) -> FileListing:
     """List the named files and the files under the named directories. A file named twice is listed once."""
     open_stores: dict[Hashable, Store] = {}
     lookups = []
     for location in [locations] if isinstance(locations, str | PathLike) else locations:
-        (store, path), text = resolve_location(location, open_stores), os.fspath(location)
+        (store, path), text = resolve_location(location, open_stores, calls), os.fspath(location)
         # The name of a symbolic link gives the format and the partitions, not that of its target.
         name, named_path = (redact_url(text), path) if is_url(text) else (text, os.path.abspath(text))  # noqa: PTH100
         lookups.append(_Lookup(store, path, name, named_path))

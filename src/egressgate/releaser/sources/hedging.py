@@ -20,10 +20,12 @@ class Hedger:
         self._latency_seconds = _INITIAL_LATENCY_SECONDS
         self._hedge_count = 0
 
-    async def run_request(self, start_attempt: Callable[[], Awaitable[Result]]) -> Result:
+    async def run_request(
+        self, start_attempt: Callable[[], Awaitable[Result]], min_delay_seconds: float = _MIN_DELAY_SECONDS
+    ) -> Result:
         """Return or raise the outcome of the attempt that ends first. An overdue attempt keeps running."""
         start_seconds, attempts = time.monotonic(), [asyncio.ensure_future(start_attempt())]
-        delay_seconds = max(_MIN_DELAY_SECONDS, _DELAY_FACTOR * self._latency_seconds)
+        delay_seconds = max(min_delay_seconds, _DELAY_FACTOR * self._latency_seconds)
         try:
             while True:  # The client's own timeouts end each attempt.
                 done, _ = await asyncio.wait(attempts, timeout=delay_seconds, return_when="FIRST_COMPLETED")
@@ -38,4 +40,5 @@ class Hedger:
         finally:
             self._hedge_count -= len(attempts) - 1
             for attempt in attempts:
-                attempt.cancel()
+                if not attempt.cancel() and not attempt.cancelled():
+                    attempt.exception()  # Otherwise asyncio logs it, with the URL and its token.

@@ -4,12 +4,16 @@ import os
 import re
 from collections.abc import Hashable
 from os import PathLike
+from typing import TYPE_CHECKING
 from urllib.parse import unquote, urlsplit
 
 from egressgate.errors import InputError
 from egressgate.releaser.sources.local_store import LOCAL_STORE
 from egressgate.releaser.sources.store import Store
 from egressgate.transport.redaction import URL_PREFIX, redact_url
+
+if TYPE_CHECKING:
+    from egressgate.releaser.sources.client_calls import ClientCalls
 
 Location = str | PathLike[str]
 
@@ -33,11 +37,12 @@ def check_location(location: Location) -> None:
 
 
 def resolve_location(
-    location: Location, open_stores: dict[Hashable, Store] | None = None
+    location: Location, open_stores: dict[Hashable, Store] | None = None, calls: "ClientCalls | None" = None
 ) -> tuple[Store, str]:
     """Split a local path, or a URL such as s3://bucket/prefix, into a store and a path inside it.
 
     Calls with the same `open_stores` share one client, and its connections, for each bucket.
+    Closing `calls` ends the requests of an object store.
     """
     check_location(location)
     text = os.fspath(location)
@@ -49,7 +54,7 @@ def resolve_location(
         if "#" in text:
             raise ValueError("write each # as %23, because the rest of the URL would be dropped")
         if prefix[0].rstrip("/") != "file:":
-            return _resolve_store_url(text, {} if open_stores is None else open_stores)
+            return _resolve_store_url(text, {} if open_stores is None else open_stores, calls)
         if prefix[0] == "file://":
             raise ValueError("a file URL must start with file:///")
         if "?" in text:
@@ -59,12 +64,14 @@ def resolve_location(
         raise InputError(f"invalid outcome location {redact_url(text)}: {error}") from None
 
 
-def _resolve_store_url(text: str, open_stores: dict[Hashable, Store]) -> tuple[Store, str]:
+def _resolve_store_url(
+    text: str, open_stores: dict[Hashable, Store], calls: "ClientCalls | None"
+) -> tuple[Store, str]:
     # Only a URL pays for the import of the client.
     from egressgate.releaser.sources.object_store import ObjectStore
     from egressgate.releaser.sources.store_urls import parse_url
 
     url, path = parse_url(text)
     if url not in open_stores:
-        open_stores[url] = ObjectStore(url)
+        open_stores[url] = ObjectStore(url, calls)
     return open_stores[url], path

@@ -5,6 +5,7 @@ from typing import TYPE_CHECKING
 import obstore
 from obstore.store import S3Store
 
+from egressgate.releaser.sources.client_calls import ClientCalls
 from egressgate.releaser.sources.hedging import Hedger
 from egressgate.releaser.sources.store import check_file_count
 from egressgate.releaser.sources.store_urls import Client
@@ -22,8 +23,11 @@ PAGE_KEY_COUNT = 1000
 class _ListingCursor:
     """A position in the listing of `prefix`: after `last_key`, or at the start."""
 
-    def __init__(self, client: Client, hedger: Hedger, prefix: str, last_key: str | None = None) -> None:
-        self._client, self._hedger, self._prefix, self._last_key = client, hedger, prefix, last_key
+    def __init__(
+        self, client: Client, calls: ClientCalls, hedger: Hedger, prefix: str, last_key: str | None = None
+    ) -> None:
+        self._client, self._calls, self._hedger = client, calls, hedger
+        self._prefix, self._last_key = prefix, last_key
         self._stream: AsyncIterator[Page] | None = None
 
     async def fetch_page(self) -> "Page":
@@ -39,19 +43,20 @@ class _ListingCursor:
             stream = obstore.list(
                 self._client, self._prefix, offset=self._last_key, chunk_size=PAGE_KEY_COUNT
             )
-        async for page in stream:
-            return stream, page
-        return stream, ()
+        try:
+            return stream, await self._calls.run_call(stream.__anext__)
+        except StopAsyncIteration:
+            return stream, ()
 
 
-async def fetch_first_page(client: Client, hedger: Hedger, prefix: str) -> "Page":
-    return await _ListingCursor(client, hedger, prefix).fetch_page()
+async def fetch_first_page(client: Client, calls: ClientCalls, hedger: Hedger, prefix: str) -> "Page":
+    return await _ListingCursor(client, calls, hedger, prefix).fetch_page()
 
 
-async def list_objects(client: Client, hedger: Hedger, prefix: str) -> "list[ObjectMeta]":
+async def list_objects(client: Client, calls: ClientCalls, hedger: Hedger, prefix: str) -> "list[ObjectMeta]":
     # A server that ignores the offset repeats objects. The size tells NAME from a directory marker NAME/.
     objects: dict[tuple[str, bool], ObjectMeta] = {}
-    cursor, key_count = _ListingCursor(client, hedger, prefix), 0
+    cursor, key_count = _ListingCursor(client, calls, hedger, prefix), 0
     while True:
         page = await cursor.fetch_page()
         objects |= {(each["path"], each["size"] == 0): each for each in page}
@@ -64,7 +69,7 @@ async def list_objects(client: Client, hedger: Hedger, prefix: str) -> "list[Obj
         last_key = max(objects)[0]
         if any(
             each["path"] != last_key
-            for each in await _ListingCursor(client, hedger, prefix, last_key).fetch_page()
+            for each in await _ListingCursor(client, calls, hedger, prefix, last_key).fetch_page()
         ):
             raise OSError(
                 f"the listing ended after {key_count} keys, but the store has more; "

@@ -1,21 +1,24 @@
 """One bucket or container of S3, Google Cloud Storage or Azure Blob Storage, through the obstore client."""
 
+import asyncio
 import os
 import re
-from collections.abc import Coroutine, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Coroutine, Iterator, Sequence
 from contextlib import contextmanager, suppress
+from functools import partial
 from typing import TYPE_CHECKING, TypeVar
 
 import obstore
 from obstore.exceptions import AlreadyExistsError, BaseError, InvalidPathError, PreconditionError
 from obstore.store import MemoryStore
 
+from egressgate.releaser.sources.client_calls import ClientCalls
 from egressgate.releaser.sources.concurrency import map_requests, start_request
 from egressgate.releaser.sources.hedging import Hedger
 from egressgate.releaser.sources.marker import MARKER_FILE_NAME
 from egressgate.releaser.sources.object_listing import fetch_first_page, list_objects
 from egressgate.releaser.sources.store import FileEntry, build_change_error
-from egressgate.releaser.sources.store_urls import BucketUrl, build_client
+from egressgate.releaser.sources.store_urls import BucketUrl, build_clients
 
 if TYPE_CHECKING:
     from obstore import GetOptions, ObjectMeta
@@ -23,6 +26,9 @@ if TYPE_CHECKING:
 Result = TypeVar("Result")
 
 _THREAD_COUNT_VARIABLE = "TOKIO_WORKER_THREADS"
+_MAX_BODY_RETRY_COUNT = 2
+_UPLOAD_HEDGE_DELAY_SECONDS = 10
+_USUAL_UPLOAD_BYTES_PER_SECOND, _MIN_UPLOAD_BYTES_PER_SECOND = 2**18, 2**13
 _URL_PATTERN = re.compile(r"https?://[^\s)]+")
 # The client reports a refused listing as a generic error.
 _DENIAL_PATTERN = re.compile(r"status code: (401|403) ")
@@ -37,11 +43,11 @@ class ObjectStore:
 
     is_local = False
 
-    def __init__(self, url: BucketUrl) -> None:
-        self._url = url
+    def __init__(self, url: BucketUrl, calls: ClientCalls | None = None) -> None:
+        self._url, self._calls = url, calls or ClientCalls()
         with self._convert_errors():
-            self._client = build_client(url)
-        self._reads, self._listings = Hedger(), Hedger()
+            self._clients = build_clients(url)
+        self._reads, self._listings, self._uploads = Hedger(), Hedger(), Hedger()
 
     def __eq__(self, other: object) -> bool:
         return isinstance(other, ObjectStore) and self._url == other._url
@@ -52,26 +58,31 @@ class ObjectStore:
     def find_file(self, path: str) -> FileEntry | None:
         if key := _get_key(path):
             with suppress(FileNotFoundError):
-                request = self._reads.run_request(lambda: obstore.head_async(self._client, key))
-                return self._describe_object(self._run_request(request))
+                return self._describe_object(self._run_request(self._fetch_metadata(key)))
         return None
 
     def is_directory(self, path: str) -> bool:
         try:
-            objects = self._run_request(fetch_first_page(self._client, self._listings, _get_key(path)))
+            objects = self._run_request(
+                fetch_first_page(self._clients.listings, self._calls, self._listings, _get_key(path))
+            )
         except _InvalidKeyError:
             return True
         return bool(objects) or not _get_key(path)
 
     def list_files(self, directory: str) -> list[FileEntry]:
-        objects = self._run_request(list_objects(self._client, self._listings, _get_key(directory)))
+        objects = self._run_request(
+            list_objects(self._clients.listings, self._calls, self._listings, _get_key(directory))
+        )
         entries = sorted(map(self._describe_object, objects), key=lambda entry: entry.path)
         markers = self._find_directory_markers(directory, entries)
         return [entry for entry in entries if entry.size_bytes or entry.path not in markers]
 
     def list_file_names(self, directory: str) -> list[str]:
         key = _get_key(directory)
-        request = self._listings.run_request(lambda: obstore.list_with_delimiter_async(self._client, key))
+        request = self._run_hedged_call(
+            self._listings, lambda: obstore.list_with_delimiter_async(self._clients.listings, key)
+        )
         return sorted(each["path"].rpartition("/")[2] for each in self._run_request(request)["objects"])
 
     def read_file(self, entry: FileEntry, start: int = 0, end: int | None = None) -> bytes:
@@ -85,18 +96,26 @@ class ObjectStore:
         options: GetOptions = {"if_match": f'"{entry.version}"'}
         if end - start < entry.size_bytes:
             options["range"] = (start, end)
+        start_download = partial(
+            obstore.get_async, self._clients.reads, _get_key(entry.path), options=options
+        )
         with self._convert_errors(), suppress(FileNotFoundError, PreconditionError):
-            try:
-                response = await self._reads.run_request(
-                    lambda: obstore.get_async(self._client, _get_key(entry.path), options=options)
-                )
-            except BaseError as error:
-                if "416 Range Not Satisfiable" in str(error):
-                    raise build_change_error(entry.path) from None
-                raise
-            metadata = response.meta  # Some servers ignore If-Match.
-            if (metadata["size"], _get_version(metadata["e_tag"])) == (entry.size_bytes, entry.version):
-                return memoryview(await response.bytes_async())
+            for retry_count in range(_MAX_BODY_RETRY_COUNT + 1):
+                try:
+                    response = await self._run_hedged_call(self._reads, start_download)
+                except BaseError as error:
+                    if "416 Range Not Satisfiable" in str(error):
+                        break
+                    raise
+                metadata = response.meta  # Some servers ignore If-Match.
+                if (metadata["size"], _get_version(metadata["e_tag"])) != (entry.size_bytes, entry.version):
+                    break
+                try:
+                    return memoryview(await self._calls.run_call(response.bytes_async))
+                except BaseError:
+                    # The client resumes a body only within retry_limit_seconds of the start of its request.
+                    if retry_count == _MAX_BODY_RETRY_COUNT:
+                        raise
         raise build_change_error(entry.path)
 
     def has_latency(self, entries: Sequence[FileEntry]) -> bool:
@@ -112,18 +131,38 @@ class ObjectStore:
         async def put_object() -> str | None:
             mode: obstore.PutMode = "create"
             if replaced_entry is not None:  # Google's condition is on the generation, which no listing has.
-                metadata = await self._reads.run_request(lambda: obstore.head_async(self._client, key))
+                metadata = await self._fetch_metadata(key)
                 if _get_version(metadata["e_tag"]) != replaced_entry.version:
                     raise FileExistsError(f"{path} was replaced")
                 mode = {"e_tag": metadata["e_tag"], "version": metadata["version"] or ""}
-            return (await obstore.put_async(self._client, key, data, mode=mode, use_multipart=False))["e_tag"]
+            start_upload = partial(
+                obstore.put_async, self._clients.uploads, key, data, mode=mode, use_multipart=False
+            )
+            # The client reports no progress of an upload, so both limits follow from its size.
+            delay_seconds = _UPLOAD_HEDGE_DELAY_SECONDS + len(data) / _USUAL_UPLOAD_BYTES_PER_SECOND
+            timeout_seconds = self._clients.upload_timeout_seconds + len(data) / _MIN_UPLOAD_BYTES_PER_SECOND
+            with suppress(TimeoutError):
+                async with asyncio.timeout(timeout_seconds):
+                    upload = self._uploads.run_request(
+                        partial(self._calls.run_call, start_upload), delay_seconds
+                    )
+                    return (await upload)["e_tag"]
+            raise OSError(f"the upload of {len(data)} bytes did not finish in {timeout_seconds:.0f} s")
 
         return self._build_entry(path, len(data), self._run_request(put_object()))
 
     def delete_file(self, path: str) -> None:
         """Remove `path` if it exists."""
         with suppress(FileNotFoundError):
-            self._run_request(self._client.delete_async(_get_key(path)))
+            self._run_request(
+                self._calls.run_call(lambda: obstore.delete_async(self._clients.reads, _get_key(path)))
+            )
+
+    async def _fetch_metadata(self, key: str) -> "ObjectMeta":
+        return await self._run_hedged_call(self._reads, lambda: obstore.head_async(self._clients.reads, key))
+
+    async def _run_hedged_call(self, hedger: Hedger, start_call: Callable[[], Awaitable[Result]]) -> Result:
+        return await hedger.run_request(partial(self._calls.run_call, start_call))
 
     def _find_directory_markers(self, directory: str, entries: list[FileEntry]) -> set[str]:
         """Consoles and Hadoop write an empty object `NAME/` for a directory. The client lists it as NAME."""

@@ -10,6 +10,7 @@ from typing import BinaryIO
 import pyarrow as pa
 
 from egressgate.errors import InputError
+from egressgate.releaser.sources.bzip2_stream import Bzip2Stream
 from egressgate.releaser.sources.file_names import FileFormat
 from egressgate.releaser.sources.local_store import open_listed_file
 from egressgate.releaser.sources.prefetch import PrefetchedFile, SegmentRanges
@@ -75,7 +76,10 @@ class OutcomeFile:
     def open_stream(self) -> Iterator[pa.NativeFile]:
         """Open the decompressed content for sequential reading."""
         with self.open_raw() as source:
-            yield source if self.codec is None else pa.CompressedInputStream(source, self.codec)
+            if self.codec == "bz2":
+                yield pa.PythonFile(Bzip2Stream(source), "r")
+            else:
+                yield source if self.codec is None else pa.CompressedInputStream(source, self.codec)
 
     def open_small_stream(self) -> AbstractContextManager[BinaryIO]:
         """Like `open_stream`, but a plain file is read at once, with fewer waits for the GIL."""

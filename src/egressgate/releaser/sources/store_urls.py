@@ -3,10 +3,14 @@
 The client takes whatever the URL does not state from the store's usual environment variables.
 """
 
+import html
 import os
 import re
+import ssl
+import sys
 from collections.abc import Callable
 from datetime import timedelta
+from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple
 from urllib.parse import quote, unquote, urlsplit
@@ -17,6 +21,15 @@ from egressgate.releaser.sources import credentials
 
 Client = S3Store | GCSStore | AzureStore
 _Options = dict[str, str]  # Of a URL's query. Each function removes those that it has used.
+_ClientFactory = tuple[Callable[..., Client], str | None]  # A constructor, and its endpoint.
+
+_REQUEST_TIMEOUT_SECONDS, _MIN_READ_TIMEOUT_SECONDS = 120, 15
+_BACKOFF = {"init_backoff": timedelta(milliseconds=25), "max_backoff": timedelta(seconds=2), "base": 3}
+_NO_TIMEOUT = timedelta(days=365)
+# Any explicit proxy disables those of the environment. No host uses this one.
+_NO_PROXY_OPTIONS = {"proxy_url": "http://127.0.0.1:0", "proxy_excludes": "*,0.0.0.0/0,::/0"}
+_METADATA_HOSTS = "169.254.0.0/16,fd00:ec2::/32,metadata.google.internal"
+_SIGNATURE_PARAMETER = re.compile(r"(?<=sig=)[^&\s]+")  # Of a SAS token, which can be from the environment.
 
 _AZURE_HOST_SUFFIXES = (".blob.core.windows.net", ".dfs.core.windows.net")
 _AZURE_CREDENTIAL_KINDS: dict[str, dict[str, Any]] = {
@@ -44,9 +57,25 @@ class BucketUrl(NamedTuple):
 
     def redact_secrets(self, message: str) -> str:
         """A server's error can quote the user information or the query of the request."""
-        for secret in filter(None, (self.user, self.password, *(value for _, value in self.options))):
+        message = _SIGNATURE_PARAMETER.sub("***", _decode_escapes(message))
+        secrets = filter(None, (self.user, self.password, *(value for _, value in self.options)))
+        for secret in sorted(map(_decode_escapes, secrets), key=len, reverse=True):
             message = re.sub(rf"(?<!\w){re.escape(secret)}(?!\w)", "***", message)
         return message
+
+
+class Clients(NamedTuple):
+    """The clients of one bucket. They differ in their timeouts."""
+
+    listings: Client
+    reads: Client  # Fails only if no byte arrives.
+    uploads: Client  # Has no timeout of its own.
+    upload_timeout_seconds: float  # For an empty object.
+
+
+def _decode_escapes(text: str) -> str:
+    """A gateway can quote a request in HTML, or as a parameter of another URL."""
+    return unquote(unquote(html.unescape(text)))
 
 
 def parse_url(text: str) -> tuple[BucketUrl, str]:
@@ -72,16 +101,39 @@ def parse_url(text: str) -> tuple[BucketUrl, str]:
     return BucketUrl(url.scheme, user, password, authority, path.partition("/")[0], options), path
 
 
-def build_client(url: BucketUrl) -> Client:
-    return _BUILDERS[url.scheme](
-        url, {name: value for name, value in url.options if name not in _IGNORED_OPTIONS}
+def build_clients(url: BucketUrl) -> Clients:
+    options = {name: value for name, value in url.options if name not in _IGNORED_OPTIONS}
+    common_options = _take_connection_options(options)
+    if not re.fullmatch(r"\d{1,6}(\.\d+)?", retry_text := options.pop("retry_limit_seconds", "30")):
+        raise ValueError("retry_limit_seconds must be a number below 1000000")
+    retry_seconds = float(retry_text)
+    retry_config = {
+        "backoff": _BACKOFF,
+        "max_retries": sys.maxsize,
+        "retry_timeout": timedelta(seconds=retry_seconds),
+    }
+    constructor, endpoint = _BUILDERS[url.scheme](url, options)
+    common_options |= {"allow_http": (endpoint or "").startswith("http://"), "timeout": _NO_TIMEOUT}
+
+    def build_client(**client_options: object) -> Client:
+        return constructor(client_options=common_options | client_options, retry_config=retry_config)
+
+    # Without this header, Google decompresses an object that has Content-Encoding: gzip.
+    headers = {"Accept-Encoding": "gzip"} if _BUILDERS[url.scheme] is _build_google_client else {}
+    read_timeout = timedelta(seconds=max(_MIN_READ_TIMEOUT_SECONDS, retry_seconds / 2))
+    return Clients(
+        listings=build_client(timeout=timedelta(seconds=_REQUEST_TIMEOUT_SECONDS)),
+        reads=build_client(read_timeout=read_timeout, default_headers=headers),
+        uploads=build_client(),
+        upload_timeout_seconds=retry_seconds + _REQUEST_TIMEOUT_SECONDS,
     )
 
 
-def _build_s3_client(url: BucketUrl, options: _Options) -> Client:
+def _build_s3_client(url: BucketUrl, options: _Options) -> _ClientFactory:
     endpoint = _take_endpoint(options, "AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL")
     region = options.pop("region", None)
-    config: dict[str, Any] = _take_common_settings(options, endpoint) | {"disable_bulk_delete": True}
+    _check_unknown_options(options)
+    config: dict[str, Any] = {"disable_bulk_delete": True}
     if endpoint:
         config["aws_endpoint_url_s3"] = endpoint
     elif not region:
@@ -92,22 +144,22 @@ def _build_s3_client(url: BucketUrl, options: _Options) -> Client:
         config["region"] = region
     # An egress policy can name the host of one bucket. A certificate does not cover a name with a dot.
     config["virtual_hosted_style_request"] = not endpoint and "." not in url.bucket
-    return S3Store(url.bucket, **config, **credentials.choose_aws_credentials(url.user, url.password))
+    config |= credentials.choose_aws_credentials(url.user, url.password)
+    return partial(S3Store, url.bucket, **config), endpoint
 
 
-def _build_google_client(url: BucketUrl, options: _Options) -> Client:
+def _build_google_client(url: BucketUrl, options: _Options) -> _ClientFactory:
     if url.password or url.user not in ("", "anonymous"):
         raise ValueError('the only user information that a gs:// URL accepts is "anonymous"')
     endpoint = _take_endpoint(options, "CLOUD_STORAGE_EMULATOR_ENDPOINT")
-    config: dict[str, Any] = _take_common_settings(options, endpoint) | (
-        {"base_url": endpoint} if endpoint else {}
-    )
-    return GCSStore(
-        url.bucket, **config, **credentials.choose_google_credentials(is_anonymous=bool(url.user))
-    )
+    _check_unknown_options(options)
+    config = credentials.choose_google_credentials(is_anonymous=bool(url.user))
+    if endpoint:
+        config["base_url"] = endpoint
+    return partial(GCSStore, url.bucket, **config), endpoint
 
 
-def _build_azure_client(url: BucketUrl, options: _Options) -> Client:
+def _build_azure_client(url: BucketUrl, options: _Options) -> _ClientFactory:
     if not url.user:
         raise ValueError("the URL names no storage account")
     scheme = "https" if _take_flag(options, "enable_tls") else "http"
@@ -126,8 +178,9 @@ def _build_azure_client(url: BucketUrl, options: _Options) -> Client:
     elif "sig" in options:
         token = "&".join(f"{name}={quote(options.pop(name), safe='')}" for name in list(options))
         config |= {"credential_type": "sas_token", "sas_key": token}
-    config = (config or credentials.choose_azure_credentials()) | _take_common_settings(options, endpoint)
-    return AzureStore(url.bucket, account_name=url.user, endpoint=endpoint, **config)
+    _check_unknown_options(options)
+    config = config or credentials.choose_azure_credentials()
+    return partial(AzureStore, url.bucket, account_name=url.user, endpoint=endpoint, **config), endpoint
 
 
 def _take_endpoint(options: _Options, *variable_names: str) -> str | None:
@@ -143,31 +196,32 @@ def _take_flag(options: _Options, name: str) -> bool:
     return value in ("true", "1")
 
 
-def _take_common_settings(options: _Options, endpoint: str | None) -> dict[str, Any]:
-    """Call this last: it refuses the options that are left."""
-    client_options: dict[str, Any] = {
-        "allow_http": endpoint is not None and endpoint.startswith("http://"),
-        "allow_invalid_certificates": not _take_flag(options, "tls_verify_certificates"),
-        "timeout": timedelta(minutes=2),
-    }
-    paths = [Path(name)] if (name := options.pop("tls_ca_file_path", "")) else []
+def _take_connection_options(options: _Options) -> dict[str, Any]:
+    """Name every root and proxy, because the client's defaults obey SSL_CERT_FILE and HTTPS_PROXY."""
+    system_paths = ssl.get_default_verify_paths()
+    paths = [Path(system_paths.openssl_cafile), *Path(system_paths.openssl_capath).glob("*.[0-9]")]
+    paths = [path for path in paths if os.access(path, os.R_OK)]
+    if name := options.pop("tls_ca_file_path", ""):
+        paths.append(Path(name))
     if directory := options.pop("tls_ca_dir_path", ""):
         paths += filter(Path.is_file, Path(directory).iterdir())
-    if paths:
-        client_options["root_certificate"] = b"\n".join(path.read_bytes() for path in paths)
-    if not re.fullmatch(r"\d{1,6}(\.\d+)?", retry_seconds := options.pop("retry_limit_seconds", "30")):
-        raise ValueError("retry_limit_seconds must be a number below 1000000")
+    proxy_url = options.pop("proxy_url", "")
+    return {
+        "allow_invalid_certificates": not _take_flag(options, "tls_verify_certificates"),
+        "disable_system_certificates": True,
+        **({"root_certificate": b"\n".join(map(Path.read_bytes, paths))} if paths else {}),
+        **({"proxy_url": proxy_url, "proxy_excludes": _METADATA_HOSTS} if proxy_url else _NO_PROXY_OPTIONS),
+    }
+
+
+def _check_unknown_options(options: _Options) -> None:
     if options:
         raise ValueError(
             "the query has an option that is unknown for this store; docs/outcome-files.md lists them"
         )
-    backoff = {"init_backoff": timedelta(milliseconds=25), "max_backoff": timedelta(seconds=2), "base": 3}
-    retry_timeout = timedelta(seconds=float(retry_seconds))
-    retry_config = {"backoff": backoff, "max_retries": 15, "retry_timeout": retry_timeout}
-    return {"client_options": client_options, "retry_config": retry_config}
 
 
-_BUILDERS: dict[str, Callable[[BucketUrl, _Options], Client]] = {
+_BUILDERS: dict[str, Callable[[BucketUrl, _Options], _ClientFactory]] = {
     "s3": _build_s3_client,
     **dict.fromkeys(("gs", "gcs"), _build_google_client),
     **dict.fromkeys(("abfs", "abfss"), _build_azure_client),
