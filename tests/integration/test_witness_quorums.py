@@ -36,5 +36,9 @@ def test_withdrawal_under_four_of_six_witnesses_binds_after_the_shard_is_restore
     assert "the mirror of site-0000 is behind" in failure["error"]["message"]
     cluster.start_nodes(gate)
     cluster.run_release(1, "--query", "count-1")
+    # With the site's two, the silent witness and one that has lost its disk would be a quorum.
+    failure = cluster.run_as("operator", "model", "merge", "--label", "first", expected_exit_code=75)
+    assert "too few of its witnesses have replied" in failure["error"]["message"]
+    cluster.start_nodes(["witness-0"])
     merge = cluster.run_as("operator", "model", "merge", "--label", "first")
     assert (merge["release_count"], merge["exclusion_counts"]) == (1, {"withdrawn": 1})

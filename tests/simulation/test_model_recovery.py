@@ -57,11 +57,14 @@ async def test_version_that_only_the_mirror_holds_is_not_replaced(
 ) -> None:
     operator = await start_with_one_version(deployment, clients)
     backups, network = operator.take_backups(), deployment.world.network
+    merge = asyncio.create_task(operator.merge_version("mirrored", 4.5))
+    while operator.get_log_size() < 3 and not merge.done():  # noqa: ASYNC110
+        await asyncio.sleep(0.0001)  # Less than the delivery to the mirror, which precedes the witnessing.
     network.block_links(
         [host.name for host in operator.hosts], [host.name for host in deployment.witness_hosts]
     )
     with pytest.raises(UnavailableError):
-        await operator.merge_version("mirrored", 4.5)
+        await merge
     assert operator.get_log_size() == 3
     restore_hosts(operator.hosts, backups)
     network.heal_links()

@@ -38,7 +38,7 @@ class FleetSite(msgspec.Struct, frozen=True, kw_only=True):
     rho_remaining: int | None = None
     last_delivery_time: int | None = None
     conflicts: list[vendor.MirrorConflict] = msgspec.field(default_factory=list)
-    is_checked: bool = False  # False unless the model log and a member of each witness quorum replied.
+    is_checked: bool = False  # False unless the model log and two of each witness quorum replied.
     # The base versions in the site's newest run that the model log lacks. A merge excludes such updates.
     unknown_base_versions: list[int] = msgspec.field(default_factory=list)
     arrival_time: int | None = None  # When the shard stored the window's last release.
@@ -71,7 +71,8 @@ def summarize_arrivals(sites: Sequence[FleetSite]) -> ArrivalSummary | None:
 
 async def fetch_fleet_status(session: Session, window: datetime.date) -> list[FleetSite]:
     """Return each enrolled site's state for `window`. It needs only the shards to answer."""
-    enrolments, history = await locate_sites(session), None
+    enrolments, location_errors = await locate_sites(session)
+    history = None
     with contextlib.suppress(UnavailableError, TimeoutError):
         async with asyncio.timeout(session.witness_timeout_seconds):
             history = await session.model_log_client.fetch_history()
@@ -83,6 +84,8 @@ async def fetch_fleet_status(session: Session, window: datetime.date) -> list[Fl
         reads = [SiteRead(slot, enrolments[slot], []) for slot in slots]
         request = vendor.StatusRequest(origins=[read.enrolment.origin for read in reads], window=window)
         try:
+            if slots[0] in location_errors:  # So are the shard's other slots.
+                raise location_errors[slots[0]]
             await HeadReader(group, witnesses, timeout_seconds).fetch_heads(reads)
             statuses: Sequence[vendor.WindowStatus | vendor.SiteStatus]
             try:

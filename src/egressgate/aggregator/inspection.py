@@ -147,7 +147,7 @@ async def _fetch_previous(session: Session, history: History, logged: LoggedVers
 async def _read_listed_ranges(
     session: Session, payload: VersionPayload, previous: VersionPayload | None, store: ReleaseStore
 ) -> MergeInput:
-    enrolments = await locate_sites(session)
+    enrolments, errors = await locate_sites(session)
     earlier = {usage.slot: usage for usage in (previous.sites if previous else ())}
     cursors, reads = [], []
     for usage in payload.sites:
@@ -160,7 +160,15 @@ async def _read_listed_ranges(
             if usage.slot not in enrolments:
                 raise InputError(f"the registry has no enrolment for {usage.site}; {REBUILD_ADVICE}")
             heads = [(item.end, bytes.fromhex(item.root)) for item in usage.ranges]
-            reads.append(SiteRead(usage.slot, enrolments[usage.slot], list(cursor.frontiers), heads))
+            reads.append(
+                SiteRead(
+                    usage.slot,
+                    enrolments[usage.slot],
+                    list(cursor.frontiers),
+                    heads,
+                    error=errors.get(usage.slot),
+                )
+            )
     completed, plans = await read_releases(session, reads, store)
     for read in completed.values():
         if isinstance(read.error, VerificationError):

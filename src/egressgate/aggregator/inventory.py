@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import random
 from collections.abc import Iterable, Mapping, Sequence
+from typing import NamedTuple
 
 from egressgate.aggregator.config import OperatorConfig
 from egressgate.aggregator.registry import get_enrolment_path
@@ -65,19 +66,36 @@ def merge_epochs(inventories: Iterable[vendor.Inventory]) -> dict[str, int]:
     )
 
 
-async def locate_sites(session: Session) -> Mapping[int, Enrolment]:
-    """Return the registry's enrolments by slot, with the newer one of each site that has moved since."""
-    enrolments = dict(session.load_enrolments())
-    if session.config is None or len(session.config.shards) == 1:
-        return enrolments
-    shards = session.config.shards
-    epochs = merge_epochs(await fetch_reachable_inventories(session, shards, session.witness_timeout_seconds))
+class SiteLocations(NamedTuple):
+    enrolments: Mapping[int, Enrolment]  # By slot: the registry's, or the newer one of a site that has moved.
+    errors: Mapping[int, UnavailableError]  # By slot, for each site that may have left that shard since.
+
+
+async def locate_sites(session: Session, registry: Mapping[int, Enrolment] | None = None) -> SiteLocations:
+    """Ask every shard. A former one knows where a site has moved, and still serves its outdated mirror."""
+    enrolments = dict(session.load_enrolments() if registry is None else registry)
+    inventories: dict[str, vendor.Inventory] = {}  # By shard name, like `failures`.
+    failures: dict[str, UnavailableError] = {}
+
+    async def fetch_from_shard(shard: Mirror) -> None:
+        try:
+            inventories[shard.shard] = await fetch_inventory(session, shard, session.shard_timeout_seconds)
+        except UnavailableError as error:
+            failures[shard.shard] = UnavailableError(f"{shard.shard} is unreachable: {error}")
+
+    await asyncio.gather(*map(fetch_from_shard, session.config.shards if session.config else ()))
+    epochs = merge_epochs(inventories.values())
     for note in sorted(filter(epochs.__getitem__, epochs), key=epochs.__getitem__):  # Epoch 0 is no move.
         signed = parse_statement(note, Enrolment)
         registered = enrolments.get(slot := signed.body.slot or 0)
         if registered is not None and registered.origin == signed.body.origin and registered != signed.body:
             enrolments[slot] = signed.verify_signer(registered.vendor_key)
-    return enrolments
+    errors = {
+        slot: failures.get(enrolment.mirror.shard) or failures[min(failures)]
+        for slot, enrolment in enrolments.items()
+        if failures and enrolment.mirror is not None and enrolment.mirror.shard not in inventories
+    }
+    return SiteLocations(enrolments, errors)
 
 
 async def fetch_chains(

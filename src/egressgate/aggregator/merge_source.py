@@ -1,28 +1,35 @@
 """Selects and reads the releases of the next version: everything new, or what a dry run used."""
 
 import datetime
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping, Sequence
 
 from msgspec.structs import replace
 
+from egressgate.aggregator.inventory import locate_sites
 from egressgate.aggregator.mirror_heads import SiteRead
 from egressgate.aggregator.registry import REBUILD_ADVICE
 from egressgate.aggregator.release_reader import open_release_store, read_releases
 from egressgate.aggregator.session import Session
 from egressgate.aggregator.version_attempt import VersionAttempt
+from egressgate.aggregator.witness_reader import LogPosition
 from egressgate.errors import InputError, RefusedError, UnavailableError
-from egressgate.ledger.roster import TreeHead
+from egressgate.lineage.preview import MergePin
 from egressgate.lineage.release_table import Definitions, ReleaseStore
 from egressgate.lineage.version_builder import MergeInput
 from egressgate.privacy.plan import Plan
 
 
 async def read_new_releases(
-    session: Session, attempt: VersionAttempt, store: ReleaseStore, max_input_bytes: int | None
+    session: Session,
+    attempt: VersionAttempt,
+    store: ReleaseStore,
+    site_reads: Sequence[SiteRead],
+    excluded_sites: Collection[str],
+    max_input_bytes: int | None,
 ) -> MergeInput:
     """Read every mirror up to its head, and record in `attempt` the sites that are deferred or unchecked."""
-    reads, plans = await read_releases(session, _create_reads(attempt), store, attempt.history)
-    _apply_input_limit(reads.values(), max_input_bytes)
+    reads, plans = await read_releases(session, site_reads, store, attempt.history)
+    _apply_input_limit(reads.values(), excluded_sites, max_input_bytes)
     errors = [read.error for read in reads.values() if isinstance(read.error, UnavailableError | InputError)]
     if errors and not any(read.releases and read.releases.release_count for read in reads.values()):
         raise errors[0]  # An empty version would only use up the label.
@@ -35,6 +42,12 @@ async def read_new_releases(
             attempt.deferred_sites[cursor.site] = str(read.error)
         elif not read.witnessed.is_conclusive:
             attempt.unchecked_sites.append(cursor.site)
+    for site in sorted(attempt.deferred_sites.keys() & excluded_sites):
+        # The version could not list its releases as excluded, so a later merge would use them.
+        raise UnavailableError(
+            f"cannot exclude {site} while its releases cannot be read: {attempt.deferred_sites[site]}; "
+            "merge again later, or omit this exclusion until the site is no longer deferred"
+        )
     return _build_input(attempt, reads, reads, store, plans)
 
 
@@ -42,11 +55,12 @@ async def read_pinned_releases(
     session: Session,
     attempt: VersionAttempt,
     store: ReleaseStore,
-    heads: Mapping[int, tuple[TreeHead, ...]],
+    pin: MergePin,
     max_input_bytes: int | None,
 ) -> tuple[MergeInput, dict[int, SiteRead]]:
-    """Read each slot in `heads` up to those heads. Also return a read of the entries after them."""
-    pinned = [read for read in _create_reads(attempt) if read.slot in heads]
+    """Read each slot of `pin` up to its heads. Also return a read of the entries after them."""
+    heads = pin.heads
+    pinned = [read for read in await create_reads(session, attempt) if read.slot in heads]
     if missing_slots := heads.keys() - {read.slot for read in pinned}:
         raise InputError(f"the dry run used slot {min(missing_slots)}, which the registry does not list")
     for read in pinned:
@@ -54,10 +68,16 @@ async def read_pinned_releases(
         if len(read.heads) < len(read.cursors):
             raise InputError(f"the dry run omits a generation of {read.enrolment.site}")
     reads, plans = await read_releases(session, pinned, store)
-    _apply_input_limit(reads.values(), max_input_bytes)
+    _apply_input_limit(reads.values(), pin.excluded_sites, max_input_bytes)
     _raise_first_error(reads.values())
     later = [
-        SiteRead(slot, read.enrolment, list(read.releases.frontiers), roster_head=read.roster_head)
+        SiteRead(
+            slot,
+            read.enrolment,
+            list(read.releases.frontiers),
+            roster_head=read.roster_head,
+            withdrawn=read.withdrawn,
+        )
         for slot, read in reads.items()
         if read.releases is not None
     ]
@@ -86,20 +106,32 @@ def refuse_later_withdrawals(used: Definitions, later_reads: Mapping[int, SiteRe
             )
 
 
-def _create_reads(attempt: VersionAttempt) -> list[SiteRead]:
+async def create_reads(session: Session, attempt: VersionAttempt) -> list[SiteRead]:
+    """Return a read from the cursor of each site that the registry lists."""
+    enrolments, errors = await locate_sites(session, attempt.enrolments)
+    positions = await session.model_log_client.fetch_withdrawal_positions()
     return [
-        SiteRead(cursor.slot, enrolment, list(cursor.frontiers), roster_head=cursor.roster_head)
+        SiteRead(
+            cursor.slot,
+            enrolment,
+            list(cursor.frontiers),
+            roster_head=cursor.roster_head,
+            withdrawn=LogPosition(*positions.get(cursor.origin, (0, 0))),
+            error=errors.get(cursor.slot),
+        )
         for cursor in attempt.cursors
-        if (enrolment := attempt.enrolments.get(cursor.slot)) is not None
+        if (enrolment := enrolments.get(cursor.slot)) is not None
     ]
 
 
-def _apply_input_limit(reads: Iterable[SiteRead], max_input_bytes: int | None) -> None:
+def _apply_input_limit(
+    reads: Iterable[SiteRead], excluded_sites: Collection[str], max_input_bytes: int | None
+) -> None:
     """In slot order, fail each read that does not fit. A site is used whole, withdrawals included."""
     if (free_bytes := max_input_bytes) is None:
         return
     for read in reads:
-        if read.releases is None:
+        if read.releases is None or read.enrolment.site in excluded_sites:
             continue
         if read.releases.size_bytes <= free_bytes:
             free_bytes -= read.releases.size_bytes

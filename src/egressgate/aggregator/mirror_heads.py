@@ -29,6 +29,7 @@ class SiteRead:
     cursors: list[Frontier]
     heads: list[Head] | None = None  # None selects the mirror's newest witnessed checkpoints.
     roster_head: RosterHead | None = None
+    withdrawn: LogPosition = field(default_factory=LogPosition)  # Of its newest withdrawal in the model log.
     releases: SiteReleases | None = None
     error: EgressGateError | None = None  # Set exactly when `releases` is not.
     mirrored: LogPosition = field(default_factory=LogPosition)
@@ -48,9 +49,9 @@ class SiteRead:
 
     @property
     def proven_position(self) -> LogPosition:
-        """The greatest position that the witnesses or an earlier version show the log to have reached."""
+        """The greatest position that the witnesses or the model log show the log to have reached."""
         merged = LogPosition(len(self.cursors) - 1, self.cursors[-1].size) if self.cursors else LogPosition()
-        return max(merged, self.witnessed.position)
+        return max(merged, self.withdrawn, self.witnessed.position)
 
 
 def batch_by_shard(enrolments: Mapping[int, Enrolment]) -> dict[Mirror, list[list[int]]]:
@@ -96,10 +97,9 @@ class HeadReader:
     def fail_unconfirmed_reads(self, reads: Sequence[SiteRead]) -> None:
         """After `fetch_heads`, fail each read whose witnesses did not reply: its mirror may be behind."""
         for read in reads:
-            is_checkable = self._witnesses is not None and self._witnesses.can_check_site(read.roster)
-            if is_checkable and read.error is None and not read.witnessed.is_conclusive:
+            if read.error is None and read.witnessed.is_pending:
                 read.error = UnavailableError(
-                    f"the mirror of {read.enrolment.site} may be behind: a quorum of its witnesses has not "
+                    f"the mirror of {read.enrolment.site} may be behind: too few of its witnesses have "
                     "replied; check them, the operator's firewall and [outbound] in operator.toml"
                 )
 
@@ -122,9 +122,8 @@ def _select_behind(reads: Sequence[SiteRead]) -> list[SiteRead]:
 def _describe_lag(read: SiteRead) -> str:
     generation, size = read.proven_position
     mirrored_size = size - read.undelivered_count
-    source = (
-        "the witnesses show" if read.witnessed.position == read.proven_position else "an earlier version read"
-    )
+    sources = {read.withdrawn: "a withdrawal shows", read.witnessed.position: "the witnesses show"}
+    source = sources.get(read.proven_position, "an earlier version read")
     return (
         f"the mirror of {read.enrolment.site} is behind: it has {mirrored_size} entries of generation "
         f"{generation}, and {source} {size}; the site's gate must deliver or refill the rest"

@@ -34,7 +34,7 @@ async def read_mirrors(
 
     `store` also gets releases of sites that fail later. `ranking_seed` chooses each shard's first replica.
     """
-    reads_by_slot = {read.slot: read for read in reads}
+    reads_by_slot = {read.slot: read for read in reads if read.error is None}
     witnesses = session.create_witness_reader(history) if history else None
     plans: dict[str, Plan] = {}
     workers = []
@@ -44,7 +44,7 @@ async def read_mirrors(
         queue = deque([reads_by_slot[slot] for slot in batch] for batch in batches)
         urls = session.get_shard_urls(mirror)
         group = ShardClient(session.http, urls, history=CallHistory(random.Random(ranking_seed)))
-        reader = _ShardReader(group, mirror.shard, plans, store, witnesses, session.shard_timeout_seconds)
+        reader = _ShardReader(group, mirror.shard, plans, store, witnesses, session)
         workers += [asyncio.create_task(reader.read_batches(queue)) for _ in range(_WORKERS_PER_SHARD)]
     try:
         await asyncio.gather(*workers)
@@ -62,14 +62,14 @@ class _ShardReader:
         plans: dict[str, Plan],
         store: ReleaseStore,
         witnesses: WitnessReader | None,
-        timeout_seconds: float,
+        session: Session,
     ) -> None:
         self._group = group
-        self._heads = HeadReader(group, witnesses, timeout_seconds)
+        self._heads = HeadReader(group, witnesses, session.shard_timeout_seconds)
         self._shard = shard
         self._plans = plans
         self._store = store
-        self._timeout_seconds = timeout_seconds
+        self._timeout_seconds = session.page_timeout_seconds
 
     async def read_batches(self, queue: deque[list[SiteRead]]) -> None:
         while queue:

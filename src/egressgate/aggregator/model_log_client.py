@@ -1,5 +1,6 @@
 """The operator's client of the model log. It verifies every reply against a witnessed checkpoint."""
 
+import contextlib
 from collections.abc import Sequence
 from dataclasses import dataclass
 
@@ -7,6 +8,14 @@ import msgspec
 
 from egressgate.api import model_log, vendor
 from egressgate.api.log import MAX_BATCH_BYTES, Empty, RosterView
+from egressgate.api.merge_state import (
+    READ_MERGE_REPORT,
+    READ_WITHDRAWAL_POSITIONS,
+    STORE_MERGE_REPORT,
+    MergeReport,
+    MergeReportRequest,
+    Positions,
+)
 from egressgate.api.replica_serials import ReplicaSerials
 from egressgate.api.vouching import VouchedGroupClient
 from egressgate.errors import InputError, NotFoundError, VerificationError
@@ -107,6 +116,26 @@ class ModelLogClient:
             return (await self._group.call(vendor.RESERVE_SLOT, request, self._timeout_seconds)).slot
         except NotFoundError:  # A leader of 0.2.0 reserves nothing.
             return min_slot
+
+    async def fetch_withdrawal_positions(self) -> Positions:
+        try:
+            return (
+                await self._group.call(READ_WITHDRAWAL_POSITIONS, Empty(), self._timeout_seconds)
+            ).positions
+        except NotFoundError:  # A replica of 0.3.0 stores none.
+            return {}
+
+    async def store_merge_report(self, report: MergeReport) -> None:
+        with contextlib.suppress(NotFoundError):  # A replica of 0.3.0 stores none.
+            await self._group.call(STORE_MERGE_REPORT, report, self._timeout_seconds)
+
+    async def fetch_merge_report(self, version: LoggedVersion) -> MergeReport | None:
+        """Return None for a merge by release 0.3.0, and for a version that `model recover` has refilled."""
+        request = MergeReportRequest(manifest_sha256=version.entry.manifest_sha256)
+        try:
+            return await self._group.call(READ_MERGE_REPORT, request, self._timeout_seconds)
+        except NotFoundError:
+            return None
 
     async def submit_version(self, payload: VersionPayload) -> None:
         """Return once a version with the payload's label is witnessed. `fetch_history` then proves it."""

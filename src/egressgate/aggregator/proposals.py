@@ -77,7 +77,7 @@ async def fetch_acceptances(
     session: Session, shards: Sequence[Mirror], today: datetime.date
 ) -> list[SiteAcceptance]:
     """Compare each site's mirrored log with the plan proposal and with its service proposal."""
-    enrolments = await locate_sites(session)
+    enrolments = (await locate_sites(session)).enrolments
     statuses, chains, service_proposals, inventories = await asyncio.gather(
         fetch_fleet_status(session, today),
         fetch_site_chains(session, enrolments),

@@ -28,8 +28,9 @@ class VersionResult(VersionSummary, frozen=True, kw_only=True):
 
     duplicate: bool  # The label had this version already, and nothing was added.
     exclusion_counts: dict[ExclusionReason, int]
-    deferred_sites: dict[str, str]  # The sites whose releases wait for the next version, and why.
-    unchecked_sites: list[str]  # Too few of their witnesses are the vendor's to check their mirrors.
+    # These two are None if a repeated label's merge has no report in the model log, so that they are unknown.
+    deferred_sites: dict[str, str] | None  # The sites whose releases wait for the next version, and why.
+    unchecked_sites: list[str] | None  # Too few of their witnesses are the vendor's to check their mirrors.
 
 
 class SiteShare(msgspec.Struct, frozen=True):

@@ -51,6 +51,11 @@ class Session:
         return min(DEFAULT_TIMEOUT_SECONDS, self.timeout_seconds) / 3
 
     @property
+    def page_timeout_seconds(self) -> float:
+        """The timeout of one page from a shard that has answered. Its transfer may be slow."""
+        return self.timeout_seconds / 2 if self.has_deadline else self.timeout_seconds
+
+    @property
     def witness_timeout_seconds(self) -> float:
         return self.shard_timeout_seconds / 4
 

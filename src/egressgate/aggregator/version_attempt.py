@@ -4,14 +4,15 @@ import re
 from collections import Counter
 from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from msgspec.structs import asdict
 
-from egressgate.aggregator.inventory import locate_sites
 from egressgate.aggregator.model_log_client import History
 from egressgate.aggregator.registry import REBUILD_ADVICE
 from egressgate.aggregator.results import VersionResult, summarize_version
 from egressgate.aggregator.session import Session
+from egressgate.api.merge_state import MergeReport
 from egressgate.errors import ConflictError, InputError, UnavailableError
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.roster import Enrolment
@@ -20,7 +21,7 @@ from egressgate.lineage.model_file import encode_model
 from egressgate.lineage.model_ledger import SALT_SEED_SIZE_BYTES, SiteUsage, VersionPayload
 from egressgate.lineage.usage import ExclusionReason
 
-# Another operator can take the next version number first. Each attempt starts again from its result.
+# Another operator can take the next version number first, or a site can withdraw. Each attempt starts anew.
 MAX_ATTEMPT_COUNT = 16
 
 
@@ -39,43 +40,56 @@ class VersionAttempt:
         return len(self.history.versions) + 1
 
 
+class BuiltVersion(NamedTuple):
+    payload: VersionPayload
+    report: MergeReport | None = None  # Only a merge has one.
+
+
 async def add_version(
     session: Session,
     label: str,
-    build_version: Callable[[VersionAttempt], Awaitable[VersionPayload]],
-    is_same_request: Callable[[Manifest, VersionPayload], bool],
+    build_version: Callable[[VersionAttempt], Awaitable[BuiltVersion]],
+    is_same_request: Callable[[Manifest, VersionPayload, MergeReport | None], bool],
 ) -> VersionResult:
     check_label(label)
     client = session.model_log_client
     own_payload: VersionPayload | None = None
-    attempt: VersionAttempt | None = None
+    own_report: MergeReport | None = None
     async with session.limit_duration(f"adding the version {label!r}"):
         for _ in range(MAX_ATTEMPT_COUNT):
             history = await client.fetch_history()
             if (logged := history.find_label(label)) is not None:
                 break
             attempt = await start_attempt(session, history)
-            # Nothing has changed so far, so a crash leaves nothing behind.
-            own_payload = await build_version(attempt)
+            own_payload, own_report = await build_version(attempt)
+            if own_report is not None:
+                await client.store_merge_report(own_report)
             try:
                 # The model, records and cursors commit together. After a crash, the label finds them.
                 await client.submit_version(own_payload)
             except ConflictError:
                 continue
         else:
-            raise UnavailableError(f"other versions were added during all {MAX_ATTEMPT_COUNT} attempts")
+            raise UnavailableError(
+                f"other versions or withdrawals were added during all {MAX_ATTEMPT_COUNT} attempts"
+            )
         if own_payload is not None and compute_digest(own_payload.manifest) == logged.entry.manifest_sha256:
             payload = own_payload
         else:
-            payload, attempt = await client.fetch_payload(logged), None
-    if not is_same_request(logged.manifest, payload):
+            payload = await client.fetch_payload(logged)
+        summary = summarize_version(logged)
+        is_merge = summary.kind == "merge"
+        report = (
+            own_report if payload is own_payload or not is_merge else await client.fetch_merge_report(logged)
+        )
+    if not is_same_request(logged.manifest, payload, report):
         raise ConflictError(f"version {logged.manifest.version} has the label {label!r} and other parameters")
     return VersionResult(
-        **asdict(summarize_version(logged)),
+        **asdict(summary),
         duplicate=payload is not own_payload,
         exclusion_counts=count_exclusions(payload),
-        deferred_sites=attempt.deferred_sites if attempt else {},
-        unchecked_sites=attempt.unchecked_sites if attempt else [],
+        deferred_sites=report.deferred_sites if report else None if is_merge else {},
+        unchecked_sites=report.unchecked_sites if report else None if is_merge else [],
     )
 
 
@@ -83,7 +97,7 @@ async def start_attempt(session: Session, history: History) -> VersionAttempt:
     previous = (
         await session.model_log_client.fetch_payload(history.versions[-1]) if history.versions else None
     )
-    enrolments = await locate_sites(session)
+    enrolments = session.load_enrolments()
     cursors = {usage.slot: usage for usage in (previous.sites if previous else ())}
     for slot, enrolment in enrolments.items():
         cursor = cursors.setdefault(slot, SiteUsage(slot=slot, site=enrolment.site, origin=enrolment.origin))

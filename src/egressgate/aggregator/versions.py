@@ -1,11 +1,13 @@
 """The operations that add a model version, and the dry run of a merge."""
 
+from collections import defaultdict
 from collections.abc import Collection
 
 import msgspec
 from msgspec.structs import asdict, replace
 
 from egressgate.aggregator.merge_source import (
+    create_reads,
     read_new_releases,
     read_pinned_releases,
     refuse_later_withdrawals,
@@ -15,13 +17,16 @@ from egressgate.aggregator.release_reader import open_release_store
 from egressgate.aggregator.results import MergePreview, SiteShare, UpdatePreview, VersionResult
 from egressgate.aggregator.session import Session
 from egressgate.aggregator.version_attempt import (
+    BuiltVersion,
     VersionAttempt,
     add_version,
     check_label,
     count_exclusions,
     start_attempt,
 )
-from egressgate.errors import ConflictError, InputError, VerificationError
+from egressgate.aggregator.witness_reader import LogPosition
+from egressgate.api.merge_state import MergeReport
+from egressgate.errors import ConflictError, InputError, UnavailableError, VerificationError
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.roster import TreeHead
 from egressgate.lineage.manifest import Manifest, compute_staleness, decode_manifest
@@ -29,7 +34,13 @@ from egressgate.lineage.merge import compute_shares, select_algorithm
 from egressgate.lineage.model_file import build_initial_model, build_published_model
 from egressgate.lineage.model_ledger import VersionPayload
 from egressgate.lineage.preview import MergePin, decode_pin, encode_preview, refuse_preview
-from egressgate.lineage.recipe import MERGE_ALGORITHM, PUBLISH_ALGORITHM, Recipe
+from egressgate.lineage.recipe import (
+    DISTINCT_WINDOW_ALGORITHM,
+    MERGE_ALGORITHM,
+    POOLING_ALGORITHM,
+    PUBLISH_ALGORITHM,
+    Recipe,
+)
 from egressgate.lineage.version_builder import (
     MergeInput,
     MergeOutput,
@@ -38,6 +49,8 @@ from egressgate.lineage.version_builder import (
     build_payload,
 )
 from egressgate.privacy.plan import Plan
+
+MAX_RESTARTS_PER_SITE = 2
 
 
 async def merge_releases(
@@ -53,19 +66,39 @@ async def merge_releases(
     do not fit in `max_input_bytes` are deferred, like those of an unreachable shard.
     """
     recipe, excluded = recipe and _validate_recipe(recipe), tuple(sorted(set(excluded_sites)))
+    seen_withdrawals: defaultdict[int, set[LogPosition]] = defaultdict(set)  # By slot.
 
-    async def build_version(attempt: VersionAttempt) -> VersionPayload:
+    async def build_version(attempt: VersionAttempt) -> BuiltVersion:
+        reads, requested_recipe = (
+            await create_reads(session, attempt),
+            recipe or _inherit_recipe(attempt.history),
+        )
+        for read in reads:
+            # Each withdrawal restarts the merge, so one site could otherwise prevent every version.
+            seen_withdrawals[read.slot].add(read.withdrawn)
+            if len(seen_withdrawals[read.slot]) > MAX_RESTARTS_PER_SITE:
+                read.error = UnavailableError(f"{read.enrolment.site} withdrew repeatedly during the merge")
         with open_release_store() as store:
-            source = await read_new_releases(session, attempt, store, max_input_bytes)
-            return _compute_bounded_merge(
-                attempt, label, recipe or _inherit_recipe(attempt.history), excluded, source
-            ).payload
+            source = await read_new_releases(session, attempt, store, reads, excluded, max_input_bytes)
+            payload = _compute_bounded_merge(attempt, label, requested_recipe, excluded, source).payload
+        report = MergeReport(
+            manifest_sha256=compute_digest(payload.manifest),
+            requested_recipe=requested_recipe,
+            deferred_sites=attempt.deferred_sites,
+            unchecked_sites=attempt.unchecked_sites,
+            checked_withdrawals={},
+        )
+        return BuiltVersion(payload, report)
 
-    def is_same_request(manifest: Manifest, payload: VersionPayload) -> bool:
+    def is_same_request(manifest: Manifest, payload: VersionPayload, report: MergeReport | None) -> bool:
         if manifest.recipe is None or manifest.is_published or payload.excluded_sites != excluded:
             return False
-        # The default algorithm may have changed in an upgrade since the first call.
-        return recipe in (None, manifest.recipe, replace(manifest.recipe, algorithm=MERGE_ALGORITHM))
+        if report is not None:
+            return recipe in (None, manifest.recipe, report.requested_recipe)
+        # The first call may have preceded an upgrade, and so have had another default algorithm.
+        algorithms = [manifest.recipe.algorithm, MERGE_ALGORITHM]
+        algorithms += [POOLING_ALGORITHM] if manifest.recipe.algorithm == DISTINCT_WINDOW_ALGORITHM else []
+        return recipe in (None, *(replace(manifest.recipe, algorithm=algorithm) for algorithm in algorithms))
 
     return await add_version(session, label, build_version, is_same_request)
 
@@ -86,7 +119,8 @@ async def preview_merge(
             if (logged := history.find_label(label)) is not None:
                 raise ConflictError(f"version {logged.manifest.version} has the label {label!r} already")
             attempt = await start_attempt(session, history)
-            source = await read_new_releases(session, attempt, store, max_input_bytes)
+            reads = await create_reads(session, attempt)
+            source = await read_new_releases(session, attempt, store, reads, excluded, max_input_bytes)
         recipe = recipe or _inherit_recipe(history)
         output = _compute_bounded_merge(attempt, label, recipe, excluded, source)
         recipe = decode_manifest(output.payload.manifest).recipe or recipe  # With the selected algorithm.
@@ -98,12 +132,9 @@ async def preview_merge(
         version=attempt.version,
         recipe=recipe,
         excluded_sites=excluded,
-        heads={
-            usage.slot: tuple(TreeHead(item.end, item.root) for item in usage.ranges)
-            for usage in payload.sites
-            if any(item.start < item.end for item in usage.ranges)
-        },
+        heads=_list_heads(payload),
         model_sha256=compute_digest(payload.model),
+        deferred_sites=attempt.deferred_sites,
     )
     preview = MergePreview(
         version=attempt.version,
@@ -128,31 +159,40 @@ async def merge_preview(
     if pin.model_log_origin != session.model_log.origin:
         raise InputError(f"the dry run is one of another model log, {pin.model_log_origin!r}")
 
-    async def build_version(attempt: VersionAttempt) -> VersionPayload:
+    async def build_version(attempt: VersionAttempt) -> BuiltVersion:
         if attempt.version != pin.version:
             raise ConflictError(
                 f"the dry run previewed version {pin.version}, and the next version is {attempt.version}; "
                 "run the dry run again"
             )
         with open_release_store() as store:
-            source, later_reads = await read_pinned_releases(
-                session, attempt, store, pin.heads, max_input_bytes
-            )
+            source, later_reads = await read_pinned_releases(session, attempt, store, pin, max_input_bytes)
             output = _compute_merge(attempt, label, _validate_recipe(pin.recipe), pin.excluded_sites, source)
         refuse_later_withdrawals(output.definitions, later_reads)
         if (digest := compute_digest(output.payload.model)) != pin.model_sha256:
             raise VerificationError(
                 "recomputation", f"the dry run gave {pin.model_sha256}; its releases give {digest}"
             )
-        return output.payload
+        report = MergeReport(
+            manifest_sha256=compute_digest(output.payload.manifest),
+            requested_recipe=pin.recipe,
+            deferred_sites=pin.deferred_sites,
+            unchecked_sites=attempt.unchecked_sites,
+            checked_withdrawals={
+                read.enrolment.origin: read.withdrawn for read in later_reads.values() if read.withdrawn.size
+            },
+        )
+        return BuiltVersion(output.payload, report)
 
-    expected = (pin.version, pin.recipe, pin.model_sha256)
-    return await add_version(
-        session,
-        label,
-        build_version,
-        lambda manifest, _: (manifest.version, manifest.recipe, manifest.model_sha256) == expected,
-    )
+    def is_same_request(manifest: Manifest, payload: VersionPayload, _: MergeReport | None) -> bool:
+        return (
+            (manifest.version, manifest.recipe, manifest.model_sha256)
+            == (pin.version, pin.recipe, pin.model_sha256)
+            and payload.excluded_sites == pin.excluded_sites
+            and _list_heads(payload) == pin.heads
+        )
+
+    return await add_version(session, label, build_version, is_same_request)
 
 
 async def publish_model(
@@ -168,7 +208,7 @@ async def publish_model(
         parent = await session.model_log_client.fetch_payload(history.get_version(parent_version))
     published_model = build_published_model(plan, model, parent.model)
 
-    async def build_version(attempt: VersionAttempt) -> VersionPayload:
+    async def build_version(attempt: VersionAttempt) -> BuiltVersion:
         if parent_version != attempt.version - 1:
             raise ConflictError(
                 f"the parent must be the newest version, {attempt.version - 1}, not {parent_version}; "
@@ -176,14 +216,14 @@ async def publish_model(
             )
         recipe = Recipe(algorithm=PUBLISH_ALGORITHM)
         header = VersionHeader(attempt.version, label, "merge", parent_version, attempt.salt_seed, recipe)
-        return build_payload(header, MergeInput(attempt.cursors, {}, {}), published_model)
+        return BuiltVersion(build_payload(header, MergeInput(attempt.cursors, {}, {}), published_model))
 
     expected = (True, parent_version, compute_digest(published_model))
     return await add_version(
         session,
         label,
         build_version,
-        lambda manifest, _: (
+        lambda manifest, *_: (
             (manifest.is_published, manifest.parent_version, manifest.model_sha256) == expected
         ),
     )
@@ -197,30 +237,30 @@ async def initialize_model(
         refuse_preview(model)
     initial_model = build_initial_model(plan, model)
 
-    async def build_version(attempt: VersionAttempt) -> VersionPayload:
+    async def build_version(attempt: VersionAttempt) -> BuiltVersion:
         header = VersionHeader(attempt.version, label, "init", 0, attempt.salt_seed)
-        return build_payload(header, MergeInput(attempt.cursors, {}, {}), initial_model)
+        return BuiltVersion(build_payload(header, MergeInput(attempt.cursors, {}, {}), initial_model))
 
     expected = ("init", compute_digest(initial_model))
     return await add_version(
-        session, label, build_version, lambda manifest, _: (manifest.kind, manifest.model_sha256) == expected
+        session, label, build_version, lambda manifest, *_: (manifest.kind, manifest.model_sha256) == expected
     )
 
 
 async def revert_model(session: Session, label: str, version: int) -> VersionResult:
     """Add a version with the model of `version`. The releases merged since then are never used again."""
 
-    async def build_version(attempt: VersionAttempt) -> VersionPayload:
+    async def build_version(attempt: VersionAttempt) -> BuiltVersion:
         target = await session.model_log_client.fetch_payload(attempt.history.get_version(version))
         header = VersionHeader(attempt.version, label, "revert", version, attempt.salt_seed)
-        return build_payload(header, MergeInput(attempt.cursors, {}, {}), target.model)
+        return BuiltVersion(build_payload(header, MergeInput(attempt.cursors, {}, {}), target.model))
 
     expected = ("revert", version)
     return await add_version(
         session,
         label,
         build_version,
-        lambda manifest, _: (manifest.kind, manifest.parent_version) == expected,
+        lambda manifest, *_: (manifest.kind, manifest.parent_version) == expected,
     )
 
 
@@ -250,6 +290,14 @@ def _compute_merge(
     header = VersionHeader(attempt.version, label, "merge", parent, attempt.salt_seed, recipe, excluded_sites)
     staleness = compute_staleness(attempt.history.manifests, parent, recipe.algorithm)
     return build_merge(header, source, attempt.previous_model, staleness)
+
+
+def _list_heads(payload: VersionPayload) -> dict[int, tuple[TreeHead, ...]]:
+    return {
+        usage.slot: tuple(TreeHead(item.end, item.root) for item in usage.ranges)
+        for usage in payload.sites
+        if any(item.start < item.end for item in usage.ranges)
+    }
 
 
 def _list_updates(output: MergeOutput, recipe: Recipe) -> list[UpdatePreview]:

@@ -44,7 +44,8 @@ class MirroredSite(NamedTuple):
 
 class WitnessVerdict(NamedTuple):
     position: LogPosition = LogPosition()  # The greatest proven one that a quorum may hold.
-    is_conclusive: bool = False  # Whether a member of every quorum replied.
+    is_conclusive: bool = False  # Whether two members of every quorum replied: one may have lost its disk.
+    is_pending: bool = False  # Whether it is inconclusive, and a silent witness of the vendor may hold more.
 
 
 class WitnessReader:
@@ -69,10 +70,6 @@ class WitnessReader:
             verdicts.update(zip(indexes, reply, strict=True))
         return [verdicts[index] for index in range(len(sites))]
 
-    def can_check_site(self, roster: Roster | None) -> bool:
-        """Return whether every quorum of `roster` has one of the vendor's witnesses."""
-        return _meets_every_quorum(roster, self._semaphores)
-
     def _select_urls(self, roster: Roster | None) -> tuple[str, ...]:
         urls = self._semaphores if roster is None else [witness.url for witness in roster.witnesses]
         return tuple(url for url in urls if url in self._semaphores)
@@ -86,8 +83,11 @@ class WitnessReader:
             self._timeout_seconds,
             needed_count=len(urls) - 1,
             is_enough=lambda answers: (
-                len(answers.replies) >= len(urls) - 1
-                and all(_meets_every_quorum(site.roster, answers.replies) for site in sites)
+                len(answers.replies) == len(urls)
+                or (
+                    len(answers.replies) == len(urls) - 1
+                    and all(_is_conclusive(site.roster, answers.replies) for site in sites)
+                )
             ),
             fan_out="all",
             fails_fast=True,
@@ -96,7 +96,14 @@ class WitnessReader:
             straggler_seconds=STRAGGLER_SECONDS,
         )
         self._failed_urls.update(answers.errors)
-        return [judge_replies(site, positions) for site, positions in zip(sites, proven, strict=True)]
+        verdicts = []
+        for site, positions in zip(sites, proven, strict=True):
+            verdict = judge_replies(site, positions)
+            is_incomplete = not verdict.is_conclusive and len(positions) < len(urls)
+            verdicts.append(
+                verdict._replace(is_pending=is_incomplete and _meets_every_quorum(site.roster, urls))
+            )
+        return verdicts
 
     async def _collect_positions(
         self, attempt: Attempt[str], sites: Sequence[MirroredSite], proven: Sequence[dict[str, LogPosition]]
@@ -178,7 +185,14 @@ def judge_replies(site: MirroredSite, positions: Mapping[str, LogPosition]) -> W
     longer_positions = {position for position in positions.values() if position > site.position}
     return WitnessVerdict(
         max(filter(may_have_quorum, longer_positions), default=site.position),
-        _meets_every_quorum(site.roster, positions),
+        _is_conclusive(site.roster, positions),
+    )
+
+
+def _is_conclusive(roster: Roster | None, urls: Collection[str]) -> bool:
+    """Return whether `urls` has a member of every quorum, even without any one that has lost its disk."""
+    return bool(urls) and (
+        roster is None or all(_meets_every_quorum(roster, set(urls) - {faulty_url}) for faulty_url in urls)
     )
 
 

@@ -212,9 +212,11 @@ def _print_preview(preview: MergePreview, output_file: Path | None, is_json: boo
 
 
 def _print_warnings(result: VersionResult | MergePreview) -> None:
-    for site, reason in result.deferred_sites.items():
+    if result.deferred_sites is None:
+        print_progress("warning: which sites this version deferred is unknown; `model show` lists its ranges")
+    for site, reason in (result.deferred_sites or {}).items():
         print_progress(f"warning: {site} waits for the next version: {reason}")
-    warn_unchecked_sites(result.unchecked_sites)
+    warn_unchecked_sites(result.unchecked_sites or [])
 
 
 def _list_details(result: VersionResult | MergePreview) -> list[str]:

@@ -15,13 +15,14 @@ _METADATA_KEY = "egressgate-dry-run"
 
 
 class MergePin(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    format: Literal[1] = 1
+    format: Literal[1, 2] = 2
     model_log_origin: str
     version: ModelVersion
     recipe: Recipe
     excluded_sites: tuple[Name, ...]
     heads: dict[Count, tuple[TreeHead, ...]]  # By slot, for each site that has new entries; by generation.
     model_sha256: Digest  # Of the model without this metadata, as the merge will log it.
+    deferred_sites: dict[str, str] | None = None  # Format 1 lacks it.
 
 
 def encode_preview(model: bytes, pin: MergePin) -> bytes:

@@ -4,6 +4,7 @@ from typing import Annotated, Literal
 
 import msgspec
 
+POOLING_ALGORITHM = 2
 MERGE_ALGORITHM = 2  # The default. Every algorithm still recomputes its versions.
 # The newest: algorithm 2 on one release for each site, window and definition. A merge records it only if
 # an update is repeated, so that release 0.2.0 can recompute every other version.

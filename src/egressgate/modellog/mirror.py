@@ -38,6 +38,9 @@ class ModelMirror:
     async def open_draft(self) -> AsyncIterator[Draft[ModelLedger]]:
         await self._require_prefix()
         async with self._log.open_draft() as draft:
+            # A version that is committed during a witness outage would ignore later withdrawals.
+            if await self._log.request_round() is None:
+                raise UnavailableError(self._log.delay_reason or "no witness quorum replied")
             yield draft
 
     async def _require_prefix(self) -> None:

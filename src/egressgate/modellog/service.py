@@ -1,6 +1,7 @@
 """A replica of the model log as a service. A site is served only the records at its own slot."""
 
 import asyncio
+import contextlib
 import dataclasses
 from collections.abc import Mapping
 
@@ -9,11 +10,18 @@ from msgspec.structs import replace
 from egressgate.api import model_log, vendor
 from egressgate.api.admission import SiteAdmission
 from egressgate.api.log import CHANGE_ROSTER, Acknowledgement, Empty
+from egressgate.api.merge_state import (
+    READ_MERGE_REPORT,
+    READ_WITHDRAWAL_POSITIONS,
+    REGISTER_WITHDRAWAL,
+    STORE_MERGE_REPORT,
+)
 from egressgate.api.proposals import UPDATE_PROPOSAL_PAGE
 from egressgate.api.serial_reports import REPORT_SERIALS
 from egressgate.errors import AuthorizationError, ConflictError, NotFoundError, UnavailableError
 from egressgate.ledger.canonical import encode_canonical
-from egressgate.ledger.chain import RosterNotes, verify_chain
+from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
+from egressgate.ledger.unverified import parse_unverified_enrolment
 from egressgate.lineage.manifest import decode_manifest
 from egressgate.lineage.model_ledger import (
     LoggedVersion,
@@ -24,9 +32,11 @@ from egressgate.lineage.model_ledger import (
     decode_version_payload,
 )
 from egressgate.lineage.site_lineage import LineageItem
+from egressgate.modellog.merge_reports import read_report, store_report
 from egressgate.modellog.mirror import GENERATION, ModelMirror
 from egressgate.modellog.proposals import ProposalEndpoints
 from egressgate.modellog.slots import reserve_slot
+from egressgate.modellog.withdrawals import WITHDRAWAL_FEATURE, WithdrawalRegistry
 from egressgate.node.environment import Environment
 from egressgate.signedlog.log import SignedLog, refuse_invalid_entry
 from egressgate.signedlog.records import StoreCheckpoint
@@ -52,7 +62,8 @@ class ModelLogService:
         # A vendor has one model log, so frequent rechecks cost nothing, and they keep its mirror complete.
         interval_seconds = min(settings.recheck_interval_seconds, FIRST_RECHECK_SECONDS)
         settings = dataclasses.replace(settings, recheck_interval_seconds=interval_seconds)
-        self.log = SignedLog(settings, ModelLedger, environment, peers)
+        self.log = SignedLog(settings, ModelLedger, environment, peers, [WITHDRAWAL_FEATURE])
+        self._withdrawals = WithdrawalRegistry(self.log, self._verify_site_chain)
         self._mirror = ModelMirror(self.log)
         self._first_chain = verify_chain(settings.bootstrap.roster_notes)
         self._admission = SiteAdmission(
@@ -70,6 +81,8 @@ class ModelLogService:
                 vendor.RECOVER_MODEL_LOG,
                 CHANGE_ROSTER,
                 UPDATE_PROPOSAL_PAGE,
+                REGISTER_WITHDRAWAL,
+                STORE_MERGE_REPORT,
             ),
             vendor.SUBMIT_VERSION,  # It holds the usage records of all sites.
         )
@@ -120,6 +133,10 @@ class ModelLogService:
         router.add_endpoint(
             CHANGE_ROSTER, lambda message, _: self._mirror.change_roster(message.roster), roles
         )
+        router.add_endpoint(STORE_MERGE_REPORT, lambda message, _: store_report(self.log, message), roles)
+        router.add_endpoint(READ_MERGE_REPORT, lambda message, _: read_report(self.log, message), roles)
+        router.add_endpoint(READ_WITHDRAWAL_POSITIONS, self._withdrawals.read_positions, roles)
+        router.add_endpoint(REGISTER_WITHDRAWAL, self._withdrawals.register_withdrawal, None)
         router.add_endpoint(model_log.READ_MODEL_HEAD, self._read_head, None)
         ProposalEndpoints(self.log).add_routes(router)
         if (reply_key := self.log.find_signing_key(log_key)) is not None:
@@ -130,7 +147,7 @@ class ModelLogService:
 
     async def _submit_version(self, request: vendor.EncodedVersion, _: Request) -> Acknowledgement:
         manifest = decode_manifest(decode_public_parts(request.payload).manifest)
-        async with self._mirror.open_draft() as draft:
+        async with contextlib.AsyncExitStack() as locks, self._mirror.open_draft() as draft:
             if (earlier := draft.state.find_label(manifest.label)) is not None:
                 index = earlier.index
             elif manifest.version != len(draft.state.versions) + 1:
@@ -143,6 +160,8 @@ class ModelLogService:
                     leaf = build_version_leaf(request.payload, draft.time_seconds)
                     # For a large fleet this takes an election timeout, during which heartbeats must go out.
                     await self.log.environment.run_in_worker(lambda: draft.add_leaves([leaf]))
+                await locks.enter_async_context(self._withdrawals.commit_lock)
+                self._withdrawals.check_version(draft.state)
         return await self.log.acknowledge_leaf(index)
 
     async def _recover_log(self, request: vendor.RecoveryRequest, _: Request) -> vendor.RecoveryResult:
@@ -209,18 +228,27 @@ class ModelLogService:
 
     def _authorize_site(self, roster_notes: RosterNotes, signer: VerifierKey) -> int:
         """Return the slot of the site whose current auditor or replica is `signer`."""
+        chain = self._verify_site_chain(roster_notes)
+        chain.authorize_reader(signer)
+        return chain.enrolment.slot or 0
+
+    def _verify_site_chain(self, roster_notes: RosterNotes) -> RosterChain:
+        """Return the chain of an enrolled site, unless a merge has seen a newer roster of that site."""
+        vendor_key = self._first_chain.enrolment.vendor_key
+        # Anyone can sign a long chain under another vendor's key, so this check precedes the verification.
+        if roster_notes and (claim := parse_unverified_enrolment(roster_notes[0])).vendor_key != vendor_key:
+            raise AuthorizationError(f"the vendor of this model log did not enrol {claim.site}")
         chain = verify_chain(roster_notes)
         enrolment = chain.enrolment
-        if enrolment.vendor_key != self._first_chain.enrolment.vendor_key or enrolment.slot is None:
+        if enrolment.vendor_key != vendor_key or enrolment.slot is None:
             raise AuthorizationError(f"the vendor of this model log did not enrol {enrolment.site}")
-        chain.authorize_reader(signer)
         usage = self.log.store.state.find_site(enrolment.slot)
         if usage is not None and usage.origin != enrolment.origin:
             raise AuthorizationError(f"slot {enrolment.slot} does not belong to {enrolment.site}")
         head = usage.roster_head if usage else None
         if head is not None and verify_chain(roster_notes[: head.epoch + 1]).head_sha256 != head.sha256:
             raise AuthorizationError(f"the roster chain of {enrolment.site} lacks epoch {head.epoch}")
-        return enrolment.slot
+        return chain
 
     def _get_checkpoint(self) -> StoreCheckpoint:
         self.log.check_serving()

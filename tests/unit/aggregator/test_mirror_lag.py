@@ -61,8 +61,25 @@ async def test_withdrawal_binds_while_two_members_of_its_quorum_are_down(vendor:
     await vendor.witness_log(vendor.sites[0])
     for host in vendor.witnesses[:2]:
         host.kill_process()
+    with pytest.raises(UnavailableError, match="site-0000 is behind"):
+        await preview_merge(vendor.session, "second")
+    await vendor.start_hosts(vendor.witnesses[:1])
     preview, _ = await preview_merge(vendor.session, "second")
     assert (preview.release_count, list(preview.deferred_sites)) == (2, ["site-0000"])
+
+
+@simulate_vendor(site_count=1)
+async def test_two_replies_prove_nothing_because_one_witness_may_have_lost_its_disk(
+    vendor: SimulatedVendor,
+) -> None:
+    await merge_releases(vendor.session, "first")
+    await vendor.deliver_updates()
+    vendor.sites[0].append_command(Withdraw())
+    await vendor.witness_log(vendor.sites[0], witness_count=2)  # The quorum's third member has lost it.
+    for host in vendor.witnesses[:2]:
+        host.kill_process()
+    with pytest.raises(UnavailableError, match="may be behind"):
+        await preview_merge(vendor.session, "second")
 
 
 @simulate_vendor(site_count=1)
@@ -114,7 +131,7 @@ async def test_merge_waits_while_no_witness_can_show_a_lost_withdrawal(vendor: S
     vendor.sites[0].append_command(Withdraw())
     await vendor.witness_log(vendor.sites[0])
     session = dataclasses.replace(vendor.session, outbound_http=BlockedClient())
-    with pytest.raises(UnavailableError, match="a quorum of its witnesses has not replied"):
+    with pytest.raises(UnavailableError, match="too few of its witnesses have replied"):
         await merge_releases(session, "week")
     assert [item.is_checked for item in await fetch_fleet_status(session, START_DATE)] == [False]
     await vendor.deliver_log(vendor.sites[0])
@@ -176,7 +193,7 @@ async def test_withdrawal_binds_under_a_roster_of_four_in_six(vendor: SimulatedV
         host.kill_process()
         with pytest.raises(UnavailableError, match=cause):
             await preview_merge(vendor.session, "second")
-    await vendor.start_hosts(vendor.witnesses[:1])
+    await vendor.start_hosts(vendor.witnesses[:2])
     await vendor.deliver_log(site)
     assert (await merge_releases(vendor.session, "second")).exclusion_counts == {"withdrawn": 2}
 
@@ -198,11 +215,13 @@ def test_conclusive_verdict_never_misses_what_a_quorum_cosigned() -> None:
         positions = {
             each.url: witnessed if each.url in quorum_urls else mirrored
             for each in witnesses
-            if generator.random() < 0.5
+            if generator.random() < 0.75
         }
         holder_urls = [url for url in positions if url in quorum_urls]
-        if len(holder_urls) > 1:
-            positions[generator.choice(holder_urls)] = mirrored  # It has lost its disk.
+        if holder_urls:
+            positions[holder_urls.pop(generator.randrange(len(holder_urls)))] = (
+                mirrored  # It has lost its disk.
+            )
         roster = replace(chain.roster, witnesses=witnesses, witness_threshold=threshold)
         verdict = judge_replies(MirroredSite(chain.enrolment, mirrored, roster), positions)
         assert verdict.position == (witnessed if holder_urls else mirrored)

@@ -75,7 +75,7 @@ async def test_merge_inherits_the_last_settings_but_not_the_algorithm(vendor: Si
     recipe = Recipe(algorithm=1, learning_rate=-3)
     await vendor.deliver_updates()
     await merge_releases(vendor.session, "first", recipe)
-    for retried_recipe in (None, Recipe(learning_rate=-3)):  # As after an upgrade.
+    for retried_recipe in (None, recipe):
         assert (await merge_releases(vendor.session, "first", retried_recipe)).duplicate
     await publish_model(vendor.session, "tuned", await fetch_model(vendor.session), 1)
     assert (await merge_releases(vendor.session, "second")).recipe == replace(recipe, algorithm=2)

@@ -87,7 +87,7 @@ async def test_renamed_update_does_not_double_its_sites_share(vendor: SimulatedV
     )
     (weights,) = decode_model(await fetch_model(vendor.session)).values()
     assert weights == pytest.approx([0.25, 0.25, 0, 0], abs=1e-3)
-    assert (await merge_releases(vendor.session, "first", Recipe())).duplicate
+    assert (await merge_releases(vendor.session, "first")).duplicate
     assert (await recompute_version(vendor.session)).statistics[1].totals == [50, 50, 0, 0]
     assert (await merge_releases(vendor.session, "second")).recipe == Recipe()
 

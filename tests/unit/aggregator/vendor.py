@@ -1,6 +1,7 @@
 """A vendor on the simulator's fake runtime, with sites whose logs the test builds by hand."""
 
 import asyncio
+import dataclasses
 import datetime
 import functools
 from collections.abc import Awaitable, Callable, Sequence
@@ -24,7 +25,7 @@ from egressgate.tlog.merkle import build_consistency_proof
 from egressgate.tlog.witness_protocol import AddCheckpoint, parse_size_conflict
 from egressgate.transport.config import TlsConfig
 from egressgate.transport.group_client import GroupClient
-from egressgate.transport.interfaces import PeerIdentity, Request
+from egressgate.transport.interfaces import PeerIdentity, Request, Response
 from egressgate.transport.rpc import call_endpoint
 from egressgate.transport.signed import Credentials
 from egressgate.witness.config import WitnessConfig
@@ -86,6 +87,18 @@ def build_delivery(site: SiteLogBuilder, start: int = 0, **changes) -> shard.Del
         checkpoint=site.sign_checkpoint(),
     )
     return replace(delivery, **changes)
+
+
+def intercept_requests(
+    session: Session, intercept: Callable[[Request], Awaitable[Response | None]]
+) -> Session:
+    """Return a session that awaits `intercept` before each request, and sends it unless that has a reply."""
+
+    class InterceptingClient:
+        async def send_request(self, url: str, request: Request, timeout_seconds: float) -> Response:
+            return await intercept(request) or await session.http.send_request(url, request, timeout_seconds)
+
+    return dataclasses.replace(session, http=InterceptingClient())
 
 
 class SimulatedVendor:

@@ -1,0 +1,42 @@
+"""What the model log stores for merges outside its tree: sites' newest withdrawals, and merge reports.
+
+A replica of 0.3.0 answers `NotFoundError` to each of these endpoints. Only the leader serves them.
+"""
+
+from egressgate.api.log import MAX_BATCH_BYTES, MAX_ROSTER_CHAIN_BYTES, Acknowledgement, Empty, Message
+from egressgate.ledger.canonical import Count, Digest
+from egressgate.lineage.recipe import Recipe
+from egressgate.transport.rpc import Endpoint
+
+# By `Enrolment.origin`: the generation of the site's newest registered withdrawal, and the log size with it.
+Positions = dict[str, tuple[Count, Count]]
+
+
+class WithdrawalPositions(Message, frozen=True, kw_only=True):
+    positions: Positions
+
+
+class MergeReport(Message, frozen=True, kw_only=True):
+    """What the merge that built a version knew, and the version's payload does not hold."""
+
+    manifest_sha256: Digest
+    requested_recipe: Recipe
+    deferred_sites: dict[str, str] | None  # None if unknown.
+    unchecked_sites: list[str]
+    # The withdrawals after the version's ranges that match none of its releases.
+    checked_withdrawals: Positions
+
+
+class MergeReportRequest(Message, frozen=True, kw_only=True):
+    manifest_sha256: Digest
+
+
+# Unsigned: the request proves that a withdrawal is witnessed. Idempotent. After the reply, every version
+# that uses a release of the site without having read the withdrawal is either witnessed or refused.
+REGISTER_WITHDRAWAL = Endpoint("/v1/register-withdrawal", Acknowledgement, Empty, 2 * MAX_ROSTER_CHAIN_BYTES)
+
+# Role operator.
+READ_WITHDRAWAL_POSITIONS = Endpoint("/v1/withdrawal-positions", Empty, WithdrawalPositions)
+# Idempotent. It precedes the submission of the version.
+STORE_MERGE_REPORT = Endpoint("/v1/store-merge-report", MergeReport, Empty, MAX_BATCH_BYTES)
+READ_MERGE_REPORT = Endpoint("/v1/merge-report", MergeReportRequest, MergeReport)

@@ -1,0 +1,88 @@
+"""Orders sites' withdrawals with versions, so that a delayed or concurrent merge cannot ignore one.
+
+The position of each site's newest withdrawal is a replicated setting. It also shows that a restored mirror
+is behind, whichever witnesses the site has.
+"""
+
+import asyncio
+from collections.abc import Callable
+
+import msgspec
+
+from egressgate.api.log import Acknowledgement, Empty
+from egressgate.api.merge_state import Positions, WithdrawalPositions
+from egressgate.errors import ConflictError, InputError, UnavailableError
+from egressgate.ledger.chain import RosterChain, RosterNotes
+from egressgate.ledger.site_ledger import SiteLedger
+from egressgate.lineage.model_ledger import ModelLedger
+from egressgate.lineage.usage import find_withdrawal
+from egressgate.modellog.merge_reports import find_report
+from egressgate.signedlog.log import SignedLog
+from egressgate.tlog.merkle import hash_leaf, verify_inclusion
+from egressgate.tlog.note import parse_note
+from egressgate.transport.fair_share import FairShare
+from egressgate.transport.interfaces import Request
+
+# Until every replica has it, a later leader may not check versions against the positions.
+WITHDRAWAL_FEATURE = "withdrawal-positions"
+_SETTING_PREFIX = "withdrawal-position/1/"
+_decode_position = msgspec.msgpack.Decoder(tuple[int, int]).decode
+
+
+class WithdrawalRegistry:
+    def __init__(
+        self, log: SignedLog[ModelLedger], verify_site_chain: Callable[[RosterNotes], RosterChain]
+    ) -> None:
+        # Held from `check_version` until that version is committed, and while a position is committed.
+        self.commit_lock = asyncio.Lock()
+        self._log = log
+        self._verify_site_chain = verify_site_chain
+        self._share = FairShare()
+
+    async def register_withdrawal(self, proof: Acknowledgement, request: Request) -> Empty:
+        log = self._log
+        log.require_leadership()
+        # 1. The site's log has a witnessed withdrawal at this position.
+        chain = self._verify_site_chain(proof.roster_notes)
+        await self._share.wait_for_turn(chain.enrolment.origin, len(request.body))
+        checkpoint = chain.roster.verify_checkpoint(parse_note(proof.checkpoint))
+        verify_inclusion(proof.index, checkpoint.size, hash_leaf(proof.entry), proof.proof, checkpoint.root)
+        if find_withdrawal(SiteLedger.decode_entry(proof.entry)) is None:
+            raise InputError(f"entry {proof.index} is not a withdrawal")
+
+        # 2. Every later version is checked against it. This needs neither the witnesses nor the mirror.
+        name, position = _SETTING_PREFIX + chain.enrolment.origin, (chain.roster.generation, proof.index + 1)
+        async with self.commit_lock:
+            await log.confirm_leadership()
+            if (value := log.store.settings.get(name)) is None or _decode_position(value) < position:
+                await log.commit_setting(name, msgspec.msgpack.encode(position))
+        await log.features.require_feature(WITHDRAWAL_FEATURE)
+
+        # 3. Every earlier version is witnessed, so an audit that starts after the reply shows it.
+        if log.halt_reason is not None:
+            raise UnavailableError(log.halt_reason)
+        if versions := log.store.state.versions:
+            await log.acknowledge_leaf(versions[-1].index)
+        return Empty()
+
+    async def read_positions(self, _message: Empty, _request: Request) -> WithdrawalPositions:
+        await self._log.confirm_leadership()
+        return WithdrawalPositions(positions=self._load_positions())
+
+    def check_version(self, state: ModelLedger) -> None:
+        """Raise `ConflictError` if the newest version of `state` uses a site with an unread withdrawal."""
+        positions = self._load_positions()
+        report = find_report(self._log, state.versions[-1].entry.manifest_sha256)
+        checked_positions = report.checked_withdrawals if report else {}
+        for usage in state.sites:
+            if usage.release_count and usage.ranges and usage.origin in positions:
+                read_position = (len(usage.ranges) - 1, usage.ranges[-1].end)
+                if max(read_position, checked_positions.get(usage.origin, (0, 0))) < positions[usage.origin]:
+                    raise ConflictError(f"{usage.site} has a withdrawal that this merge has not read")
+
+    def _load_positions(self) -> Positions:
+        return {
+            name.removeprefix(_SETTING_PREFIX): _decode_position(value)
+            for name, value in self._log.store.settings.items()
+            if name.startswith(_SETTING_PREFIX)
+        }

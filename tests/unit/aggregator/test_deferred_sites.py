@@ -1,0 +1,119 @@
+"""Which sites a merge defers, and what a repeat of its label reports."""
+
+import asyncio
+import dataclasses
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from egressgate.aggregator.fleet import fetch_fleet_status
+from egressgate.aggregator.inspection import list_versions
+from egressgate.aggregator.inventory import locate_sites
+from egressgate.aggregator.session import Session
+from egressgate.aggregator.versions import merge_preview, merge_releases, preview_merge
+from egressgate.api.merge_state import STORE_MERGE_REPORT
+from egressgate.api.vendor import READ_INVENTORY, READ_RANGES
+from egressgate.errors import ConflictError, NotFoundError, UnavailableError
+from egressgate.ledger.roster import Mirror
+from egressgate.lineage.recipe import Recipe
+from egressgate.transport.error_body import encode_error
+from egressgate.transport.interfaces import Request, Response
+from tests.support.site_log import START_DATE, VENDOR_KEY
+from tests.unit.aggregator.vendor import SimulatedVendor, intercept_requests, simulate_vendor
+
+
+def fail_requests(session: Session, path: str, error_type: type[NotFoundError | UnavailableError]) -> Session:
+    async def reply_with_error(request: Request) -> Response | None:
+        return encode_error(error_type("injected")) if request.path == path else None
+
+    return intercept_requests(session, reply_with_error)
+
+
+def configure_shards(session: Session, *shards: Mirror) -> Session:
+    return dataclasses.replace(session, config=SimpleNamespace(shards=shards))
+
+
+@simulate_vendor(shard_count=2)
+async def test_pin_and_repeated_label_report_the_deferred_sites(vendor: SimulatedVendor) -> None:
+    await vendor.deliver_updates()
+    for host in vendor.shards[1]:
+        host.kill_process()
+    preview, file = await preview_merge(vendor.session, "week")
+    assert list(preview.deferred_sites) == ["site-0001"]
+    assert (await merge_preview(vendor.session, "week", file)).deferred_sites == preview.deferred_sites
+    assert (await merge_releases(vendor.session, "week")).deferred_sites == preview.deferred_sites
+
+
+@simulate_vendor()
+async def test_label_from_before_an_upgrade_repeats_with_unknown_deferred_sites(
+    vendor: SimulatedVendor,
+) -> None:
+    await vendor.deliver_updates()
+    session = fail_requests(vendor.session, STORE_MERGE_REPORT.path, NotFoundError)
+    assert (await merge_releases(session, "week", Recipe(algorithm=2))).deferred_sites == {}
+    repeat = await merge_releases(vendor.session, "week", Recipe())
+    assert (repeat.duplicate, repeat.deferred_sites, repeat.unchecked_sites) == (True, None, None)
+
+
+@simulate_vendor()
+async def test_label_conflicts_with_another_algorithm_or_another_dry_run(vendor: SimulatedVendor) -> None:
+    async def deliver_count(site) -> None:
+        site.append_leaf(site.build_release("tasks"))
+        await vendor.deliver_log(site)
+
+    recipe = Recipe(algorithm=1)
+    await deliver_count(vendor.sites[0])
+    _, shorter_file = await preview_merge(vendor.session, "week", recipe)
+    await deliver_count(vendor.sites[1])
+    _, excluding_file = await preview_merge(vendor.session, "week", recipe, ["site-0001"])
+    await merge_releases(vendor.session, "week", recipe)
+    for file in (shorter_file, excluding_file):
+        with pytest.raises(ConflictError, match="other parameters"):
+            await merge_preview(vendor.session, "week", file)
+    with pytest.raises(ConflictError, match="other parameters"):
+        await merge_releases(vendor.session, "week", Recipe())
+
+
+@simulate_vendor(shard_count=2)
+async def test_merge_fails_while_it_cannot_read_an_excluded_site(vendor: SimulatedVendor) -> None:
+    await vendor.deliver_updates()
+    for host in vendor.shards[1]:
+        host.kill_process()
+    with pytest.raises(UnavailableError, match="cannot exclude site-0001"):
+        await merge_releases(vendor.session, "week", excluded_sites=["site-0001"])
+    assert await list_versions(vendor.session) == []
+    await vendor.start_hosts(vendor.shards[1])
+    site_size_bytes = sum(len(leaf.entry) + len(leaf.payload) for leaf in vendor.sites[0].leaves)
+    result = await merge_releases(vendor.session, "week", None, ["site-0001"], site_size_bytes)
+    assert (result.release_count, result.exclusion_counts) == (2, {"excluded-site": 2})
+
+
+@simulate_vendor()
+async def test_page_may_take_longer_than_the_timeout_of_a_silent_shard(vendor: SimulatedVendor) -> None:
+    async def delay_page(request: Request) -> None:
+        await asyncio.sleep(100 if request.path == READ_RANGES.path else 0)
+
+    await vendor.deliver_updates()
+    session = dataclasses.replace(intercept_requests(vendor.session, delay_page), timeout_seconds=600)
+    assert (await merge_releases(session, "week")).release_count == 4
+
+
+@simulate_vendor(site_count=1)
+async def test_site_is_unknown_unless_its_shard_says_whether_it_has_moved(vendor: SimulatedVendor) -> None:
+    await vendor.deliver_log(vendor.sites[0])
+    session = fail_requests(vendor.session, READ_INVENTORY.path, UnavailableError)
+    session = configure_shards(session, *vendor.mirrors)
+    assert [site.state for site in await fetch_fleet_status(session, START_DATE)] == ["unknown"]
+    with pytest.raises(UnavailableError, match="shard-0 is unreachable"):
+        await merge_releases(session, "week")
+
+
+@simulate_vendor(site_count=1, shard_count=2)
+async def test_moved_site_is_found_on_the_only_listed_shard(vendor: SimulatedVendor) -> None:
+    (site,) = vendor.sites
+    enrolment = replace(site.ledger.chain.enrolment, mirror=vendor.mirrors[1])
+    site.append_roster(enrolment=enrolment.sign_note(VENDOR_KEY))
+    site.append_handover()
+    await vendor.deliver_log(site)
+    assert await locate_sites(configure_shards(vendor.session, vendor.mirrors[1])) == ({0: enrolment}, {})

@@ -1,0 +1,137 @@
+"""The model log refuses a version that has not read a withdrawal which the site has registered."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from egressgate.aggregator.inspection import list_versions
+from egressgate.aggregator.versions import merge_preview, merge_releases, preview_merge
+from egressgate.api.log import Acknowledgement
+from egressgate.api.merge_state import REGISTER_WITHDRAWAL, STORE_MERGE_REPORT
+from egressgate.errors import AuthorizationError, InputError, UnavailableError, VerificationError
+from egressgate.ledger.commands import Pause, Withdraw
+from egressgate.tlog.merkle import build_inclusion_proof
+from egressgate.transport.group_client import GroupClient
+from egressgate.transport.interfaces import Request
+from tests.support.site_log import START_DATE, SiteLogBuilder, derive_key
+from tests.unit.aggregator.vendor import (
+    TIMEOUT_SECONDS,
+    SimulatedVendor,
+    change_enrolment,
+    intercept_requests,
+    simulate_vendor,
+)
+
+
+def prove_last_entry(site: SiteLogBuilder) -> Acknowledgement:
+    return Acknowledgement(
+        index=site.tree.size - 1,
+        entry=site.leaves[-1].entry,
+        proof=build_inclusion_proof(site.tree.size - 1, site.tree.size, site.tree.read_subtree),
+        checkpoint=site.sign_checkpoint(),
+        roster_notes=site.ledger.roster_notes,
+    )
+
+
+async def register_proof(vendor: SimulatedVendor, proof: Acknowledgement) -> None:
+    client = GroupClient(vendor.world.create_client("owner"), vendor.session.model_log_urls)
+    await client.call(REGISTER_WITHDRAWAL, proof, TIMEOUT_SECONDS)
+
+
+async def withdraw_releases(vendor: SimulatedVendor, selection: Withdraw) -> None:
+    site = vendor.sites[0]
+    site.append_command(selection)
+    await vendor.deliver_log(site)
+    await register_proof(vendor, prove_last_entry(site))
+
+
+def withdraw_before_submissions(vendor: SimulatedVendor, selections: list[Withdraw]) -> None:
+    client = vendor.session.model_log_client
+    submit_version = client.submit_version
+
+    async def withdraw_and_submit(payload) -> None:
+        if selections:
+            await withdraw_releases(vendor, selections.pop())
+        await submit_version(payload)
+
+    client.submit_version = withdraw_and_submit
+
+
+@simulate_vendor()
+async def test_version_that_was_built_before_a_withdrawal_is_built_again(vendor: SimulatedVendor) -> None:
+    await vendor.deliver_updates()
+    withdraw_before_submissions(vendor, [Withdraw()])
+    result = await merge_releases(vendor.session, "week")
+    assert (result.version, result.release_count, result.exclusion_counts) == (1, 2, {"withdrawn": 2})
+
+
+@simulate_vendor()
+async def test_site_that_withdraws_during_every_attempt_is_deferred(vendor: SimulatedVendor) -> None:
+    await vendor.deliver_updates()
+    withdraw_before_submissions(vendor, [Withdraw(queries=("update",))] * 100)
+    result = await merge_releases(vendor.session, "week")
+    assert (result.release_count, list(result.deferred_sites)) == (2, ["site-0000"])
+
+
+@simulate_vendor()
+async def test_withdrawal_binds_if_neither_the_mirror_nor_a_vendor_witness_has_it(
+    vendor: SimulatedVendor,
+) -> None:
+    site = vendor.sites[0]
+    site.append_command(Withdraw(queries=("other",)))
+    earlier_proof = prove_last_entry(site)
+    await vendor.deliver_updates()
+    site.append_command(Withdraw())
+    for proof in (prove_last_entry(site), earlier_proof):
+        await register_proof(vendor, proof)
+    vendor.find_leader(vendor.model_log).kill_process()
+    assert "a withdrawal shows" in (await merge_releases(vendor.session, "first")).deferred_sites["site-0000"]
+    await vendor.deliver_log(site)
+    assert (await merge_releases(vendor.session, "second")).exclusion_counts == {"withdrawn": 2}
+
+
+@simulate_vendor()
+async def test_pinned_merge_is_logged_after_a_withdrawal_that_matches_nothing(
+    vendor: SimulatedVendor,
+) -> None:
+    await vendor.deliver_updates(1)
+    _, file = await preview_merge(vendor.session, "week")
+    await withdraw_releases(vendor, Withdraw(first_window=START_DATE))
+    assert (await merge_preview(vendor.session, "week", file)).release_count == 4
+
+
+@simulate_vendor()
+async def test_merge_that_fails_for_lack_of_witnesses_commits_nothing(vendor: SimulatedVendor) -> None:
+    async def kill_witnesses(request: Request) -> None:
+        if request.path == STORE_MERGE_REPORT.path and vendor.witnesses[0].is_running:
+            for host in vendor.witnesses:
+                host.kill_process()
+
+    await vendor.deliver_updates()
+    with pytest.raises(UnavailableError):
+        await merge_releases(intercept_requests(vendor.session, kill_witnesses), "week")
+    await asyncio.sleep(TIMEOUT_SECONDS)
+    await vendor.start_hosts(vendor.witnesses)
+    assert await list_versions(vendor.session) == []
+
+
+@simulate_vendor()
+async def test_only_a_witnessed_withdrawal_of_an_enrolled_site_is_registered(vendor: SimulatedVendor) -> None:
+    await vendor.deliver_updates()
+    site = vendor.sites[0]
+    foreign_site = change_enrolment(SiteLogBuilder(), derive_key("other-vendor"))
+    site.append_command(Pause())
+    pause_proof = prove_last_entry(site)
+    for each in (site, foreign_site):
+        each.append_command(Withdraw())
+    proof = prove_last_entry(site)
+    for invalid_proof, error_type in [
+        (pause_proof, InputError),
+        (prove_last_entry(foreign_site), AuthorizationError),
+        (replace(proof, index=proof.index - 1), VerificationError),
+        (replace(proof, checkpoint=site.sign_checkpoint(witness_times=())), VerificationError),
+    ]:
+        with pytest.raises(error_type):
+            await register_proof(vendor, invalid_proof)
+    assert (await merge_releases(vendor.session, "week")).release_count == 4
