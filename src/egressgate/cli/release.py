@@ -46,7 +46,11 @@ def release_outcomes(
     ] = None,
     base_version: Annotated[
         int | None,
-        typer.Option(metavar="N", min=0, help="The model version that the updates were computed on."),
+        typer.Option(
+            metavar="N",
+            min=0,
+            help="The model version that the updates were computed on. Default: that in _SUCCESS.",
+        ),
     ] = None,
     is_dry_run: Annotated[
         bool, typer.Option("--dry-run", help="Show skipped rows and cost; charge and send nothing.")

@@ -2,6 +2,7 @@
 
 import asyncio
 import threading
+import zlib
 from collections import Counter
 from collections.abc import Iterable, Iterator
 from contextlib import closing
@@ -23,7 +24,7 @@ from egressgate.releaser.options import (
 from egressgate.releaser.readers.segments import list_segments, read_segments
 from egressgate.releaser.results import Diagnostics, QueryDiagnostics, RowStatus, Totals
 from egressgate.releaser.sources.checksums import verify_checksums
-from egressgate.releaser.sources.copies import find_equal_files
+from egressgate.releaser.sources.copies import check_reordered_files, find_equal_files
 from egressgate.releaser.sources.files import (
     FileListing,
     Location,
@@ -139,6 +140,7 @@ def compute_file_totals(
         causes.add_anomalies(
             find_equal_files(counts.by_file, counts.boundary_unit_hashes, read_unit_hashes, column_names)
         )
+        check_reordered_files(counts.by_file, counts.unit_checksums, read_unit_hashes, column_names)
     query_diagnostics = {query.name: results[query.name][1] for query in layout.queries}
     causes.add_anomalies(_list_table_anomalies(layout, accumulator.ambiguous_unit_count, query_diagnostics))
     return Totals(
@@ -159,6 +161,7 @@ class _RowCounts:
     def __init__(self) -> None:
         self.by_file = Counter[OutcomeFile]()
         self.boundary_unit_hashes: dict[OutcomeFile, tuple[bytes, bytes]] = {}  # Of the first and last rows.
+        self.unit_checksums = Counter[OutcomeFile]()  # Of plain text files. They ignore the order of rows.
         self.null_unit_count = self.unregistered_unit_count = 0
 
     def add_batch(self, batch: EncodedBatch, sources: list[tuple[OutcomeFile, int]]) -> None:
@@ -171,6 +174,10 @@ class _RowCounts:
             if row_count:
                 first_hash, _ = self.boundary_unit_hashes.get(file) or (get_unit_hash(row), b"")
                 self.boundary_unit_hashes[file] = first_hash, get_unit_hash(row + row_count - 1)
+            if file.format in ("csv", "jsonl") and file.codec is None:
+                hashes = batch.units.key_hashes[8 * row : 8 * (row + row_count)]
+                # The low half of Adler-32 is a sum of the bytes.
+                self.unit_checksums[file] = zlib.adler32(hashes, self.unit_checksums[file]) & 0xFFFF
             self.by_file[file] += row_count
             row += row_count
         self.null_unit_count += statuses.count(RowStatus.NULL_VALUE)

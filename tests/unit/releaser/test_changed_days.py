@@ -310,3 +310,18 @@ def test_marker_that_is_copied_before_its_parts_holds_the_day_back_until_they_ar
     (path := publish_day(tmp_path, 1).directory / "a.csv").unlink()
     run_scenario(scenario)
     assert "a.csv: the marker lists this file, but it is missing" in caplog.text
+
+
+@pytest.mark.xfail(strict=True, reason="an early marker without a list looks like a day without rows")
+def test_empty_marker_that_precedes_its_files_releases_no_empty_table(
+    tmp_path: Path, submissions: list[tuple[int, int | None]]
+) -> None:
+    async def scenario(site: ClientSite) -> None:
+        async with run_scheduler(site, tmp_path):
+            await list_released_ages(site, 0)
+            path.write_text(CSV)
+            await list_released_ages(site, 1)
+
+    (path := publish_unlisted_day(tmp_path) / "a.csv").unlink()
+    run_scenario(scenario)
+    assert submissions == [(2, None)]

@@ -38,3 +38,10 @@ def test_file_that_differs_from_its_checksum_is_refused(
         path.write_bytes(damaged_data)
         with pytest.raises(InputError, match=f"a.csv: the file does not match .*{name}"):
             compute_values(PLAN, tmp_path)
+
+
+@pytest.mark.xfail(strict=True, reason="without a checksum, it has the bytes of a shorter, complete file")
+def test_text_file_that_is_cut_between_rows_is_refused(tmp_path: Path) -> None:
+    (tmp_path / "a.csv").write_bytes(DATA[:512])
+    with pytest.raises(InputError):
+        compute_values(PLAN, tmp_path)

@@ -244,3 +244,38 @@ def test_large_equal_files_are_copies_unless_the_plan_reads_their_partition(
             compute_totals(plan, tmp_path, ["rows"], is_unattended=True)
     else:
         assert compute_totals(plan, tmp_path, ["rows"]).diagnostics.row_count == 2 * unit_count
+
+
+@pytest.mark.parametrize(("unit_count", "is_copy"), [(100, True), (99, True), (100, False)])
+def test_large_export_with_the_same_lines_in_another_order_is_refused(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, unit_count: int, is_copy: bool
+) -> None:
+    monkeypatch.setattr("egressgate.releaser.sources.copies._BLOCK_SIZE_BYTES", 7)
+    units, values = [index % unit_count for index in range(200)], range(200)
+    for name, columns in (
+        ("a.csv", (units, values)),
+        ("b.csv", (units[::-1], values[:: -1 if is_copy else 1])),
+    ):
+        write_files(tmp_path, name, text="unit,x\n" + "".join(map("{},{}\n".format, *columns)))
+    if (unit_count, is_copy) == (100, True):
+        with pytest.raises(InputError, match="same content"):
+            compute_totals(PLAN, tmp_path, is_unattended=True)
+    else:
+        assert compute_totals(PLAN, tmp_path).diagnostics.row_count == 400
+
+
+def test_small_parts_are_refused_only_if_every_file_has_a_copy(tmp_path: Path) -> None:
+    for index in range(34):
+        write_files(tmp_path, f"a{index}.csv", f"b{index}.csv", text=f"unit\na{index}\nb{index}\nc{index}\n")
+    with pytest.raises(InputError, match="same content"):
+        compute_totals(PLAN, tmp_path, is_unattended=True)
+    write_files(tmp_path, "c.csv")
+    assert compute_totals(PLAN, tmp_path, is_unattended=True).diagnostics.causes == {"equal_files": 34}
+
+
+@pytest.mark.xfail(strict=True, reason="a second export in other parts looks like a table with repeated rows")
+def test_second_export_with_other_part_boundaries_is_refused(tmp_path: Path) -> None:
+    for name, units in (("a.csv", range(200)), ("b0.csv", range(100)), ("b1.csv", range(100, 200))):
+        write_table(tmp_path / name, {"unit": units})
+    with pytest.raises(InputError):
+        compute_totals(PLAN, tmp_path)

@@ -3,9 +3,13 @@
 import hashlib
 import posixpath
 import re
+import zlib
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Hashable, Iterable, Iterator, Mapping, Sequence
 from contextlib import closing
+from functools import partial
+
+import pyarrow as pa
 
 from egressgate.errors import InputError
 from egressgate.privacy.plan import normalize_label
@@ -15,11 +19,12 @@ from egressgate.releaser.sources.file_names import remove_copy_affix, split_file
 from egressgate.releaser.sources.outcome_file import OutcomeFile
 from egressgate.releaser.sources.prefetch import Prefetcher
 
-_SAMPLE_SIZE_BYTES = 4096
+_SAMPLE_SIZE_BYTES, _BLOCK_SIZE_BYTES = 4096, 2**18
 # Separate calls of OutcomeWriter can write the same few rows. It gives each such part a random name.
 _GENERATED_NAME_PATTERN = re.compile(r"[0-9a-f]{32}\.(egrows|egtable|jsonl|parquet)")
 _MAX_COINCIDENT_ROW_COUNT = 9
 _MIN_REPEATED_PART_UNIT_COUNT, _MIN_REPEATED_EXPORT_UNIT_COUNT = 10, 100
+_MIN_WHOLE_DAY_PART_UNIT_COUNT = 3
 
 
 def check_copy_names(files: Sequence[OutcomeFile]) -> None:
@@ -47,14 +52,7 @@ def find_equal_files(
     def get_key(file: OutcomeFile) -> Hashable:
         name, row_count = posixpath.basename(file.path), row_counts[file]
         is_own_part = row_count <= _MAX_COINCIDENT_ROW_COUNT and _GENERATED_NAME_PATTERN.fullmatch(name)
-        return (
-            file.size_bytes,
-            row_count,
-            frozenset(
-                item for item in file.partition_values.items() if normalize_label(item[0]) in column_names
-            ),
-            name if is_own_part else None,
-        )
+        return row_count, _select_partitions(file, column_names), name if is_own_part else None
 
     groups = _group_files(
         _group_files(
@@ -62,18 +60,56 @@ def find_equal_files(
         ),
         get_key,
     )
-    for hash_files in (_hash_samples, _hash_contents):
-        files = [file for group in groups for file in group]
-        groups = _group_files(groups, dict(zip(files, hash_files(files), strict=True)).get)
+    for hash_files in (_hash_samples, partial(_hash_contents, hash_stream=_hash_bytes)):
+        groups = _group_by_hashes(groups, hash_files)
+    # Chance does not give every file the same number of copies.
+    is_whole_day = all(len(group) * len(groups) == len(boundary_unit_hashes) for group in groups)
+    min_unit_count = _MIN_WHOLE_DAY_PART_UNIT_COUNT if is_whole_day else _MIN_REPEATED_PART_UNIT_COUNT
     repeated_hashes: set[int] = set()
+    has_enough_rows = sum(row_counts[group[0]] for group in groups) >= _MIN_REPEATED_EXPORT_UNIT_COUNT
     for group in groups:
-        if row_counts[group[0]] >= _MIN_REPEATED_PART_UNIT_COUNT:
+        if has_enough_rows and row_counts[group[0]] >= min_unit_count:
             hashes = read_unit_hashes(group[0], _MIN_REPEATED_EXPORT_UNIT_COUNT)
-            repeated_hashes |= hashes if len(hashes) >= _MIN_REPEATED_PART_UNIT_COUNT else set()
+            repeated_hashes |= hashes if len(hashes) >= min_unit_count else set()
         if len(repeated_hashes) >= _MIN_REPEATED_EXPORT_UNIT_COUNT:
             raise InputError(f"{_join_paths(group)}: {Cause.EQUAL_FILES.value}")
         for copies in _group_files([group], lambda file: frozenset(file.partition_values.items())):
             yield Anomaly(Cause.EQUAL_FILES, _join_paths(copies), len(copies) - 1)
+
+
+def check_reordered_files(
+    row_counts: Mapping[OutcomeFile, int],
+    unit_checksums: Mapping[OutcomeFile, int],
+    read_unit_hashes: Callable[[OutcomeFile, int], set[int]],
+    column_names: Collection[str],
+) -> None:
+    """Raise InputError if two text files of many units have the same lines, in any order."""
+
+    def get_key(file: OutcomeFile) -> Hashable:
+        return file.size_bytes, row_counts[file], unit_checksums[file], _select_partitions(file, column_names)
+
+    files = [file for file in unit_checksums if row_counts[file] >= _MIN_REPEATED_EXPORT_UNIT_COUNT]
+    for group in _group_by_hashes(
+        _group_files([files], get_key), partial(_hash_contents, hash_stream=_hash_lines)
+    ):
+        if (
+            len(read_unit_hashes(group[0], _MIN_REPEATED_EXPORT_UNIT_COUNT))
+            >= _MIN_REPEATED_EXPORT_UNIT_COUNT
+        ):
+            raise InputError(f"{_join_paths(group)}: {Cause.EQUAL_FILES.value}")
+
+
+def _select_partitions(file: OutcomeFile, column_names: Collection[str]) -> Hashable:
+    return frozenset(
+        item for item in file.partition_values.items() if normalize_label(item[0]) in column_names
+    )
+
+
+def _group_by_hashes(
+    groups: list[list[OutcomeFile]], hash_files: Callable[[list[OutcomeFile]], Iterable[Hashable]]
+) -> list[list[OutcomeFile]]:
+    files = [file for group in groups for file in group]
+    return _group_files(groups, dict(zip(files, hash_files(files), strict=True)).get)
 
 
 def _check_related_names(files: list[OutcomeFile]) -> None:
@@ -125,12 +161,28 @@ def _hash_sample(file: OutcomeFile) -> bytes:
     return hashlib.sha256(b"".join(samples)).digest()
 
 
-def _hash_contents(files: list[OutcomeFile]) -> Iterable[bytes]:
+def _hash_contents(
+    files: list[OutcomeFile], hash_stream: Callable[[pa.NativeFile], Hashable]
+) -> Iterable[Hashable]:
     with closing(Prefetcher([file.forecast_ranges() for file in files])) as prefetcher:
         for index, file in enumerate(files):
             with file.open_stream() as source:
-                yield hashlib.file_digest(source, "sha256").digest()
+                yield hash_stream(source)
             prefetcher.finish_segment(index)
+
+
+def _hash_bytes(source: pa.NativeFile) -> bytes:
+    return hashlib.file_digest(source, "sha256").digest()
+
+
+def _hash_lines(source: pa.NativeFile) -> int:
+    """Ignore their order. Each CRC is squared, because it is linear, and swapped cells could cancel out."""
+    total = checksum = 0
+    while block := source.read(_BLOCK_SIZE_BYTES):
+        first_line, *lines = block.split(b"\n")
+        *checksums, checksum = zlib.crc32(first_line, checksum), *map(zlib.crc32, lines)
+        total += sum(each**2 for each in checksums)
+    return total + checksum**2
 
 
 def _join_paths(files: list[OutcomeFile]) -> str:
