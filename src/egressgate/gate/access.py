@@ -1,6 +1,7 @@
 """What a replica tells clients about the roster, and how it enforces the roster on their certificates."""
 
 from egressgate.api.log import RosterView
+from egressgate.api.replica_serials import parse_member_id
 from egressgate.errors import AuthorizationError, UnavailableError
 from egressgate.gate.periods import GateLog
 from egressgate.ledger.revocation import compute_minimum_serials
@@ -20,6 +21,10 @@ def check_client_certificate(log: GateLog, request: Request) -> None:
     if (peer := request.peer) is None:
         return
     minimum_serial = compute_minimum_serials(log.store.state.roster_notes).get(peer.role, 0)
+    if peer.role == "gate" and log.store.state.size:
+        replicas = dict(enumerate(log.store.state.chain.roster.replicas))
+        if (member_id := parse_member_id(peer)) in replicas and peer.serial < replicas[member_id].serial:
+            raise AuthorizationError(f"the owner replaced this replica: {peer.name}, serial {peer.serial}")
     if peer.serial < minimum_serial:
         raise AuthorizationError(
             f"the owner revoked this {peer.role} certificate: its serial is {peer.serial}, and the minimum "

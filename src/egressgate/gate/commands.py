@@ -5,9 +5,11 @@ import contextlib
 import msgspec
 
 from egressgate.api.log import Acknowledgement, Bootstrap
+from egressgate.api.policy_version import PolicyVersion
 from egressgate.errors import ConflictError, InputError, RefusedError, UnavailableError
 from egressgate.gate.event_log import log_command
 from egressgate.gate.periods import GateLog, update_command_time
+from egressgate.gate.policy_version import check_policy_version, get_policy_version
 from egressgate.gate.stop import drop_pause, end_stop, get_held_pause, get_stop, hold_pause
 from egressgate.gate.withdrawals import exceeds_date, find_command_index, select_withdrawal_time
 from egressgate.ledger.commands import Action, ActivateFormat, Command, Pause, Resume, Withdraw
@@ -23,7 +25,11 @@ FORMAT_2_FEATURE = "format-2"
 
 
 async def submit_command(
-    log: GateLog, bootstrap: Bootstrap, command_note: str, payload: bytes
+    log: GateLog,
+    bootstrap: Bootstrap,
+    command_note: str,
+    payload: bytes,
+    version: PolicyVersion | None = None,
 ) -> Acknowledgement:
     """Log a command, unless it is logged already. It commits even while the clocks disagree."""
     await log.confirm_leadership()
@@ -41,8 +47,9 @@ async def submit_command(
         async with log.open_draft(is_time_required=False) as draft:
             if sequence >= draft.state.next_sequence:
                 time_seconds = await _select_entry_time(log, draft, command.action)
-                if isinstance(command.action, Resume) and get_stop(log) is not None:
-                    raise RefusedError("releases are stopped, so a signed pause must precede this resume")
+                check_policy_version(version, draft)
+                if isinstance(command.action, Resume):
+                    _check_resume(log, version)
                 with refuse_invalid_entry():
                     draft.add_entry(CommandEntry(time=time_seconds, command=command_note), payload)
 
@@ -61,6 +68,13 @@ async def submit_command(
     ):
         raise UnavailableError("the withdrawal is logged, but the aggregator has not received it yet")
     return await log.acknowledge_leaf(index)
+
+
+def _check_resume(log: GateLog, version: PolicyVersion | None) -> None:
+    if version is not None and version.stop_count < get_policy_version(log).stop_count:
+        raise RefusedError("releases stay paused, because they were stopped again after this resume began")
+    if get_stop(log) is not None:
+        raise RefusedError("releases are stopped, so a signed pause must precede this resume")
 
 
 async def _select_entry_time(log: GateLog, draft: Draft[SiteLedger], action: Action) -> int:

@@ -12,6 +12,11 @@ from egressgate.tlog.note import parse_note
 GateLog = SignedLog[SiteLedger]
 
 
+def estimate_time(log: GateLog) -> int:
+    """Return the agreed time, or else the leader's own. It is for predictions, and never for an entry."""
+    return log.estimate_time() or int(log.environment.get_time_seconds())
+
+
 def is_period_due(log: GateLog) -> bool:
     time_seconds = log.estimate_time()
     return time_seconds is not None and log.store.state.needs_period(time_seconds)

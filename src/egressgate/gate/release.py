@@ -7,6 +7,7 @@ from dataclasses import dataclass
 import msgspec
 
 from egressgate.api.gate import ReleaseOutcome, ReleaseReply, ReleaseRequest
+from egressgate.api.policy_version import PolicyVersion
 from egressgate.gate.delivery import Deliverer, get_deliverable_size
 from egressgate.gate.event_log import log_release
 from egressgate.gate.periods import GateLog
@@ -47,6 +48,7 @@ async def run_release(
     sequencer: Sequencer,
     deliverer: Deliverer,
     request: ReleaseRequest,
+    version: PolicyVersion | None,
     send_heartbeat: Callable[[float], None] | None,
 ) -> ReleaseReply:
     """Take a request through the steps of a release. After step 2, they also run with no client waiting."""
@@ -60,7 +62,7 @@ async def run_release(
     positions = _find_releases(log, request, request.totals)
     refusals: dict[str, str] = {}
     if new_queries := [query for query in request.totals if query not in positions]:
-        refusals = await sequencer.submit_request(request, new_queries)
+        refusals = await sequencer.submit_request(request, new_queries, version)
         committed = _find_releases(log, request, new_queries)
         log_release(request.window, [position.index for position in committed.values()], refusals)
         positions |= committed
@@ -84,6 +86,8 @@ async def run_release(
             lambda: log.store.heads[generation].delivered_size >= end, deadline - loop.time()
         )
 
+    if not new_queries and log.store.heads[generation].delivered_size < end:
+        await log.confirm_leadership()  # A later leader may have reported a receipt.
     delay_reason = log.delay_reason or sequencer.delay_reason or deliverer.delay_reason
     return _build_reply(log, request, generation, positions, refusals, delay_reason)
 

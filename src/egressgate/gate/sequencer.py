@@ -5,6 +5,7 @@ import contextlib
 from dataclasses import dataclass, field
 
 from egressgate.api.gate import ReleaseRequest
+from egressgate.api.policy_version import PolicyVersion
 from egressgate.errors import (
     ConflictError,
     EgressGateError,
@@ -15,7 +16,8 @@ from egressgate.errors import (
 )
 from egressgate.gate.noise_supply import NoiseSupply
 from egressgate.gate.periods import GateLog, is_period_due, update_time
-from egressgate.gate.stop import STOP_REFUSAL, get_stop
+from egressgate.gate.policy_version import OutdatedRequestError, check_policy_version
+from egressgate.gate.stop import STOP_REFUSAL, get_stop, repeat_lost_stop
 from egressgate.gate.withdrawals import WithdrawalIndex
 from egressgate.ledger.entries import ReleaseEntry
 from egressgate.ledger.period import convert_to_date
@@ -33,6 +35,7 @@ MAX_QUEUED_BYTES = 16 * 2**20  # Of totals. It also bounds a record, because a b
 class _Submission:
     request: ReleaseRequest
     queries: list[str]  # The request's keys that had no release when it arrived.
+    version: PolicyVersion | None
     refusals: dict[str, str] = field(default_factory=dict)  # The reason, by query.
     error: EgressGateError | None = None
     is_finished: bool = False
@@ -59,13 +62,20 @@ class Sequencer:
     def queue_length(self) -> int:
         return len(self._queue)
 
-    async def submit_request(self, request: ReleaseRequest, queries: list[str]) -> dict[str, str]:
+    async def submit_request(
+        self, request: ReleaseRequest, queries: list[str], version: PolicyVersion | None
+    ) -> dict[str, str]:
         """Wait until each of `queries` is committed or refused, or time runs out. Return the refusals."""
         if get_stop(self._log) is not None:  # A draft would first wait for the witnesses.
             await self._log.confirm_leadership()
             if get_stop(self._log) is not None:
                 return dict.fromkeys(queries, STOP_REFUSAL)
-        submission = _Submission(request, queries)
+        # A releaser withholds its totals until the log has passed the rollback check. That needs no queue.
+        if not any(request.totals.values()) and not await self._log.wait_as_leader(
+            lambda: self._log.is_checked, request.wait_seconds
+        ):
+            return {}
+        submission = _Submission(request, queries, version)
         queued_bytes = sum(each.count_bytes() for each in (*self._queue, submission))
         if len(self._queue) >= MAX_QUEUED_REQUEST_COUNT or queued_bytes > MAX_QUEUED_BYTES:
             raise UnavailableError("the gate's release queue is full; nothing was charged")
@@ -98,7 +108,7 @@ class Sequencer:
                 submission.refusals, submission.error = {}, None
                 try:
                     await self._add_releases(draft, submission)
-                except InputError as error:
+                except (InputError, OutdatedRequestError) as error:
                     submission.error = error
         if not draft.leaves:
             await self._log.confirm_leadership()  # A deposed leader must not refuse from a stale ledger.
@@ -110,6 +120,8 @@ class Sequencer:
 
     async def _add_releases(self, draft: Draft[SiteLedger], submission: _Submission) -> None:
         request, time_seconds = submission.request, draft.time_seconds
+        check_policy_version(submission.version, draft, request.window)
+        await repeat_lost_stop(self._log, submission.version)
         queries = _list_new_queries(draft, submission)
         if get_stop(self._log) is not None:
             submission.refusals = dict.fromkeys(queries, STOP_REFUSAL)

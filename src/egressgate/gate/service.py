@@ -7,7 +7,8 @@ import msgspec
 
 from egressgate.api import gate
 from egressgate.api.announcement import ANNOUNCE, CHECK_PATHS
-from egressgate.api.log import CHANGE_ROSTER, Empty
+from egressgate.api.log import CHANGE_ROSTER, Acknowledgement, Empty
+from egressgate.api.policy_version import RELEASE_PATHS, UNCHECKED_HEADER, parse_policy_version
 from egressgate.api.proposals import PROBE_PROPOSAL
 from egressgate.api.serial_reports import REPORT_SERIALS
 from egressgate.api.shard import Proposal
@@ -28,7 +29,8 @@ from egressgate.gate.delivery import Deliverer
 from egressgate.gate.former_mirrors import notify_former_mirrors_forever
 from egressgate.gate.noise_supply import NoiseSupply
 from egressgate.gate.path_check import PathChecker
-from egressgate.gate.periods import GateLog
+from egressgate.gate.periods import GateLog, estimate_time
+from egressgate.gate.policy_version import get_policy_version
 from egressgate.gate.proposal_probe import probe_proposal
 from egressgate.gate.reads import ReadEndpoints
 from egressgate.gate.release import run_release
@@ -83,11 +85,7 @@ class GateService:
         )
         router.add_endpoint(CHECK_PATHS, lambda *_: self._path_checker.request_check(), ("releaser",))
         router.add_endpoint(gate.RELEASE, self._run_release, ("releaser",))
-        router.add_endpoint(
-            gate.SUBMIT_COMMAND,
-            lambda message, _: submit_command(log, settings.bootstrap, message.command, message.payload),
-            owner,
-        )
+        router.add_endpoint(gate.SUBMIT_COMMAND, self._submit_command, owner)
         router.add_endpoint(STOP, self._stop_releases, owner)
         router.add_endpoint(GET_WITHDRAWN, lambda message, _: predict_refusals(log, message), ("releaser",))
         router.add_endpoint(LIST_WITHDRAWALS, lambda *_: list_withdrawals(log), owner)
@@ -135,7 +133,11 @@ class GateService:
     async def _handle_locally(self, request: Request) -> Response:
         # Checked again: the body may have arrived slowly, or through a follower with a stale roster.
         check_client_certificate(self.log, request)
-        return await self._router.handle_request(request)
+        response = await self._router.handle_request(request)
+        headers = {**response.headers, **get_policy_version(self.log).build_headers()}
+        if not self.log.is_checked and request.path in RELEASE_PATHS:
+            headers[UNCHECKED_HEADER] = "1"
+        return msgspec.structs.replace(response, headers=headers)
 
     async def prepare_shutdown(self) -> None:
         await self.log.transfer_leadership()
@@ -166,7 +168,12 @@ class GateService:
         return self.log.store.state.is_paused or get_stop(self.log) is not None
 
     async def _stop_releases(self, message: Empty, request: Request) -> StopReply:
-        return await stop_releases(self.log, request.peer.name if request.peer else "owner")
+        requester = request.peer.name if request.peer else "owner"
+        return await stop_releases(self.log, requester, parse_policy_version(request.headers))
+
+    async def _submit_command(self, message: gate.CommandRequest, request: Request) -> Acknowledgement:
+        version = parse_policy_version(request.headers)
+        return await submit_command(self.log, self._bootstrap, message.command, message.payload, version)
 
     async def _get_delivery_state(self, message: Empty, _: Request) -> gate.DeliveryState:
         return gate.DeliveryState(delay_reason=self._deliverer.delay_reason)
@@ -174,10 +181,16 @@ class GateService:
     async def _get_plan(self, message: Empty, _: Request) -> gate.PlanReply:
         await self.log.confirm_leadership()
         check_bootstrap(self.log, self._bootstrap)
-        return gate.PlanReply(plan=self.log.store.state.plan)
+        ledger = self.log.store.state
+        # An idle gate opens a period only with the release for which this plan is requested.
+        is_period_due = ledger.needs_period(estimate_time(self.log))
+        return gate.PlanReply(plan=ledger.next_plan if ledger.next_plan and is_period_due else ledger.plan)
 
     async def _run_release(self, message: gate.ReleaseRequest, request: Request) -> gate.ReleaseReply:
-        return await run_release(self.log, self._sequencer, self._deliverer, message, request.send_heartbeat)
+        version = parse_policy_version(request.headers)
+        return await run_release(
+            self.log, self._sequencer, self._deliverer, message, version, request.send_heartbeat
+        )
 
     async def _get_policy(self, message: Empty, _: Request) -> gate.PolicyReply:
         await self.log.confirm_leadership()

@@ -5,7 +5,7 @@
 3. `end_stop` removes it once that pause is in the log, where only a signed resume ends it.
 
 A resume is refused during a stop, and the pause uses up the next sequence number. So no resume that was
-signed before the stop can end it.
+signed before the stop can end it. Nor can one whose client began earlier, and so states a lower stop count.
 """
 
 import itertools
@@ -14,6 +14,7 @@ from collections.abc import Iterator
 
 import msgspec
 
+from egressgate.api.policy_version import PolicyVersion
 from egressgate.api.stop import (
     MAX_LISTED_RELEASE_COUNT,
     Stop,
@@ -23,6 +24,7 @@ from egressgate.api.stop import (
 )
 from egressgate.errors import ConflictError, RefusedError
 from egressgate.gate.periods import GateLog
+from egressgate.gate.policy_version import STOP_COUNT_SETTING, OutdatedRequestError, get_policy_version
 from egressgate.ledger.commands import Command
 from egressgate.ledger.entries import ReleaseEntry
 from egressgate.ledger.site_ledger import SiteLedger
@@ -52,23 +54,52 @@ async def read_stop_state(log: GateLog) -> StopState:
     return StopState(stop=get_stop(log), delay_reason=log.delay_reason or unchecked_reason)
 
 
-async def stop_releases(log: GateLog, requester: str) -> StopReply:
+async def stop_releases(log: GateLog, requester: str, version: PolicyVersion | None) -> StopReply:
     """Commit a stop. It takes no lock and needs no rollback check, so a halted or isolated leader can."""
     await log.confirm_leadership()
     if log.store.state.is_closed:
         raise RefusedError("the owner closed this site")
     await log.features.require_feature(STOP_FEATURE)
-    # A held pause is dropped. After a restore, the refill may bring back the resume that followed it.
-    earlier = get_stop(log) or Stop(time=int(log.environment.get_time_seconds()), requester=requester)
-    stop = msgspec.structs.replace(earlier, pause=None)
-    await _commit_stop(log, stop)
-    logger.warning("%s stopped releases", requester, extra={"event": "stop"})
+    current = get_policy_version(log)
+    if version is not None and (version.position, version.stop_count) < (
+        current.position,
+        current.stop_count,
+    ):
+        raise OutdatedRequestError
+    stop = await _start_stop(log, requester)
     releases = list(itertools.islice(_read_undelivered_releases(log), MAX_LISTED_RELEASE_COUNT + 1))
     return StopReply(
         stop=stop,
         undelivered_releases=releases[:MAX_LISTED_RELEASE_COUNT],
         has_more_releases=len(releases) > MAX_LISTED_RELEASE_COUNT,
     )
+
+
+async def repeat_lost_stop(log: GateLog, version: PolicyVersion | None) -> None:
+    """Stop releases if the releaser has seen a stop or a pause that a restore of the replicas has lost.
+
+    The log has passed the rollback check, so no resume that followed `version` can be missing from it.
+    """
+    if version is None or not version.is_paused or log.store.state.is_closed:
+        return
+    current = get_policy_version(log)
+    if (
+        version.position >= current.position
+        and not current.is_paused
+        and log.features.is_enabled(STOP_FEATURE)
+    ):
+        await _start_stop(log, "the releaser's record of a lost stop")
+
+
+async def _start_stop(log: GateLog, requester: str) -> Stop:
+    # A held pause is dropped. After a restore, the refill may bring back the resume that followed it.
+    earlier = get_stop(log) or Stop(time=int(log.environment.get_time_seconds()), requester=requester)
+    stop = msgspec.structs.replace(earlier, pause=None)
+    await _commit_stop(log, stop)
+    stop_count = get_policy_version(log).stop_count + 1
+    await log.commit_setting(STOP_COUNT_SETTING, msgspec.msgpack.encode(stop_count))
+    logger.warning("%s stopped releases", requester, extra={"event": "stop"})
+    return stop
 
 
 async def hold_pause(log: GateLog, pause_note: str) -> None:

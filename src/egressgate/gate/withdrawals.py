@@ -8,7 +8,7 @@ from collections.abc import Mapping
 
 from egressgate.api.withdrawals import Withdrawals, WithdrawnReply, WithdrawnRequest
 from egressgate.errors import InputError, UnavailableError
-from egressgate.gate.periods import GateLog
+from egressgate.gate.periods import GateLog, estimate_time
 from egressgate.ledger.commands import Receipt, Withdraw
 from egressgate.ledger.entries import CommandEntry, format_command_key
 from egressgate.ledger.log_state import Entry
@@ -108,7 +108,7 @@ def select_withdrawal_time(
 async def predict_refusals(log: GateLog, request: WithdrawnRequest) -> WithdrawnReply:
     """Use a new index: without an agreed time, the leader's clock must not reach the one that admits."""
     await log.confirm_leadership()
-    refusals = WithdrawalIndex(log).find_refusals(request.window, request.queries, _estimate_time(log))
+    refusals = WithdrawalIndex(log).find_refusals(request.window, request.queries, estimate_time(log))
     return WithdrawnReply(refusals=refusals)
 
 
@@ -118,11 +118,7 @@ async def list_withdrawals(log: GateLog) -> Withdrawals:
 
 
 def read_withdrawals(log: GateLog) -> Mapping[int, Withdraw]:
-    return WithdrawalIndex(log).read_withdrawals(_estimate_time(log))
-
-
-def _estimate_time(log: GateLog) -> int:
-    return log.estimate_time() or int(log.environment.get_time_seconds())
+    return WithdrawalIndex(log).read_withdrawals(estimate_time(log))
 
 
 def find_command_index(log: GateLog, sequence: int) -> int:

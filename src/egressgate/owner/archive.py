@@ -4,6 +4,8 @@ They do not depend on the gate's disks, so they expose a gate that has lost or h
 and they let a recovery restore a policy change that the gate lost.
 """
 
+import contextlib
+import secrets
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal
@@ -16,9 +18,11 @@ from egressgate.ledger.commands import Command, Withdraw
 from egressgate.ledger.period import convert_to_date
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.ledger.statement import parse_statement
-from egressgate.owner.files import read_json_file, write_json_file
+from egressgate.owner.files import read_json_file, read_text_file, write_json_file
+from egressgate.storage.files import write_file
 
 _STOP_FILE_NAME = "stop.json"
+_STOP_ID_FILE_NAME = "stop-id"
 
 
 class CommandCopy(msgspec.Struct, frozen=True, kw_only=True):
@@ -106,6 +110,15 @@ class Archive:
 
     def remove_stop(self) -> None:
         (self.directory / _STOP_FILE_NAME).unlink(missing_ok=True)
+
+    def renew_stop_id(self) -> None:
+        """Show a new stop to every resume that is waiting."""
+        with contextlib.suppress(OSError):  # A full disk must not prevent the stop.
+            write_file(self.directory / _STOP_ID_FILE_NAME, secrets.token_hex(16).encode())
+
+    def read_stop_id(self) -> str | None:
+        path = self.directory / _STOP_ID_FILE_NAME
+        return read_text_file(path) if path.exists() else None
 
     def _get_command_file(self, generation: int, copy: CommandCopy) -> Path:
         return self.directory / "commands" / str(generation) / f"{copy.command.sequence:08}.json"

@@ -11,6 +11,7 @@ from typing import Self, TypeVar
 import msgspec
 
 from egressgate.api.log import Acknowledgement
+from egressgate.api.policy_version import PolicyVersionClient
 from egressgate.api.replica_serials import refuse_replaced_replicas
 from egressgate.api.stop import StopReply
 from egressgate.errors import EgressGateError, InputError, NotFoundError, RefusedError, UnavailableError
@@ -80,7 +81,7 @@ class LogClient:
                 # The archive has every replacement, because the owner signed each of them.
                 http = refuse_replaced_replicas(connections, self.archive.find_chain)
                 deadline = asyncio.get_running_loop().time() + end_time - time.monotonic()
-                group = GroupClient(http, self._urls)
+                group = GroupClient(PolicyVersionClient(http), self._urls)
                 return await operation(LogSession(group, self._signer, self.archive, deadline))
 
         lock = hold_lock(self.archive.directory / "lock", max(0.0, end_time - time.monotonic()))
@@ -145,7 +146,9 @@ class Owner(LogClient):
             raise
 
     def resume_releases(self) -> Acknowledgement:
-        return self.run_operation(submit_resume)
+        """End the pause, unless releases are stopped again after this call has begun."""
+        stop_id = self.archive.read_stop_id()  # The wait for the lock or the gate may be long.
+        return self.run_operation(lambda session: submit_resume(session, stop_id))
 
     def withdraw_releases(self, selection: Withdraw) -> Acknowledgement:
         try:
@@ -198,5 +201,6 @@ class Owner(LogClient):
         return self.run_operation(recover_stop_and_log)
 
     def _stop_releases(self) -> StopReply | None:
+        self.archive.renew_stop_id()
         # Another command may hold the lock for its whole timeout, waiting for the witnesses.
         return self.run_operation(submit_stop, is_exclusive=False)

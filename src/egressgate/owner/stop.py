@@ -84,12 +84,15 @@ async def fetch_command_base(session: LogSession) -> SiteLedger:
     return await fetch_current_ledger(session)
 
 
-async def submit_resume(session: LogSession) -> Acknowledgement:
+async def submit_resume(session: LogSession, stop_id: str | None) -> Acknowledgement:
     """The gate accepts a resume only after a pause has replaced the stop, so sign that first if need be."""
     ledger = await fetch_command_base(session)
-    if await fetch_stop(session, ledger) is not None:
+    is_stop_lost = not ledger.is_paused and session.archive.has_stop()  # The releaser may have seen it.
+    if is_stop_lost or await fetch_stop(session, ledger) is not None:
         await submit_action(session, ledger, Pause())
         ledger = await fetch_current_ledger(session)
+    if session.archive.read_stop_id() != stop_id:
+        raise RefusedError("the pause was not ended, because `policy pause` ran after this resume began")
     return await submit_action(session, ledger, Resume())
 
 

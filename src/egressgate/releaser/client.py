@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import datetime
+import functools
 import random
 from collections.abc import Collection, Iterable, Mapping
 from os import PathLike
@@ -12,8 +13,9 @@ from typing import Literal, Self
 import msgspec
 
 from egressgate.api.announcement import ANNOUNCE, CHECK_PATHS, Announcement
-from egressgate.api.gate import GET_PLAN, GET_POLICY, GET_ROSTER, RELEASE, ReleaseRequest
+from egressgate.api.gate import GET_PLAN, GET_POLICY, GET_ROSTER, RELEASE, ReleaseReply, ReleaseRequest
 from egressgate.api.log import Empty, RosterView
+from egressgate.api.policy_version import PolicyVersionClient
 from egressgate.api.replica_serials import ReplicaSerials, get_serials_file
 from egressgate.api.vouching import VouchedGroupClient
 from egressgate.api.withdrawals import GET_WITHDRAWN, WithdrawnRequest
@@ -33,6 +35,7 @@ from egressgate.privacy.plan import decode_plan
 from egressgate.releaser.config import ReleaserConfig
 from egressgate.releaser.reports import DryRunReport, Release, ReleaseReport
 from egressgate.releaser.sending.estimates import advance_ledger, estimate_charges
+from egressgate.releaser.sending.pause_record import PAUSE_FILE_NAME, read_pause, store_pause
 from egressgate.releaser.sending.sent_days import get_manual_days_file, record_manual_release
 from egressgate.releaser.sending.verification import verify_reply
 from egressgate.releaser.sources.client_calls import ClientCalls
@@ -76,7 +79,7 @@ class ReleaseClient:
         self._anchor = (trust or load_config(config.trust_file, Trust)).site
         self._random = random_source or random.SystemRandom()
         self._resources = contextlib.AsyncExitStack()
-        self._gate = None if http is None else self._create_gate(http)
+        self._gate = None if http is None else self._create_gate(PolicyVersionClient(http))
 
     @classmethod
     def from_config_file(cls, path: str | PathLike[str]) -> Self:
@@ -87,7 +90,10 @@ class ReleaseClient:
             http = await self._resources.enter_async_context(
                 create_internal_client(self.config.tls, ["gate"])
             )
-            self._gate = self._create_gate(http)
+            path = self.config.tls.ca_file.with_name(PAUSE_FILE_NAME)
+            self._gate = self._create_gate(
+                PolicyVersionClient(http, read_pause(path), functools.partial(store_pause, path))
+            )
             self._resources.push_async_callback(self._gate.cancel_polls)
             self._resources.callback(setattr, self, "_gate", None)
         return self
@@ -95,7 +101,8 @@ class ReleaseClient:
     async def __aexit__(self, *_: object) -> None:
         await self._resources.aclose()
 
-    def _create_gate(self, http: HttpClient) -> VouchedGroupClient:
+    def _create_gate(self, http: PolicyVersionClient) -> VouchedGroupClient:
+        self._versions = http
         serials = ReplicaSerials(get_serials_file(self.config.tls))
         return VouchedGroupClient(http, self.config.gate_urls, self._anchor, serials, _fetch_roster_view)
 
@@ -265,6 +272,19 @@ class ReleaseClient:
             diagnostics=totals.diagnostics,
         )
 
+    async def _call_release(self, request: ReleaseRequest, deadline: float) -> ReleaseReply:
+        """Withhold the totals from a leader that the witnesses have not confirmed. It may be replaced."""
+        loop, gate = asyncio.get_running_loop(), self._get_gate()
+        if self._versions.is_leader_unchecked:
+            empty_request = msgspec.structs.replace(request, totals=dict.fromkeys(request.totals, b""))
+            try:
+                return await gate.call(RELEASE, empty_request, deadline - loop.time())
+            except InputError as error:
+                # A gate checks the sizes of the totals only once it could admit them.
+                if type(error) is not InputError:
+                    raise
+        return await gate.call(RELEASE, request, deadline - loop.time())
+
     async def _submit_request(
         self, request: ReleaseRequest, encoded_plan: bytes, deadline: float
     ) -> ReleaseReport:
@@ -278,7 +298,7 @@ class ReleaseClient:
             request = msgspec.structs.replace(request, wait_seconds=wait_seconds)
             next_poll_time = min(loop.time() + _MIN_POLL_INTERVAL_SECONDS, deadline)
             try:
-                reply = await self._get_gate().call(RELEASE, request, remaining_seconds)
+                reply = await self._call_release(request, deadline)
             except UnavailableError as error:
                 for name, release in releases.items():
                     if release.status == "pending" and release.reason is None:

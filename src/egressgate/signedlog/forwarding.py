@@ -12,6 +12,7 @@ from typing import Any
 
 import msgspec
 
+from egressgate.api.policy_version import POLICY_VERSION_HEADER
 from egressgate.api.replica_serials import parse_minimum_serials
 from egressgate.errors import EgressGateError, NotLeaderError, UnavailableError
 from egressgate.signedlog.replica import LogReplica
@@ -132,7 +133,8 @@ class Forwarder:
         """Concurrent copies of a write share one run. A read cannot join one that began before it."""
         if request.path not in self._write_paths:
             return await self._run_handler(request)
-        key = (request.path, request.peer, request.headers.get("content-type"), request.body)
+        headers = map(request.headers.get, ("content-type", POLICY_VERSION_HEADER))
+        key = (request.path, request.peer, *headers, request.body)
         if (task := self._running_writes.get(key)) is None:
             task = self._running_writes[key] = asyncio.create_task(self._run_handler(request))
             task.add_done_callback(lambda _: self._running_writes.pop(key))

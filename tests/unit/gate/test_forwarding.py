@@ -146,14 +146,14 @@ async def test_roster_views_and_journals_are_never_forwarded(site):
 
 
 @simulate_site()
-async def test_concurrent_copies_of_a_stop_commit_one_record(site):
+async def test_concurrent_copies_of_a_stop_share_one_run(site):
     node = site.gates[0].program.log._replica.node
     for host in site.gates:
         host.drive.wait_for_sync = lambda: asyncio.sleep(0.05)
     await asyncio.sleep(1)
     applied_index = node.applied_index
     await asyncio.gather(*(call_member(site, member_id, "owner", STOP, Empty()) for member_id in range(3)))
-    assert node.applied_index == applied_index + 1
+    assert node.applied_index == applied_index + 2  # The stop and the stop count.
 
 
 @simulate_site()

@@ -1,12 +1,15 @@
 """The time of an entry, while clocks are wrong or the witnesses are unreachable."""
 
 import pytest
+from msgspec.structs import replace
 
+from egressgate.api import gate
 from egressgate.api.log import Empty
 from egressgate.api.stop import STOP
 from egressgate.errors import UnavailableError
 from egressgate.ledger.commands import Pause, Resume
 from egressgate.ledger.period import SECONDS_PER_DAY
+from egressgate.owner.policy import build_approval
 from tests.simulation.runtime.loop import wait_until
 from tests.unit.gate.site import SimulatedSite, simulate_site
 
@@ -48,3 +51,13 @@ def test_slow_witness_clocks_at_the_start_of_a_period(slow_count: int) -> None:
         assert ((await site.fetch_ledger()).period.start == end_seconds) == (slow_count == 1)
 
     run_scenario()
+
+
+@simulate_site()
+async def test_idle_gate_returns_the_plan_of_the_period_that_is_due(site: SimulatedSite) -> None:
+    await site.release_window()
+    action, plan = build_approval(replace(site.schedule.plan, privacy_unit="customer_id"))
+    await site.submit_action(action, payload=plan)
+    assert (await site.call_gate("releaser", gate.GET_PLAN, Empty())).plan == site.schedule.plan_bytes
+    site.world.time_offset_seconds += 100 * SECONDS_PER_DAY
+    assert (await site.call_gate("releaser", gate.GET_PLAN, Empty())).plan == plan

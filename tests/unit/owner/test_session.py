@@ -2,11 +2,12 @@
 
 import pytest
 
-from egressgate.errors import ConflictError, UnavailableError
+from egressgate.errors import ConflictError, RefusedError, UnavailableError
 from egressgate.ledger.commands import Pause, Withdraw
 from egressgate.ledger.period import SECONDS_PER_DAY
 from egressgate.owner.recovery import select_restored_actions
 from egressgate.owner.session import LogSession, fetch_current_ledger, submit_action
+from egressgate.owner.stop import submit_pause, submit_resume, submit_stop
 from tests.support.site_log import START_DATE
 from tests.unit.gate.site import SimulatedSite
 from tests.unit.gate.test_owner_recovery import kill_hosts, simulate_owner
@@ -35,3 +36,15 @@ async def test_successor_repeats_a_lost_withdrawal_only_up_to_its_date(
     copies = session.archive.list_commands(0, ledger.next_sequence)
     actions, _ = select_restored_actions(ledger, [], copies, ledger.time + 5 * SECONDS_PER_DAY)
     assert [action.last_window for action, _ in actions[-2:]] == [START_DATE] * 2
+
+
+@simulate_owner
+async def test_resume_that_waited_does_not_end_a_later_pause(
+    site: SimulatedSite, session: LogSession
+) -> None:
+    stop_id = session.archive.read_stop_id()
+    session.archive.renew_stop_id()
+    await submit_pause(session, await submit_stop(session))
+    with pytest.raises(RefusedError, match="after this resume began"):
+        await submit_resume(session, stop_id)
+    assert (await site.fetch_ledger()).is_paused

@@ -1,0 +1,95 @@
+"""Ties a request to the policy on which its client decided, so that a delayed copy takes no later effect.
+
+A paused replica cannot see how long a request waited in its socket. So a gate states its policy version in
+every reply, and a client repeats it in each request that changes state. The gate rejects an outdated one,
+which only a client that is still running sends again. Programs up to 0.3.0 ignore the header.
+"""
+
+import re
+from collections.abc import Callable, Mapping
+from http import HTTPStatus
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from egressgate.api.gate import GET_PLAN, GET_POLICY, RELEASE, SUBMIT_COMMAND
+from egressgate.api.stop import STOP
+from egressgate.transport.interfaces import HttpClient, Request, Response
+
+POLICY_VERSION_HEADER = "egressgate-policy-version"
+RELEASE_PATHS = (GET_PLAN.path, GET_POLICY.path, RELEASE.path)
+# In a reply to those paths: the leader admits nothing, because the witnesses have not confirmed its log.
+UNCHECKED_HEADER = "egressgate-unchecked"
+_HEADER_PATTERN = re.compile(r"[0-9]{1,18}(,[0-9]{1,18}){4}")
+
+
+class PolicyVersion(NamedTuple):
+    generation: int
+    sequence: int  # Of the next command.
+    stop_count: int
+    is_paused: int  # 1 during a pause or a stop, and otherwise 0.
+    day: int  # The gate's UTC date, in days since 1970.
+
+    @property
+    def position(self) -> tuple[int, int]:
+        return self.generation, self.sequence
+
+    def build_headers(self) -> dict[str, str]:
+        return {POLICY_VERSION_HEADER: ",".join(map(str, self))}
+
+
+def parse_policy_version(headers: Mapping[str, str]) -> PolicyVersion | None:
+    value = headers.get(POLICY_VERSION_HEADER, "")
+    return PolicyVersion(*map(int, value.split(","))) if _HEADER_PATTERN.fullmatch(value) else None
+
+
+class PolicyVersionClient:
+    """An `HttpClient` that states the newest version it has seen, and repeats a request that was outdated."""
+
+    def __init__(
+        self,
+        http: HttpClient,
+        version: PolicyVersion | None = None,
+        store_version: Callable[[PolicyVersion], None] = lambda _: None,
+    ) -> None:
+        self._http = http
+        self._version = self._sent_version = version
+        self._store_version = store_version
+        self._first_stop_count: int | None = None
+        self.is_leader_unchecked = False
+
+    async def send_request(self, base_url: str, request: Request, timeout_seconds: float) -> Response:
+        """Each repeat needs a new version, and the caller's deadline bounds them all."""
+        if request.path not in (RELEASE.path, SUBMIT_COMMAND.path, STOP.path):
+            return await self._send_once(base_url, request, timeout_seconds)
+        while True:
+            version = self._sent_version = self._version
+            stated = version or PolicyVersion(0, 0, 0, 0, 0)
+            if request.path == SUBMIT_COMMAND.path:  # A resume must not end a stop that followed its start.
+                stated = stated._replace(stop_count=self._first_stop_count or 0)
+            request = replace(request, headers={**request.headers, **stated.build_headers()})
+            response = await self._send_once(base_url, request, timeout_seconds)
+            is_outdated = response.status == HTTPStatus.SERVICE_UNAVAILABLE and self._version != version
+            # A hedged copy with a newer version may take effect although this one was refused.
+            is_superseded = request.path != STOP.path and self._sent_version != version
+            if not (is_outdated or is_superseded):
+                return response
+
+    async def _send_once(self, base_url: str, request: Request, timeout_seconds: float) -> Response:
+        previous = self._version
+        response = await self._http.send_request(base_url, request, timeout_seconds)
+        is_success = response.status == HTTPStatus.OK
+        if is_success and request.path in RELEASE_PATHS:
+            self.is_leader_unchecked = UNCHECKED_HEADER in response.headers
+        if (version := parse_policy_version(response.headers)) is None:
+            return response
+        if is_success and self._first_stop_count is None:
+            self._first_stop_count = version.stop_count
+        # A restored gate has a lower version. Once it has answered a release, it has repeated any lost stop.
+        is_authoritative = is_success and request.path == RELEASE.path and version.is_paused
+        if (known := self._version) is not None and not (is_authoritative and known == previous):
+            version = max(version, known)._replace(day=max(version.day, known.day))
+        if version != self._version:
+            self._version = version
+            self._store_version(version)
+        return response

@@ -1,0 +1,50 @@
+"""The gate's side of `api/policy_version.py`. A request without a version is never outdated."""
+
+import datetime
+
+import msgspec
+
+from egressgate.api.policy_version import PolicyVersion
+from egressgate.errors import UnavailableError
+from egressgate.gate.periods import GateLog
+from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
+from egressgate.ledger.site_ledger import SiteLedger
+from egressgate.signedlog.draft import Draft
+from egressgate.signedlog.records import STOP_SETTING
+
+STOP_COUNT_SETTING = "stop-count/1"
+
+
+class OutdatedRequestError(UnavailableError):
+    def __init__(self) -> None:
+        super().__init__("the request states an outdated policy version")
+
+
+def get_policy_version(log: GateLog) -> PolicyVersion:
+    ledger, settings = log.store.state, log.store.settings
+    stop_count = msgspec.msgpack.decode(value, type=int) if (value := settings.get(STOP_COUNT_SETTING)) else 0
+    return PolicyVersion(
+        max(0, log.store.generation),
+        ledger.next_sequence,
+        stop_count,
+        int(ledger.is_paused or STOP_SETTING in settings),
+        max(ledger.time, log.estimate_time() or 0) // SECONDS_PER_DAY,
+    )
+
+
+def check_policy_version(
+    version: PolicyVersion | None, draft: Draft[SiteLedger], window: datetime.date | None = None
+) -> None:
+    """Raise if a command was logged, a period opened or `window` began after `version`."""
+    if version is None:
+        return
+    ledger, known_seconds = draft.state, version.day * SECONDS_PER_DAY
+    if (
+        version.position < (ledger.chain.roster.generation, ledger.next_sequence)
+        or (ledger.period is not None and known_seconds < ledger.period.start)
+        or (
+            window is not None
+            and convert_to_date(known_seconds) < window <= convert_to_date(draft.time_seconds)
+        )
+    ):
+        raise OutdatedRequestError
