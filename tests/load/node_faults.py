@@ -192,9 +192,6 @@ class _Injector:
         self._recorder.write_event(event)
         try:
             with self._hold_fault(fault.kind, nodes):
-                # The group's Raft log now starts another branch, to which no earlier backup belongs.
-                for node in nodes if fault.is_group_loss else ():
-                    self._copy_disk(None, self._get_disk(node, "backup"))
                 time.sleep(max(0, ended_at - self.get_time()))
         except Exception:
             self._recorder.write_event(ClientFailure(VENDOR, f"{event}: {traceback.format_exc()}"))

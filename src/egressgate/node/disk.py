@@ -1,5 +1,6 @@
 """`Disk` on a Linux file system."""
 
+import errno
 import fcntl
 import mmap
 import os
@@ -12,7 +13,7 @@ from pathlib import Path
 
 from egressgate.errors import InputError
 from egressgate.node.thread_pool import ThreadPool
-from egressgate.storage.files import create_directory
+from egressgate.storage.files import create_directory, read_checksummed_range
 
 BOOT_ID_FILE = Path("/proc/sys/kernel/random/boot_id")
 MOUNTS_FILE = Path("/proc/self/mounts")
@@ -33,12 +34,24 @@ class LocalFile:
         return os.lseek(self._descriptor, 0, os.SEEK_END)
 
     def read(self, offset: int, size_bytes: int) -> bytes:
-        return os.pread(self._descriptor, size_bytes, offset)
+        return read_checksummed_range(self._descriptor, offset, size_bytes)
 
     def append(self, data: bytes) -> None:
         self.overwrite(self.get_size_bytes(), data)
 
     def overwrite(self, offset: int, data: bytes) -> None:
+        try:
+            self._write_range(offset, data)
+        except OSError as error:
+            if error.errno != errno.EIO:
+                raise
+            # The kernel reads a page before it changes a part of it, so an unreadable one is replaced whole.
+            start, end = offset - offset % mmap.PAGESIZE, offset + len(data)
+            self._write_range(
+                start, self.read(start, offset - start) + data + self.read(end, -end % mmap.PAGESIZE)
+            )
+
+    def _write_range(self, offset: int, data: bytes) -> None:
         written_bytes = os.pwrite(self._descriptor, data, offset)
         while written_bytes < len(data):
             written_bytes += os.pwrite(self._descriptor, data[written_bytes:], offset + written_bytes)
@@ -90,6 +103,9 @@ class LocalDisk:
         descriptor = os.open(self._get_path(name), os.O_RDWR | os.O_CREAT, 0o600)
         # Also for an existing file: its creator may have crashed before this sync.
         os.fsync(self._directory_descriptor)
+        # An earlier process may have died after a failed sync, and left unwritten pages marked clean.
+        os.fdatasync(descriptor)
+        os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
         return LocalFile(descriptor, self._pool)
 
     def has_file(self, name: str) -> bool:

@@ -14,6 +14,7 @@ It extends Raft with the restart rule, which keeps committed entries through old
 """
 
 from collections import deque
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from egressgate.raft.follower import Followership
@@ -60,6 +61,8 @@ class RaftCore:
         self.role: Leadership | Followership | Candidacy | None = None  # None: waiting for a leader.
         # While an entry awaits repair, this member neither stands for election nor becomes verified.
         self.is_damaged = False
+        # Asked before an unverified member starts an election. If it says no, the pre-vote is repeated.
+        self.confirm_branch: Callable[[], bool] = lambda: True
         self.election_count = 0
         self._leaderless_term_count = 0  # The terms that this member has entered since it last knew a leader.
         self._deferral_count = 0  # The elections that it has left to others since then.
@@ -158,6 +161,17 @@ class RaftCore:
         else:
             self._start_pre_vote(now_seconds)
 
+    def handle_partial_frame(self, sender_id: int, now_seconds: float) -> None:
+        """A large frame blocks heartbeats or their replies, so its progress counts in their place."""
+        role = self.role
+        if isinstance(role, Leadership):
+            role.allow_blocked_link(self._timing.election_timeout_seconds)
+        elif isinstance(role, Followership) and role.leader_id == sender_id:
+            self._trust_leader(role, max(now_seconds, role.silence_start_seconds))
+            if now_seconds >= role.next_partial_reply_seconds:
+                role.next_partial_reply_seconds = now_seconds + self._timing.heartbeat_seconds
+                self._outbox.append((sender_id, role.create_partial_frame_reply()))
+
     def handle_disconnect(self, member_id: int, now_seconds: float) -> None:
         if isinstance(self.role, Followership) and self.role.leader_id == member_id:
             self._suspect_leader(self.role, now_seconds)
@@ -166,6 +180,10 @@ class RaftCore:
         """Ask the leader for a pre-vote. A leader of any version refuses it at once, and changes nothing."""
         if isinstance(self.role, Followership):
             self._outbox.append((self.role.leader_id, self._create_vote_request(is_pre_vote=True)))
+
+    def repeat_pre_vote(self, now_seconds: float) -> None:
+        if isinstance(self.role, Candidacy) and self.role.is_pre_vote:
+            self._start_pre_vote(now_seconds)
 
     def step_down(self, now_seconds: float) -> None:
         if isinstance(self.role, Leadership):
@@ -344,19 +362,17 @@ class RaftCore:
             self._wait_for_leader(now_seconds)
             self._deferral_end_seconds = self.deadline_seconds
         elif level.value and role.is_pre_vote:
-            self._start_election(now_seconds)
+            # An unverified leader serves nothing until every member has acknowledged it.
+            if replica.is_verified or (len(role.voters) == replica.member_count and self.confirm_branch()):
+                self._start_election(now_seconds)
         elif level.value:
             replica.weak_quorum_count += level.is_weak
             self.role = Leadership(replica, self._timing, role.voters)
-            self._leaderless_term_count = 0
+            self._leaderless_term_count = self._deferral_count = 0
             self.deadline_seconds = now_seconds + self._timing.heartbeat_seconds
 
     def _should_defer_election(self, candidacy: Candidacy) -> bool:
-        """Let a verified majority elect one of its own, because it holds every committed entry.
-
-        An unverified log may predate a loss of most disks, and have a higher term than the log that replaced
-        it. As the leader, it would stop every healthy member.
-        """
+        """Let a verified majority elect one of its own, because it holds every committed entry."""
         verified_count = sum(is_verified for _, is_verified in candidacy.voters.values())
         is_needless = not self.replica.is_verified and verified_count > self.replica.member_count // 2
         return is_needless and self._deferral_count < MAX_DEFERRAL_COUNT

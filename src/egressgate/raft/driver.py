@@ -7,8 +7,10 @@ from typing import Any, TypeVarTuple
 
 from egressgate.errors import FormatError, UnavailableError, UpgradeNeededError
 from egressgate.node.environment import Environment
+from egressgate.raft.branch_check import find_abandoned_index
 from egressgate.raft.calls import CallChannel
 from egressgate.raft.core import RaftCore
+from egressgate.raft.follower import BranchConflictError
 from egressgate.raft.messages import (
     MAX_NUMBER,
     AppendRequest,
@@ -73,6 +75,10 @@ class RaftDriver:
             commit_index=storage.exposed_index,
         )
         self.core = RaftCore(self.replica, timing, self._loop.time())
+        self.core.confirm_branch = self._confirm_branch
+        self._is_branch_checked = False
+        self._is_branch_check_due = asyncio.Event()
+        self._branch_conflict: BranchConflictError | None = None
         self.repairer = LogRepairer(self.replica, storage.log, calls)
         self.rejected_frame_count = 0
         self.damage_count = 0
@@ -99,7 +105,13 @@ class RaftDriver:
         """Run until cancelled, or raise the first error of any task or callback."""
         tasks = [
             asyncio.create_task(run())
-            for run in (self._store_writes, self._repair_log, self._scrub_storage, *detectors)
+            for run in (
+                self._store_writes,
+                self._repair_log,
+                self._check_branch,
+                self._scrub_storage,
+                *detectors,
+            )
         ]
         try:
             for task in tasks:
@@ -116,6 +128,9 @@ class RaftDriver:
 
     def receive_frame(self, member_id: int, frame: bytes) -> None:
         self._run_step(self._handle_frame, member_id, frame)
+
+    def handle_partial_frame(self, member_id: int) -> None:
+        self._run_step(self.core.handle_partial_frame, member_id, self._loop.time())
 
     def handle_disconnect(self, member_id: int) -> None:
         self._calls.handle_disconnect(member_id)
@@ -179,6 +194,11 @@ class RaftDriver:
                 self.core.handle_message(member_id, frame, self._loop.time())
                 if isinstance(frame, AppendRequest) and frame.entries:
                     self.schedule_flush()
+        except BranchConflictError as error:
+            if self.replica.is_verified:
+                raise
+            self._branch_conflict = error
+            self._is_branch_check_due.set()
         except (FormatError, UpgradeNeededError) as error:
             self.rejected_frame_count += 1
             if self.rejected_frame_count.bit_count() == 1:
@@ -314,6 +334,7 @@ class RaftDriver:
                     await self.storage.copy_log_files(f".damaged-{index}")
                     # A leader may have replaced the entry during the copy.
                     if not await self.repairer.repair_entry(index):
+                        logger.warning("discarding the log from the unrepairable entry %d on", index)
                         self._discard_entries(index)
             except UnavailableError as error:
                 logger.warning("cannot repair log entry %d yet: %s", index, error)
@@ -330,9 +351,44 @@ class RaftDriver:
                 self.core.is_damaged = False
             self.schedule_flush()
 
+    def _confirm_branch(self) -> bool:
+        if not self._is_branch_checked:
+            self._is_branch_check_due.set()
+        return self._is_branch_checked
+
+    async def _check_branch(self) -> None:
+        """Discard a branch that the group has abandoned. Any other conflict stops the node."""
+        while await self._is_branch_check_due.wait():
+            self._is_branch_check_due.clear()
+            conflict = self._branch_conflict
+            try:
+                if (index := await find_abandoned_index(self.replica, self._calls)) is not None:
+                    await self._discard_branch(index)
+                elif conflict is not None:
+                    raise conflict
+            except DamagedEntryError as error:
+                self.schedule_repair(error.index)
+            except UnavailableError as error:  # The next pre-vote or conflict starts another check.
+                logger.warning("cannot compare the log with those of the other members yet: %s", error)
+            else:
+                self._is_branch_checked = True
+                self._run_step(self.core.repeat_pre_vote, self._loop.time())
+
+    async def _discard_branch(self, index: int) -> None:
+        digest = self.replica.log.get_position(index).digest
+        await self.storage.copy_log_files(suffix := f".abandoned-{index}")
+        if self.replica.log.contains_prefix(index, digest):  # A leader may have replaced it during the copy.
+            logger.warning(
+                "this data directory predates a recovery of the group; discarding the log from entry %d on, "
+                "and keeping a copy with the suffix %s",
+                index,
+                suffix,
+            )
+            self._discard_entries(index)
+        self._branch_conflict = None
+
     def _discard_entries(self, first_index: int) -> None:
         """Give up the entries from `first_index` on. To the group this is a restart with an old disk."""
-        logger.warning("discarding the log from the unrepairable entry %d on", first_index)
         self._drop_verification()
         self.replica.log.truncate_after(first_index - 1)
         self.replica.commit_index = min(self.replica.commit_index, first_index - 1)

@@ -1,9 +1,13 @@
 """Following one leader: log matching, acknowledgements and the commit index."""
 
 from egressgate.errors import FormatError, VerificationError
-from egressgate.raft.messages import AppendReply, AppendRequest
+from egressgate.raft.messages import PARTIAL_FRAME_SEQUENCE, AppendReply, AppendRequest
 from egressgate.raft.replica import MemberState
 from egressgate.storage.entries import RaftEntry, decode_entry
+
+
+class BranchConflictError(VerificationError):
+    """The leader's log conflicts with an entry that this member knows to be committed."""
 
 
 class Followership:
@@ -20,6 +24,7 @@ class Followership:
         self._match_index = 0  # The end of the prefix that is known to equal the leader's.
         self._acknowledged_index = 0
         self._accepted_sequence = 0
+        self.next_partial_reply_seconds = 0.0
 
     def handle_request(self, request: AppendRequest, *, is_verifying: bool) -> AppendReply | None:
         """Return the reply, or `None` if it is not needed or must wait for `handle_own_write`."""
@@ -50,6 +55,9 @@ class Followership:
         if min(self._match_index, self._replica.log.durable_index) > self._acknowledged_index:
             return self._create_acknowledgement()
         return None
+
+    def create_partial_frame_reply(self) -> AppendReply:
+        return self._create_reply(PARTIAL_FRAME_SEQUENCE, is_accepted=True, index=0)
 
     def advance_commit_index(self, leader_commit_index: int) -> None:
         replica = self._replica
@@ -87,11 +95,12 @@ class Followership:
 
     def _require_uncommitted(self, conflict_index: int) -> None:
         if conflict_index <= self._replica.commit_index:
-            raise VerificationError(
+            raise BranchConflictError(
                 "log-matching",
                 f"the log of leader {self.leader_id} conflicts with committed entry {conflict_index}; "
-                "at least half of the members have lost data. Do not delete this member's data directory: "
-                "move it away, and restart this member with an empty one",
+                "at least half of the members have lost data. Delete no data directory. If most members stop "
+                f"with this error, move that of member {self.leader_id} away; otherwise move this member's. "
+                "Then restart the members",
             )
 
     def _create_acknowledgement(self) -> AppendReply:

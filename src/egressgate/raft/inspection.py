@@ -6,6 +6,7 @@ from pathlib import Path
 from egressgate.errors import FormatError
 from egressgate.raft.storage import ENTRY_FILE_NAME, INDEX_FILE_NAME
 from egressgate.storage.entries import HEADER_SIZE_BYTES, EntryKind, decode_entry, parse_encoded_size_bytes
+from egressgate.storage.files import read_checksummed_range
 from egressgate.storage.group_identity import IDENTITY_FILE_NAME
 
 
@@ -31,12 +32,14 @@ def _scan_log(path: Path) -> Iterator[bytes | None]:
     if not path.exists():
         return
     with path.open("rb") as file:
-        while header := file.read(HEADER_SIZE_BYTES):
+        offset = 0
+        while header := read_checksummed_range(file.fileno(), offset, HEADER_SIZE_BYTES):
             try:
-                encoded = header + file.read(parse_encoded_size_bytes(header) - HEADER_SIZE_BYTES)
+                encoded = read_checksummed_range(file.fileno(), offset, parse_encoded_size_bytes(header))
             except FormatError:
                 yield None
                 return
+            offset += len(encoded)
             try:
                 entry = decode_entry(encoded)
             except FormatError:

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 
 from egressgate.raft.messages import (
     NO_INCARNATION,
+    PARTIAL_FRAME_SEQUENCE,
     AppendReply,
     AppendRequest,
     LargeEntryNotice,
@@ -116,7 +117,7 @@ class Leadership:
 
     def is_own_sync_behind(self) -> bool:
         """Return whether a majority may do without this member. A silent one may still reach the others."""
-        ahead_ids = self.list_current_followers(self._own.match_index + 1)
+        ahead_ids = self.list_current_followers(self._replica.log.durable_index + 1)
         return bool(ahead_ids) and self._replica.member_count // 2 < sum(
             member_id in ahead_ids or self.is_follower_silent(member_id) for member_id, _ in self._followers
         )
@@ -132,14 +133,15 @@ class Leadership:
 
     def handle_heartbeat_timer(self) -> bool:
         """Schedule heartbeats. Return whether this member should remain the leader."""
-        log, sequences = self._replica.log, self._heartbeat_sequences
-        is_write_pending = log.durable_index < log.last.log_index
-        self._stalled_heartbeat_count = self._stalled_heartbeat_count + 1 if is_write_pending else 0
+        sequences = self._heartbeat_sequences
+        # If no follower is ahead, every disk is slow, and another leader would be no faster.
+        is_behind = bool(self.list_current_followers(self._replica.log.durable_index + 1))
+        self._stalled_heartbeat_count = self._stalled_heartbeat_count + 1 if is_behind else 0
         if self._stalled_heartbeat_count * self._timing.heartbeat_seconds > self._timing.max_sync_seconds:
             return False
         if self._blocked_link_seconds > 0:
             self._blocked_link_seconds -= self._timing.heartbeat_seconds
-        elif len(sequences) == sequences.maxlen and self._find_replied_level().value < sequences[0]:
+        elif len(sequences) == sequences.maxlen and self._should_step_down(sequences[0]):
             return False
         else:
             sequences.append(self._sequence + 1)
@@ -148,6 +150,11 @@ class Leadership:
         self._schedule_requests()
         self._is_transfer_request_due = self.is_transferring
         return True
+
+    def _should_step_down(self, sequence: int) -> bool:
+        """Return whether no quorum has answered `sequence`, or this leader keeps a verified majority idle."""
+        level = self._find_replied_level()
+        return level.value < sequence or not (self._own.is_verified or level.is_weak)
 
     def get_heartbeat_seconds(self) -> float:
         sequences, timing = self._heartbeat_sequences, self._timing
@@ -165,7 +172,9 @@ class Leadership:
             progress = self._reset_progress(member_id, reply.incarnation)
         progress.is_verified |= reply.is_verified
         progress.unanswered_heartbeat_count = 0
-        if reply.sequence > progress.replied_sequence:
+        if reply.sequence == PARTIAL_FRAME_SEQUENCE:
+            self.allow_blocked_link(self._timing.election_timeout_seconds)
+        elif reply.sequence > progress.replied_sequence:
             progress.replied_sequence = reply.sequence
         index = min(reply.index, self._replica.log.last.log_index)
         is_current = reply.sequence >= progress.probe_sequence
@@ -234,9 +243,11 @@ class Leadership:
             and not self.is_transferring
         )
 
+    def allow_blocked_link(self, duration_seconds: float) -> None:
+        self._blocked_link_seconds = max(self._blocked_link_seconds, duration_seconds)
+
     def announce_large_frame(self, size_bytes: int) -> LargeEntryNotice:
-        transfer_seconds = size_bytes / self._timing.min_link_bytes_per_second
-        self._blocked_link_seconds = max(self._blocked_link_seconds, transfer_seconds)
+        self.allow_blocked_link(size_bytes / self._timing.min_link_bytes_per_second)
         return LargeEntryNotice(self._replica.incarnation, self.term, min(size_bytes, MAX_DATA_SIZE_BYTES))
 
     def _create_request(self, progress: Progress, entries: list[bytes]) -> AppendRequest:

@@ -1,5 +1,6 @@
 """Frames between the members of a replica group: a version byte, then one MessagePack array."""
 
+import struct
 from enum import IntEnum
 from typing import Annotated
 
@@ -11,6 +12,8 @@ from egressgate.storage.entries import HEADER_SIZE_BYTES, MAX_BATCH_ENTRY_COUNT,
 FRAME_VERSION = 1
 MAX_NUMBER = 2**62
 NO_INCARNATION = 0
+# No request has this sequence. A reply with it says that a large frame of the leader is still arriving.
+PARTIAL_FRAME_SEQUENCE = 0
 Number = Annotated[int, msgspec.Meta(ge=0, le=MAX_NUMBER)]
 
 
@@ -79,6 +82,9 @@ class LargeEntryNotice(_Frame, tag=7, frozen=True):
 
     term: Number
     size_bytes: Annotated[int, msgspec.Meta(ge=0, le=HEADER_SIZE_BYTES + MAX_DATA_SIZE_BYTES)]
+
+
+REPAIR_REQUEST = struct.Struct(">Q32s")  # An index and a digest.
 
 
 class CallKind(IntEnum):

@@ -117,7 +117,10 @@ class RaftNode:
         After `NotLeaderError` or a cancellation, the record may or may not commit.
         """
         driver, leadership = self._require_leadership()
-        if leadership.is_transferring:
+        if driver.replica.commit_index < leadership.first_index:
+            # `branch_check` takes a record as proof that the first entry of its term has committed.
+            await self.confirm_leadership()
+        if leadership.is_transferring or driver.core.role is not leadership:
             raise NotLeaderError(None)
         driver.schedule_flush()
         return await self._requests.add_proposal(leadership, data)

@@ -6,19 +6,17 @@ survives damage on every member at once, provided that each entry is intact on o
 
 import contextlib
 import random
-import struct
 
 from egressgate.errors import FormatError, UnavailableError
+from egressgate.raft.branch_check import REPORT_DIGEST, encode_entry_report
 from egressgate.raft.calls import CallChannel
-from egressgate.raft.messages import CallKind
+from egressgate.raft.messages import REPAIR_REQUEST, CallKind
 from egressgate.raft.replica import MemberState
 from egressgate.storage.entries import DamagedEntryError, EntryPosition, RaftEntry, decode_entry
 from egressgate.storage.log_file import LogFile
 from egressgate.transport.call_history import CallHistory, Candidate
 from egressgate.transport.calls import Attempt, run_call
 from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
-
-_REQUEST = struct.Struct(">Q32s")
 
 
 class LogRepairer:
@@ -70,7 +68,7 @@ class LogRepairer:
 
     async def _fetch_first_copy(self, position: EntryPosition) -> tuple[RaftEntry | None, str | None]:
         """Ask all peers at once. Return the first intact copy, and the errors so far, if there are any."""
-        request = _REQUEST.pack(position.log_index, position.digest)
+        request = REPAIR_REQUEST.pack(position.log_index, position.digest)
 
         async def request_copy(attempt: Attempt[int]) -> RaftEntry | None:
             reply = await self._calls.call_member(
@@ -95,9 +93,11 @@ class LogRepairer:
 
     async def _serve_entry(self, _sender_id: int, request: bytes) -> bytes:
         """Return the requested entry, or nothing if this log has no intact copy."""
-        if len(request) != _REQUEST.size:
-            raise FormatError(f"a repair request has {len(request)} bytes, expected {_REQUEST.size}")
-        index, digest = _REQUEST.unpack(request)
+        if len(request) != REPAIR_REQUEST.size:
+            raise FormatError(f"a repair request has {len(request)} bytes, expected {REPAIR_REQUEST.size}")
+        index, digest = REPAIR_REQUEST.unpack(request)
+        if digest == REPORT_DIGEST:
+            return encode_entry_report(self._replica, index)
         log = self._replica.log
         with contextlib.suppress(DamagedEntryError):
             if index and log.contains_prefix(index, digest):

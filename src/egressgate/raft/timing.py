@@ -1,6 +1,5 @@
 """The timers of a replica group. `journal/raft-failure-detection.md` has the measurements behind them."""
 
-import math
 from dataclasses import dataclass
 from functools import cached_property
 
@@ -12,13 +11,15 @@ class RaftTiming:
     idle_heartbeat_factor: float = 1.6
     # The silence after which the first follower starts a pre-vote. It includes `grace_seconds`.
     election_timeout_seconds: float = 1.0
+    # An election takes two syncs, so the timeout doubles with each term that elects no leader, this often.
+    max_election_doubling_count: int = 7
     # How long a follower that suspects its leader keeps reading frames before it starts a pre-vote.
     grace_seconds: float = 0.15
     # The delay between the pre-votes of successive members, which keeps votes from splitting.
     stagger_seconds: float = 0.05
     # A leader's sync is slow if it ends later than a quorum's by this multiple of the quorum's time.
     max_sync_lag_ratio: float = 3.0
-    # A leader steps down after a sync of this length, and an election allows for no longer one.
+    # A leader steps down if its sync is still running this long after a follower's has ended.
     max_sync_seconds: float = 10.0
     # A member replaces a hung or slow leader at most once in this time, so leadership cannot cycle.
     hold_down_seconds: float = 3.0
@@ -39,8 +40,3 @@ class RaftTiming:
     def reply_heartbeat_count(self) -> int:
         """An idle follower answers one heartbeat in this many. A leader needs a quorum in twice as many."""
         return round(self.election_timeout_seconds / self.heartbeat_seconds)
-
-    @cached_property
-    def max_election_doubling_count(self) -> int:
-        """The timeout doubles with each term that elects no leader. An election takes two syncs."""
-        return int(math.log2(2 * self.max_sync_seconds / self.election_timeout_seconds))

@@ -23,6 +23,7 @@ CORRUPTION_ERRORS = (sqlite3.DatabaseError, UnicodeDecodeError, CorruptStateErro
 _APPLICATION_KIND = EntryKind.APPLICATION.value
 _APPLIED = struct.Struct(">BQ32s")
 _FAILED_WRITE_CODES = (sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR)
+_FAILED_READ_CODES = (sqlite3.SQLITE_IOERR_READ, sqlite3.SQLITE_IOERR_CORRUPTFS)
 
 logger = logging.getLogger(__name__)
 
@@ -110,7 +111,8 @@ class DerivedState:
             raise cause
         if cause is not None:
             self._consecutive_rebuild_count += 1
-            is_failed_write = getattr(cause, "sqlite_errorcode", 0) & 0xFF in _FAILED_WRITE_CODES
+            code = getattr(cause, "sqlite_errorcode", 0)
+            is_failed_write = code & 0xFF in _FAILED_WRITE_CODES and code not in _FAILED_READ_CODES
             if is_failed_write or self._consecutive_rebuild_count > MAX_CONSECUTIVE_REBUILD_COUNT:
                 raise cause
         logger.warning("rebuilding the derived state from the log: %s", cause or "the state machine asked")

@@ -1,6 +1,9 @@
 """Bounded file reads, and atomic, durable writes: after a crash, a file is wholly old or wholly new."""
 
+import errno
 import io
+import logging
+import mmap
 import os
 import secrets
 from collections.abc import Iterator
@@ -11,6 +14,8 @@ from typing import BinaryIO
 from egressgate.errors import InputError
 
 MAX_SETTINGS_FILE_SIZE_BYTES = 2**20
+
+logger = logging.getLogger(__name__)
 
 
 def read_bounded_file(path: Path, kind: str, max_size_bytes: int = MAX_SETTINGS_FILE_SIZE_BYTES) -> bytes:
@@ -28,6 +33,46 @@ def read_bounded_file(path: Path, kind: str, max_size_bytes: int = MAX_SETTINGS_
 def read_bounded_text(path: Path, kind: str) -> str:
     """Like `read_bounded_file`, without a byte-order mark or CRLF. Raises UnicodeDecodeError."""
     return io.TextIOWrapper(io.BytesIO(read_bounded_file(path, kind)), "utf-8-sig").read()
+
+
+def read_checksummed_range(descriptor: int, offset: int, size_bytes: int) -> bytes:
+    """Like `os.pread`, with zeros for each unreadable page, which the caller's checksums report as damage.
+
+    It raises if the file's first, middle and last pages are all unreadable. That is a fault of the whole
+    device, which may pass, so nothing must be discarded for it.
+    """
+    if (data := _read_unless_unreadable(descriptor, offset, size_bytes)) and len(data) == size_bytes:
+        return data
+    file_size_bytes = os.fstat(descriptor).st_size
+    content = bytearray(data or b"")  # Linux ends a read before its first unreadable page.
+    while (start := offset + len(content)) < (end := min(offset + size_bytes, file_size_bytes)):
+        part_size_bytes = min(end - start, mmap.PAGESIZE - start % mmap.PAGESIZE)
+        if (part := _read_unless_unreadable(descriptor, start, part_size_bytes)) is None:
+            samples = (0, file_size_bytes // 2, file_size_bytes - 1)
+            if file_size_bytes > mmap.PAGESIZE and not any(
+                _read_unless_unreadable(descriptor, each, 1) for each in samples
+            ):
+                raise OSError(errno.EIO, os.strerror(errno.EIO))
+            logger.warning("the disk cannot read %d bytes at offset %d of a file", part_size_bytes, start)
+        content += (part or b"").ljust(part_size_bytes, b"\0")
+    return bytes(content)
+
+
+def read_checksummed_file(path: Path) -> bytes:
+    """Read all of `path` with `read_checksummed_range`. An absent file is empty."""
+    if not path.exists():
+        return b""
+    with path.open("rb") as file:
+        return read_checksummed_range(file.fileno(), 0, os.fstat(file.fileno()).st_size)
+
+
+def _read_unless_unreadable(descriptor: int, offset: int, size_bytes: int) -> bytes | None:
+    try:
+        return os.pread(descriptor, size_bytes, offset)
+    except OSError as error:
+        if error.errno != errno.EIO:
+            raise
+        return None
 
 
 @contextmanager

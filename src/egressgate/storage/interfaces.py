@@ -10,7 +10,7 @@ class File(Protocol):
     def get_size_bytes(self) -> int: ...
 
     def read(self, offset: int, size_bytes: int) -> bytes:
-        """Return up to `size_bytes` bytes; fewer at the end of the file."""
+        """Return up to `size_bytes` bytes; fewer at the end of the file. An unreadable page gives zeros."""
 
     def append(self, data: bytes) -> None: ...
 

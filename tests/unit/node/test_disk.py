@@ -1,5 +1,6 @@
 import asyncio
 import errno
+import mmap
 import os
 import sqlite3
 from pathlib import Path
@@ -49,6 +50,58 @@ def test_every_sync_after_a_failed_one_fails(disk, monkeypatch):
             asyncio.run(file.sync())
     file.close()
     assert advice == [(0, 0, os.POSIX_FADV_DONTNEED)]
+
+
+def test_file_is_synced_and_dropped_from_the_cache_before_it_is_read(disk, monkeypatch):
+    """After a failed sync, the cache holds clean pages that the disk lacks."""
+    calls = []
+    monkeypatch.setattr(os, "fdatasync", lambda _: calls.append("sync"))
+    monkeypatch.setattr(os, "posix_fadvise", lambda _, *arguments: calls.append(arguments))
+    disk.open_file("log").close()
+    assert calls == ["sync", (0, 0, os.POSIX_FADV_DONTNEED)]
+
+
+def inject_unreadable_pages(monkeypatch, page_indexes):
+    """As on Linux, a read ends before such a page, and only a write of the whole page replaces it."""
+    read, write = os.pread, os.pwrite
+
+    def list_offsets(start, size_bytes):
+        offsets = (index * mmap.PAGESIZE for index in sorted(page_indexes))
+        return [offset for offset in offsets if start - mmap.PAGESIZE < offset < start + size_bytes]
+
+    def read_range(descriptor, size_bytes, start):
+        if (offsets := list_offsets(start, size_bytes)) and offsets[0] <= start:
+            raise OSError(errno.EIO, "Input/output error")
+        return read(descriptor, offsets[0] - start if offsets else size_bytes, start)
+
+    def write_range(descriptor, data, start):
+        for offset in list_offsets(start, len(data)):
+            if not start <= offset <= start + len(data) - mmap.PAGESIZE:
+                raise OSError(errno.EIO, "Input/output error")
+            page_indexes.remove(offset // mmap.PAGESIZE)
+        return write(descriptor, data, start)
+
+    monkeypatch.setattr(os, "pread", read_range)
+    monkeypatch.setattr(os, "pwrite", write_range)
+
+
+def test_unreadable_page_reads_as_zeros_and_can_be_repaired(disk, monkeypatch):
+    file, page = disk.open_file("log"), b"a" * mmap.PAGESIZE
+    file.append(3 * page)
+    inject_unreadable_pages(monkeypatch, {1})
+    assert file.read(1, 4 * len(page)) == page[1:] + bytes(len(page)) + page
+    file.overwrite(len(page) + 1, b"b")
+    assert file.read(len(page) - 1, 4) == b"a\0b\0"
+    file.close()
+
+
+def test_unreadable_device_is_not_reported_as_damage(disk, monkeypatch):
+    file = disk.open_file("log")
+    file.append(b"a" * 3 * mmap.PAGESIZE)
+    inject_unreadable_pages(monkeypatch, {0, 1, 2})
+    with pytest.raises(OSError, match="Input/output error"):
+        file.read(0, 1)
+    file.close()
 
 
 def test_corrupt_database_can_be_deleted_and_recreated(disk, tmp_path):

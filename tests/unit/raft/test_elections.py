@@ -123,3 +123,49 @@ async def test_slow_leader_keeps_working_while_a_follower_is_down(sync_seconds: 
     group.hosts[0].drive.wait_for_sync = functools.partial(asyncio.sleep, sync_seconds)
     await group.commit_records(*[b"record"] * 20)
     assert leader.is_leader and leader.term == 1
+
+
+@pytest.mark.parametrize("is_fifth_member_down", [False, True])
+async def test_unverified_member_does_not_keep_a_verified_majority_idle(is_fifth_member_down: bool) -> None:
+    """If member 4 is up, it stops once member 0 is elected, and before that one is verified."""
+    group = RaftGroup(5)
+    await group.start_members()
+    if is_fifth_member_down:
+        group.hosts[4].kill_process()
+    group.hosts[0].cut_power()
+    node = group.hosts[0].start_process()
+    for name in group.names[1:]:
+        group.network.block_links([name], group.names[1:])
+    assert await node._requests.changes.wait_until(lambda: node.is_leader, 30) != is_fifth_member_down
+    group.hosts[4].kill_process()
+    group.network.heal_links()
+    await wait_until(lambda: group.find_leader() not in (None, node), 5)
+    assert group.find_leader().is_verified
+
+
+@pytest.mark.parametrize("has_progress", [False, True])
+async def test_leader_outlasts_a_large_frame_only_while_that_makes_progress(has_progress: bool) -> None:
+    group = RaftGroup()
+    leader = await group.start_members()
+    group.network.block_links(group.names[:1], group.names[1:], one_way=True)
+    for _ in range(200):
+        for follower in group.nodes[1:] if has_progress else ():
+            follower._driver.handle_partial_frame(0)
+        await asyncio.sleep(0.1)
+    group.network.heal_links()
+    await asyncio.sleep(5)
+    assert (leader.is_leader and leader.term == 1) == has_progress
+
+
+@pytest.mark.parametrize("member_count", [3, 5])
+@pytest.mark.parametrize("sync_seconds", [0.6, 12])
+async def test_leader_stays_if_every_disk_is_equally_slow(member_count: int, sync_seconds: float) -> None:
+    group = RaftGroup(member_count)
+    await group.start_members()
+    for host in group.hosts:
+        host.drive.wait_for_sync = functools.partial(asyncio.sleep, sync_seconds)
+    group.hosts[0].start_process()
+    await wait_until(group.find_leader, 30 * sync_seconds)
+    term = group.find_leader().term
+    await group.commit_records(*[b"record"] * 5)
+    assert group.find_leader().term == term

@@ -8,7 +8,7 @@ from egressgate.errors import CorruptStateError, NotLeaderError
 from egressgate.raft.storage import ENTRY_FILE_NAME, INDEX_FILE_NAME, VOTE_FILE_NAME
 from egressgate.storage.derived_state import DATABASE_NAME
 from tests.simulation.raft.group import RaftGroup, RecordList
-from tests.simulation.runtime.disk import EMPTY_BACKUP
+from tests.simulation.runtime.disk import EMPTY_BACKUP, Backup
 from tests.simulation.runtime.loop import wait_until
 
 RECORDS = [b"record-%03d" % number for number in range(20)]
@@ -280,27 +280,59 @@ async def test_restarted_member_repairs_a_record_without_waiting_for_lost_reques
         await wait_until(group.find_leader, 0.5)
 
 
-@pytest.mark.parametrize("member_id", range(3))
-@pytest.mark.parametrize("seed", range(5))
-async def test_backup_from_before_the_loss_of_all_disks_stops_only_its_own_member(
-    member_id: int, seed: int
-) -> None:
-    group = RaftGroup(seed=seed)
+async def lose_all_disks(group: RaftGroup, *, is_emptied: bool) -> list[Backup]:
+    """Return backups in a high term, which the group then loses."""
     await group.start_members()
+    await group.commit_records(b"kept unless emptied")
+    await asyncio.sleep(10)
+    early_backups = [EMPTY_BACKUP if is_emptied else host.drive.take_backup() for host in group.hosts]
     for _ in range(3):
         await group.call_on(leader := await group.wait_for_leader(), leader.transfer_leadership())
-    await group.commit_records(b"in a high term")
+    (index,) = await group.commit_records(b"in a high term")
     await asyncio.sleep(10)
-    backup = group.hosts[member_id].drive.take_backup()
-    for host in group.hosts:
-        host.restore_backup(EMPTY_BACKUP)
-    group.history.clear()
+    backups = [host.drive.take_backup() for host in group.hosts]
+    for host, backup in zip(group.hosts, early_backups, strict=True):
+        host.restore_backup(backup)
+    for lost_index in list(group.history) if is_emptied else [index]:
+        del group.history[lost_index]
     await group.start_members()
-    await group.commit_records(b"after the loss")
+    return backups
 
-    group.hosts[member_id].restore_backup(backup)
-    group.hosts[member_id].expected_exit_texts.append("log-matching")
-    group.hosts[member_id].start_process()
-    await wait_until(lambda: not group.hosts[member_id].is_running)
+
+@pytest.mark.parametrize("is_emptied", [False, True])
+@pytest.mark.parametrize("fault", ["none", "power loss", "power loss and a lagging member"])
+@pytest.mark.parametrize(("member_count", "member_ids"), [(3, [0]), (3, [1]), (3, [2]), (5, [0, 3])])
+@pytest.mark.parametrize("seed", range(5))
+async def test_backup_from_before_the_loss_of_all_disks_catches_up(
+    seed: int, member_count: int, member_ids: list[int], fault: str, is_emptied: bool
+) -> None:
+    group = RaftGroup(member_count, seed)
+    backups = await lose_all_disks(group, is_emptied=is_emptied)
+    if "lagging" in fault:
+        group.hosts[max({0, 1, 2} - {*member_ids, group.find_leader().member_id})].cut_power()
+    await group.commit_records(b"after the loss")
+    for host in group.hosts if "power" in fault else ():
+        host.cut_power()
+    for member_id in member_ids:
+        group.hosts[member_id].restore_backup(backups[member_id])
+    await group.start_members()
     await group.commit_records(b"after the restore")
-    assert list(group.history.values()) == [b"after the loss", b"after the restore"]
+    await group.wait_for_convergence()
+    assert list(group.history.values())[-2:] == [b"after the loss", b"after the restore"]
+    for member_id in member_ids:
+        files = group.hosts[member_id].drive.files
+        assert any(b"in a high term" in files[name].content for name in files if ".abandoned-" in name)
+
+
+async def test_branch_that_no_majority_contradicts_is_not_discarded() -> None:
+    group = RaftGroup()
+    backups = await lose_all_disks(group, is_emptied=True)
+    await group.commit_records(b"after the loss")
+    await asyncio.sleep(10)
+    backups = [backups[0], EMPTY_BACKUP, group.hosts[2].drive.take_backup()]
+    group.hosts[2].expected_exit_texts.append("log-matching")
+    for host, backup in zip(group.hosts, backups, strict=True):
+        host.restore_backup(backup)
+        host.start_process()
+    await wait_until(lambda: not group.hosts[2].is_running)
+    assert b"after the loss" in group.hosts[2].drive.files[ENTRY_FILE_NAME].content

@@ -63,6 +63,7 @@ class Member:
         self.network = TlsPeerNetwork(config, group)
         self.network.set_receiver(self)
         self.frames = []
+        self.partial_frame_ids = []
         self.disconnected_ids = []
         self._stack = AsyncExitStack()
 
@@ -75,6 +76,9 @@ class Member:
 
     def receive_frame(self, member_id, frame):
         self.frames.append((member_id, frame))
+
+    def handle_partial_frame(self, member_id):
+        self.partial_frame_ids.append(member_id)
 
     def handle_disconnect(self, member_id):
         self.disconnected_ids.append(member_id)
@@ -278,6 +282,18 @@ def test_followers_replace_their_links_instead_of_the_leader(configs, monkeypatc
                     end.close() if fault == "reset" else drop_incoming_packets(end._socket)
             await asyncio.wait_for(leader.propose(b"record"), 60)
             assert [node.term for node in nodes] == [term] * 3
+
+    uvloop.run(run())
+
+
+def test_progress_of_an_incomplete_frame_is_reported(configs, organisation):
+    async def run():
+        async with Member(configs[0]) as member:
+            data = encode_frame(HELLO_FRAME) + encode_frame(bytes(1 << 20))[:-1]
+            _, writer = await open_link(configs[0], organisation.issue_server("gate-1"), data)
+            await wait_until(lambda: member.partial_frame_ids)
+            assert (set(member.partial_frame_ids), member.frames) == ({1}, [])
+            writer.close()
 
     uvloop.run(run())
 
