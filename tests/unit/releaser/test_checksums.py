@@ -1,6 +1,7 @@
 """A file is verified against the checksum files beside it."""
 
 import hashlib
+import json
 import struct
 import zlib
 from pathlib import Path
@@ -38,6 +39,22 @@ def test_file_that_differs_from_its_checksum_is_refused(
         path.write_bytes(damaged_data)
         with pytest.raises(InputError, match=f"a.csv: the file does not match .*{name}"):
             compute_values(PLAN, tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("name", "text"),
+    [
+        ("SHA256SUMS", f"{SHA256}  b.csv\n"),
+        ("_SUCCESS", json.dumps({"egressgate_sha256": {"b.csv": SHA256}})),
+    ],
+)
+def test_missing_file_of_a_list_of_checksums_is_refused(tmp_path: Path, name: str, text: str) -> None:
+    (tmp_path / "a.csv").write_bytes(DATA)
+    (tmp_path / "MD5SUMS").write_text(f"{MD5}  a.csv.gz\n{MD5}  README.txt\n{MD5}  ../c.csv\n")
+    assert compute_values(PLAN, tmp_path) == {"rows": [400]}
+    (tmp_path / name).write_text(text)
+    with pytest.raises(InputError, match=r"b\.csv: .* lists this file, but it is missing"):
+        compute_values(PLAN, tmp_path)
 
 
 @pytest.mark.xfail(strict=True, reason="without a checksum, it has the bytes of a shorter, complete file")

@@ -202,3 +202,12 @@ def test_google_object_with_a_content_encoding_is_read_as_stored(root: Path) -> 
     with serve_object_store(root, transcode_object) as template:
         url = "gs://anonymous@" + template.format("bucket/day").partition("@")[2].partition("&region")[0]
         assert compute_totals(PLAN, url).diagnostics.row_count == 4
+
+
+def test_credentials_may_be_limited_to_the_named_object(root: Path) -> None:
+    def forbid_other_keys(request: StoreRequest) -> StoreResponse | None:
+        is_allowed = request.path == "bucket/day/a.csv" or request.query.get("prefix") == "day/a.csv/"
+        return None if is_allowed else StoreResponse(403)
+
+    with serve_object_store(root, forbid_other_keys) as template:
+        assert compute_totals(PLAN, template.format("bucket/day/a.csv")).diagnostics.row_count == 2

@@ -12,6 +12,7 @@ import pytest
 
 from benchmarks import workload
 from egressgate.errors import FileChangedError, InputError, NotFoundError
+from egressgate.releaser.sources.files import find_outcome_files
 from egressgate.releaser.sources.locations import resolve_location
 from egressgate.releaser.totals import compute_totals
 from tests.support.object_store import SECRET_KEY
@@ -61,6 +62,7 @@ def test_only_the_listed_version_is_read(server: StoreServer, directory: str, ne
     store, path = resolve_location(server.url_template.format(f"{directory}/day/a.csv"))
     upload_object(server, path, b"abcdef")
     (entry,) = store.list_files(directory)
+    assert find_outcome_files(server.url_template.format(path)).entries == [entry]
     assert (store.find_file(path), store.list_file_names(f"{directory}/day")) == (entry, ["a.csv"])
     assert (store.read_file(entry), store.read_file(entry, 2, 4)) == (b"abcdef", b"cd")
     if new_data is None:

@@ -66,7 +66,7 @@ class StoreDay:
             if (marker := self._finish_completion()) is None or _includes_part(marker, name, data):
                 return
         with suppress(OSError):  # Without this, the releaser leaves the part out, or refuses the day.
-            if name not in (marker.parts or ()):
+            if name not in marker.sha256_digests:
                 self._store.delete_file(path)
             elif replaced_data is not None and _includes_part(marker, name, replaced_data):
                 self._store.write_file(path, replaced_data, entry)

@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 from egressgate.errors import InputError
 from egressgate.releaser.sources.concurrency import map_requests
+from egressgate.releaser.sources.file_names import is_ignored_path, is_known_suffix, split_file_name
 from egressgate.releaser.sources.store import FileEntry, Store, convert_file_errors
 
 _ALGORITHM = "(md5|sha1|sha256|sha512)"
@@ -67,7 +68,7 @@ def verify_checksums(checksums: Sequence[Checksum]) -> None:
 def _read_digest_list(
     store: Store, source: FileEntry, entries: Mapping[str, FileEntry]
 ) -> Iterator[Checksum]:
-    """Skip a line in another format, or about a file that is not in `entries`."""
+    """Skip a line in another format, or about a file that holds no outcomes."""
     directory, source_name = posixpath.split(source.path)
     list_algorithm, default_name, file_algorithm = _DIGEST_LIST_NAME.findall(source_name)[0]
     algorithm = (list_algorithm or file_algorithm).lower()
@@ -79,11 +80,22 @@ def _read_digest_list(
         if match is None or len(match["digest"]) != digit_count:
             continue
         name = match["name"] or "-"
-        entry = entries.get(posixpath.normpath(posixpath.join(directory, name)))
+        entry = entries.get(path := posixpath.normpath(posixpath.join(directory, name)))
         if entry is None and posixpath.basename(name) in ("-", default_name):
             entry = entries.get(f"{directory}/{default_name}")  # The tool ran in another directory.
         if entry is not None:
             yield Checksum(store, entry, source, algorithm, match["digest"])
+        elif list_algorithm and _is_missing_part(path, directory, entries):
+            raise InputError(
+                f"{path}: {source_name} lists this file, but it is missing; add it, or edit that list"
+            )
+
+
+def _is_missing_part(path: str, directory: str, entries: Mapping[str, FileEntry]) -> bool:
+    """A file that was compressed or converted after the list was written is not missing."""
+    stem, suffix, _ = split_file_name(path)
+    is_part = path.startswith(f"{directory}/") and is_known_suffix(suffix) and not is_ignored_path(path)
+    return is_part and not any(each.startswith(f"{stem}.") for each in entries)
 
 
 def _verify_checksum(checksum: Checksum) -> None:

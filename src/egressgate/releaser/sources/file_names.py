@@ -83,8 +83,12 @@ def split_file_name(name: str) -> tuple[str, str, str | None]:
     return stem, suffix.lower(), codec
 
 
+def is_known_suffix(suffix: str) -> bool:
+    return suffix in _FORMATS_BY_SUFFIX
+
+
 def get_suffix_format(suffix: str) -> FileFormat:
-    if suffix not in _FORMATS_BY_SUFFIX:
+    if not is_known_suffix(suffix):
         raise InputError(
             "unknown format; name the file .parquet, .arrow, .jsonl or .csv, or move it out of the directory"
         )

@@ -16,6 +16,7 @@ MAX_MARKER_SIZE_BYTES = 2**28
 # A releaser of 0.2.0 parses only this much, so a larger marker follows a padded head without the list.
 _HEAD_SIZE_BYTES = 2**20
 _PARTS_FIELD, _CONTINUED_FIELD = "egressgate_parts", "egressgate_continued"
+_DIGESTS_FIELD = "egressgate_sha256"
 
 
 class Marker(msgspec.Struct, frozen=True):
@@ -26,7 +27,7 @@ class Marker(msgspec.Struct, frozen=True):
     # The path of every outcome file, relative to the marker's directory.
     parts: tuple[str, ...] | None = msgspec.field(default=None, name=_PARTS_FIELD)
     # By path, for any of those files. OutcomeWriter lists the parts that an upload could still replace.
-    sha256_digests: dict[str, str] = msgspec.field(default_factory=dict, name="egressgate_sha256")
+    sha256_digests: dict[str, str] = msgspec.field(default_factory=dict, name=_DIGESTS_FIELD)
 
 
 def check_base_version(base_version: object) -> None:
@@ -80,15 +81,17 @@ def find_late_parts(marker_path: str, marker: Marker, outcome_paths: Collection[
 
     Raises InputError for any other difference between the list and the files under the marker's directory.
     """
-    if marker.parts is None:
-        return set()
     prefix = marker_path.removesuffix(MARKER_FILE_NAME)
-    listed_paths = {prefix + posixpath.normpath(name) for name in marker.parts}
-    remedy = f"or edit {_PARTS_FIELD} in {MARKER_FILE_NAME}"
+    listed_paths = {
+        prefix + posixpath.normpath(name) for name in (*(marker.parts or ()), *marker.sha256_digests)
+    }
+    remedy = f"or edit {_PARTS_FIELD} and {_DIGESTS_FIELD} in {MARKER_FILE_NAME}"
     if missing_paths := listed_paths.difference(outcome_paths):
         raise InputError(
             f"{min(missing_paths)}: the marker lists this file, but it is missing; add it, {remedy}"
         )
+    if marker.parts is None:
+        return set()
     unlisted_paths = {path for path in outcome_paths if path.startswith(prefix)} - listed_paths
     for path in sorted(unlisted_paths):
         if not path.endswith((ROW_PART_SUFFIX, TABLE_PART_SUFFIX)):

@@ -68,7 +68,7 @@ async def list_objects(client: Client, calls: ClientCalls, hedger: Hedger, prefi
     if key_count and not page and isinstance(client, S3Store):
         last_key = max(objects)[0]
         if any(
-            each["path"] != last_key
+            each["size"] and each["path"] != last_key
             for each in await _ListingCursor(client, calls, hedger, prefix, last_key).fetch_page()
         ):
             raise OSError(

@@ -1,0 +1,17 @@
+# A damaged file was released beside its checksum
+
+**Found by.** An independent tester (a model).
+
+**How it showed.** A CSV file that was cut between rows gave 100 for 200, and a flipped bit in an Arrow file went unnoticed.
+
+**Cause.** Checksum files were ignored.
+
+**Fix.** Those of `sha256sum` and its relatives, bare digests, and Hadoop's `.crc` files are verified before reading. A part that a list
+such as `SHA256SUMS` has must exist. A checksum file in an unknown format states nothing, and is still ignored, as is one beside a file that
+is named by itself. Without a checksum there is no fix: the cut file has exactly the bytes of a correct export of 100 rows.
+
+**Test.** `test_file_that_differs_from_its_checksum_is_refused` and `test_missing_file_of_a_list_of_checksums_is_refused`.
+`test_text_file_that_is_cut_between_rows_is_refused` is expected to fail.
+
+**Cost.** A covered file is read once more. A CSV file of 100 MB took 0.70 to 0.72 s of CPU time with a `.crc` file, and 0.63 to 0.64 s with
+SHA-256, against 0.48 to 0.54 s. A file that is repaired by hand is refused until its checksum is removed.
