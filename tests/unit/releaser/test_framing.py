@@ -166,7 +166,14 @@ def test_equal_files_are_a_repeated_export_from_100_units(tmp_path: Path, file_f
 
 @pytest.mark.parametrize(
     ("part_count", "unit_count", "stride", "is_refused"),
-    [(10, 10, 10, True), (2, 99, 99, True), (9, 11, 11, False), (20, 9, 9, False), (20, 10, 1, False)],
+    [
+        (10, 10, 10, True),
+        (2, 99, 99, True),
+        (9, 11, 11, False),
+        (20, 9, 9, True),
+        (60, 2, 2, False),
+        (20, 10, 1, False),
+    ],
 )
 def test_repeated_export_counts_the_distinct_units_of_all_its_parts(
     tmp_path: Path, part_count: int, unit_count: int, stride: int, is_refused: bool
