@@ -215,6 +215,8 @@ def compute_reference_step(
             np.average(counts, weights=multiplicities / nights), counts - margins, counts + margins
         )
     signals, noises = 0.2 * sizes**2 + sizes, query.size * variances
+    if query.denominator and algorithm >= 4:
+        noises += nights * sigmas[query.denominator] ** 2
     prediction = (multiplicities * sizes * noises) @ (1 / (signals + noises))
     prediction /= (multiplicities * sizes**2) @ (1 / (signals + noises))
     weights = (signals + sizes * prediction) / (signals + noises)

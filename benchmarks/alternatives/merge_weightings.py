@@ -90,6 +90,7 @@ WEIGHTINGS: dict[str, Callable[[Updates], Floats]] = {
     "no noise": lambda sites: np.ones_like(sites.counts),
     "plain": lambda sites: np.ones_like(sites.counts),
     "algorithm 1": estimator.compute_variance_weights,
+    "algorithm 4": pooling.compute_site_weights,
     "random effects": compute_random_effects_weights,
     "reliability 0.1": functools.partial(compute_reliability_weights, 0.1),
     **{f"estimated x{factor}": functools.partial(compute_estimated_weights, factor) for factor in (1, 10)},
@@ -141,8 +142,10 @@ def train_model(fleet_name: str, weighting: str, seed: int) -> tuple[float, floa
             mean = estimator.divide_weighted(sites, weights, is_clipped=False).mean
         elif weighting == "algorithm 1":
             mean = estimator.divide_weighted(sites, weights, is_clipped=True).shrink_mean(1)
-        else:
+        elif weighting == "algorithm 4":
             mean = pooling.compute_pooled_mean(sites, weights, 1.0)
+        else:
+            mean = pooling.compute_combined_mean(sites, weights, 1.0)
         model += LEARNING_RATE * fleet.clip_norm * mean.reshape(model.shape)
         shares.append(weights[0] * counts[0] / (weights @ counts))
     accuracies = ((held_out @ model).argmax(axis=2) == np.arange(CLASS_COUNT)[:, None]).mean(axis=1)

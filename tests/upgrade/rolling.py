@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import Any
 
 from egressgate.cluster.ports import allocate_ports
+from egressgate.lineage.recipe import MERGE_ALGORITHM
 from tests.support.cluster import TODAY, wait_until
 from tests.upgrade.fleet import LOAD_QUERY_COUNT, VERSIONS, Fleet, Version
 
@@ -224,7 +225,10 @@ class RollingUpgrade:
     def check_history(self) -> None:
         fleet = self.fleet
         for version, (number, digest) in itertools.product(VERSIONS, self.model_digests.items()):
-            result = fleet.run_operator(version, "model", "verify", number)
+            recipe = fleet.run_operator(version, "model", "show", number).get("recipe") or {}
+            # The old release can show a version of a newer algorithm, and cannot recompute it.
+            is_newer = version == "old" and recipe.get("algorithm") == MERGE_ALGORITHM
+            result = fleet.run_operator(version, "model", "show" if is_newer else "verify", number)
             fleet.check(result.get("model_sha256") == digest, f"version {number} has another digest")
         for site in SITES:
             bundle = fleet.run("new", "verify", f"bundle-{site}", "--trust", fleet.get_config("trust", site))

@@ -1,16 +1,16 @@
 """Predicts the noise in one version of a fleet, from the plan and the budgets alone."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import Annotated
 
 import msgspec
 import numpy as np
 
-from egressgate.ledger.schedule import compute_schedule
+from egressgate.ledger.schedule import Charge, compute_schedule
 from egressgate.lineage.estimator import Floats
 from egressgate.lineage.pooling import compute_pooling_weights
-from egressgate.privacy.accounting import compute_rho_cap, get_grid_step
+from egressgate.privacy.accounting import GRID_BOUND, compute_rho_cap, get_grid_step
 from egressgate.privacy.plan import Plan, Query, encode_plan
 from egressgate.transport.config import Config
 
@@ -50,40 +50,42 @@ def forecast_noise(
         compute_schedule(plan_bytes, compute_rho_cap(repr(group.epsilon), delta), runs_per_period, None)
         for group in groups
     ]
-    return [
-        _forecast_query(
-            query,
-            [
-                (group, charge.grid_sigma * get_grid_step(query))
-                for group, schedule in zip(groups, schedules, strict=True)
-                if (charge := schedule.charges[query.name]).rho
-            ],
-            runs_per_version,
-        )
-        for query in plan.queries
+    charges = [(group, schedule.charges) for group, schedule in zip(groups, schedules, strict=True)]
+    return [_forecast_query(query, charges, runs_per_version) for query in plan.queries]
+
+
+def _forecast_query(
+    query: Query, group_charges: Sequence[tuple[SiteGroup, Mapping[str, Charge]]], run_count: int
+) -> QueryForecast:
+    group_charges = [(group, charges) for group, charges in group_charges if charges[query.name].rho]
+    sigmas = [
+        (group, charges[query.name].grid_sigma * get_grid_step(query)) for group, charges in group_charges
     ]
-
-
-def _forecast_query(query: Query, sigmas: Sequence[tuple[SiteGroup, float]], run_count: int) -> QueryForecast:
     if not sigmas:
         return QueryForecast(name=query.name)
     release_counts = run_count * np.array([group.sites for group, _ in sigmas], np.float64)
     unit_counts = np.array([group.units for group, _ in sigmas], np.float64)
     variances = np.array([sigma**2 for _, sigma in sigmas])
 
-    def compute_mean_error(weights: Floats) -> float:
+    def compute_mean_error(weights: Floats, counts: Floats = unit_counts) -> float:
         total_error = math.sqrt(np.sum(release_counts * weights**2 * variances))
-        return total_error / float(np.sum(release_counts * weights * unit_counts))
+        return total_error / float(np.sum(release_counts * weights * counts))
 
     mean_error = min(compute_mean_error(np.ones_like(variances)), compute_mean_error(1 / variances))
     norm_factor = math.sqrt(query.size) / query.clip_norm
     step_noise = None
     if query.kind == "vector_sum":
         # Without a denominator, a merge counts each release as 1.
-        sizes = run_count * (unit_counts if query.denominator else np.ones_like(unit_counts))
-        noise_energies = run_count * variances * norm_factor**2
-        weights = compute_pooling_weights(sizes, noise_energies, site_counts=release_counts / run_count)
-        step_noise = compute_mean_error(weights) * norm_factor
+        counts, noise_energies = np.ones_like(unit_counts), variances * norm_factor**2
+        if query.denominator:
+            count_sigmas = np.array(
+                [charges[query.denominator].grid_sigma / GRID_BOUND for _, charges in group_charges]
+            )
+            counts, noise_energies = unit_counts, noise_energies + count_sigmas**2
+        weights = compute_pooling_weights(
+            run_count * counts, run_count * noise_energies, site_counts=release_counts / run_count
+        )
+        step_noise = compute_mean_error(weights, counts) * norm_factor
     return QueryForecast(
         name=query.name,
         site_count=sum(group.sites for group, _ in sigmas),

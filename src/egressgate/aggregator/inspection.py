@@ -7,6 +7,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import asdict, replace
 
+from egressgate.aggregator.earlier_entries import drop_excluded_updates
 from egressgate.aggregator.inventory import locate_sites
 from egressgate.aggregator.mirror_heads import SiteRead
 from egressgate.aggregator.model_log_client import History
@@ -24,6 +25,7 @@ from egressgate.errors import InputError, UnavailableError, VerificationError
 from egressgate.lineage.manifest import compute_staleness, decode_manifest, list_inheriting_versions
 from egressgate.lineage.model_file import encode_model
 from egressgate.lineage.model_ledger import LoggedVersion, VersionPayload, verify_sites
+from egressgate.lineage.recipe import SEPARATE_CLIP_ALGORITHM
 from egressgate.lineage.release_table import Definitions, ReleaseStore
 from egressgate.lineage.statistics import Statistic
 from egressgate.lineage.version_builder import MergeInput, VersionHeader, build_merge, build_payload
@@ -106,7 +108,13 @@ async def _rebuild_version(
         previous = await _fetch_previous(session, history, logged)
         # 1. The ranges continue the previous version's, and the mirrors hash to their roots.
         verify_sites(logged.manifest, payload.sites, previous.sites if previous else ())
-        source = await _read_listed_ranges(session, payload, previous, store)
+        recipe = logged.manifest.recipe
+        includes_earlier = recipe is not None and recipe.algorithm >= SEPARATE_CLIP_ALGORITHM
+        source = await _read_listed_ranges(
+            session, payload, previous, store, includes_earlier_entries=includes_earlier
+        )
+        earlier_versions = history.versions[: logged.manifest.version - 1]
+        await drop_excluded_updates(session.model_log_client, earlier_versions, source.sites)
 
     # 2. The recipe, applied to those releases, gives the same exclusions, model and statistics.
     manifest, statistics = logged.manifest, []
@@ -145,7 +153,12 @@ async def _fetch_previous(session: Session, history: History, logged: LoggedVers
 
 
 async def _read_listed_ranges(
-    session: Session, payload: VersionPayload, previous: VersionPayload | None, store: ReleaseStore
+    session: Session,
+    payload: VersionPayload,
+    previous: VersionPayload | None,
+    store: ReleaseStore,
+    *,
+    includes_earlier_entries: bool = False,
 ) -> MergeInput:
     enrolments, errors = await locate_sites(session)
     earlier = {usage.slot: usage for usage in (previous.sites if previous else ())}
@@ -166,6 +179,7 @@ async def _read_listed_ranges(
                     enrolments[usage.slot],
                     list(cursor.frontiers),
                     heads,
+                    includes_earlier_entries=includes_earlier_entries,
                     error=errors.get(usage.slot),
                 )
             )

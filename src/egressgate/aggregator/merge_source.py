@@ -5,6 +5,7 @@ from collections.abc import Collection, Iterable, Mapping, Sequence
 
 from msgspec.structs import replace
 
+from egressgate.aggregator.earlier_entries import drop_excluded_updates
 from egressgate.aggregator.inventory import locate_sites
 from egressgate.aggregator.mirror_heads import SiteRead
 from egressgate.aggregator.registry import REBUILD_ADVICE
@@ -13,7 +14,9 @@ from egressgate.aggregator.session import Session
 from egressgate.aggregator.version_attempt import VersionAttempt
 from egressgate.aggregator.witness_reader import LogPosition
 from egressgate.errors import InputError, RefusedError, UnavailableError
+from egressgate.lineage.manifest import compute_staleness
 from egressgate.lineage.preview import MergePin
+from egressgate.lineage.recipe import MERGE_ALGORITHM, SEPARATE_CLIP_ALGORITHM, Recipe
 from egressgate.lineage.release_table import Definitions, ReleaseStore
 from egressgate.lineage.version_builder import MergeInput
 from egressgate.privacy.plan import Plan
@@ -24,12 +27,15 @@ async def read_new_releases(
     attempt: VersionAttempt,
     store: ReleaseStore,
     site_reads: Sequence[SiteRead],
+    recipe: Recipe,
     excluded_sites: Collection[str],
     max_input_bytes: int | None,
 ) -> MergeInput:
     """Read every mirror up to its head, and record in `attempt` the sites that are deferred or unchecked."""
     reads, plans = await read_releases(session, site_reads, store, attempt.history)
-    _apply_input_limit(reads.values(), excluded_sites, max_input_bytes)
+    staleness = compute_staleness(attempt.history.manifests, attempt.version - 1, MERGE_ALGORITHM)
+    expiring_versions = {version for version, count in staleness.items() if count == recipe.max_staleness}
+    _apply_input_limit(reads.values(), excluded_sites, max_input_bytes, expiring_versions)
     errors = [read.error for read in reads.values() if isinstance(read.error, UnavailableError | InputError)]
     if errors and not any(read.releases and read.releases.release_count for read in reads.values()):
         raise errors[0]  # An empty version would only use up the label.
@@ -48,7 +54,7 @@ async def read_new_releases(
             f"cannot exclude {site} while its releases cannot be read: {attempt.deferred_sites[site]}; "
             "merge again later, or omit this exclusion until the site is no longer deferred"
         )
-    return _build_input(attempt, reads, reads, store, plans)
+    return await _build_input(session, attempt, reads, reads, store, plans)
 
 
 async def read_pinned_releases(
@@ -60,7 +66,7 @@ async def read_pinned_releases(
 ) -> tuple[MergeInput, dict[int, SiteRead]]:
     """Read each slot of `pin` up to its heads. Also return a read of the entries after them."""
     heads = pin.heads
-    pinned = [read for read in await create_reads(session, attempt) if read.slot in heads]
+    pinned = [read for read in await create_reads(session, attempt, pin.recipe) if read.slot in heads]
     if missing_slots := heads.keys() - {read.slot for read in pinned}:
         raise InputError(f"the dry run used slot {min(missing_slots)}, which the registry does not list")
     for read in pinned:
@@ -77,6 +83,7 @@ async def read_pinned_releases(
             list(read.releases.frontiers),
             roster_head=read.roster_head,
             withdrawn=read.withdrawn,
+            includes_earlier_entries=read.includes_earlier_entries,
         )
         for slot, read in reads.items()
         if read.releases is not None
@@ -87,7 +94,7 @@ async def read_pinned_releases(
     attempt.unchecked_sites.extend(
         read.enrolment.site for read in later_reads.values() if not read.witnessed.is_conclusive
     )
-    return _build_input(attempt, reads, later_reads, store, plans), later_reads
+    return await _build_input(session, attempt, reads, later_reads, store, plans), later_reads
 
 
 def refuse_later_withdrawals(used: Definitions, later_reads: Mapping[int, SiteRead]) -> None:
@@ -106,7 +113,7 @@ def refuse_later_withdrawals(used: Definitions, later_reads: Mapping[int, SiteRe
             )
 
 
-async def create_reads(session: Session, attempt: VersionAttempt) -> list[SiteRead]:
+async def create_reads(session: Session, attempt: VersionAttempt, recipe: Recipe) -> list[SiteRead]:
     """Return a read from the cursor of each site that the registry lists."""
     enrolments, errors = await locate_sites(session, attempt.enrolments)
     positions = await session.model_log_client.fetch_withdrawal_positions()
@@ -117,6 +124,7 @@ async def create_reads(session: Session, attempt: VersionAttempt) -> list[SiteRe
             list(cursor.frontiers),
             roster_head=cursor.roster_head,
             withdrawn=LogPosition(*positions.get(cursor.origin, (0, 0))),
+            includes_earlier_entries=recipe.algorithm >= SEPARATE_CLIP_ALGORITHM,
             error=errors.get(cursor.slot),
         )
         for cursor in attempt.cursors
@@ -125,17 +133,31 @@ async def create_reads(session: Session, attempt: VersionAttempt) -> list[SiteRe
 
 
 def _apply_input_limit(
-    reads: Iterable[SiteRead], excluded_sites: Collection[str], max_input_bytes: int | None
+    reads: Iterable[SiteRead],
+    excluded_sites: Collection[str],
+    max_input_bytes: int | None,
+    expiring_versions: Collection[int] = (),
 ) -> None:
-    """In slot order, fail each read that does not fit. A site is used whole, withdrawals included."""
+    """In slot order, fail each read that does not fit. A site is used whole, withdrawals included.
+
+    Sites with an update on one of `expiring_versions`, which is stale in the next merge, must fit.
+    """
     if (free_bytes := max_input_bytes) is None:
         return
-    for read in reads:
-        if read.releases is None or read.enrolment.site in excluded_sites:
+    sites = [
+        (read.releases.base_versions.isdisjoint(expiring_versions), read.releases.size_bytes, read)
+        for read in reads
+        if read.releases is not None and read.enrolment.site not in excluded_sites
+    ]
+    for is_deferrable, size_bytes, read in sorted(sites, key=lambda site: site[0]):
+        if size_bytes <= free_bytes:
+            free_bytes -= size_bytes
             continue
-        if read.releases.size_bytes <= free_bytes:
-            free_bytes -= read.releases.size_bytes
-            continue
+        if not is_deferrable:
+            raise InputError(
+                f"the releases of {read.enrolment.site} exceed the merge's limit of {max_input_bytes:,} "
+                "bytes, and the next merge would find them stale; raise max_staleness or --max-input-bytes"
+            )
         read.releases = None
         read.error = InputError(
             f"the new releases exceed the merge's limit of {max_input_bytes:,} bytes; "
@@ -143,7 +165,8 @@ def _apply_input_limit(
         )
 
 
-def _build_input(
+async def _build_input(
+    session: Session,
     attempt: VersionAttempt,
     reads: Mapping[int, SiteRead],
     head_reads: Mapping[int, SiteRead],
@@ -158,6 +181,7 @@ def _build_input(
         for cursor in attempt.cursors
     ]
     sites = {slot: read.releases for slot, read in reads.items() if read.releases}
+    await drop_excluded_updates(session.model_log_client, attempt.history.versions, sites)
     return MergeInput(cursors, sites, store.take_definitions(plans, sites))
 
 

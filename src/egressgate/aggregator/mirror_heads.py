@@ -30,6 +30,7 @@ class SiteRead:
     heads: list[Head] | None = None  # None selects the mirror's newest witnessed checkpoints.
     roster_head: RosterHead | None = None
     withdrawn: LogPosition = field(default_factory=LogPosition)  # Of its newest withdrawal in the model log.
+    includes_earlier_entries: bool = False  # Whether `EarlierEntryReader` completes `releases`.
     releases: SiteReleases | None = None
     error: EgressGateError | None = None  # Set exactly when `releases` is not.
     mirrored: LogPosition = field(default_factory=LogPosition)
@@ -148,7 +149,8 @@ def _select_heads(read: SiteRead, logs: Sequence[vendor.MirroredLog]) -> None:
     read.heads = [mirrored.get(generation, (0, EMPTY_ROOT)) for generation in range(generation_count)]
     for generation, cursor in enumerate(read.cursors):
         # A log with a successor may never be refilled. Its range stays empty; it never goes back.
-        # Nor does it grow after a version has read the successor, whose withdrawals no later version sees.
-        is_final = any(successor.size for successor in read.cursors[generation + 1 :])
+        # After a version has read the successor, it grows only if the successor's withdrawals are read again.
+        has_successor = any(successor.size for successor in read.cursors[generation + 1 :])
+        is_final = has_successor and not read.includes_earlier_entries
         if is_final or read.heads[generation][0] < cursor.size:
             read.heads[generation] = (cursor.size, cursor.compute_root())

@@ -4,7 +4,9 @@ import asyncio
 import random
 from collections import deque
 from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import replace
 
+from egressgate.aggregator.earlier_entries import EarlierEntryReader, list_update_digests
 from egressgate.aggregator.mirror_heads import HeadReader, SiteRead, batch_by_shard
 from egressgate.aggregator.model_log_client import History
 from egressgate.aggregator.session import Session
@@ -82,9 +84,7 @@ class _ShardReader:
                 # Each page adds a leaf or fails a site, so the number of leaves bounds the loop.
                 while pending := _list_pending_ranges(batch, verifiers):
                     await self._read_page(pending, verifiers)
-                for read in batch:
-                    if read.error is None:
-                        await self._finish_read(read, verifiers[read.slot])
+                await self._finish_reads([read for read in batch if read.error is None], verifiers)
             except UnavailableError as error:
                 # The other batches would each wait for the same timeout.
                 for read in [*batch, *(read for waiting in queue for read in waiting)]:
@@ -112,16 +112,29 @@ class _ShardReader:
                 read.error = error
         self._store.add_releases(releases)
 
-    async def _finish_read(self, read: SiteRead, verifier: RangeVerifier) -> None:
-        try:
-            releases = verifier.verify_roots([root for _, root in read.heads or []])
-            for digest in sorted(verifier.plan_digests):
-                if digest not in self._plans:
-                    self._plans[digest] = await self._fetch_plan(digest)
-        except (VerificationError, NotFoundError) as error:
-            read.error = error
-        else:
-            read.releases = releases
+    async def _finish_reads(self, reads: Sequence[SiteRead], verifiers: Mapping[int, RangeVerifier]) -> None:
+        sites = []
+        for read in reads:
+            verifier, base_versions = verifiers[read.slot], set()
+            try:
+                releases = verifier.verify_roots([root for _, root in read.heads or []])
+                for (_, _, digest, base_version), names in verifier.runs.items():
+                    plan = await self._load_plan(digest)
+                    if base_version is not None and list_update_digests(plan, names):
+                        base_versions.add(base_version)
+            except (VerificationError, NotFoundError) as error:
+                read.error = error
+            else:
+                sites.append((read, verifier, replace(releases, base_versions=frozenset(base_versions))))
+        reader = EarlierEntryReader(self._group, self._load_plan, self._timeout_seconds)
+        await reader.read_entries([site for site in sites if site[0].includes_earlier_entries])
+        for read, _, releases in sites:
+            read.releases = releases if read.error is None else None
+
+    async def _load_plan(self, digest: str) -> Plan:
+        if digest not in self._plans:
+            self._plans[digest] = await self._fetch_plan(digest)
+        return self._plans[digest]
 
     async def _fetch_plan(self, digest: str) -> Plan:
         request = vendor.PlanRequest(plan_sha256=digest)

@@ -7,7 +7,8 @@ from dataclasses import dataclass
 from egressgate.aggregator.inspection import open_recomputation
 from egressgate.aggregator.session import Session
 from egressgate.errors import InputError
-from egressgate.lineage.ratios import Ratio, compute_ratio, pair_releases
+from egressgate.lineage.ratios import Ratio, compute_ratio, find_named_digests, pair_releases
+from egressgate.lineage.release_table import Definitions
 from egressgate.lineage.statistics import DistinctStatistic, Statistic
 
 
@@ -48,20 +49,42 @@ async def export_statistics(
     pairs: defaultdict[tuple[tuple[str, str], str, str], tuple[DistinctStatistic, DistinctStatistic]] = (
         defaultdict(lambda: (DistinctStatistic(), DistinctStatistic()))
     )
-    release_count = 0
-    for version in range(first_version, last.version + 1):
+    # A name stands for its definition, whatever another site or another version calls that.
+    named_digests: dict[str, set[str]] = {name: set() for names in ratios for name in names}
+
+    def add_pairs(definitions: Definitions) -> None:
+        for names in dict.fromkeys(ratios):
+            for numerator, denominator in pair_releases(definitions, *map(named_digests.__getitem__, names)):
+                totals = pairs[names, numerator.digest, denominator.digest]
+                totals[0].add_releases(numerator)
+                totals[1].add_releases(denominator)
+
+    versions, release_count = range(first_version, last.version + 1), 0
+    earlier_digests, has_later_name = set[str](), False
+    for version in versions:
         async with open_recomputation(session, version) as (result, definitions):
             release_count += result.summary.release_count
             for digest, definition in definitions.items():
                 if include_updates or definition.query.kind != "vector_sum":
                     statistics[digest].add_releases(definition)
-            for names in dict.fromkeys(ratios):
-                for numerator, denominator in pair_releases(definitions, *names):
-                    totals = pairs[names, numerator.digest, denominator.digest]
-                    totals[0].add_releases(numerator)
-                    totals[1].add_releases(denominator)
+            for name, digests in named_digests.items():
+                new_digests = find_named_digests(definitions, name) - digests
+                has_later_name |= not new_digests.isdisjoint(earlier_digests)
+                digests.update(new_digests)
+            earlier_digests.update(definitions)
+            add_pairs(definitions)
+    if has_later_name:  # The pairs lack the releases from before a query got its name.
+        pairs.clear()
+        for version in versions:
+            async with open_recomputation(session, version) as (_, definitions):
+                add_pairs(definitions)
     if missing := set(ratios) - {key[0] for key in pairs}:
-        raise InputError(f"no site has releases of both {' and '.join(min(missing))} for one window")
+        names = min(missing)
+        if named_digests[names[0]] & named_digests[names[1]]:
+            raise InputError(
+                f"a ratio needs two different queries; {' and '.join(names)} have one definition"
+            )
+        raise InputError(f"no site has releases of both {' and '.join(names)} for one window")
     return StatisticsExport(
         first_version=first_version,
         version=last.version,

@@ -30,7 +30,7 @@ from egressgate.errors import ConflictError, InputError, UnavailableError, Verif
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.roster import TreeHead
 from egressgate.lineage.manifest import Manifest, compute_staleness, decode_manifest
-from egressgate.lineage.merge import compute_shares, select_algorithm
+from egressgate.lineage.merge import compute_shares, resolve_recipe
 from egressgate.lineage.model_file import build_initial_model, build_published_model
 from egressgate.lineage.model_ledger import VersionPayload
 from egressgate.lineage.preview import MergePin, decode_pin, encode_preview, refuse_preview
@@ -69,17 +69,17 @@ async def merge_releases(
     seen_withdrawals: defaultdict[int, set[LogPosition]] = defaultdict(set)  # By slot.
 
     async def build_version(attempt: VersionAttempt) -> BuiltVersion:
-        reads, requested_recipe = (
-            await create_reads(session, attempt),
-            recipe or _inherit_recipe(attempt.history),
-        )
+        requested_recipe = recipe or await _inherit_recipe(session, attempt.history)
+        reads = await create_reads(session, attempt, requested_recipe)
         for read in reads:
             # Each withdrawal restarts the merge, so one site could otherwise prevent every version.
             seen_withdrawals[read.slot].add(read.withdrawn)
             if len(seen_withdrawals[read.slot]) > MAX_RESTARTS_PER_SITE:
                 read.error = UnavailableError(f"{read.enrolment.site} withdrew repeatedly during the merge")
         with open_release_store() as store:
-            source = await read_new_releases(session, attempt, store, reads, excluded, max_input_bytes)
+            source = await read_new_releases(
+                session, attempt, store, reads, requested_recipe, excluded, max_input_bytes
+            )
             payload = _compute_bounded_merge(attempt, label, requested_recipe, excluded, source).payload
         report = MergeReport(
             manifest_sha256=compute_digest(payload.manifest),
@@ -119,11 +119,13 @@ async def preview_merge(
             if (logged := history.find_label(label)) is not None:
                 raise ConflictError(f"version {logged.manifest.version} has the label {label!r} already")
             attempt = await start_attempt(session, history)
-            reads = await create_reads(session, attempt)
-            source = await read_new_releases(session, attempt, store, reads, excluded, max_input_bytes)
-        recipe = recipe or _inherit_recipe(history)
-        output = _compute_bounded_merge(attempt, label, recipe, excluded, source)
-        recipe = decode_manifest(output.payload.manifest).recipe or recipe  # With the selected algorithm.
+            requested_recipe = recipe or await _inherit_recipe(session, history)
+            reads = await create_reads(session, attempt, requested_recipe)
+            source = await read_new_releases(
+                session, attempt, store, reads, requested_recipe, excluded, max_input_bytes
+            )
+        output = _compute_bounded_merge(attempt, label, requested_recipe, excluded, source)
+        recipe = decode_manifest(output.payload.manifest).recipe or requested_recipe
         updates = _list_updates(output, recipe)
     payload = output.payload
     encode_version(payload)  # The merge would refuse a version that is too large.
@@ -135,6 +137,7 @@ async def preview_merge(
         heads=_list_heads(payload),
         model_sha256=compute_digest(payload.model),
         deferred_sites=attempt.deferred_sites,
+        requested_recipe=requested_recipe,
     )
     preview = MergePreview(
         version=attempt.version,
@@ -175,7 +178,7 @@ async def merge_preview(
             )
         report = MergeReport(
             manifest_sha256=compute_digest(output.payload.manifest),
-            requested_recipe=pin.recipe,
+            requested_recipe=pin.requested_recipe or pin.recipe,
             deferred_sites=pin.deferred_sites,
             unchecked_sites=attempt.unchecked_sites,
             checked_withdrawals={
@@ -270,7 +273,8 @@ def _compute_bounded_merge(
     """Defer the sites whose exclusions do not fit the version's record, and record them in `attempt`."""
     # Omitting sites changes the medians, and so the other sites' exclusions. Each pass omits at least one.
     while True:
-        output = _compute_merge(attempt, label, recipe, excluded_sites, source)
+        recorded_recipe = resolve_recipe(recipe, source.definitions, attempt.history.manifests)
+        output = _compute_merge(attempt, label, recorded_recipe, excluded_sites, source)
         slots = select_overflowing_slots(output.payload)
         if not slots or not (source := source.omit_sites(slots)).definitions:
             return output  # If it is too large, `encode_version` refuses it.
@@ -286,7 +290,6 @@ def _compute_merge(
     if unknown_sites := set(excluded_sites) - {cursor.site for cursor in attempt.cursors}:
         raise InputError(f"cannot exclude {min(unknown_sites)!r}: no site with that name is enrolled")
     parent = attempt.version - 1
-    recipe = replace(recipe, algorithm=select_algorithm(source.definitions, recipe.algorithm))
     header = VersionHeader(attempt.version, label, "merge", parent, attempt.salt_seed, recipe, excluded_sites)
     staleness = compute_staleness(attempt.history.manifests, parent, recipe.algorithm)
     return build_merge(header, source, attempt.previous_model, staleness)
@@ -312,10 +315,12 @@ def _list_updates(output: MergeOutput, recipe: Recipe) -> list[UpdatePreview]:
     ]
 
 
-def _inherit_recipe(history: History) -> Recipe:
+async def _inherit_recipe(session: Session, history: History) -> Recipe:
     for version in reversed(history.versions):
         if version.manifest.recipe is not None and not version.manifest.is_published:
-            return replace(version.manifest.recipe, algorithm=MERGE_ALGORITHM)
+            report = await session.model_log_client.fetch_merge_report(version)
+            recipe = report.requested_recipe if report else version.manifest.recipe
+            return replace(recipe, algorithm=MERGE_ALGORITHM)
     return Recipe()
 
 

@@ -149,12 +149,17 @@ def compute_median_mean(sites: Updates, rows: NDArray[np.intp]) -> Floats:
     )
 
 
-def clip_toward_median(sites: Updates) -> Iterator[tuple[slice, Floats]]:
-    """Yield chunks of the vectors, each within a radius of the median, whatever count its site claims."""
+def clip_toward_median(
+    sites: Updates, center_rows: NDArray[np.intp] | None = None
+) -> Iterator[tuple[slice, Floats]]:
+    """Yield chunks of the vectors, each within a radius of the median, whatever count its site claims.
+
+    The median is that of `center_rows`, which are all reliable rows by default.
+    """
     if (rows := sites.find_reliable_rows()) is None:
         yield from iterate_chunks(sites.vectors)
         return
-    center = compute_median_mean(sites, rows)
+    center = compute_median_mean(sites, rows if center_rows is None else center_rows)
     center_norm = float(compute_norms(center))
     distances = np.concatenate([compute_norms(means - center) for means in sites.iterate_means(rows)])
     radius = max(center_norm, CLIP_RADIUS_FACTOR * float(compute_median(distances)))
@@ -168,9 +173,11 @@ def clip_toward_median(sites: Updates) -> Iterator[tuple[slice, Floats]]:
         yield index, np.where((norms > limits)[:, None], clipped, vectors)
 
 
-def divide_weighted(sites: Updates, weights: Floats, *, is_clipped: bool) -> FleetMean:
-    """Return the ratio of the weighted sums of the vectors and of the counts."""
-    chunks = clip_toward_median(sites) if is_clipped else iterate_chunks(sites.vectors)
+def divide_weighted(
+    sites: Updates, weights: Floats, *, is_clipped: bool, center_rows: NDArray[np.intp] | None = None
+) -> FleetMean:
+    """Return the ratio of the weighted sums of the vectors and of the counts. The divisor has a floor."""
+    chunks = clip_toward_median(sites, center_rows) if is_clipped else iterate_chunks(sites.vectors)
     total = sum_chunks(vectors * weights[index, None] for index, vectors in chunks)
     squared_weights = weights * weights
     count = float(sum_rows(weights * sites.counts))
@@ -178,3 +185,10 @@ def divide_weighted(sites: Updates, weights: Floats, *, is_clipped: bool) -> Fle
     denominator = max(count, DENOMINATOR_FLOOR_SIGMAS * math.sqrt(count_variance))
     variance = float(sum_rows(squared_weights * sites.vector_variances)) / (denominator * denominator)
     return FleetMean(total / denominator, variance, count, count_variance)
+
+
+def divide_sums(sites: Updates) -> Floats:
+    """Return the sum of the vectors divided by the sum of the counts, or zeros if that is 0."""
+    total = sum_chunks(vectors for _, vectors in iterate_chunks(sites.vectors))
+    count = float(sum_rows(sites.counts))
+    return total / count if count else np.zeros_like(total)

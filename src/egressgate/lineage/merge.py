@@ -7,36 +7,57 @@ import math
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import replace
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from egressgate.lineage import estimator, pooling
 from egressgate.lineage.estimator import Floats, Updates, sum_groups
+from egressgate.lineage.manifest import Manifest, compute_staleness
 from egressgate.lineage.model_file import convert_weights, decode_model, encode_model
 from egressgate.lineage.model_ledger import MAX_MODEL_BYTES
-from egressgate.lineage.recipe import DISTINCT_WINDOW_ALGORITHM, MERGE_ALGORITHM, Recipe
+from egressgate.lineage.recipe import (
+    DISTINCT_WINDOW_ALGORITHM,
+    MERGE_ALGORITHM,
+    POOLING_ALGORITHM,
+    SEPARATE_CLIP_ALGORITHM,
+    Recipe,
+)
 from egressgate.lineage.release_table import NO_BASE_VERSION, Definition, Definitions, Mask, Selection
 from egressgate.lineage.spool import SpooledMatrix, iterate_chunks
 from egressgate.privacy.plan import VALUE_SIZE_BYTES, Query, normalize_label
 
 TENSOR_HEADER_BYTES = 256  # Bounds one tensor's entry in a safetensors header.
+OFFSET_GROWTH_BYTES = 16  # Bounds how much longer a tensor's two offsets in that header can become.
 
 
-def select_algorithm(definitions: Definitions, requested_algorithm: int) -> int:
-    """Return the algorithm that a new version of `definitions` records."""
-    is_repeated = any(item.drop_repeated_windows() is not item for item in _select_updates(definitions))
-    is_default = requested_algorithm == MERGE_ALGORITHM
-    return DISTINCT_WINDOW_ALGORITHM if is_default and is_repeated else requested_algorithm
+def resolve_recipe(recipe: Recipe, definitions: Definitions, manifests: Mapping[int, Manifest]) -> Recipe:
+    """Return what the next version records for `recipe`. The arithmetic of an algorithm never changes."""
+    if recipe.algorithm == 1:  # It counts published versions, so its limit has to include them.
+        staleness = compute_staleness(manifests, len(manifests), MERGE_ALGORITHM)
+        oldest_version = min(version for version, count in staleness.items() if count <= recipe.max_staleness)
+        max_staleness = compute_staleness(manifests, len(manifests), 1)[oldest_version]
+        return msgspec.structs.replace(recipe, max_staleness=max(recipe.max_staleness, max_staleness))
+    if recipe.algorithm == POOLING_ALGORITHM:
+        updates = _select_updates(definitions)
+        count_digests = {_get_denominator_digest(item) for item in updates if item.denominator}
+        counts = [definitions[digest] for digest in count_digests & definitions.keys()]
+        if any(item.drop_repeated_windows() is not item for item in (*updates, *counts)):
+            return msgspec.structs.replace(recipe, algorithm=DISTINCT_WINDOW_ALGORITHM)
+    return recipe
 
 
 def screen_updates(
     selection: Selection, parent_model: bytes, recipe: Recipe, staleness: Mapping[int, int]
 ) -> None:
     """Exclude the unusable vector sums. `staleness` has an item for each ancestor of the new version."""
-    definitions = dict(selection.definitions)
+    definitions: Definitions = dict(selection.definitions)
     fresh_versions = [version for version, count in staleness.items() if count <= recipe.max_staleness]
     tensor_names = set(decode_model(parent_model))
-    free_bytes = MAX_MODEL_BYTES - len(parent_model)
+    free_bytes, counts = MAX_MODEL_BYTES - len(parent_model), definitions
+    if recipe.algorithm >= SEPARATE_CLIP_ALGORITHM:
+        free_bytes -= OFFSET_GROWTH_BYTES * len(tensor_names)
+        counts = _select_inputs(definitions, recipe)
     # New tensors are added for the most widely released definitions first, so one site cannot displace them.
     for definition in sorted(_select_updates(definitions), key=lambda item: (-len(item.slots), item.digest)):
         is_stale = ~np.isin(definition.rows["base_version"], [NO_BASE_VERSION, *fresh_versions])
@@ -54,7 +75,7 @@ def screen_updates(
             free_bytes -= size_bytes
         if (count := definition.denominator) is not None:
             bound = _get_mean_norm(count) if _counts_every_row(count, definition.query) else math.inf
-            selection.exclude_rows(usable, _find_absurd_rows(usable, definitions, bound, recipe), "absurd")
+            selection.exclude_rows(usable, _find_absurd_rows(usable, counts, bound, recipe), "absurd")
 
 
 def compute_model(definitions: Definitions, parent_model: bytes, recipe: Recipe) -> bytes:
@@ -105,16 +126,25 @@ def _compute_weights(sites: Updates, recipe: Recipe) -> Floats:
         return np.ones_like(sites.counts)
     if recipe.algorithm == 1:
         return estimator.compute_variance_weights(sites)
+    if recipe.algorithm < SEPARATE_CLIP_ALGORITHM:
+        return pooling.compute_vector_weights(sites)
     return pooling.compute_site_weights(sites)
 
 
 def _compute_mean(sites: Updates, recipe: Recipe, prior_norm: float) -> Floats:
     weights = _compute_weights(sites, recipe)
+    if recipe.algorithm >= SEPARATE_CLIP_ALGORITHM:
+        is_plain = recipe.weighting == "plain"
+        return (
+            estimator.divide_sums(sites)
+            if is_plain
+            else pooling.compute_pooled_mean(sites, weights, prior_norm)
+        )
     if recipe.weighting == "plain":
         return estimator.divide_weighted(sites, weights, is_clipped=False).mean
     if recipe.algorithm == 1:
         return estimator.divide_weighted(sites, weights, is_clipped=True).shrink_mean(prior_norm)
-    return pooling.compute_pooled_mean(sites, weights, prior_norm)
+    return pooling.compute_combined_mean(sites, weights, prior_norm)
 
 
 def _select_inputs(definitions: Definitions, recipe: Recipe) -> Definitions:

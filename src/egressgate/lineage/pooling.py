@@ -1,8 +1,8 @@
-"""The arithmetic of merge algorithm 2: the linear estimate of the pooled mean, for sites that differ.
+"""The arithmetic of merge algorithms 2 to 4: the linear estimate of the pooled mean, for sites that differ.
 
-The weights depend on counts and noise variances alone. The vectors are then read once, in slot order, into at
-most `MAX_SEPARATE_SITE_COUNT` + 1 rows. `estimator` has the units and the rules for reproducible results, and
-journal/merge-pooling.md has the experiments.
+The weights depend on counts and noise variances alone, and the median on a bounded number of
+vectors. `estimator` has the units and the rules for reproducible results, and journal/merge-pooling.md has
+the experiments.
 """
 
 import math
@@ -57,18 +57,41 @@ def compute_pooling_weights(
 
 
 def compute_site_weights(sites: Updates) -> Floats:
+    """The noise of a count moves a mean of one clip norm as far as the same noise in one value does."""
     sizes = estimate_sizes(sites.counts, sites.count_variances)
-    return compute_pooling_weights(sizes, sites.vector_variances * sites.vectors.shape[1])
+    return compute_pooling_weights(
+        sizes, sites.vector_variances * sites.vectors.shape[1] + sites.count_variances
+    )
 
 
 def compute_pooled_mean(sites: Updates, weights: Floats, prior_norm: float) -> Floats:
     """Return the fleet's mean: clipped, shrunk, and zero unless the releases show that there was data."""
+    if (rows := sites.find_reliable_rows()) is not None:
+        ranking = np.argsort(-(weights * sites.counts)[rows], kind="stable")
+        rows = np.sort(rows[ranking[:MAX_SEPARATE_SITE_COUNT]])
+    estimate = estimator.divide_weighted(sites, weights, is_clipped=True, center_rows=rows)
+    evidence = _measure_evidence(estimate)
+    if estimate.count_variance:  # One noisy count must not hide the data that the precise ones show.
+        precision = float(sum_rows(1 / sites.count_variances))
+        evidence = max(evidence, float(sum_rows(sites.counts / sites.count_variances)) / math.sqrt(precision))
+    return estimate.shrink_mean(prior_norm) * _compute_step_fraction(evidence)
+
+
+def compute_vector_weights(sites: Updates) -> Floats:
+    """Return the weights of algorithms 2 and 3, which ignore the noise of the counts."""
+    sizes = estimate_sizes(sites.counts, sites.count_variances)
+    return compute_pooling_weights(sizes, sites.vector_variances * sites.vectors.shape[1])
+
+
+def compute_combined_mean(sites: Updates, weights: Floats, prior_norm: float) -> Floats:
+    """Return the mean of algorithms 2 and 3, which clip the small sites only as one sum."""
     rows, row_weights = _combine_small_sites(sites, weights)
     estimate = estimator.divide_weighted(rows, row_weights, is_clipped=True)
-    evidence = (_measure_evidence(estimate) - MIN_EVIDENCE_SIGMAS) / (
-        FULL_EVIDENCE_SIGMAS - MIN_EVIDENCE_SIGMAS
-    )
-    return estimate.shrink_mean(prior_norm) * min(max(evidence, 0.0), 1.0)
+    return estimate.shrink_mean(prior_norm) * _compute_step_fraction(_measure_evidence(estimate))
+
+
+def _compute_step_fraction(evidence: float) -> float:
+    return min(max((evidence - MIN_EVIDENCE_SIGMAS) / (FULL_EVIDENCE_SIGMAS - MIN_EVIDENCE_SIGMAS), 0.0), 1.0)
 
 
 def _combine_small_sites(sites: Updates, weights: Floats) -> tuple[Updates, Floats]:

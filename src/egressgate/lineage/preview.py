@@ -22,7 +22,9 @@ class MergePin(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     excluded_sites: tuple[Name, ...]
     heads: dict[Count, tuple[TreeHead, ...]]  # By slot, for each site that has new entries; by generation.
     model_sha256: Digest  # Of the model without this metadata, as the merge will log it.
-    deferred_sites: dict[str, str] | None = None  # Format 1 lacks it.
+    # Format 1 lacks these.
+    deferred_sites: dict[str, str] | None = None
+    requested_recipe: Recipe | None = None
 
 
 def encode_preview(model: bytes, pin: MergePin) -> bytes:

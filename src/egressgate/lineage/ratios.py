@@ -1,7 +1,8 @@
 """Ratios of two queries' totals. A confidence interval covers the noise, not the clipping."""
 
+import itertools
 import math
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from dataclasses import dataclass
 
 import numpy as np
@@ -41,24 +42,28 @@ def compute_ratio_interval(
     return (numerator * denominator - margin) / divisor, (numerator * denominator + margin) / divisor
 
 
+def find_named_digests(definitions: Definitions, name: str) -> set[str]:
+    """Return the definitions that the plan of any release calls `name`."""
+    return {
+        digest
+        for digest, definition in definitions.items()
+        for source in np.unique(definition.rows["source"]).tolist()
+        if definition.sources[source][1].name == name
+    }
+
+
 def pair_releases(
-    definitions: Definitions, numerator_name: str, denominator_name: str
+    definitions: Definitions, numerator_digests: Collection[str], denominator_digests: Collection[str]
 ) -> Iterator[tuple[Definition, Definition]]:
-    """Yield each pair of definitions that has these names, reduced to the sites' windows that have both."""
+    """Yield each pair of these definitions, reduced to the sites' windows that have both."""
     numerators, denominators = (
-        [named for item in definitions.values() if (named := _select_named(item, name)) is not None]
-        for name in (numerator_name, denominator_name)
+        [item.drop_repeated_windows() for digest, item in definitions.items() if digest in digests]
+        for digests in (numerator_digests, denominator_digests)
     )
-    for numerator in numerators:
-        keys = numerator.compute_window_keys()
-        keys = keys[np.sort(np.unique(keys, return_index=True)[1])]
-        for denominator in denominators:
-            rows = denominator.find_last_rows(keys)
-            if (is_paired := rows >= 0).any():
-                yield (
-                    numerator.select_rows(numerator.find_last_rows(keys[is_paired])),
-                    denominator.select_rows(rows[is_paired]),
-                )
+    for numerator, denominator in itertools.product(numerators, denominators):
+        rows = denominator.find_last_rows(numerator.compute_window_keys())
+        if (is_paired := rows >= 0).any() and numerator.digest != denominator.digest:
+            yield numerator.select_rows(is_paired), denominator.select_rows(rows[is_paired])
 
 
 def compute_ratio(names: tuple[str, str], numerator: Statistic, denominator: Statistic) -> Ratio:
@@ -91,9 +96,3 @@ def compute_ratio(names: tuple[str, str], numerator: Statistic, denominator: Sta
         ],
         intervals=intervals,
     )
-
-
-def _select_named(definition: Definition, name: str) -> Definition | None:
-    """Return the releases whose own plan calls the definition `name`, if there are any."""
-    is_named = np.array([query.name == name for _, query in definition.sources])[definition.rows["source"]]
-    return definition.select_rows(is_named) if is_named.any() else None

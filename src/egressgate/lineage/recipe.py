@@ -5,10 +5,12 @@ from typing import Annotated, Literal
 import msgspec
 
 POOLING_ALGORITHM = 2
-MERGE_ALGORITHM = 2  # The default. Every algorithm still recomputes its versions.
-# The newest: algorithm 2 on one release for each site, window and definition. A merge records it only if
-# an update is repeated, so that release 0.2.0 can recompute every other version.
+# Algorithm 2 on one release for each site, window and definition. A merge that requests 2 records this one
+# if it has a repeat.
 DISTINCT_WINDOW_ALGORITHM = 3
+# Also clips every site by itself, weighs the noise of counts, and checks entries that earlier versions read.
+SEPARATE_CLIP_ALGORITHM = 4
+MERGE_ALGORITHM = SEPARATE_CLIP_ALGORITHM  # The default and the newest. Each still recomputes its versions.
 # Reserved for a version whose weights the vendor supplied. In format 1 it is a merge with empty ranges.
 PUBLISH_ALGORITHM = 2**31
 

@@ -1,6 +1,7 @@
 """Releases as a merge reads them: a page at a time, rehashed from a site's cursor."""
 
 import datetime
+from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from hashlib import sha256
@@ -47,6 +48,13 @@ class LoggedWithdrawal(NamedTuple):
     command: Withdraw
 
 
+class EarlierUpdate(NamedTuple):
+    generation: int
+    log_index: int
+    definition_sha256: str
+    window: datetime.date
+
+
 @dataclass(frozen=True, slots=True)
 class SiteReleases:
     """The summary of one site's verified ranges. The releases themselves are in a `ReleaseStore`."""
@@ -55,6 +63,11 @@ class SiteReleases:
     release_count: int = 0
     size_bytes: int = 0  # Of the entries and payloads.
     withdrawals: list[LoggedWithdrawal] = field(default_factory=list)
+    base_versions: frozenset[int] = frozenset()  # Of the vector sums.
+    # Before the ranges: a successor's withdrawals, if the ranges have releases of its predecessor.
+    earlier_withdrawals: list[LoggedWithdrawal] = field(default_factory=list)
+    # Before the ranges: the vector sums whose definition and window the ranges repeat.
+    earlier_updates: list[EarlierUpdate] = field(default_factory=list)
 
 
 class RangeVerifier:
@@ -62,7 +75,8 @@ class RangeVerifier:
 
     def __init__(self, slot: int, cursors: Sequence[Frontier]) -> None:
         self.frontiers = [cursor.copy() for cursor in cursors]
-        self.plan_digests: set[str] = set()
+        # The released query names, by generation, window, plan digest and base version.
+        self.runs: defaultdict[tuple[int, datetime.date, str, int | None], list[str]] = defaultdict(list)
         self.size_bytes = 0
         self._slot = slot
         self._release_count = 0
@@ -82,9 +96,11 @@ class RangeVerifier:
             release.slot, release.generation, release.index = slot, generation, index
             release.payload = leaf.payload
             releases.append(release)
+            self.runs[generation, release.window, release.plan_sha256, release.base_version].append(
+                release.query
+            )
         entries = [leaf.entry for leaf in leaves]
         frontier.extend_entries(entries)
-        self.plan_digests |= {release.plan_sha256 for release in releases}
         self.size_bytes += sum(map(len, entries)) + sum([len(leaf.payload) for leaf in leaves])
         self._release_count += len(releases)
         return releases

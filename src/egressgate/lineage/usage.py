@@ -23,8 +23,8 @@ ExclusionReason = Literal[
 
 EXCLUSION_DESCRIPTIONS: dict[ExclusionReason, str] = {
     "withdrawn": "the owner withdrew it before it was merged",
-    "excluded-site": "the vendor excluded this site from the version",
-    "stale": "its base version is too old, reverted or unknown",
+    "excluded-site": "the vendor excluded this site, or an earlier version read a withdrawal that matches it",
+    "stale": "its base version is too old, reverted or unknown, or an earlier version used the same update",
     "missing-denominator": "the version has no usable release of its denominator for the same window",
     "absurd": "it is implausibly long for its denominator",
     "model-full": "the model has no capacity for a tensor of this query definition",

@@ -12,7 +12,7 @@ from egressgate.ledger.canonical import compute_digest, encode_canonical
 from egressgate.lineage.manifest import Manifest, VersionKind
 from egressgate.lineage.merge import compute_model, screen_updates
 from egressgate.lineage.model_ledger import SiteUsage, UsageTree, VersionPayload
-from egressgate.lineage.recipe import DISTINCT_WINDOW_ALGORITHM, Recipe
+from egressgate.lineage.recipe import MERGE_ALGORITHM, Recipe
 from egressgate.lineage.release_table import Definitions, Rows, Selection, sort_definitions
 from egressgate.lineage.releases import SiteReleases
 from egressgate.lineage.statistics import Statistic, compute_statistic, compute_statistics_digest
@@ -60,7 +60,7 @@ def build_merge(
     header: VersionHeader, source: MergeInput, parent_model: bytes, staleness: Mapping[int, int]
 ) -> MergeOutput:
     recipe = header.recipe or Recipe()
-    if recipe.algorithm > DISTINCT_WINDOW_ALGORITHM:
+    if recipe.algorithm > MERGE_ALGORITHM:
         raise UpgradeNeededError(f"upgrade needed: the recipe names merge algorithm {recipe.algorithm}")
 
     # 1. The owner's withdrawals and the operator's exclusions.
@@ -71,6 +71,7 @@ def build_merge(
     for definition in source.definitions.values():
         remainder = selection.exclude_rows(definition, definition.find_withdrawn(withdrawals), "withdrawn")
         selection.exclude_rows(remainder, np.isin(remainder.rows["slot"], excluded_slots), "excluded-site")
+    _apply_earlier_entries(selection, source.sites)
 
     # 2. The recipe's exclusions.
     screen_updates(selection, parent_model, recipe, staleness)
@@ -85,6 +86,25 @@ def build_merge(
         if (distinct := definition.drop_repeated_windows()) is not definition:
             statistics[index] = compute_statistic(distinct)
     return MergeOutput(payload, statistics, definitions)
+
+
+def _apply_earlier_entries(selection: Selection, sites: Mapping[int, SiteReleases]) -> None:
+    """Exclude the releases that were withdrawn, and the updates that were used, before the ranges.
+
+    Released auditors reject a new reason, and "withdrawn" for a withdrawal outside the ranges.
+    """
+    withdrawals = {slot: site.earlier_withdrawals for slot, site in sites.items() if site.earlier_withdrawals}
+    used_keys = defaultdict(list)  # Like `Definition.compute_window_keys`, by definition.
+    for slot, site in sites.items():
+        for update in site.earlier_updates:
+            used_keys[update.definition_sha256].append(slot << 32 | update.window.toordinal())
+    for digest, definition in list(selection.definitions.items()) if withdrawals or used_keys else ():
+        remainder = selection.exclude_rows(
+            definition, definition.find_withdrawn(withdrawals), "excluded-site"
+        )
+        selection.exclude_rows(
+            remainder, np.isin(remainder.compute_window_keys(), used_keys[digest]), "stale"
+        )
 
 
 def build_payload(

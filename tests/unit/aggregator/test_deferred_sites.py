@@ -14,13 +14,13 @@ from egressgate.aggregator.session import Session
 from egressgate.aggregator.versions import merge_preview, merge_releases, preview_merge
 from egressgate.api.merge_state import STORE_MERGE_REPORT
 from egressgate.api.vendor import READ_INVENTORY, READ_RANGES
-from egressgate.errors import ConflictError, NotFoundError, UnavailableError
+from egressgate.errors import ConflictError, InputError, NotFoundError, UnavailableError
 from egressgate.ledger.roster import Mirror
 from egressgate.lineage.recipe import Recipe
 from egressgate.transport.error_body import encode_error
 from egressgate.transport.interfaces import Request, Response
 from tests.support.site_log import START_DATE, VENDOR_KEY
-from tests.unit.aggregator.vendor import SimulatedVendor, intercept_requests, simulate_vendor
+from tests.unit.aggregator.vendor import SimulatedVendor, append_update, intercept_requests, simulate_vendor
 
 
 def fail_requests(session: Session, path: str, error_type: type[NotFoundError | UnavailableError]) -> Session:
@@ -87,6 +87,19 @@ async def test_merge_fails_while_it_cannot_read_an_excluded_site(vendor: Simulat
     site_size_bytes = sum(len(leaf.entry) + len(leaf.payload) for leaf in vendor.sites[0].leaves)
     result = await merge_releases(vendor.session, "week", None, ["site-0001"], site_size_bytes)
     assert (result.release_count, result.exclusion_counts) == (2, {"excluded-site": 2})
+
+
+@simulate_vendor(site_count=3)
+async def test_input_limit_defers_no_update_until_it_is_stale(vendor: SimulatedVendor) -> None:
+    for site, base_version in zip(vendor.sites, (None, 0, 0), strict=True):
+        append_update(site, base_version=base_version)
+        await vendor.deliver_log(site)
+    site_size_bytes = sum(len(leaf.entry) + len(leaf.payload) for leaf in vendor.sites[0].leaves)
+    recipe = Recipe(max_staleness=0)
+    with pytest.raises(InputError, match=r"site-0002 .* raise max_staleness"):
+        await merge_releases(vendor.session, "first", recipe, (), site_size_bytes)
+    result = await merge_releases(vendor.session, "first", recipe, (), 2 * site_size_bytes)
+    assert (result.release_count, list(result.deferred_sites)) == (4, ["site-0000"])
 
 
 @simulate_vendor()

@@ -28,6 +28,12 @@ def test_equal_sites_average_their_noise():
     assert update.relative_noise == pytest.approx(sigma / 100 / 6 * math.sqrt(4), rel=1e-4)
 
 
+def test_step_without_a_denominator_is_a_mean_over_releases() -> None:
+    plan = parse_plan_toml(PLAN_TOML.replace(b'denominator = "tasks"', b""))
+    update = forecast_noise(plan, [GROUP], "1e-6", 1840, 9)[1]
+    assert update.step_noise == pytest.approx(update.lowest_sigma / 6 * math.sqrt(4))
+
+
 def test_small_budget_raises_the_error_of_the_total_but_not_of_the_mean():
     alone = forecast_noise(PLAN, [GROUP], "1e-6", 90, 7)[0]
     mixed = forecast_noise(PLAN, [GROUP, SiteGroup(sites=1, units=100, epsilon=0.01)], "1e-6", 90, 7)[0]

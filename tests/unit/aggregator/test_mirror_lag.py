@@ -1,7 +1,6 @@
 """A merge and the fleet's status say when the witnesses show that a mirror is behind."""
 
 import asyncio
-import copy
 import dataclasses
 import random
 
@@ -90,21 +89,6 @@ async def test_mirror_without_the_successor_log_is_behind(vendor: SimulatedVendo
     await vendor.witness_log(site)
     with pytest.raises(UnavailableError, match="0 entries of generation 1"):
         await merge_releases(vendor.session, "week")
-
-
-@simulate_vendor(site_count=1)
-async def test_successors_withdrawal_binds_a_predecessor_that_is_refilled_after_the_merge(
-    vendor: SimulatedVendor,
-) -> None:
-    (site,) = vendor.sites
-    append_update(site)
-    predecessor = copy.copy(site)
-    start_successor(site)
-    site.append_command(Withdraw())
-    await vendor.deliver_log(site)
-    assert (await merge_releases(vendor.session, "first")).release_count == 0
-    await vendor.deliver_log(predecessor)
-    assert (await merge_releases(vendor.session, "second")).release_count == 0
 
 
 @simulate_vendor(site_count=1)

@@ -78,7 +78,7 @@ async def test_merge_inherits_the_last_settings_but_not_the_algorithm(vendor: Si
     for retried_recipe in (None, recipe):
         assert (await merge_releases(vendor.session, "first", retried_recipe)).duplicate
     await publish_model(vendor.session, "tuned", await fetch_model(vendor.session), 1)
-    assert (await merge_releases(vendor.session, "second")).recipe == replace(recipe, algorithm=2)
+    assert (await merge_releases(vendor.session, "second")).recipe == replace(recipe, algorithm=4)
     assert (await merge_releases(vendor.session, "third", Recipe())).recipe == Recipe()
     assert (await recompute_version(vendor.session, 1)).summary.recipe == recipe
 
@@ -101,6 +101,22 @@ async def test_published_weights_continue_the_lineage_and_keep_updates_usable(
         await recompute_version(vendor.session, version)
     with pytest.raises(ConflictError, match="other parameters"):
         await merge_releases(vendor.session, "tuned")
+
+
+@simulate_vendor()
+async def test_published_versions_make_no_update_stale_under_algorithm_1(vendor: SimulatedVendor) -> None:
+    await initialize_model(vendor.session, "init", PLAN)
+    await merge_releases(vendor.session, "first")
+    await publish_model(vendor.session, "tuned", await fetch_model(vendor.session), 2)
+    for base_version, site in enumerate(vendor.sites, 1):
+        append_update(site, base_version=base_version)
+        await vendor.deliver_log(site)
+    recipe = Recipe(algorithm=1, max_staleness=0)
+    _, file = await preview_merge(vendor.session, "second", recipe)
+    assert (await merge_preview(vendor.session, "second", file)).exclusion_counts == {"stale": 1}
+    assert (await recompute_version(vendor.session)).summary.recipe == replace(recipe, max_staleness=1)
+    assert (await merge_releases(vendor.session, "second", recipe)).duplicate
+    assert (await merge_releases(vendor.session, "third")).recipe == Recipe(max_staleness=0)
 
 
 @simulate_vendor()

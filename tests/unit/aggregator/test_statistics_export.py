@@ -64,12 +64,31 @@ async def test_queries_that_differ_only_in_name_count_once_with_the_least_noise(
     site.append_command(Withdraw(first_window=START_DATE, queries=("total",)))
     await vendor.deliver_log(site)
     version = await merge_releases(vendor.session, "week")
-    assert (version.release_count, version.recipe.algorithm) == (3, 2)
+    assert (version.release_count, version.recipe.algorithm) == (3, 4)
     (tasks,) = (await export_statistics(vendor.session)).statistics
     assert (tasks.totals, tasks.release_count) == ([5001 + 5010], 2)
     sigmas = [site.ledger.get_schedule().charges[name].grid_sigma / GRID_BOUND for name in ("tasks", "total")]
     assert tasks.total_standard_error == pytest.approx(np.hypot(*sigmas))
     assert (await recompute_version(vendor.session)).statistics == [tasks]
+
+
+@simulate_vendor()
+async def test_ratio_includes_every_name_of_its_definitions(vendor: SimulatedVendor) -> None:
+    site, other = vendor.sites
+    await vendor.deliver_updates(1, mean=(0.25, 0, 0, 0))
+    await merge_releases(vendor.session, "first")
+    append_update(other, mean=(0.5, 0, 0, 0))
+    site.approve_plan(PLAN_TOML.replace(b'"tasks"', b'"total"'))
+    site.append_leaf(site.build_release("total", START_DATE, [100 * GRID_BOUND]))
+    site.append_leaf(site.build_release("update", START_DATE, [80 * GRID_BOUND, 0, 0, 0]))
+    for each in vendor.sites:
+        await vendor.deliver_log(each)
+    await merge_releases(vendor.session, "second")
+    for name in ("tasks", "total"):
+        (ratio,) = (await export_statistics(vendor.session, 1, 2, [("update", name)])).ratios
+        assert (ratio.values[0], ratio.window_count) == (0.45, 4)
+    with pytest.raises(InputError, match="tasks and total have one definition"):
+        await export_statistics(vendor.session, 1, 2, [("tasks", "total")])
 
 
 @simulate_vendor()
@@ -81,13 +100,13 @@ async def test_renamed_update_does_not_double_its_sites_share(vendor: SimulatedV
     site.append_leaf(site.build_release("gradient", START_DATE, [50 * GRID_BOUND, 0, 0, 0]))
     for each in vendor.sites:
         await vendor.deliver_log(each)
-    preview, model = await preview_merge(vendor.session, "first")
+    preview, model = await preview_merge(vendor.session, "first", Recipe(algorithm=2))
     assert (
         (await merge_preview(vendor.session, "first", model)).recipe == preview.recipe == Recipe(algorithm=3)
     )
     (weights,) = decode_model(await fetch_model(vendor.session)).values()
     assert weights == pytest.approx([0.25, 0.25, 0, 0], abs=1e-3)
-    assert (await merge_releases(vendor.session, "first")).duplicate
+    assert (await merge_releases(vendor.session, "first", Recipe(algorithm=2))).duplicate
     assert (await recompute_version(vendor.session)).statistics[1].totals == [50, 50, 0, 0]
     assert (await merge_releases(vendor.session, "second")).recipe == Recipe()
 

@@ -89,13 +89,27 @@ def test_releases_combine_by_definition_and_not_by_name():
     assert tensors[PLANS["other-clip"].definition_digests["update"]] == pytest.approx([0, 0, 1])
 
 
-@pytest.mark.parametrize(("algorithm", "unit_count"), [(1, 1), (2, 2)])
+@pytest.mark.parametrize(("algorithm", "unit_count"), [(1, 1), (2, 2), (4, 2)])
 def test_one_tiny_budget_ruins_only_the_plain_merge(algorithm: int, unit_count: int) -> None:
     pairs = [*build_honest_pairs(), build_pair(9, 9000, [3e5, -2e5, 1e5], multiplier=3000)]
     # Its noise moves the mean no further than `unit_count` units among the 4,000 could.
     step = run_merge(pairs, Recipe(algorithm=algorithm))[0][DIGEST]
     assert step == pytest.approx(MEAN, abs=unit_count * UPDATE.clip_norm / 4000)
     assert run_merge(pairs, Recipe(weighting="plain"))[0][DIGEST] != pytest.approx(MEAN, abs=1)
+
+
+def test_plain_merge_divides_by_the_sum_of_the_counts_however_noisy() -> None:
+    recipe = Recipe(weighting="plain")
+    assert run_merge([build_pair(0, 10, 10 * MEAN, multiplier=50)], recipe)[0][DIGEST] == pytest.approx(MEAN)
+    assert not run_merge([build_pair(0, 0, MEAN, multiplier=50)], recipe)[0][DIGEST].any()
+
+
+def test_least_noisy_release_of_a_count_is_the_denominator() -> None:
+    pair = build_pair(0, 1000, 1000 * MEAN)
+    noisy_count = replace(build_pair(0, 50, MEAN, multiplier=500, plan="renamed")[0], index=1)
+    assert run_merge([pair, [noisy_count]])[0][DIGEST] == pytest.approx(MEAN)
+    definitions = group_by_definition([*pair, noisy_count], PLANS)
+    assert merge.resolve_recipe(Recipe(algorithm=2), definitions, {}) == Recipe(algorithm=3)
 
 
 def test_absurd_vector_is_excluded_and_has_no_effect():
@@ -129,6 +143,20 @@ def test_full_model_keeps_the_most_widely_released_definition(monkeypatch):
     monkeypatch.setattr(merge, "MAX_MODEL_BYTES", 400)
     tensors, exclusions = run_merge([build_pair(0, 1, MEAN, plan="other-clip"), *build_honest_pairs()[1:]])
     assert (list(tensors), exclusions) == ([DIGEST], [(0, "model-full")])
+
+
+def test_new_tensor_fits_only_with_the_longer_offsets_of_the_others(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setitem(
+        PLANS, "wide", Plan(privacy_unit="id", queries=(COUNT, replace(UPDATE, dimension=2000)))
+    )
+    parent = encode_model({f"layer-{index}": np.zeros(1, np.float32) for index in range(200)})
+    pair, outcomes = build_pair(0, 1, np.zeros(2000), plan="wide"), set()
+    for spare_bytes in range(0, 5000, 500):
+        monkeypatch.setattr(merge, "MAX_MODEL_BYTES", len(parent) + 8 * 2000 + spare_bytes)
+        tensors, exclusions = run_merge([pair], parent=parent)
+        assert len(encode_model(tensors)) <= merge.MAX_MODEL_BYTES
+        outcomes.add(tuple(exclusions))
+    assert outcomes == {(), ((0, "model-full"),)}
 
 
 GRID_VALUES = st.one_of(st.integers(-(2**63), 2**63 - 1), st.sampled_from([0, 1, GRID_BOUND]))
@@ -169,7 +197,9 @@ def test_sums_equal_a_sequential_loop_bit_for_bit(row_count, width, seed):
     )
 
 
-@pytest.mark.parametrize(("algorithm", "model_digest"), [(1, "630e1025dede41a2"), (2, "b9b8afec0269c361")])
+@pytest.mark.parametrize(
+    ("algorithm", "model_digest"), [(1, "630e1025dede41a2"), (2, "b9b8afec0269c361"), (4, "beb5436447afea7f")]
+)
 def test_algorithm_has_not_changed(algorithm: int, model_digest: str) -> None:
     """Stored versions must stay recomputable, so a change of these digests needs a new algorithm number."""
     generator = random.Random(1)

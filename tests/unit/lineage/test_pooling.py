@@ -1,4 +1,4 @@
-"""Merge algorithm 2, on fleets whose sites differ. Values are in units of the clip norms."""
+"""The pooled mean, on fleets whose sites differ. Values are in units of the clip norms."""
 
 import numpy as np
 import pytest
@@ -87,10 +87,35 @@ def test_false_release_in_a_large_fleet_cannot_reverse_the_step(false_count: flo
     assert np.linalg.norm(step - [0.05, 0]) < 0.051
 
 
-def test_combining_small_sites_has_not_changed() -> None:
-    """Stored versions must stay recomputable, so a change of this digest needs a new algorithm number."""
+@pytest.mark.parametrize("broken_index", [0, 89])
+def test_one_broken_site_is_clipped_whatever_its_rank(broken_index: int) -> None:
+    vectors = np.random.default_rng(1).normal([0.8, 0, 0, 0], [0, 0.8, 0.8, 0.8], (90, 4))
+    vectors[broken_index] = [-200, 0, 0, 0]
+    step = merge_sites(Updates(vectors, np.full(90, 1e-6), np.ones(90), np.zeros(90)), np.inf)
+    assert step[0] == pytest.approx(0.8, abs=0.06)
+
+
+@pytest.mark.parametrize("count_sigma", [1e2, 5e2, 3e3, 1e4, 1e6])
+@pytest.mark.parametrize("vector_variance", [1.0, 3e6])
+def test_one_noisy_count_does_not_cancel_the_step(count_sigma: float, vector_variance: float) -> None:
+    def merge_with_sigma(sigma: float) -> Floats:
+        vectors, count_variances = np.tile([500.0, 0], (5, 1)), np.array([1, 1, 1, 1, sigma**2])
+        return merge_sites(Updates(vectors, np.full(5, vector_variance), np.full(5, 1000.0), count_variances))
+
+    assert merge_with_sigma(count_sigma) == pytest.approx(merge_with_sigma(1.0), rel=0.15)
+
+
+def test_large_fleets_step_has_not_changed() -> None:
+    """Stored versions must stay recomputable, so a change of these digests needs a new algorithm number."""
     ranks = np.arange(1.0, 201.0)
     counts = 9000 / (ranks * 37 % 200 + 1)
     vectors = counts[:, None] * (ranks[:, None] * [3, 5, 7] % 11) / 20
-    step = merge_sites(Updates(vectors, ranks * 9, counts, ranks))
-    assert compute_digest(step.astype("<f8").tobytes())[:16] == "dcd741276cb6bd5d"
+    sites = Updates(vectors, ranks * 9, counts, ranks)
+    steps = [
+        pooling.compute_combined_mean(sites, pooling.compute_vector_weights(sites), 1.0),
+        merge_sites(sites),
+    ]
+    assert [compute_digest(step.astype("<f8").tobytes())[:16] for step in steps] == [
+        "dcd741276cb6bd5d",
+        "1b0acf9196d4c5dd",
+    ]

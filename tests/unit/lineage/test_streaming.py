@@ -42,7 +42,7 @@ def merge_selection(selection: Selection, algorithm: int) -> tuple[bytes, str, l
     )
 
 
-@pytest.mark.parametrize("algorithm", [1, 2])
+@pytest.mark.parametrize("algorithm", [1, 2, 4])
 @pytest.mark.parametrize(("dimension", "chunk_value_count"), [(3, 1), (3, 17), (300, 1), (300, 1500)])
 def test_chunks_and_arrival_order_change_no_bit(
     monkeypatch: pytest.MonkeyPatch, algorithm: int, dimension: int, chunk_value_count: int
@@ -58,7 +58,7 @@ def test_chunks_and_arrival_order_change_no_bit(
     assert merge_selection(Selection(group_by_definition(releases, plans)), algorithm) == expected
 
 
-@pytest.mark.parametrize("algorithm", [1, 2])
+@pytest.mark.parametrize("algorithm", [1, 2, 4])
 def test_memory_stays_below_one_vector_for_each_site(monkeypatch: pytest.MonkeyPatch, algorithm: int) -> None:
     site_count, dimension = 400, 8192
     monkeypatch.setattr(estimator, "MEDIAN_BLOCK_VALUE_COUNT", 2**17)

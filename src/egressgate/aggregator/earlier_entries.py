@@ -1,0 +1,163 @@
+"""Reads the entries before a site's cursors that decide whether its new releases may be used.
+
+A gate releases each window once for each query name, so a renamed update can repeat one that is merged.
+And a predecessor log can be refilled after a version has read the withdrawals of its successor.
+"""
+
+import datetime
+from collections import defaultdict
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping, Sequence
+from dataclasses import dataclass
+
+import msgspec
+from msgspec.structs import replace
+
+from egressgate.aggregator.mirror_heads import SiteRead
+from egressgate.aggregator.model_log_client import ModelLogClient
+from egressgate.api.vendor import READ_RANGES, LeafRange, RangesRequest
+from egressgate.errors import FormatError, UnavailableError, VerificationError
+from egressgate.ledger.log_state import Leaf
+from egressgate.ledger.period import convert_to_date
+from egressgate.lineage.model_ledger import LoggedVersion
+from egressgate.lineage.releases import EarlierUpdate, RangeVerifier, SiteReleases
+from egressgate.privacy.plan import Plan
+from egressgate.tlog.merkle import Frontier
+from egressgate.transport.group_client import ShardClient
+
+
+class _EntryFields(msgspec.Struct):
+    time: int
+    # Only a release has a window.
+    window: datetime.date | None = None
+    query: str = ""
+    plan_sha256: str = ""
+
+
+_decode_fields = msgspec.json.Decoder(_EntryFields).decode
+
+
+@dataclass(slots=True)
+class _Search:
+    """A backward search in one generation of a site's log."""
+
+    read: SiteRead
+    generation: int
+    digests: Mapping[datetime.date, set[str]]  # The definitions of the new updates, by window.
+    found: list[EarlierUpdate]
+    start: int  # Of the next page.
+    end: int
+    step: int  # The length of the page after it.
+
+
+def list_update_digests(plan: Plan, names: Iterable[str]) -> list[str]:
+    """Return the definition digests of the vector sums among the queries `names`."""
+    queries = map(plan.queries_by_name.get, names)
+    return [plan.definition_digests[query.name] for query in queries if query and query.kind == "vector_sum"]
+
+
+class EarlierEntryReader:
+    def __init__(
+        self, group: ShardClient, load_plan: Callable[[str], Awaitable[Plan]], timeout_seconds: float
+    ) -> None:
+        self._group = group
+        self._load_plan = load_plan
+        self._timeout_seconds = timeout_seconds
+
+    async def read_entries(self, sites: Sequence[tuple[SiteRead, RangeVerifier, SiteReleases]]) -> None:
+        """Fill each site's `earlier_withdrawals` and `earlier_updates`, or set the `error` of its read."""
+        searches = []
+        for read, verifier, releases in sites:
+            digests: defaultdict[int, dict[datetime.date, set[str]]] = defaultdict(dict)
+            query_count = 0
+            for (generation, window, plan_sha256, _), names in verifier.runs.items():
+                plan = await self._load_plan(plan_sha256)
+                if update_digests := list_update_digests(plan, names):
+                    digests[generation].setdefault(window, set()).update(update_digests)
+                    query_count = len(plan.queries)
+            first_generation = min((run[0] for run in verifier.runs), default=len(read.cursors))
+            for generation, cursor in enumerate(read.cursors):
+                if (end := cursor.size) and generation > first_generation:
+                    await self._read_withdrawals(read, generation, releases)
+                if end and (new := digests[generation]):
+                    searches.append(
+                        _Search(read, generation, new, releases.earlier_updates, end - 1, end, query_count)
+                    )
+        while searches := [search for search in searches if search.end and search.read.error is None]:
+            await self._advance_searches(searches)
+
+    async def _read_withdrawals(self, read: SiteRead, generation: int, releases: SiteReleases) -> None:
+        cursors = [Frontier()] * generation + [read.cursors[generation]]
+        verifier = RangeVerifier(read.slot, [Frontier()] * len(cursors))
+        try:
+            async for _, _, leaves in self._read_ranges([(read, generation, 0, cursors[-1].size)]):
+                verifier.add_leaves(generation, leaves)
+            if read.error is None:
+                roots = [cursor.compute_root() for cursor in cursors]
+                releases.earlier_withdrawals.extend(verifier.verify_roots(roots).withdrawals)
+        except VerificationError as error:
+            read.error = error
+
+    async def _advance_searches(self, searches: Sequence[_Search]) -> None:
+        """Read one page of each search. No root covers just these entries, so they can only exclude."""
+        ranges = [(search.read, search.generation, search.start, search.end) for search in searches]
+        for search in searches:
+            search.start, search.end = max(0, search.start - search.step), search.start
+            search.step *= 2
+        async for range_index, start, leaves in self._read_ranges(ranges):
+            try:
+                await self._search_leaves(searches[range_index], start, leaves)
+            except VerificationError as error:
+                searches[range_index].read.error = error
+
+    async def _search_leaves(self, search: _Search, start: int, leaves: Sequence[Leaf]) -> None:
+        for index, leaf in enumerate(leaves, start):
+            try:
+                entry = _decode_fields(leaf.entry)
+            except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+                raise FormatError(f"entry {index} is invalid: {error}") from error
+            # Times never decrease, and no window is released before its date.
+            if index == start and convert_to_date(entry.time) < min(search.digests):
+                search.end = 0
+            if entry.window is not None and entry.window in search.digests:
+                digests = list_update_digests(await self._load_plan(entry.plan_sha256), [entry.query])
+                for digest in search.digests[entry.window].intersection(digests):
+                    search.found.append(EarlierUpdate(search.generation, index, digest, entry.window))
+
+    async def _read_ranges(
+        self, ranges: Sequence[tuple[SiteRead, int, int, int]]
+    ) -> AsyncIterator[tuple[int, int, list[Leaf]]]:
+        """For each (read, generation, start, end), yield its index, and the start and leaves of each part."""
+        pending = {
+            index: LeafRange(origin=read.enrolment.origin, generation=generation, start=start, end=end)
+            for index, (read, generation, start, end) in enumerate(ranges)
+        }
+        while pending:
+            request = RangesRequest(ranges=list(pending.values()))
+            page = await self._group.call(READ_RANGES, request, self._timeout_seconds)
+            for (index, item), leaves in zip(list(pending.items()), page.leaves or [[]], strict=False):
+                if leaves:
+                    yield index, item.start, leaves
+                else:
+                    ranges[index][0].error = UnavailableError(
+                        f"its mirror has fewer than {item.end} entries until its gate refills it"
+                    )
+                if 0 < len(leaves) < item.end - item.start:
+                    pending[index] = replace(item, start=item.start + len(leaves))
+                else:
+                    del pending[index]
+
+
+async def drop_excluded_updates(
+    client: ModelLogClient, earlier_versions: Sequence[LoggedVersion], sites: Mapping[int, SiteReleases]
+) -> None:
+    """Remove from each site's `earlier_updates` those that their version excluded: a repeat of one is new."""
+    pending = {slot: set(site.earlier_updates) for slot, site in sites.items() if site.earlier_updates}
+    for version in reversed(earlier_versions):
+        if not any(pending.values()):
+            return
+        for usage in (await client.fetch_payload(version)).sites:
+            for update in list(pending.get(usage.slot, ())):
+                if (usage_range := usage.ranges[update.generation]).start <= update.log_index:
+                    pending[usage.slot].remove(update)
+                    if any(exclusion.index == update.log_index for exclusion in usage_range.exclusions):
+                        sites[usage.slot].earlier_updates.remove(update)

@@ -1,0 +1,99 @@
+"""A merge applies what earlier versions have read: used updates, and a successor's withdrawals."""
+
+import copy
+import datetime
+
+import pytest
+
+from egressgate.aggregator.inspection import recompute_version
+from egressgate.aggregator.versions import merge_preview, merge_releases, preview_merge
+from egressgate.api.vendor import READ_RANGES, RangesRequest
+from egressgate.ledger.commands import Withdraw
+from egressgate.lineage.recipe import Recipe
+from egressgate.privacy.accounting import GRID_BOUND
+from egressgate.shard import operator_endpoints
+from egressgate.transport.interfaces import Request
+from egressgate.transport.rpc import decode_body
+from tests.support.site_log import PLAN_TOML, START_DATE
+from tests.unit.aggregator.vendor import (
+    SimulatedVendor,
+    append_update,
+    intercept_requests,
+    run_scenario,
+    simulate_vendor,
+    start_successor,
+)
+
+
+@pytest.mark.parametrize("page_size_bytes", [1, 2**20])
+def test_renamed_update_is_used_only_if_no_version_has_used_its_window(
+    monkeypatch: pytest.MonkeyPatch, page_size_bytes: int
+) -> None:
+    monkeypatch.setattr(operator_endpoints, "PAGE_SIZE_BYTES", page_size_bytes)
+
+    async def merge_repeats(vendor: SimulatedVendor) -> None:
+        await vendor.deliver_updates(3)
+        await vendor.deliver_updates(2, base_version=99)
+        assert (await merge_releases(vendor.session, "first")).exclusion_counts == {"stale": 2}
+        await vendor.deliver_updates(1)
+        for site in vendor.sites:
+            site.approve_plan(
+                PLAN_TOML.replace(b'"tasks"', b'"total"').replace(b'name = "update"', b'name = "gradient"')
+            )
+            await vendor.deliver_log(site)
+        await merge_releases(vendor.session, "second")
+        for site in vendor.sites:
+            for age_days in (4, 3, 2, 1):
+                window = START_DATE - datetime.timedelta(age_days)
+                site.append_leaf(site.build_release("total", window, [100 * GRID_BOUND]))
+                site.append_leaf(site.build_release("gradient", window, [50 * GRID_BOUND, 0, 0, 0]))
+            await vendor.deliver_log(site)
+        await merge_preview(vendor.session, "third", (await preview_merge(vendor.session, "third"))[1])
+        for site in vendor.sites:
+            (usage_range,) = (await vendor.read_lineage(site))[-1].ranges
+            exclusions = [(item.index - usage_range.start, item.reason) for item in usage_range.exclusions]
+            assert exclusions == [(3, "stale"), (7, "stale")]
+        assert (await recompute_version(vendor.session)).summary.release_count == 12
+
+    run_scenario(merge_repeats)
+
+
+@simulate_vendor(site_count=1)
+async def test_nightly_site_is_searched_only_back_to_the_previous_night(vendor: SimulatedVendor) -> None:
+    async def record_starts(request: Request) -> None:
+        if request.path == READ_RANGES.path:
+            starts.extend(
+                item.start for item in decode_body(request.body, RangesRequest, is_json=False).ranges
+            )
+
+    (site,), starts = vendor.sites, []
+    for night in range(12):
+        site.time_seconds += 86_400
+        append_update(site, -night)
+        await vendor.deliver_log(site)
+        if night == 9:
+            await merge_releases(vendor.session, "first")
+            cursor = site.ledger.size
+    assert (
+        await merge_releases(intercept_requests(vendor.session, record_starts), "second")
+    ).release_count == 4
+    assert min(starts) == cursor - 3
+
+
+@simulate_vendor(site_count=1)
+async def test_refilled_predecessor_is_used_except_for_what_its_successor_withdrew(
+    vendor: SimulatedVendor,
+) -> None:
+    (site,) = vendor.sites
+    for age_days in range(2):
+        append_update(site, age_days)
+    predecessor = copy.copy(site)
+    start_successor(site)
+    site.append_command(Withdraw(first_window=START_DATE))
+    await vendor.deliver_log(site)
+    assert (await merge_releases(vendor.session, "first")).release_count == 0
+    await vendor.deliver_log(predecessor)
+    assert (await merge_releases(vendor.session, "second", Recipe(algorithm=2))).release_count == 0
+    result = await merge_releases(vendor.session, "third")
+    assert (result.release_count, result.exclusion_counts) == (2, {"excluded-site": 2})
+    assert (await recompute_version(vendor.session)).statistics[0].last_window < START_DATE
