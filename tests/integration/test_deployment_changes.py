@@ -4,10 +4,12 @@ import contextlib
 import shutil
 import subprocess
 import sys
+import tomllib
 from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
 import pytest
+import tomli_w
 
 from egressgate.admin.roster_changes import RosterEditor
 from egressgate.aggregator.config import OperatorConfig
@@ -21,7 +23,7 @@ from egressgate.provision.layout import Address, NodeSettings, SiteLayout, Vendo
 from egressgate.provision.site import initialize_site, join_site
 from egressgate.provision.vendor import enrol_sites, load_vendor_record
 from egressgate.transport.config import load_config
-from tests.support.cluster import START_TIME, RunningCluster, run_cli
+from tests.support.cluster import START_TIME, RunningCluster, run_cli, wait_until
 from tests.support.release_load import LOAD_PLAN, run_release_load
 
 HOSTS = ("127.0.0.1", "127.0.0.2", "127.0.0.3")
@@ -150,3 +152,32 @@ def test_shard_is_added_under_load_and_serves_the_next_site(cluster):
         cluster.run_release(0, "--query", "count-0", site="late")
         cluster.run_as("operator", "model", "merge", "--label", "first")
         assert cluster.run_as("auditor", "audit", site="late")["releases"][0]["model_version"] == 1
+
+
+def test_successor_without_a_witness_quorum_takes_an_override(cluster, tmp_path):
+    cluster.kill_nodes(*(shards := cluster.list_members("shard-0")), "witness-0")
+    cluster.run_as("owner", "policy", "set-budget", "--lookback-days", 40)
+    cluster.kill_nodes("witness-1")
+    cluster.erase_disks(*(gates := cluster.list_members("site-0000-gate")))
+    cluster.start_nodes([*shards, *gates])
+
+    def start_successor():
+        cluster.run_as(
+            "owner", "gate", "recover", "--skip-lost-witnesses", "--timeout", 5, expected_exit_code=75
+        )
+        return cluster.run_as("owner", "roster", "show")["generation"]
+
+    wait_until(start_successor)
+    witness_file = tmp_path / "witnesses.toml"
+    witness_file.write_text(tomli_w.dumps({"witness": msgspec.to_builtins(get_spare_witnesses(cluster))}))
+    cluster.run_as("owner", "roster", "set-witnesses", witness_file, "--override")
+    assert cluster.run_as("owner", "gate", "recover")["successor"] is not None
+    assert cluster.run_as("auditor", "audit", expected_exit_code=None)["violations"] == []
+
+
+def test_own_witness_gets_the_new_witnesses_as_peers(cluster, tmp_path):
+    witness_file, witnesses = tmp_path / "witnesses.toml", get_spare_witnesses(cluster)
+    witness_file.write_text(tomli_w.dumps({"witness": msgspec.to_builtins(witnesses)}))
+    cluster.run_as("owner", "roster", "set-witnesses", witness_file)
+    config = tomllib.loads((cluster.get_config("owner").parent / "witness" / "node.toml").read_text())
+    assert config["peer_urls"] == [witness.url for witness in witnesses]

@@ -51,7 +51,7 @@ def check_certificate_file(tls: TlsConfig) -> Check:
         return Check("certificate", subject, "failed", f"every user can access {tls.key_file}")
     # A certificate is valid only while its authority is. Renewal extends the first and not the second.
     expiry = min(
-        certificates.load_certificates(tls.certificate_file)[0].not_valid_after_utc,
+        certificates.read_expiry_time(tls.certificate_file),
         max(authority.not_valid_after_utc for authority in certificates.load_certificates(tls.ca_file)),
     )
     return _check_expiry(subject, expiry.timestamp())

@@ -2,6 +2,7 @@
 
 from pathlib import Path
 
+from egressgate.errors import InputError
 from egressgate.provision.balancer import BALANCER_NAME
 from egressgate.provision.organisation import OUTBOUND_CA_FILE_NAME, Organisation
 from egressgate.storage.files import read_bounded_file, write_file
@@ -9,12 +10,20 @@ from egressgate.transport import certificates
 
 
 def renew_certificates(organisation: Organisation) -> list[Path]:
-    """Extend every certificate for its present key, and return the files.
+    """Extend every certificate of the built-in authority for its present key, and return the files.
 
     Only one file of each holder changes, atomically, so a client that starts meanwhile finds a matching pair.
     """
     with organisation.hold_lock():
-        certificate_files = _list_certificate_files(organisation)
+        certificate_files = [
+            path
+            for path in _list_certificate_files(organisation)
+            if certificates.is_issued_by(organisation.authority, path)
+        ]
+        if not certificate_files:
+            raise InputError(
+                "nothing was changed: another authority issued the certificates; renew them there"
+            )
         for certificate_file in certificate_files:
             certificates.finish_interrupted_issue(
                 organisation.get_tls_config(certificate_file.parents[1].name)

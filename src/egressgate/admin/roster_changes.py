@@ -50,6 +50,7 @@ from egressgate.provision.vendor import VENDOR_FILE_NAME, load_vendor_record
 from egressgate.storage.files import write_file
 from egressgate.tlog.checkpoint import parse_checkpoint
 from egressgate.tlog.keys import parse_verifier_key
+from egressgate.tlog.merkle import EMPTY_ROOT
 from egressgate.tlog.note import parse_note
 from egressgate.transport.config import load_config, load_signing_key
 from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, DEFAULT_TIMEOUT_SECONDS
@@ -308,7 +309,7 @@ class RosterEditor:
         session = session.limit_time(CALL_TIMEOUT_SECONDS)
         with contextlib.suppress(UnavailableError):
             if not self._is_model_log:
-                return (await fetch_policy(session)).last_witnessed
+                return (await fetch_policy(session)).last_witnessed or TreeHead(0, EMPTY_ROOT.hex())
             request = ModelHeadRequest(origin=session.archive.anchor.origin, is_linearizable=True)
             head = await session.call_endpoint(READ_MODEL_HEAD, request)
             session.archive.extend_chain(head.roster_notes)

@@ -39,6 +39,7 @@ from egressgate.ledger.service_proposal import (
 )
 from egressgate.owner.client import Owner
 from egressgate.owner.policy import Policy
+from egressgate.provision.layout import SiteLayout
 from egressgate.provision.site import AUDITOR_CONFIG_FILE_NAME
 from egressgate.transport.config import load_config, load_signing_key
 from egressgate.transport.group_client import GroupClient, ShardClient
@@ -174,16 +175,23 @@ def _edit_configs(roster_editor: RosterEditor, proposal: ServiceProposal) -> lis
     auditor = editor.open_document(site.directory / AUDITOR_CONFIG_FILE_NAME, AuditorConfig)
     if auditor["model_log_urls"] != list(proposal.model_log_urls):
         auditor["model_log_urls"] = list(proposal.model_log_urls)
-    chain = roster_editor.read_archived_chain()
-    current_urls = {witness.url for witness in chain.roster.witnesses}
-    former_urls = {witness.url for roster in chain.rosters for witness in roster.witnesses} - current_urls
-    for node in site.layout.list_nodes():
-        if node.role == "witness" and (path := site.get_config_file(node)).exists():
-            document = editor.open_document(path, WitnessConfig)
-            if former_urls.intersection(peer_urls := document.get("peer_urls", [])):
-                urls = [str(url) for url in peer_urls if url not in former_urls]
-                urls += [witness.url for witness in proposal.witnesses if witness.url in current_urls]
-                document["peer_urls"] = list(dict.fromkeys(urls))
+    return editor.write_changes() + update_witness_peers(roster_editor)
+
+
+def update_witness_peers(roster_editor: RosterEditor) -> list[Path]:
+    """Replace former witnesses among the peers of a site's own one, which awaits them after a reboot."""
+    site, editor, chain = roster_editor.organisation, ConfigEditor(), roster_editor.read_archived_chain()
+    node = site.layout.get_witness() if isinstance(site.layout, SiteLayout) else None
+    if node is None or not (path := site.get_config_file(node)).exists():
+        return []
+    current_urls = [
+        each.url for each in chain.roster.witnesses if not each.is_standard and each.url != node.url
+    ]
+    former_urls = {witness.url for roster in chain.rosters for witness in roster.witnesses} - {*current_urls}
+    document = editor.open_document(path, WitnessConfig)
+    if former_urls.intersection(peer_urls := document.get("peer_urls", [])):
+        kept_urls = [str(url) for url in peer_urls if url not in former_urls]
+        document["peer_urls"] = list(dict.fromkeys(kept_urls + current_urls))
     return editor.write_changes()
 
 

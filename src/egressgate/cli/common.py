@@ -4,17 +4,20 @@ Results go to stdout and everything else to stderr. All of it is plain text, wit
 so that a name from a file or another party cannot drive the terminal.
 """
 
+import contextlib
 import json
+import os
 import re
 import sys
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Annotated, Any
+from typing import Annotated, Any, TextIO
 
 import msgspec
 import typer
 
+from egressgate.errors import UnavailableError
 from egressgate.transport.timing import DEFAULT_TIMEOUT_SECONDS
 
 MAX_TIMEOUT_SECONDS = 7 * 86_400
@@ -95,18 +98,28 @@ def format_table(header: Sequence[str], rows: Iterable[Sequence[object]]) -> str
 
 
 def print_text(text: str) -> None:
-    print(escape_lines(text), flush=True)
+    _print_line(escape_lines(text), sys.stdout)
 
 
 def print_progress(text: str) -> None:
-    print(escape_lines(text), file=sys.stderr, flush=True)
+    with contextlib.suppress(UnavailableError):
+        _print_line(escape_lines(text), sys.stderr)
+
+
+def _print_line(text: str, stream: TextIO) -> None:
+    try:
+        print(text, file=stream, flush=True)
+    except OSError as error:
+        # Later writes, and the interpreter's last flush, would fail again and change the exit code.
+        os.dup2(os.open(os.devnull, os.O_WRONLY), stream.fileno())
+        raise UnavailableError(f"the command ran, but cannot write its result: {error.strerror}") from None
 
 
 def print_json(result: object) -> None:
     """Print a struct, dataclass or dictionary as one line of ASCII JSON. Paths become strings."""
     # msgspec has no ASCII mode, and would print a terminal's 8-bit control characters unescaped.
     text = msgspec.json.format(msgspec.json.encode(result, enc_hook=str), indent=0).decode()
-    print(re.sub("[^ -~]", lambda match: json.dumps(match[0])[1:-1], text), flush=True)
+    _print_line(re.sub("[^ -~]", lambda match: json.dumps(match[0])[1:-1], text), sys.stdout)
     output_state.has_json_result = True
 
 

@@ -166,9 +166,9 @@ def set_witnesses(
     """Replace the witnesses. Both the old and the new quorum must cosign the change."""
     contents = load_config(witness_file, _WitnessList)
     editor = RosterEditor(config, timeout_seconds)
-    _print_change(
-        editor.set_witnesses(contents.witness, contents.threshold, is_override=is_override), "", is_json
-    )
+    result = editor.set_witnesses(contents.witness, contents.threshold, is_override=is_override)
+    paths = site_proposals.update_witness_peers(editor)
+    _print_change(result, "".join(f" Copy {path} to its machine, and restart it." for path in paths), is_json)
 
 
 @app.command("accept-proposal", epilog=format_example(f"egressgate roster accept-proposal SHA256 {_CONFIG}"))

@@ -26,7 +26,7 @@ from egressgate.node.logs import configure_logging, get_log_stream
 from egressgate.node.monitoring import create_monitoring_router
 from egressgate.node.thread_pool import ThreadPool
 from egressgate.storage.group_identity import GroupBinding, bind_data_directory
-from egressgate.transport.certificates import load_certificates
+from egressgate.transport.certificates import load_certificates, read_expiry_time
 from egressgate.transport.config import NodeConfig, ReplicaConfig
 from egressgate.transport.http_client import create_outbound_client
 from egressgate.transport.http_server import serve_http
@@ -121,7 +121,7 @@ class _NodeState:
         self._authorities = authorities
 
     def _read_expiry_time_seconds(self) -> float:
-        return load_certificates(self._config.tls.certificate_file)[0].not_valid_after_utc.timestamp()
+        return read_expiry_time(self._config.tls.certificate_file).timestamp()
 
 
 async def _serve_node(

@@ -14,6 +14,7 @@ from typing import Any, Literal
 from urllib.parse import urlsplit
 
 import msgspec
+from msgspec.structs import replace
 
 from egressgate.api.log import Bootstrap
 from egressgate.api.replica_serials import ReplicaSerials, get_serials_file
@@ -48,11 +49,13 @@ from egressgate.witness.config import WitnessConfig
 BOOTSTRAP_FILE_NAME = "bootstrap.json"
 OUTBOUND_CA_FILE_NAME = "outbound-ca.pem"
 POLICY_FILE_NAME = "tlog-policy.txt"
+_SERIALS_FILE_NAME = "serials.json"
 
 
 class _IssuedSerials(msgspec.Struct, frozen=True, kw_only=True):
     format: Literal[1] = 1
     serials: dict[str, int] = {}  # The highest of each holder, by the name of its directory.
+    external_serials: dict[str, int] = {}  # By role, that of another authority's certificate to revoke.
 
 
 @dataclass(frozen=True)
@@ -124,24 +127,49 @@ class Organisation:
         certificates.issue_tls_files(self.authority, directory, identity, hosts)
 
     def reissue_client_certificate(self, role: str, minimum_serial: int) -> int:
-        """Replace the key and certificate of `role`. Return the new serial, which is the highest yet."""
+        """Replace the key and certificate of `role`. Return the new serial, which is the highest yet.
+
+        A certificate of another authority is kept: the owner replaces it between two calls.
+        """
+        path = self.get_tls_config(role).certificate_file
+        if path.exists() and not certificates.is_issued_by(self.authority, path):
+            return self._adopt_external_serial(role, path, minimum_serial)
         serial = self.allocate_serial(role, minimum_serial)
         certificates.issue_tls_files(
             self.authority, self.directory / role / "tls", PeerIdentity(role, role, serial)
         )
         return serial
 
+    def _adopt_external_serial(self, role: str, certificate_file: Path, minimum_serial: int) -> int:
+        """The first call records the serial to revoke, and raises. A later one returns a higher serial."""
+        identity, record = certificates.read_identity(certificate_file), self._read_serials()
+        serial = identity.serial if identity else 0
+        if minimum_serial <= record.external_serials.get(role, -1) < serial:
+            return serial
+        self._write_serials(
+            replace(record, external_serials=record.external_serials | {role: max(serial, minimum_serial)})
+        )
+        raise InputError(
+            f"nothing is revoked yet: another authority issued {certificate_file}; replace it and its key, "
+            f"with a serialNumber above {max(serial, minimum_serial)} in the subject, and run this again"
+        )
+
+    def _read_serials(self) -> _IssuedSerials:
+        path = self.log_directory / _SERIALS_FILE_NAME
+        return read_json_file(path, _IssuedSerials) if path.exists() else _IssuedSerials()
+
+    def _write_serials(self, record: _IssuedSerials) -> None:
+        write_json_file(self.log_directory / _SERIALS_FILE_NAME, record)
+
     def allocate_serial(self, directory_name: str, minimum_serial: int) -> int:
         """Return a serial above every one that the holder was issued, by a cancelled change too."""
-        path, certificate_file = (
-            self.log_directory / "serials.json",
-            self.get_tls_config(directory_name).certificate_file,
-        )
-        serials = read_json_file(path, _IssuedSerials).serials if path.exists() else {}
+        record, certificate_file = self._read_serials(), self.get_tls_config(directory_name).certificate_file
         # The certificate is absent if it was moved to its machine.
         identity = certificates.read_identity(certificate_file) if certificate_file.exists() else None
-        serial = max(minimum_serial, serials.get(directory_name, 0), identity.serial if identity else 0) + 1
-        write_json_file(path, _IssuedSerials(serials=serials | {directory_name: serial}))
+        serial = (
+            max(minimum_serial, record.serials.get(directory_name, 0), identity.serial if identity else 0) + 1
+        )
+        self._write_serials(replace(record, serials=record.serials | {directory_name: serial}))
         return serial
 
     def find_unused_key_label(self, epoch: int) -> str:

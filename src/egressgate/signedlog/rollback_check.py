@@ -36,6 +36,7 @@ class Report:
     chain: RosterChain
     checkpoint: Checkpoint | None
     claimed_size: int = 0  # From a standard witness, which proves nothing.
+    is_mandatory: bool = False  # Its claim alone denies every quorum.
     time_seconds: int | None = None  # The witness's clock when it replied.
 
     @property
@@ -133,7 +134,8 @@ def find_rollback(store: LogStore[Any], reports: list[Report]) -> Rollback | Non
         if (difference := describe_difference(report, store)) is not None
     ]
     claimed_sizes = [report.claimed_size for report in reports if report.claimed_size > state.size]
-    if len(claimed_sizes) >= MIN_CLAIM_COUNT:
+    has_mandatory_claim = any(report.is_mandatory and report.claimed_size > state.size for report in reports)
+    if len(claimed_sizes) >= MIN_CLAIM_COUNT or has_mandatory_claim:
         findings.append(
             f"{len(claimed_sizes)} standard witnesses report a size of {min(claimed_sizes)} or more, "
             f"while this log has {state.size} entries"
@@ -222,12 +224,20 @@ async def _probe_standard_witness(
     """Offer the last witnessed checkpoint again, because C2SP defines no authenticated query.
 
     That reveals only a size. A witness that holds another tree will refuse to cosign, which stops releases.
-    An emptied log has nothing to offer, and learns the size when its genesis checkpoint is refused.
+    A log that is emptied, or has just changed its keys, learns the size when its next checkpoint is refused.
     """
     size: int | None = claimed_sizes.get(witness.key, 0)
-    if (stored := store.head.checkpoint) is not None:
+    if (stored := store.head.checkpoint) is not None and _has_current_signatures(store, stored.note):
         response = await outbound.send_checkpoint(attempt, parse_note(stored.note), stored.size, [])
         size = stored.size if response.status == 200 else read_conflict_size(response)
     if size is None:
         raise UnavailableError("it did not report its size")
-    return Report(f"witness {witness.url}", store.state.chain, None, size)
+    return Report(f"witness {witness.url}", store.state.chain, None, size, witness.is_mandatory)
+
+
+def _has_current_signatures(store: LogStore[Any], note_bytes: bytes) -> bool:
+    try:
+        store.state.chain.roster.verify_replica_signatures(parse_note(note_bytes))
+    except VerificationError:
+        return False
+    return True

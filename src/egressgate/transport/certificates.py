@@ -12,6 +12,7 @@ from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
 from cryptography import x509
+from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
@@ -130,6 +131,19 @@ def load_certificates(path: Path) -> list[x509.Certificate]:
         raise InputError(f"{path} does not contain a PEM certificate") from error
 
 
+def read_expiry_time(certificate_file: Path) -> datetime:
+    """Return when the certificate, or one of the intermediate ones that follow it, expires."""
+    return min(certificate.not_valid_after_utc for certificate in load_certificates(certificate_file))
+
+
+def is_issued_by(authority: Authority, certificate_file: Path) -> bool:
+    try:
+        load_certificates(certificate_file)[0].verify_directly_issued_by(authority.certificate)
+    except (InvalidSignature, TypeError, ValueError):
+        return False
+    return True
+
+
 def read_host_names(certificate_file: Path) -> list[str]:
     return [
         str(name.value)
@@ -154,7 +168,9 @@ def check_own_certificate(config: TlsConfig) -> None:
         x509.verification.PolicyBuilder()
         .store(x509.verification.Store(load_certificates(config.ca_file)))
         .extension_policies(
-            ca_policy=x509.verification.ExtensionPolicy.webpki_defaults_ca(),
+            ca_policy=x509.verification.ExtensionPolicy.permit_all().require_present(
+                x509.BasicConstraints, x509.verification.Criticality.AGNOSTIC, None
+            ),
             ee_policy=x509.verification.ExtensionPolicy.permit_all(),
         )
         .build_client_verifier()

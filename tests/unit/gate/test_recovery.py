@@ -13,6 +13,7 @@ from egressgate.errors import RefusedError, UnavailableError
 from egressgate.ledger.chain import verify_chain
 from egressgate.ledger.commands import Command, SetBudget, Withdraw
 from egressgate.ledger.roster import Replica, Witness
+from egressgate.owner.recovery import build_next_roster
 from egressgate.tlog.checkpoint import Checkpoint
 from egressgate.tlog.keys import KeyType
 from egressgate.tlog.note import Note, cosign_text, sign_text
@@ -257,6 +258,53 @@ async def test_standard_witness_that_is_ahead_of_the_stored_checkpoint_does_not_
     site.find_leader().kill_process()
     site.witnesses[0].start_process()
     assert list_statuses(await site.release_window()) == ["delivered"] * 2
+
+
+async def mark_witness_as_standard(site, *later_changes) -> list[str]:
+    """Make the first witness mandatory and standard. Return the chain, with `later_changes` unsubmitted."""
+    first, *others = site.keys.ledger.chain.roster.witnesses
+    witnesses = (replace(first, is_standard=True, is_mandatory=True), *others)
+    notes = site.keys.ledger.roster_notes
+    for changes in ({"witnesses": witnesses}, *later_changes):
+        notes += (build_next_roster(verify_chain(notes), **changes).sign_note(site.keys.owner_key),)
+    await register_chain(site, notes[:2])
+    await site.call_gate("owner", CHANGE_ROSTER, RosterChange(roster=notes[1]))
+    return list(notes)
+
+
+async def register_chain(site, notes) -> None:
+    """Stand in for the operator of a standard witness, who configures the log's key."""
+    message = AddRoster(roster_notes=tuple(notes))
+    await call_endpoint(site.world.create_client("operator"), site.witnesses[0].url, ADD_ROSTER, message, 5)
+
+
+@simulate_site()
+async def test_log_key_rotation_resumes_after_an_outage_of_a_standard_witness(site):
+    log_key = derive_key("new-log-key").rename_key(site.keys.log_key.verifier.name)
+    notes = await mark_witness_as_standard(site, {"log_key": log_key.verifier.encode()})
+    await site.release_window(1)
+    site.keys.log_key = log_key
+    site.witnesses[0].kill_process()
+    with pytest.raises(UnavailableError):
+        await site.call_gate("owner", CHANGE_ROSTER, RosterChange(roster=notes[2]), timeout_seconds=5)
+    site.witnesses[0].start_process()
+    await register_chain(site, notes)
+    await site.call_gate("owner", CHANGE_ROSTER, RosterChange(roster=notes[2]))
+    assert list_statuses(await site.release_window()) == ["delivered"] * 2
+
+
+@simulate_site()
+async def test_mandatory_standard_witness_that_alone_is_ahead_permits_a_successor(site):
+    await mark_witness_as_standard(site)
+    await site.release_window(1)
+    backups = [host.drive.take_backup() for host in site.gates]
+    for host in site.witnesses[1:]:
+        host.kill_process()
+    assert list_statuses(await site.release_window()) == ["pending"] * 2
+    await site.restore_gates(backups, is_halt_expected=False)
+    for host in site.witnesses[1:]:
+        host.start_process()
+    assert (await site.call_gate("owner", gate.RECOVER, Empty())).last_witnessed is not None
 
 
 @simulate_site()
