@@ -1,11 +1,14 @@
-"""A merge checks a mirror under the witness quorum of that site's own roster."""
+"""Merges under the witness quorum of a site's own roster, and after the model log has lost its quorum."""
 
 import shutil
 
+import pytest
 from msgspec.structs import replace
 
 from egressgate.admin.roster_changes import RosterEditor
 from egressgate.aggregator.config import OperatorConfig
+from egressgate.aggregator.session import run_operation
+from egressgate.errors import UnavailableError
 from egressgate.transport.config import load_config, write_config
 from tests.integration import test_deployment_changes as deployment
 
@@ -26,6 +29,9 @@ def test_withdrawal_under_four_of_six_witnesses_binds_after_the_shard_is_restore
         shutil.copytree(cluster.get_node(name).data_dir, tmp_path / name)
     cluster.start_nodes(shard)
     cluster.run_as("owner", "policy", "withdraw", "--query", "count-0")
+    assert run_operation(
+        cluster.operator_config, lambda session: session.model_log_client.fetch_withdrawal_positions()
+    )
 
     cluster.kill_nodes(*gate, "witness-0")  # The gate would refill the mirror.
     cluster.erase_disks(*shard)
@@ -42,3 +48,15 @@ def test_withdrawal_under_four_of_six_witnesses_binds_after_the_shard_is_restore
     cluster.start_nodes(["witness-0"])
     merge = cluster.run_as("operator", "model", "merge", "--label", "first")
     assert (merge["release_count"], merge["exclusion_counts"]) == (1, {"withdrawn": 1})
+
+
+def test_override_follows_an_unwitnessed_roster_of_the_model_log(cluster):
+    cluster.run_as("operator", "model", "merge", "--label", "first")
+    witnesses = deployment.get_spare_witnesses(cluster)
+    cluster.kill_nodes("witness-4", "witness-5")
+    editor = RosterEditor(cluster.operator_config)
+    former_witnesses = editor.get_chain().roster.witnesses
+    with pytest.raises(UnavailableError):
+        RosterEditor(cluster.operator_config, 3).set_witnesses(witnesses)
+    editor.set_witnesses(former_witnesses, is_override=True)
+    assert cluster.run_as("operator", "model", "merge", "--label", "second")["version"] == 2

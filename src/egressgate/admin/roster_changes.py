@@ -16,12 +16,15 @@ from msgspec.structs import replace
 
 from egressgate.admin.replacement import check_reported_serials, require_signing_majority, write_replacement
 from egressgate.aggregator.config import OperatorConfig
+from egressgate.api.log import Empty
 from egressgate.api.model_log import READ_MODEL_HEAD, ModelHeadRequest
+from egressgate.api.vendor import READ_COMMITTED_CHAIN
 from egressgate.api.vouching import VOUCHER_LIFETIME_SECONDS
 from egressgate.errors import (
     AuthorizationError,
     ConflictError,
     InputError,
+    NotFoundError,
     RefusedError,
     UnavailableError,
     VerificationError,
@@ -313,6 +316,9 @@ class RosterEditor:
             request = ModelHeadRequest(origin=session.archive.anchor.origin, is_linearizable=True)
             head = await session.call_endpoint(READ_MODEL_HEAD, request)
             session.archive.extend_chain(head.roster_notes)
+            with contextlib.suppress(NotFoundError):  # A replica of 0.3.0 shows only witnessed rosters.
+                committed = await session.call_endpoint(READ_COMMITTED_CHAIN, Empty())
+                session.archive.extend_chain(committed.roster_notes)
             checkpoint = parse_checkpoint(parse_note(head.checkpoint).text)
             return TreeHead(checkpoint.size, checkpoint.root.hex())
         return None

@@ -6,12 +6,10 @@ import random
 from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
-from egressgate.aggregator.config import OperatorConfig
-from egressgate.aggregator.registry import get_enrolment_path
 from egressgate.aggregator.session import Session
 from egressgate.api import vendor
 from egressgate.api.log import Empty
-from egressgate.errors import NotFoundError, UnavailableError
+from egressgate.errors import NotFoundError, UnavailableError, UpgradeNeededError
 from egressgate.ledger.chain import RosterChain, verify_chain
 from egressgate.ledger.commands import PlanProposal
 from egressgate.ledger.roster import Enrolment, Mirror
@@ -22,24 +20,32 @@ from egressgate.transport.group_client import ShardClient
 from egressgate.transport.rpc import call_endpoint
 
 
-async def fetch_inventory(session: Session, shard: Mirror, timeout_seconds: float) -> vendor.Inventory:
-    """Return the union of a replica majority's inventories, which has every site that holds a receipt."""
+async def fetch_inventory(
+    session: Session, shard: Mirror, timeout_seconds: float, *, is_required: bool = False
+) -> vendor.Inventory:
+    """Return the union of a replica majority's inventories, which has every site that holds a receipt.
 
-    async def ask_replica(attempt: Attempt[str]) -> vendor.Inventory:
+    A replica of 0.2.0 lists nothing, which is an error if the inventory `is_required`.
+    """
+
+    async def ask_replica(attempt: Attempt[str]) -> vendor.Inventory | None:
         http = attempt.bind_client(session.http)
         try:
             return await call_endpoint(
                 http, attempt.target, vendor.READ_INVENTORY, Empty(), attempt.timeout_seconds
             )
-        except NotFoundError:  # A replica of 0.2.0 lists nothing.
-            return vendor.Inventory(enrolments={}, proposal=None)
+        except NotFoundError:
+            return None
 
     candidates, majority_count = [Candidate(url) for url in shard.urls], len(shard.urls) // 2 + 1
     answers = await run_call(
         CallHistory(random.Random(0)), candidates, ask_replica, timeout_seconds, needed_count=majority_count
     )
-    if len(replies := answers.replies.values()) < majority_count:
+    if len(answers.replies) < majority_count:
         raise UnavailableError(f"no majority of {shard.shard} listed its sites: {answers.describe_errors()}")
+    replies = [reply for reply in answers.replies.values() if reply is not None]
+    if is_required and len(replies) < majority_count:
+        raise UpgradeNeededError(f"upgrade needed: {shard.shard} has a replica that cannot list its sites")
     return vendor.Inventory(
         enrolments=merge_epochs(replies),
         proposal=find_newest_proposal(replies),
@@ -69,6 +75,7 @@ def merge_epochs(inventories: Iterable[vendor.Inventory]) -> dict[str, int]:
 class SiteLocations(NamedTuple):
     enrolments: Mapping[int, Enrolment]  # By slot: the registry's, or the newer one of a site that has moved.
     errors: Mapping[int, UnavailableError]  # By slot, for each site that may have left that shard since.
+    unregistered_sites: list[str]  # A shard mirrors them, but not under an enrolment in the registry.
 
 
 async def locate_sites(session: Session, registry: Mapping[int, Enrolment] | None = None) -> SiteLocations:
@@ -85,17 +92,22 @@ async def locate_sites(session: Session, registry: Mapping[int, Enrolment] | Non
 
     await asyncio.gather(*map(fetch_from_shard, session.config.shards if session.config else ()))
     epochs = merge_epochs(inventories.values())
-    for note in sorted(filter(epochs.__getitem__, epochs), key=epochs.__getitem__):  # Epoch 0 is no move.
+    mirrored_sites, registered_sites = set(), set()
+    for note in sorted(epochs, key=epochs.__getitem__):
         signed = parse_statement(note, Enrolment)
+        mirrored_sites.add(signed.body.site)
         registered = enrolments.get(slot := signed.body.slot or 0)
-        if registered is not None and registered.origin == signed.body.origin and registered != signed.body:
+        if registered is None or registered.origin != signed.body.origin:
+            continue
+        registered_sites.add(registered.site)
+        if epochs[note] and registered != signed.body:  # Epoch 0 is no move.
             enrolments[slot] = signed.verify_signer(registered.vendor_key)
     errors = {
         slot: failures.get(enrolment.mirror.shard) or failures[min(failures)]
         for slot, enrolment in enrolments.items()
         if failures and enrolment.mirror is not None and enrolment.mirror.shard not in inventories
     }
-    return SiteLocations(enrolments, errors)
+    return SiteLocations(enrolments, errors, sorted(mirrored_sites - registered_sites))
 
 
 async def fetch_chains(
@@ -108,13 +120,6 @@ async def fetch_chains(
         for log in (await group.call(vendor.READ_MIRRORED_LOGS, request, timeout_seconds)).logs:
             chains[log.origin] = verify_chain(log.roster_notes)  # Generations are in increasing order.
     return chains
-
-
-async def find_unregistered_sites(session: Session, config: OperatorConfig) -> list[str]:
-    """Return the sites that a reachable shard mirrors and that no merge reads, as the registry lacks them."""
-    inventories = await fetch_reachable_inventories(session, config.shards, session.shard_timeout_seconds)
-    sites = {parse_statement(note, Enrolment).body.site for each in inventories for note in each.enrolments}
-    return sorted(site for site in sites if not get_enrolment_path(config.registry_directory, site).exists())
 
 
 def find_newest_proposal(inventories: Iterable[vendor.Inventory]) -> vendor.ProposalRequest | None:

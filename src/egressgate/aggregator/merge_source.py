@@ -114,8 +114,10 @@ def refuse_later_withdrawals(used: Definitions, later_reads: Mapping[int, SiteRe
 
 
 async def create_reads(session: Session, attempt: VersionAttempt, recipe: Recipe) -> list[SiteRead]:
-    """Return a read from the cursor of each site that the registry lists."""
-    enrolments, errors = await locate_sites(session, attempt.enrolments)
+    """Return a read from the cursor of each site that the registry lists, and defer any other."""
+    enrolments, errors, unregistered_sites = await locate_sites(session, attempt.enrolments)
+    for site in unregistered_sites:
+        attempt.deferred_sites[site] = f"the registry has no enrolment for its mirrored log; {REBUILD_ADVICE}"
     positions = await session.model_log_client.fetch_withdrawal_positions()
     return [
         SiteRead(

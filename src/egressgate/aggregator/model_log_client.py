@@ -18,7 +18,7 @@ from egressgate.api.merge_state import (
 )
 from egressgate.api.replica_serials import ReplicaSerials
 from egressgate.api.vouching import VouchedGroupClient
-from egressgate.errors import InputError, NotFoundError, VerificationError
+from egressgate.errors import InputError, NotFoundError, UpgradeNeededError, VerificationError
 from egressgate.ledger.canonical import compute_digest, decode_canonical
 from egressgate.ledger.chain import TrustAnchor
 from egressgate.lineage.manifest import Manifest, VersionEntry
@@ -39,6 +39,7 @@ MAX_VERSION_BYTES = MAX_BATCH_BYTES - 64  # The request adds a few bytes.
 class History:
     versions: list[LoggedVersion]  # From version 1.
     witness_urls: tuple[str, ...]  # Of the model log's egressgate witnesses.
+    former_witness_urls: tuple[str, ...] = ()  # Of its earlier rosters. Sites may still use them.
 
     @property
     def manifests(self) -> dict[int, Manifest]:
@@ -100,6 +101,12 @@ class ModelLogClient:
                 for usage, count in zip(usages, reply.release_counts, strict=True)
             ],
             tuple(witness.url for witness in lineage.chain.roster.witnesses if not witness.is_standard),
+            tuple(
+                witness.url
+                for roster in lineage.chain.rosters[:-1]
+                for witness in roster.witnesses
+                if not witness.is_standard
+            ),
         )
 
     async def fetch_payload(self, version: LoggedVersion) -> VersionPayload:
@@ -114,8 +121,8 @@ class ModelLogClient:
         request = vendor.SlotReservation(origin=origin, slot=min_slot)
         try:
             return (await self._group.call(vendor.RESERVE_SLOT, request, self._timeout_seconds)).slot
-        except NotFoundError:  # A leader of 0.2.0 reserves nothing.
-            return min_slot
+        except NotFoundError:
+            raise UpgradeNeededError("upgrade needed: the model log cannot reserve a slot") from None
 
     async def fetch_withdrawal_positions(self) -> Positions:
         try:

@@ -7,7 +7,6 @@ import msgspec
 
 from egressgate.aggregator.config import OperatorConfig
 from egressgate.aggregator.inventory import (
-    fetch_chains,
     fetch_inventory,
     find_newest_proposal,
     merge_epochs,
@@ -55,13 +54,6 @@ async def rebuild_registry(
         session, config.shards, () if requires_unused_shards else unused_shards
     )
     epochs = merge_epochs(inventories)
-    # A shard of 0.2.0 has no inventory, but answers for an origin that a version names.
-    lost_origins = [usage.origin for usage in usages if usage.origin not in registered]
-    for shard, inventory in zip(config.shards, inventories, strict=True):
-        if inventory is not _NO_REPLY:
-            for chain in (await fetch_chains(session, shard, lost_origins, session.timeout_seconds)).values():
-                roster = chain.roster
-                epochs[roster.enrolment] = max(roster.epoch, epochs.get(roster.enrolment, 0))
 
     # A site that has moved is on two shards, and its later roster has the current enrolment.
     notes = {
@@ -126,9 +118,11 @@ async def _fetch_inventories(
 ) -> list[vendor.Inventory]:
     async def fetch_from_shard(shard: Mirror) -> vendor.Inventory:
         if shard not in optional_shards:
-            return await fetch_inventory(session, shard, session.timeout_seconds)
+            return await fetch_inventory(session, shard, session.timeout_seconds, is_required=True)
         try:  # The service may never have been started.
-            return await fetch_inventory(session, shard, min(session.timeout_seconds, CALL_TIMEOUT_SECONDS))
+            return await fetch_inventory(
+                session, shard, min(session.timeout_seconds, CALL_TIMEOUT_SECONDS), is_required=True
+            )
         except UnavailableError:
             return _NO_REPLY
 

@@ -66,7 +66,9 @@ class Session:
 
     def create_witness_reader(self, history: History) -> WitnessReader:
         urls = (*history.witness_urls, *self.other_witness_urls)
-        return WitnessReader(self.outbound_http or self.http, urls, self.witness_timeout_seconds)
+        return WitnessReader(
+            self.outbound_http or self.http, urls, self.witness_timeout_seconds, history.former_witness_urls
+        )
 
     @contextlib.asynccontextmanager
     async def limit_duration(self, operation: str) -> AsyncIterator[None]:

@@ -51,10 +51,16 @@ class WitnessVerdict(NamedTuple):
 class WitnessReader:
     """Lasts for one operation, in which a witness that failed once is not asked again."""
 
-    def __init__(self, http: HttpClient, urls: Iterable[str], timeout_seconds: float) -> None:
+    def __init__(
+        self, http: HttpClient, urls: Collection[str], timeout_seconds: float, former_urls: Iterable[str] = ()
+    ) -> None:
+        """`former_urls` are asked too. They may be stopped for good, so no verdict is pending on them."""
+        self._current_urls = set(urls)
         self._http = http
         self._timeout_seconds = timeout_seconds
-        self._semaphores = {url: asyncio.Semaphore(_MAX_REQUESTS_PER_WITNESS) for url in urls}
+        self._semaphores = {
+            url: asyncio.Semaphore(_MAX_REQUESTS_PER_WITNESS) for url in (*urls, *former_urls)
+        }
         self._failed_urls: set[str] = set()
 
     async def fetch_verdicts(self, sites: Sequence[MirroredSite]) -> list[WitnessVerdict]:
@@ -96,12 +102,12 @@ class WitnessReader:
             straggler_seconds=STRAGGLER_SECONDS,
         )
         self._failed_urls.update(answers.errors)
-        verdicts = []
+        verdicts, current_urls = [], self._current_urls.intersection(urls)
         for site, positions in zip(sites, proven, strict=True):
             verdict = judge_replies(site, positions)
-            is_incomplete = not verdict.is_conclusive and len(positions) < len(urls)
+            is_incomplete = not verdict.is_conclusive and not current_urls <= positions.keys()
             verdicts.append(
-                verdict._replace(is_pending=is_incomplete and _meets_every_quorum(site.roster, urls))
+                verdict._replace(is_pending=is_incomplete and _meets_every_quorum(site.roster, current_urls))
             )
         return verdicts
 

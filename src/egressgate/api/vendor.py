@@ -15,6 +15,7 @@ from egressgate.api.log import (
     Acknowledgement,
     Empty,
     Message,
+    RosterView,
 )
 from egressgate.ledger.canonical import Count, Digest
 from egressgate.ledger.chain import RosterNotes
@@ -170,6 +171,8 @@ PUBLISH_PROPOSAL = Endpoint("/v1/publish-proposal", ProposalRequest, Empty, 2 * 
 
 # The model log.
 LIST_VERSIONS = Endpoint("/v1/versions", Empty, VersionList)
+# Unlike the chain of a model head, it includes the rosters that are not witnessed yet.
+READ_COMMITTED_CHAIN = Endpoint("/v1/committed-chain", Empty, RosterView)
 RESERVE_SLOT = Endpoint("/v1/reserve-slot", SlotReservation, SlotReservation)
 READ_VERSION = Endpoint("/v1/version", VersionRequest, EncodedVersion)
 # Idempotent. RefusedError if the log is still halted after it has adopted all that the mirror holds.

@@ -9,7 +9,7 @@ import typer
 
 from egressgate.aggregator.config import OperatorConfig
 from egressgate.aggregator.fleet import ArrivalSummary, FleetSite, fetch_fleet_status, summarize_arrivals
-from egressgate.aggregator.inventory import find_unregistered_sites
+from egressgate.aggregator.inventory import locate_sites
 from egressgate.aggregator.proposals import fetch_acceptances
 from egressgate.aggregator.registry import REBUILD_ADVICE
 from egressgate.aggregator.session import run_operation
@@ -59,11 +59,9 @@ def show_status(
     window = window_time.date() if window_time else today - datetime.timedelta(days=1)
     if (today - window).days > MAX_LOOKBACK_DAYS:
         raise InputError(f"--window must be at most {MAX_LOOKBACK_DAYS} days old")
-    sites, unregistered_sites = run_operation(
+    sites, locations = run_operation(
         config,
-        lambda session: asyncio.gather(
-            fetch_fleet_status(session, window), find_unregistered_sites(session, operator_config)
-        ),
+        lambda session: asyncio.gather(fetch_fleet_status(session, window), locate_sites(session)),
         timeout_seconds,
     )
     counts = Counter(site.state for site in sites)
@@ -78,7 +76,7 @@ def show_status(
     ]
     result = {"window": window, "counts": counts, "arrivals": arrivals, "sites": sites}
     print_result(result, "\n\n".join(filter(None, parts)), is_json)
-    if unregistered_sites:
+    if unregistered_sites := locations.unregistered_sites:
         print_progress(
             f"warning: the registry lacks {', '.join(unregistered_sites)}, which a shard mirrors; "
             f"{REBUILD_ADVICE}"

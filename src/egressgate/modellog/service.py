@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from egressgate.api import model_log, vendor
 from egressgate.api.admission import SiteAdmission
-from egressgate.api.log import CHANGE_ROSTER, Acknowledgement, Empty
+from egressgate.api.log import CHANGE_ROSTER, Acknowledgement, Empty, RosterView
 from egressgate.api.merge_state import (
     READ_MERGE_REPORT,
     READ_WITHDRAWAL_POSITIONS,
@@ -125,6 +125,7 @@ class ModelLogService:
     def _build_routes(self, log_key: str) -> _Routes:
         router, roles = Router(), vendor.OPERATOR_ROLES
         router.add_endpoint(vendor.LIST_VERSIONS, self._list_versions, roles)
+        router.add_endpoint(vendor.READ_COMMITTED_CHAIN, self._read_committed_chain, roles)
         router.add_endpoint(vendor.READ_VERSION, self._read_version, roles)
         router.add_endpoint(REPORT_SERIALS, lambda message, _: record_serials(self.log, message), roles)
         router.add_endpoint(vendor.SUBMIT_VERSION, self._submit_version, roles)
@@ -185,6 +186,10 @@ class ModelLogService:
             items=[self._build_item(index, versions_by_index.get(index)) for index in range(checkpoint.size)],
             release_counts=[version.release_count for version in versions_by_index.values()],
         )
+
+    async def _read_committed_chain(self, request: Empty, _: Request) -> RosterView:
+        await self.log.confirm_leadership()
+        return RosterView(roster_notes=self.log.store.state.roster_notes, leader_id=self.log.leader_id)
 
     async def _read_version(self, request: vendor.VersionRequest, _: Request) -> vendor.EncodedVersion:
         return vendor.EncodedVersion(payload=self._read_payload(self._find_version(request.version).index))

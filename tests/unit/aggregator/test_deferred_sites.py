@@ -129,4 +129,13 @@ async def test_moved_site_is_found_on_the_only_listed_shard(vendor: SimulatedVen
     site.append_roster(enrolment=enrolment.sign_note(VENDOR_KEY))
     site.append_handover()
     await vendor.deliver_log(site)
-    assert await locate_sites(configure_shards(vendor.session, vendor.mirrors[1])) == ({0: enrolment}, {})
+    assert await locate_sites(configure_shards(vendor.session, vendor.mirrors[1])) == ({0: enrolment}, {}, [])
+
+
+@simulate_vendor()
+async def test_site_that_delivers_under_an_earlier_enrolment_is_deferred(vendor: SimulatedVendor) -> None:
+    await vendor.deliver_updates()
+    vendor.enrolments[2] = replace(vendor.enrolments.pop(1), slot=2, origin="vendor.example/site-0001/repeat")
+    result = await merge_releases(configure_shards(vendor.session, *vendor.mirrors), "week")
+    assert list(result.deferred_sites) == ["site-0001"]
+    assert "rebuild-registry" in result.deferred_sites["site-0001"]

@@ -12,7 +12,13 @@ from egressgate.aggregator.inspection import list_versions
 from egressgate.aggregator.model_log_client import History
 from egressgate.aggregator.session import Session
 from egressgate.aggregator.versions import merge_releases, preview_merge
-from egressgate.aggregator.witness_reader import LogPosition, MirroredSite, WitnessReader, judge_replies
+from egressgate.aggregator.witness_reader import (
+    LogPosition,
+    MirroredSite,
+    WitnessReader,
+    WitnessVerdict,
+    judge_replies,
+)
 from egressgate.api import witness
 from egressgate.errors import UnavailableError
 from egressgate.ledger.commands import Withdraw
@@ -136,6 +142,18 @@ async def test_site_whose_witnesses_the_operator_does_not_know_is_merged_and_rep
     }
     result = await merge_releases(SessionWithoutWitnesses(**fields | {"other_witness_urls": ()}), "week")
     assert (result.release_count, result.unchecked_sites) == (2, ["site-0000"])
+
+
+@simulate_vendor(site_count=1)
+async def test_former_witnesses_of_the_model_log_are_asked_but_not_awaited(vendor: SimulatedVendor) -> None:
+    history = await vendor.session.model_log_client.fetch_history()
+    reader = vendor.session.create_witness_reader(History([], (), history.witness_urls))
+    chain = vendor.sites[0].ledger.chain
+    sites = [MirroredSite(chain.enrolment, LogPosition(), chain.roster)]
+    assert await reader.fetch_verdicts(sites) == [WitnessVerdict(is_conclusive=True)]
+    for host in vendor.witnesses:
+        host.kill_process()
+    assert await reader.fetch_verdicts(sites) == [WitnessVerdict(is_conclusive=False, is_pending=False)]
 
 
 @simulate_vendor()
