@@ -145,7 +145,7 @@ async def test_shard_that_lost_a_plan_row_rebuilds_instead_of_deferring_the_site
     await wait_until_ready(deployment)
     await clients.release_window(clients.get_today(), ["tasks", "update"], 30)
     await asyncio.sleep(10)
-    for database in deployment.shard_hosts[0].program.replica._environment.disk.databases.values():
+    for database in deployment.shard_hosts[0].program.replica.environment.disk.databases.values():
         database.execute("DELETE FROM plans")
     result = await OperatorClient(deployment, ClientHistory()).merge_version("first", 60)
     assert (result.release_count, result.deferred_sites) == (2, {})

@@ -9,8 +9,9 @@ from msgspec.structs import replace
 
 from egressgate.api.log import MAX_ROSTER_CHAIN_BYTES
 from egressgate.errors import AuthorizationError, InputError, VerificationError
-from egressgate.ledger.chain import MAX_EPOCH_COUNT, RosterNotes
+from egressgate.ledger.chain import MAX_EPOCH_COUNT, RosterChain, RosterNotes, verify_chain
 from egressgate.ledger.unverified import parse_unverified_enrolment
+from egressgate.node.environment import Environment
 from egressgate.tlog.keys import VerifierKey
 from egressgate.transport.content_coding import (
     ACCEPT_ENCODING_HEADER,
@@ -21,7 +22,7 @@ from egressgate.transport.content_coding import (
 )
 from egressgate.transport.error_body import OverloadedError
 from egressgate.transport.fair_share import SMALL_BODY_BYTES, FairShare
-from egressgate.transport.interfaces import Request, Response, Worker
+from egressgate.transport.interfaces import Request, Response
 from egressgate.transport.router import Handler, has_json_body
 from egressgate.transport.rpc import Endpoint, check_request_size, decode_body
 from egressgate.transport.signed import LARGE_BODY_BYTES
@@ -47,13 +48,13 @@ class SiteAdmission:
         vendor_key: str,
         require_service: Callable[[], Awaitable[None]],
         authorize_signer: Callable[[RosterNotes, VerifierKey], Hashable],
-        run_in_worker: Worker,
+        environment: Environment,
     ) -> None:
-        self.run_in_worker = run_in_worker
+        self.run_in_worker = environment.run_in_worker
         self._vendor_key = vendor_key
         self._require_service = require_service
         self._authorize_signer = authorize_signer
-        self._share = FairShare()
+        self._share = FairShare(environment.get_cpu_seconds)
         self._sites: dict[VerifierKey, Hashable] = {}  # By each signer whose last request was authorised.
 
     def add_signers(self, signers: Iterable[VerifierKey], site: Hashable) -> None:
@@ -63,35 +64,57 @@ class SiteAdmission:
             if len(self._sites) > MAX_KNOWN_SIGNER_COUNT:
                 del self._sites[next(iter(self._sites))]
 
+    def verify_site_chain(self, roster_notes: RosterNotes) -> RosterChain:
+        """Verify a chain from any sender. Its first link names the site that pays for the other links."""
+        # Anyone can sign a long chain under another vendor's key.
+        if (
+            roster_notes
+            and (claim := parse_unverified_enrolment(roster_notes[0])).vendor_key != self._vendor_key
+        ):
+            raise AuthorizationError(f"the vendor of this service did not enrol {claim.site}")
+        if (roster_notes,) in verify_chain.results:
+            return verify_chain(roster_notes)
+        client = (verify_chain(roster_notes[:1]).enrolment.origin, "roster chain")
+        self._share.refuse_debtor(client)
+        with self._share.charge_cpu_time(client):
+            return verify_chain(roster_notes)
+
     async def serve_request(
         self, endpoint: Endpoint[Any, Any], request: Request, signer: VerifierKey, handler: Handler
     ) -> Response:
         """A site has one share for each endpoint, so that its auditor's reads never delay its deliveries."""
-        size_bytes = len(request.body)
-        if (site := self._sites.get(signer)) is not None:
-            await self._share.wait_for_turn((site, endpoint.path), size_bytes)
-        if CONTENT_ENCODING_HEADER in request.headers:
-            # The rosters that would authorise any other signer are inside the body.
-            if site is None:
+        size_bytes, is_known = len(request.body), signer in self._sites
+        if not is_known:
+            # The rosters that would authorise the signer are inside the body.
+            if CONTENT_ENCODING_HEADER in request.headers:
                 raise UnsupportedCodingError(
                     "only a signer whose last request was authorised may use a coding"
                 )
-            request = replace(request, body=inflate_body(request))
-            self._share.charge_client((site, endpoint.path), size_bytes := len(request.body))
-        # A known signer has paid for the decoding of a small body, so the handler's own check suffices.
-        if site is None or size_bytes > SMALL_BODY_BYTES:
-            site, request = await self._admit_request(endpoint, request, signer)
+            request = await self._admit_request(endpoint, request, signer)
+        client = (self._sites[signer], endpoint.path)
+
+        async def decode_and_handle() -> Response:
+            admitted = request
+            if CONTENT_ENCODING_HEADER in request.headers:
+                admitted = replace(request, body=inflate_body(request))
+                self._share.charge_client(client, len(admitted.body))
+            # A known signer has paid for the decoding of a small body, so the handler's own check suffices.
+            if is_known and len(admitted.body) > SMALL_BODY_BYTES:
+                admitted = await self._admit_request(endpoint, admitted, signer)
+            return await handler(admitted)
+
         try:
-            response = await handler(request)
+            response = await self._share.run_in_turn(client, size_bytes, decode_and_handle)
         except (InputError, VerificationError):
             self._sites.pop(signer, None)  # A revoked key must not use its former site's share.
             raise
-        self._share.charge_client((site, endpoint.path), len(response.body))
+        self._share.charge_client(client, len(response.body))
         return replace(response, headers={**response.headers, ACCEPT_ENCODING_HEADER: DEFLATE_CODING})
 
     async def _admit_request(
         self, endpoint: Endpoint[Any, Any], request: Request, signer: VerifierKey
-    ) -> tuple[Hashable, Request]:
+    ) -> Request:
+        """Make `signer` a known one, or raise."""
         await self._require_service()
         size_bytes, is_known = len(request.body), signer in self._sites
         is_large = size_bytes > LARGE_BODY_BYTES
@@ -99,15 +122,13 @@ class SiteAdmission:
             raise OverloadedError("unknown signers have exceeded their share of large requests", debt_seconds)
         try:
             site, request = self._authorize_request(endpoint, request, signer)
-            if not is_known:
-                await self._share.wait_for_turn((site, endpoint.path), size_bytes)
         except Exception:
             self._sites.pop(signer, None)
             if is_large:  # Keys are free to create, so all that fail share one account.
                 self._share.charge_client(_UNAUTHORIZED_CLIENT, size_bytes)
             raise
         self.add_signers([signer], site)
-        return site, request
+        return request
 
     def _authorize_request(
         self, endpoint: Endpoint[Any, Any], request: Request, signer: VerifierKey
@@ -122,11 +143,8 @@ class SiteAdmission:
         check_request_size(len(fields.roster_notes), MAX_ROSTER_CHAIN_BYTES)
         claim = encode({"roster_notes": fields.roster_notes or ()})
         roster_notes = decode_body(claim, _SiteClaim, is_json=is_json).roster_notes
-        # Anyone can sign a long chain under another vendor's key, and verifying it would fill the cache.
         if signer not in self._sites:
-            enrolment = parse_unverified_enrolment(roster_notes[0])
-            if enrolment.vendor_key != self._vendor_key:
-                raise AuthorizationError(f"the vendor of this service did not enrol {enrolment.site}")
+            self.verify_site_chain(roster_notes)
         return self._authorize_signer(roster_notes, signer), replace(request, body=encode(fields))
 
 

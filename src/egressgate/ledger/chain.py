@@ -1,10 +1,11 @@
 """Verification of a log's chain of owner-signed rosters."""
 
-import functools
+import sys
 from dataclasses import dataclass
 
 import msgspec
 
+from egressgate.caching import cache_by_size
 from egressgate.errors import AuthorizationError, SequenceError, SignatureError, VerificationError
 from egressgate.ledger.commands import Receipt
 from egressgate.ledger.roster import Enrolment, Mirror, Roster
@@ -12,7 +13,7 @@ from egressgate.ledger.statement import parse_statement
 from egressgate.tlog.keys import VerifierKey, parse_verifier_key
 
 MAX_EPOCH_COUNT = 256
-_CACHED_CHAIN_COUNT = 2**17  # A witness or shard holds one chain for each of its sites.
+CHAIN_CACHE_BYTES = 128 * 2**20  # A witness or shard holds one chain for each of its sites.
 
 RosterNotes = tuple[str, ...]  # Signed `Roster` statements, from epoch 0.
 
@@ -84,12 +85,20 @@ class RosterChain:
             raise AuthorizationError(f"{signer.name} is not a current key of {self.enrolment.site}")
 
 
-@functools.lru_cache(maxsize=_CACHED_CHAIN_COUNT)
+@cache_by_size(CHAIN_CACHE_BYTES, lambda notes: sum(map(sys.getsizeof, notes)))
 def verify_chain(notes: RosterNotes) -> RosterChain:
     """Verify each link of `notes` against the one before it."""
     if not 1 <= len(notes) <= MAX_EPOCH_COUNT:
         raise VerificationError("roster", f"a chain has 1 to {MAX_EPOCH_COUNT} links, not {len(notes)}")
-    previous = verify_chain(notes[:-1]) if len(notes) > 1 else None
+    prefixes = (verify_chain.results.get((notes[:count],)) for count in range(len(notes) - 1, 0, -1))
+    chain = next(filter(None, prefixes), None) or _extend_chain(None, notes[:1])
+    for count in range(len(chain.notes) + 1, len(notes) + 1):
+        chain = _extend_chain(chain, notes[:count])
+    return chain
+
+
+def _extend_chain(previous: RosterChain | None, notes: RosterNotes) -> RosterChain:
+    """Verify the last of `notes`. `previous` is the chain of the others."""
     signed = parse_statement(notes[-1], Roster)
     roster = signed.body
 

@@ -5,9 +5,10 @@ import sys
 from collections.abc import Mapping
 from dataclasses import dataclass
 
+from egressgate.caching import cache_by_size
 from egressgate.ledger.canonical import compute_digest
 from egressgate.privacy.accounting import allocate_charges, compute_grid_sigma
-from egressgate.privacy.plan import Plan, decode_plan
+from egressgate.privacy.plan import PLAN_CACHE_BYTES, Plan, decode_plan
 
 
 @dataclass(frozen=True, slots=True)
@@ -32,7 +33,7 @@ class Schedule:
         return decode_plan(self.plan_bytes)
 
 
-@functools.lru_cache(maxsize=1024)
+@cache_by_size(PLAN_CACHE_BYTES, len)
 def compute_schedule(
     plan_bytes: bytes, rho_cap: int, runs_per_period: int, payload_cap_bytes: int | None
 ) -> Schedule:

@@ -21,7 +21,6 @@ from egressgate.api.serial_reports import REPORT_SERIALS
 from egressgate.errors import AuthorizationError, ConflictError, NotFoundError, UnavailableError
 from egressgate.ledger.canonical import encode_canonical
 from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
-from egressgate.ledger.unverified import parse_unverified_enrolment
 from egressgate.lineage.manifest import decode_manifest
 from egressgate.lineage.model_ledger import (
     LoggedVersion,
@@ -70,7 +69,7 @@ class ModelLogService:
             self._first_chain.enrolment.vendor_key,
             self._require_service,
             self._authorize_site,
-            environment.run_in_worker,
+            environment,
         )
         self._routes = self._build_routes(self._first_chain.roster.log_key)
         self._forwarder = self.log.create_forwarder(
@@ -88,6 +87,7 @@ class ModelLogService:
         )
         self._usage_trees: dict[str, UsageTree] = {}  # By manifest digest, least recently used first.
         self._tree_build_lock = asyncio.Lock()
+        self._model_read_lock = asyncio.Lock()
 
     async def run(self) -> None:
         leader_tasks = [self._mirror.refill_mirror_forever, self.log.fresh_cosignatures.refresh_forever]
@@ -225,8 +225,11 @@ class ModelLogService:
     async def _read_model(self, request: model_log.ModelRequest, signer: VerifierKey) -> model_log.Model:
         self.log.check_serving()
         self._authorize_site(request.roster_notes, signer)
-        payload = self._read_payload(self._find_version(request.version).index)
-        return model_log.Model(model=decode_public_parts(payload).model)
+        # A reply needs several copies of the model, so one is built at a time, with heartbeats in between.
+        async with self._model_read_lock:
+            payload = self._read_payload(self._find_version(request.version).index)
+            parts = await self.log.environment.run_in_worker(lambda: decode_public_parts(payload))
+            return model_log.Model(model=parts.model)
 
     async def _require_service(self) -> None:
         self.log.check_serving()
@@ -239,19 +242,18 @@ class ModelLogService:
 
     def _verify_site_chain(self, roster_notes: RosterNotes) -> RosterChain:
         """Return the chain of an enrolled site, unless a merge has seen a newer roster of that site."""
-        vendor_key = self._first_chain.enrolment.vendor_key
-        # Anyone can sign a long chain under another vendor's key, so this check precedes the verification.
-        if roster_notes and (claim := parse_unverified_enrolment(roster_notes[0])).vendor_key != vendor_key:
-            raise AuthorizationError(f"the vendor of this model log did not enrol {claim.site}")
-        chain = verify_chain(roster_notes)
+        chain = self._admission.verify_site_chain(roster_notes)
         enrolment = chain.enrolment
-        if enrolment.vendor_key != vendor_key or enrolment.slot is None:
+        if enrolment.slot is None:
             raise AuthorizationError(f"the vendor of this model log did not enrol {enrolment.site}")
         usage = self.log.store.state.find_site(enrolment.slot)
         if usage is not None and usage.origin != enrolment.origin:
             raise AuthorizationError(f"slot {enrolment.slot} does not belong to {enrolment.site}")
         head = usage.roster_head if usage else None
-        if head is not None and verify_chain(roster_notes[: head.epoch + 1]).head_sha256 != head.sha256:
+        if (
+            head is not None
+            and self._admission.verify_site_chain(roster_notes[: head.epoch + 1]).head_sha256 != head.sha256
+        ):
             raise AuthorizationError(f"the roster chain of {enrolment.site} lacks epoch {head.epoch}")
         return chain
 

@@ -36,6 +36,8 @@ class Environment:
     open_connection: Callable[[str], None] = lambda _: None
     # Raises unless `http` can connect to a base URL within a timeout, in seconds. It sends no request.
     check_connection: Callable[[str, float], Awaitable[None]] = _assume_connection
+    # The CPU time of the event loop's thread. In virtual time, work takes none.
+    get_cpu_seconds: Callable[[], float] = lambda: 0.0
 
 
 class Service(Protocol):

@@ -157,6 +157,7 @@ async def _serve_node(
             workers.run_job,
             http.open_connection,
             http.check_connection,
+            time.thread_time,
         )
         service = create_service(environment, network)
         state.contexts += [context, http.context]

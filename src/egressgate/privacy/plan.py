@@ -4,12 +4,13 @@ import hashlib
 import json
 import re
 import unicodedata
-from functools import cached_property, lru_cache, partial
+from functools import cached_property, partial
 from itertools import chain, groupby
 from typing import Literal
 
 import msgspec
 
+from egressgate.caching import cache_by_size
 from egressgate.errors import FormatError, InputError, NotFoundError, UpgradeNeededError
 from egressgate.privacy.bounded_toml import parse_toml
 
@@ -17,6 +18,7 @@ PLAN_FORMAT_VERSION = 1
 DEFAULT_MAX_QUERY_COUNT = 40
 MAX_QUERY_COUNT = 256
 MAX_PLAN_SIZE_BYTES = 256 * 1024
+PLAN_CACHE_BYTES = 8 * 2**20
 MAX_QUERY_VALUE_COUNT = 65_536
 MAX_PLAN_VALUE_COUNT = 2**20
 MAX_TEXT_LENGTH = 256
@@ -186,7 +188,7 @@ def encode_plan(plan: Plan) -> bytes:
     )
 
 
-@lru_cache(maxsize=512)
+@cache_by_size(PLAN_CACHE_BYTES, len)
 def decode_plan(data: bytes) -> Plan:
     """Invert `encode_plan`. Raises FormatError unless `data` is the canonical encoding of a valid plan."""
     try:

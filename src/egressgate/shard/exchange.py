@@ -3,18 +3,20 @@
 A replica stores only records that extend its own prefix, so an exchange never loses anything.
 """
 
+import asyncio
+import contextlib
 from collections.abc import Callable
 
 import msgspec
 
-from egressgate.errors import UnavailableError, VerificationError
+from egressgate.errors import EgressGateError, UnavailableError, VerificationError
 from egressgate.ledger.log_state import LogState
 from egressgate.shard.peer_messages import Answer, Offer
 from egressgate.shard.peers import Peer
 from egressgate.shard.record_log import RecordLog
 from egressgate.shard.records import MirrorLeaves, Record, StoreConflict, decode_record, encode_record
 from egressgate.shard.snapshot import Heads, MirrorState, Snapshot
-from egressgate.shard.store import Replay, ShardStore
+from egressgate.shard.store import Replay, ShardStore, is_replay_costly
 
 MAX_UNSENT_ANSWER_BYTES = 64 << 20
 PAGE_SIZE_BYTES = 1 << 20  # Of the records in one offer or answer. A larger record travels alone.
@@ -38,6 +40,8 @@ class Exchanger:
         self._is_verified = is_verified
         self._unsent_answers: list[tuple[int, Peer, int, Answer]] = []  # With the index to sync first.
         self._unsent_size_bytes = 0
+        self._costly_records: asyncio.Queue[MirrorLeaves] = asyncio.Queue()
+        self._costly_origins: set[str] = set()  # Each has one record that is queued or being replayed.
 
     def store_record(
         self, record: Record, *, encoded: bytes | None = None, replay: Replay | None = None
@@ -106,11 +110,31 @@ class Exchanger:
                     self._unsent_size_bytes -= _estimate_size_bytes(answer)
             self._unsent_answers = [each for each in self._unsent_answers if each[0] > synced_index]
 
+    async def store_costly_records_forever(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            while True:
+                tasks.create_task(self._store_costly_record(await self._costly_records.get()))
+
+    async def _store_costly_record(self, record: MirrorLeaves) -> None:
+        with contextlib.suppress(EgressGateError):  # The next exchange finds that the record is absent.
+            self.store_record(record, replay=await self._store.replay_in_steps(record))
+        self._costly_origins.remove(record.origin)
+
+    def _store_peer_record(self, encoded: bytes) -> None:
+        record = decode_record(encoded)
+        if not isinstance(record, MirrorLeaves) or not is_replay_costly(record):
+            self.store_record(record, encoded=encoded)
+        elif self._store.extends_mirror(record):
+            if record.origin not in self._costly_origins:
+                self._costly_origins.add(record.origin)
+                self._costly_records.put_nowait(record)
+            raise UnavailableError(f"a replica is still verifying the leaves of {record.origin}")
+
     def _store_records(self, records: list[bytes]) -> None:
         self._log.require_loaded()
         for encoded in records:
             try:
-                self.store_record(decode_record(encoded), encoded=encoded)
+                self._store_peer_record(encoded)
             except VerificationError:
                 continue  # It follows a gap or another branch. The comparison of the heads finds out which.
 

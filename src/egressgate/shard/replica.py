@@ -53,8 +53,7 @@ class ShardReplica:
             lambda index: self.log.read_record(index), lambda detail: self.log.schedule_rebuild(detail)
         )
         self.log: RecordLog = RecordLog(environment.disk, environment.random, self.store, self._handle_loss)
-        self.run_in_worker = environment.run_in_worker
-        self._environment = environment
+        self.environment = environment
         self._group = PeerGroup(settings.member_id, settings.member_count, network, environment.random)
         self._changes = ChangeSignal()
         self._repairers: list[Repairer] = []
@@ -65,18 +64,19 @@ class ShardReplica:
         )
 
     async def run(self) -> None:
-        await migrate_raft_storage(self._environment.disk)
+        await migrate_raft_storage(self.environment.disk)
         self.verification = self._create_verification(is_complete=await self.log.open_log())
         self._group.start_receiving(self._handle_request)
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.log.run_tasks())
             tasks.create_task(self._exchanger.send_answers_forever())
+            tasks.create_task(self._exchanger.store_costly_records_forever())
             tasks.create_task(self._quorum.finish_rounds_forever())
             while await self.log.changes.wait_until(lambda: self.log.is_loaded):
                 await self._run_incarnation(self.verification)
 
     def get_time_seconds(self) -> int:
-        return max(0, int(self._environment.get_time_seconds()))
+        return max(0, int(self.environment.get_time_seconds()))
 
     def require_service(self, key: str) -> None:
         self.log.require_loaded()
@@ -144,7 +144,7 @@ class ShardReplica:
                     mirror.ledger.get_schedule()
 
     def _create_verification(self, *, is_complete: bool) -> Verification:
-        incarnation = self._environment.random.randrange(1, 2**62)
+        incarnation = self.environment.random.randrange(1, 2**62)
         return Verification(incarnation, self._group.peers, is_complete=is_complete)
 
     def _handle_loss(self) -> None:

@@ -31,10 +31,13 @@ from egressgate.shard.log_kinds import (
 from egressgate.shard.records import AppendModelLeaves, MirrorLeaves, StoreConflict
 from egressgate.shard.replica import ShardReplica
 from egressgate.shard.snapshot import PROPOSAL_KEY, MirrorState, Snapshot
+from egressgate.shard.store import is_replay_costly
 from egressgate.tlog.checkpoint import Checkpoint, parse_checkpoint
 from egressgate.tlog.keys import VerifierKey
 from egressgate.tlog.merkle import hash_leaf
 from egressgate.tlog.note import parse_note
+from egressgate.transport.error_body import OverloadedError
+from egressgate.transport.fair_share import FairShare
 from egressgate.transport.interfaces import Request
 from egressgate.transport.router import Router
 
@@ -47,8 +50,9 @@ class SiteEndpoints:
         self._replica = replica
         self._store = replica.store
         self._admission = SiteAdmission(
-            replica.settings.vendor_key, self._require_loaded, self._authorize_site, replica.run_in_worker
+            replica.settings.vendor_key, self._require_loaded, self._authorize_site, replica.environment
         )
+        self._query_share = FairShare()  # By the site that an unsigned query names.
 
     async def admit_stored_signers(self) -> None:
         """Otherwise each gate's first delivery after a start would get 415, and be sent again undeflated."""
@@ -81,20 +85,20 @@ class SiteEndpoints:
         #    crash before its end leaves them on some replicas, from which the others copy them.
         record = None
         with contextlib.suppress(VerificationError):
-            record = self._store_leaves(delivery, chain, origin)
+            record = await self._store_leaves(delivery, chain, origin)
         snapshot, chain = await self._confirm_site(delivery.roster_notes, record)
 
         # 3. This replica may have been behind, so only the majority's state can justify an answer.
         chain.authorize_replica(signer)
         await self._refuse_conflict(chain, mirror := snapshot.find_mirror(origin), delivery)
         if _continues_mirror(delivery, mirror):
-            record = self._store_leaves(delivery, chain, origin)
+            record = await self._store_leaves(delivery, chain, origin)
             snapshot = await self._replica.confirm_state(key, record)
             await self._refuse_conflict(chain, mirror := snapshot.find_mirror(origin), delivery)
         self.delivery_count += 1
         return self._build_head(mirror)
 
-    def _store_leaves(self, delivery: shard.Delivery, chain: RosterChain, origin: str) -> bytes | None:
+    async def _store_leaves(self, delivery: shard.Delivery, chain: RosterChain, origin: str) -> bytes | None:
         """Verify the leaves and append them to this replica. Return their record, if they fit."""
         if not _continues_mirror(delivery, self._store.find_mirror(origin)):
             return None
@@ -102,7 +106,12 @@ class SiteEndpoints:
         shard_name = None if delivery.start else self._replica.settings.shard
         record = record_type(origin, delivery.start, 0, delivery.checkpoint, delivery.leaves, shard_name)
         # 1. The leaves obey the ledger's rules, and lead to the checkpoint's root.
-        replay = self._store.replay_leaves(record)
+        if not is_replay_costly(record):
+            replay = self._store.replay_leaves(record)
+        elif _is_witnessed(chain, delivery) and self._store.extends_mirror(record):
+            replay = await self._store.replay_in_steps(record)
+        else:
+            raise VerificationError("checkpoint-root", "the leaves do not lead to a witnessed checkpoint")
         # 2. The log's quorums signed the checkpoint.
         verify_delivered_checkpoint(chain, replay.ledger, delivery.checkpoint)
         # 3. The log is the named generation of the signer's own site.
@@ -182,14 +191,20 @@ class SiteEndpoints:
         ).chain
         if chain is not None and chain.enrolment.is_model_log:
             chain = mirror = None  # Its checkpoints are not witnessed, and any site could ask.
-        return KnownCheckpoints(
+        reply = KnownCheckpoints(
             roster_notes=chain.notes if chain else (), checkpoints=[mirror.checkpoint] if mirror else []
         )
+        if chain is not None:
+            self._query_share.refuse_debtor(chain.enrolment.origin)
+            self._query_share.charge_client(chain.enrolment.origin, reply.count_bytes(), request_count=1)
+        return reply
 
     async def _read_known_batch(self, batch: LogQueryBatch, request: Request) -> KnownCheckpointsBatch:
-        return build_reply_batch(
-            [await self._read_known_checkpoints(each, request) for each in batch.queries]
-        )
+        replies: dict[LogQuery, KnownCheckpoints] = {}
+        for query in batch.queries:
+            with contextlib.suppress(OverloadedError):
+                replies[query] = await self._read_known_checkpoints(query, request)
+        return build_reply_batch(map(replies.get, batch.queries))
 
     async def _read_mirror(
         self, request: shard.MirrorRequest, signer: VerifierKey

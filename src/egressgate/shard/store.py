@@ -3,6 +3,7 @@
 Memory holds one ledger for each log. Leaves stay in the replica's log.
 """
 
+import asyncio
 import contextlib
 import functools
 import itertools
@@ -13,9 +14,10 @@ from typing import Any
 import msgspec
 from msgspec.structs import asdict, replace
 
-from egressgate.errors import CorruptStateError, VerificationError
+from egressgate.errors import CorruptStateError, UnavailableError, VerificationError
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.entries import CommandEntry
+from egressgate.ledger.log_state import MAX_RUN_LENGTH, Entry, Leaf, LogState
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.shard.log_kinds import MirroredLedger, ModelLogCopy
 from egressgate.shard.records import (
@@ -30,9 +32,14 @@ from egressgate.shard.records import (
 from egressgate.shard.segments import Segment, SegmentReader
 from egressgate.shard.snapshot import PROPOSAL_KEY, MirrorState, Snapshot, SnapshotHead, build_proposal_head
 from egressgate.storage.tables import ScheduleRebuild, Table
+from egressgate.tlog.checkpoint import Checkpoint
 from egressgate.tlog.note import parse_note
 
 MAX_CONFLICT_COUNT = 8  # For each log.
+# The cost of a replay, in releases. A command can cost as much as a search for a budget's cap, 2.5 ms.
+_MAX_BLOCKING_REPLAY_COST = 8192
+_COMMAND_COST = 128
+_PLAN_BYTES_PER_COST = 256
 
 
 class Replay(msgspec.Struct, frozen=True):
@@ -73,6 +80,7 @@ class ShardStore:
         # While it is set, `apply_record` takes this in place of a second decoding and replay.
         self.prepared_record: tuple[Record, Replay | None] | None = None
         self.totals = _Totals()
+        self._replaying_origins: set[str] = set()
 
     def load_state(self, database: sqlite3.Connection) -> None:
         create_table = functools.partial(Table, database, self._schedule_rebuild)
@@ -156,15 +164,45 @@ class ShardStore:
 
     def replay_leaves(self, record: MirrorLeaves) -> Replay:
         """Check that the record's new leaves extend this replica's prefix. It checks no cosignature."""
+        ledger, leaves = self._start_replay(record)
+        return self._finish_replay(record, ledger, leaves, ledger.apply_leaves(leaves)[0])
+
+    def extends_mirror(self, record: MirrorLeaves) -> bool:
+        """Return whether the hashes of the record's new leaves lead to its checkpoint. It needs no replay."""
+        try:
+            ledger, leaves = self._start_replay(record)
+        except VerificationError:
+            return False
+        ledger.frontier.append_entries([leaf.entry for leaf in leaves])
+        checkpoint = Checkpoint(record.origin, ledger.size, ledger.frontier.compute_root())
+        return record.checkpoint.startswith(checkpoint.encode() + b"\n")
+
+    async def replay_in_steps(self, record: MirrorLeaves) -> Replay:
+        """Like `replay_leaves`, but other tasks run meanwhile. Each log has one such replay at a time."""
+        origin, mirror = record.origin, self.find_mirror(record.origin)
+        if origin in self._replaying_origins:
+            raise UnavailableError(f"this replica is still verifying earlier leaves of {origin}")
+        ledger, leaves = self._start_replay(record)
+        self._replaying_origins.add(origin)
+        try:
+            entries = await apply_leaves_in_steps(ledger, leaves)
+        finally:
+            self._replaying_origins.remove(origin)
+        if self.find_mirror(origin) is not mirror:
+            raise UnavailableError(f"the mirror of {origin} changed while its new leaves were verified")
+        return self._finish_replay(record, ledger, leaves, entries)
+
+    def _start_replay(self, record: MirrorLeaves) -> tuple[MirroredLedger, list[Leaf]]:
         mirror = self.find_mirror(record.origin)
         ledger = mirror.ledger.copy_state() if mirror else record.ledger_type()
-        # 1. The record continues the mirror.
         if not record.start <= ledger.size < record.start + len(record.leaves):
             raise VerificationError("append-position", f"the leaves do not continue {ledger.size} entries")
-        # 2. Each new leaf has its payload and obeys the ledger's rules.
-        leaves = record.leaves[ledger.size - record.start :]
-        entries, _ = ledger.apply_leaves(leaves)
-        # 3. The result is the tree of the record's checkpoint.
+        return ledger, record.leaves[ledger.size - record.start :]
+
+    def _finish_replay(
+        self, record: MirrorLeaves, ledger: MirroredLedger, leaves: list[Leaf], entries: list[Entry]
+    ) -> Replay:
+        # The result must be the tree of the record's checkpoint.
         checkpoint = ledger.build_checkpoint()
         if not record.checkpoint.startswith(checkpoint.encode() + b"\n"):
             raise VerificationError("checkpoint-root", f"the checkpoint is not that of {ledger.size} entries")
@@ -201,7 +239,7 @@ class ShardStore:
         self.segments.table.buffer_values(log_id, [(segment.end, segment)])
         if replay.plans:
             self._plan_table.write_values(0, list(replay.plans.items()))
-            totals.plan_digests += [each for each in replay.plans if each not in totals.plan_digests]
+            totals.plan_digests = list(dict.fromkeys([*totals.plan_digests, *replay.plans]))
         conflicts = self._mirrors[record.origin].conflicts if record.origin in self._mirrors else ()
         mirror = MirrorState(log_id, replay.ledger, record.checkpoint, record.time, conflicts)
         self._set_mirror(mirror, index, replay.head)
@@ -236,6 +274,25 @@ class ShardStore:
         self._change_count = snapshot.change_count
         self._snapshots.pop(snapshot.key, None)
         self._snapshots[snapshot.key] = snapshot
+
+
+def is_replay_costly(record: MirrorLeaves) -> bool:
+    """Return whether a site's `record` needs `replay_in_steps`, because it could delay the other sites."""
+    costs = (
+        1
+        if leaf.entry.startswith(b'{"type":"release"')
+        else _COMMAND_COST + len(leaf.payload) // _PLAN_BYTES_PER_COST
+        for leaf in record.leaves
+    )
+    return record.ledger_type is SiteLedger and sum(costs) > _MAX_BLOCKING_REPLAY_COST
+
+
+async def apply_leaves_in_steps(ledger: LogState, leaves: list[Leaf]) -> list[Entry]:
+    entries: list[Entry] = []
+    while (start := len(entries)) < len(leaves):
+        await asyncio.sleep(0)
+        entries += ledger.apply_run(leaves[start : start + MAX_RUN_LENGTH])[0]
+    return entries
 
 
 def _remove_plan(mirror: MirrorState[Any]) -> MirrorState[Any]:

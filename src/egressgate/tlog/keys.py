@@ -3,14 +3,16 @@
 import base64
 import os
 import re
+import sys
 from enum import IntEnum
-from functools import cached_property, lru_cache
+from functools import cached_property
 from hashlib import sha256
 from typing import Protocol
 
 import msgspec
 from nacl import bindings
 
+from egressgate.caching import cache_by_size
 from egressgate.errors import FormatError, VerificationError
 from egressgate.tlog.ed25519 import KEY_SIZE_BYTES, SIGNATURE_SIZE_BYTES, is_valid_signature
 from egressgate.tlog.encoding import check_size, parse_base64
@@ -18,7 +20,7 @@ from egressgate.tlog.encoding import check_size, parse_base64
 KEY_ID_SIZE_BYTES = 4
 MAX_NAME_LENGTH = 255
 MAX_KEY_TEXT_LENGTH = 512
-KEY_CACHE_SIZE = 2**17  # A shard or witness meets about six keys for each of its sites.
+KEY_CACHE_BYTES = 16 * 2**20  # A shard or witness meets about six keys for each of its sites.
 
 _PRIVATE_KEY_PREFIX = "PRIVATE+KEY+"
 _NAME_PATTERN = re.compile(rf"[^\s+\x00-\x1f\ud800-\udfff]{{1,{MAX_NAME_LENGTH}}}")
@@ -97,7 +99,7 @@ def generate_signing_key(name: str, key_type: KeyType, seed: bytes | None = None
     return SigningKey(name, key_type, os.urandom(KEY_SIZE_BYTES) if seed is None else seed)
 
 
-@lru_cache(maxsize=KEY_CACHE_SIZE)
+@cache_by_size(KEY_CACHE_BYTES, sys.getsizeof)
 def parse_verifier_key(vkey: str) -> VerifierKey:
     key = VerifierKey(*_split_key(vkey, "verifier key"))
     if key.encode() != vkey:

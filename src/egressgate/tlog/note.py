@@ -1,16 +1,17 @@
 """C2SP signed-note, with Ed25519 signatures and the timestamped cosignatures of C2SP tlog-cosignature."""
 
 import binascii
-import functools
 import re
+import sys
 from collections.abc import Iterable
 
 import msgspec
 
+from egressgate.caching import cache_by_size
 from egressgate.errors import FormatError, VerificationError
 from egressgate.tlog.encoding import MAX_INTEGER, check_size, parse_base64, parse_utf8
 from egressgate.tlog.keys import (
-    KEY_CACHE_SIZE,
+    KEY_CACHE_BYTES,
     KEY_ID_SIZE_BYTES,
     KeyType,
     MessageSigner,
@@ -134,7 +135,7 @@ def _parse_signature_line(line: bytes) -> NoteSignature:
     return NoteSignature(name, payload[:KEY_ID_SIZE_BYTES], payload[KEY_ID_SIZE_BYTES:])
 
 
-@functools.lru_cache(maxsize=KEY_CACHE_SIZE)
+@cache_by_size(KEY_CACHE_BYTES, sys.getsizeof)
 def _parse_key_name(encoded_name: bytes) -> str:
     name = parse_utf8(encoded_name, "key name")
     check_key_name(name)

@@ -5,7 +5,7 @@ import asyncio
 from egressgate.transport import heartbeats
 from egressgate.transport.http_message import encode_head
 from egressgate.transport.interfaces import Response
-from egressgate.transport.sliced_write import write_message
+from egressgate.transport.reply_writer import ReplyWriter
 
 # Heartbeats are as frequent as this total rate allows, so their cost does not grow with the queue.
 HEARTBEATS_PER_SECOND = 500
@@ -60,9 +60,10 @@ class QueuedResponses:
 class DeferredResponse:
     """Its head leaves with the first heartbeat. HTTP/1.0, which nginx uses by default, has no chunks."""
 
-    def __init__(self, queued: QueuedResponses, transport: asyncio.Transport, *, is_chunked: bool) -> None:
+    def __init__(self, queued: QueuedResponses, writer: ReplyWriter, *, is_chunked: bool) -> None:
         self._queued = queued
-        self._transport = transport
+        self._writer = writer
+        self._transport = writer.transport
         self._is_chunked = is_chunked
         self._unsent_head = _HEADS[is_chunked]
         self._timer: asyncio.TimerHandle | None = None
@@ -86,8 +87,11 @@ class DeferredResponse:
 
     def send_response(self, response: Response) -> None:
         self._stop_heartbeats()
-        body = heartbeats.encode_deferred_response(response)
-        write_message(self._transport, b"", self._encode_chunk(body) + self._encode_chunk(b""))
+        prefix, suffix = heartbeats.encode_deferred_prefix(response), b""
+        if self._is_chunked:
+            prefix = b"%x\r\n%b" % (len(prefix) + len(response.body), prefix)
+            suffix = b"\r\n" + self._encode_chunk(b"")
+        self._writer.write_reply(prefix, response.body, suffix)
 
     def handle_disconnect(self) -> None:
         self._stop_heartbeats()

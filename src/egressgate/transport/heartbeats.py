@@ -22,6 +22,7 @@ DEFERRED_HEADERS = {
     "cache-control": "no-store, no-transform",
     "x-accel-buffering": "no",  # nginx would otherwise hold the heartbeats until its buffer is full.
 }
+_BIN_32_MARKER = b"\xc6"
 _UNITS_PER_SECOND = 10
 _HEARTBEAT_VALUES = bytes(range(128))
 
@@ -45,8 +46,12 @@ def split_heartbeats(chunk: bytes) -> tuple[float, bytes]:
     return (chunk[count - 1] / _UNITS_PER_SECOND if count else 0.0), remainder
 
 
-def encode_deferred_response(response: Response) -> bytes:
-    return msgspec.msgpack.encode(response)
+def encode_deferred_prefix(response: Response) -> bytes:
+    """Return the encoding of `response` up to the bytes of its body, which end it. It does not copy them."""
+    body_header = msgspec.Raw(_BIN_32_MARKER + len(response.body).to_bytes(4))
+    return msgspec.msgpack.encode(
+        {"status": response.status, "headers": response.headers, "body": body_header}
+    )
 
 
 def decode_deferred_response(body: bytes) -> Response:

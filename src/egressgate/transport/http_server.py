@@ -28,9 +28,9 @@ from egressgate.transport.error_body import OverloadedError, encode_error, encod
 from egressgate.transport.http_message import MessageReader, encode_head
 from egressgate.transport.interfaces import PeerIdentity, Request, Response
 from egressgate.transport.refusal_log import handshake_refusals, request_refusals
+from egressgate.transport.reply_writer import ReplyWriter, UnsentReplies
 from egressgate.transport.request_queue import MIN_BATCH_SIZE, SMALLEST_CLASS_BYTES, RequestQueue
 from egressgate.transport.rpc import check_request_size
-from egressgate.transport.sliced_write import write_message
 from egressgate.transport.sockets import create_listener, enable_keepalive
 from egressgate.transport.timing import HTTP_KEEPALIVE_INTERVAL_SECONDS
 from egressgate.transport.tls import get_peer_identity
@@ -64,6 +64,7 @@ class ServerLimits:
     max_connections: int = 2**16
     max_active_requests: int = 4096
     max_buffered_bytes: int = 512 << 20  # The bodies of all requests together.
+    max_unsent_bytes: int = 256 << 20  # The distinct bodies of all replies that wait for their clients.
     request_timeout_seconds: float = 120  # From the first byte of a request to its last.
     # A certificate is verified in the handshake only, so this bounds its use after it expires.
     max_authenticated_seconds: float = 86_400
@@ -83,6 +84,7 @@ class HttpServer:
         self.connections: list[_HttpConnection] = []  # Each knows its index.
         self.tasks: dict[_HttpConnection, asyncio.Task[None]] = {}
         self.buffered_bytes = 0
+        self.unsent_replies = UnsentReplies(limits.max_unsent_bytes)
         self.request_count = 0
         self.queue = RequestQueue()
         self.queued_responses = QueuedResponses()
@@ -145,7 +147,6 @@ class _HttpConnection(MessageReader[HttpRequestParser]):
         self._timer: asyncio.TimerHandle | None = None
         self._retirement_timer: asyncio.TimerHandle | None = None
         self._is_receiving = False
-        self._is_writing_paused = False  # The client has not read an earlier response.
         self._url = b""
         self._request = Request("", "")  # The current request. It has its body only while it is queued.
         self._heartbeat_time = 0.0  # Of the request's head, or of the last heartbeat during its body.
@@ -158,6 +159,7 @@ class _HttpConnection(MessageReader[HttpRequestParser]):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         super().connection_made(transport)
+        self._writer = ReplyWriter(self.transport, self._server.unsent_replies)
         self._peer = get_peer_identity(transport)
         self._server.add_connection(self)
         if self._peer is not None:
@@ -170,11 +172,12 @@ class _HttpConnection(MessageReader[HttpRequestParser]):
             self._should_keep_alive = False
         else:
             self.is_parsing = False
-            self.transport.close()
+            self._writer.close_after_reply()
 
     def connection_lost(self, error: Exception | None) -> None:
         super().connection_lost(error)
         self._server.remove_connection(self)
+        self._writer.discard_reply()
         self._cancel_timer()
         if self._retirement_timer is not None:
             self._retirement_timer.cancel()
@@ -197,13 +200,13 @@ class _HttpConnection(MessageReader[HttpRequestParser]):
             self._timer = self._server.loop.call_later(timeout_seconds, self._refuse_and_close, response)
 
     def pause_writing(self) -> None:
-        self._is_writing_paused = True
+        self._writer.pause_writing()
 
     def resume_writing(self) -> None:
-        self._is_writing_paused = False
+        self._writer.resume_writing()
 
     def on_message_begin(self) -> None:
-        if self.has_request or self._is_writing_paused:
+        if self.has_request or self._writer.is_busy:
             raise FormatError("pipelined requests are not supported")
         self._is_receiving = True
         self._url = b""
@@ -324,7 +327,7 @@ class _HttpConnection(MessageReader[HttpRequestParser]):
     def _defer_response(self) -> DeferredResponse:
         if self._deferred is None:
             queued = self._server.queued_responses
-            self._deferred = DeferredResponse(queued, self.transport, is_chunked=self._is_http_1_1)
+            self._deferred = DeferredResponse(queued, self._writer, is_chunked=self._is_http_1_1)
         return self._deferred
 
     async def _serve_request(self, request: Request) -> None:
@@ -373,11 +376,11 @@ class _HttpConnection(MessageReader[HttpRequestParser]):
             self._deferred = None
         else:
             body = b"" if self._request.method == "HEAD" else response.body
-            write_message(self.transport, encode_head(_STATUS_LINES[response.status], headers), body)
+            self._writer.write_reply(encode_head(_STATUS_LINES[response.status], headers), body)
         if not self.is_parsing:
-            self._timer = self._server.loop.call_later(LINGER_SECONDS, self.transport.close)
+            self._timer = self._server.loop.call_later(LINGER_SECONDS, self._writer.close_after_reply)
         elif not self._should_keep_alive:
-            self.transport.close()
+            self._writer.close_after_reply()
 
     def _release_body(self) -> None:
         self.discard_body()

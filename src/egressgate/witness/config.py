@@ -12,7 +12,9 @@ class WitnessConfig(NodeConfig, frozen=True, kw_only=True):
     # A log is accepted if one of `vendor_keys` enrolled it, or if its first owner key is in `owner_keys`.
     vendor_keys: tuple[str, ...] = ()
     owner_keys: tuple[str, ...] = ()
-    peer_urls: tuple[str, ...] = ()  # The other witnesses, from which this one catches up after a reboot.
+    # The other witnesses, from which this one catches up after a reboot. It has no default, because a witness
+    # without peers forgets what it cosigned if it loses its disk.
+    peer_urls: tuple[str, ...]
 
     def __post_init__(self) -> None:
         super().__post_init__()

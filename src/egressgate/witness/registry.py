@@ -79,11 +79,19 @@ class LogRegistry:
         # C2SP tlog-witness forbids a timestamp of 0.
         return cosign_text(text, self._key, max(1, int(self._environment.get_time_seconds())))
 
-    def add_chain(self, roster_notes: RosterNotes) -> RosterChain:
-        """Keep the longer of `roster_notes` and the site's stored chain, and return it."""
+    def count_stored_bytes(self, origin: str) -> int:
+        record = self.get_record(origin)
+        notes = (*self.sites[origin].chain.notes, record.cosigned or "", record.witnessed or "")
+        return sum(map(len, notes)) + sum(len(each.accepted) + len(each.refused) for each in record.conflicts)
+
+    def verify_admitted_chain(self, roster_notes: RosterNotes) -> RosterChain:
         if roster_notes:  # Anyone can sign a long chain, so admission precedes verification.
             self._check_admission(parse_unverified_enrolment(roster_notes[0]))
-        chain = verify_chain(roster_notes)
+        return verify_chain(roster_notes)
+
+    def add_chain(self, roster_notes: RosterNotes) -> RosterChain:
+        """Keep the longer of `roster_notes` and the site's stored chain, and return it."""
+        chain = self.verify_admitted_chain(roster_notes)
         enrolment = chain.enrolment
         site = self.sites.get(enrolment.origin)
         if any(self.sites.get(roster.origin, site) is not site for roster in chain.rosters):

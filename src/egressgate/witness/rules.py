@@ -28,11 +28,13 @@ def read_checkpoint(origin: str, note: str | None) -> Checkpoint:
 def select_valid_signatures(
     note: Note, chain: RosterChain, verified_keys: Collection[VerifierKey] = ()
 ) -> Note:
-    """Return `note` with one valid line per key in `chain`. Anyone can add lines, so no other is stored.
+    """Return `note` with one valid line per key of its log. Anyone can add lines, so no other is stored.
 
     The caller has already verified every line by `verified_keys`.
     """
-    keys = {(key.name, key.key_id): key for roster in chain.rosters for key in roster.signer_keys}
+    origin = note.text.partition(b"\n")[0].decode()
+    rosters = (roster for roster in chain.rosters if roster.origin == origin)
+    keys = {(key.name, key.key_id): key for roster in rosters for key in roster.signer_keys}
     lines = [
         line
         for line in note.signatures
@@ -51,9 +53,12 @@ def record_if_witnessed(record: LogRecord, note: Note, chain: RosterChain) -> Lo
     checkpoint = parse_checkpoint(note.text)
     if checkpoint.size <= read_checkpoint(record.origin, record.witnessed).size:
         return record
+    valid_note = None
     for roster in _list_authorized_rosters(chain, record.origin, checkpoint.size):
         if roster.has_witness_quorum([key for key in roster.list_witness_keys() if key.key_id in key_ids]):
-            valid_note = select_valid_signatures(note, chain)
+            if valid_note is None:
+                valid_note = select_valid_signatures(note, chain)
+                key_ids = {line.key_id for line in valid_note.signatures}
             with contextlib.suppress(VerificationError):
                 roster.verify_checkpoint(valid_note)
                 return replace(record, witnessed=valid_note.encode().decode())

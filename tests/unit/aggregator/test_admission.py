@@ -2,17 +2,30 @@
 
 import asyncio
 import contextlib
+import dataclasses
+import itertools
 import tracemalloc
 from collections.abc import Awaitable, Callable
 from typing import Any
 
 import msgspec
+import pytest
 from msgspec.structs import replace
 
 from egressgate.api import model_log, shard, witness
-from egressgate.errors import AuthorizationError, EgressGateError, FormatError, InputError, UnavailableError
+from egressgate.api.admission import SiteAdmission
+from egressgate.errors import (
+    AuthorizationError,
+    EgressGateError,
+    FormatError,
+    InputError,
+    UnavailableError,
+    VerificationError,
+)
 from egressgate.ledger.chain import verify_chain
+from egressgate.ledger.commands import Pause
 from egressgate.ledger.roster import Replica
+from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.tlog.keys import KeyType, SigningKey
 from egressgate.transport import fair_share
 from egressgate.transport.error_body import decode_error
@@ -20,6 +33,7 @@ from egressgate.transport.interfaces import Request, Response
 from egressgate.transport.rpc import Endpoint
 from egressgate.transport.signed import Credentials, sign_request
 from tests.simulation.runtime.host import Host
+from tests.simulation.runtime.loop import wait_until
 from tests.support.site_log import SHARD_KEY, WITNESS_KEYS, SiteLogBuilder, derive_key
 from tests.unit.aggregator.vendor import SimulatedVendor, build_delivery, change_enrolment, simulate_vendor
 
@@ -120,9 +134,9 @@ async def test_chain_of_another_vendor_is_refused_unverified(vendor: SimulatedVe
         prepare_delivery(vendor, encode_delivery(site), site.replica_keys[0]),
         prepare_request(vendor, vendor.witnesses[0], "", witness.ADD_ROSTER, add_roster, UNKNOWN_KEY),
     ]:
-        verify_chain.cache_clear()
+        verify_chain.results.clear()
         assert type(decode_error(await send_request())) is AuthorizationError
-        assert verify_chain.cache_info().currsize == 0
+        assert not verify_chain.results
 
 
 async def check_flood_is_limited(send_flood_request: SendRequest, send_other_request: SendRequest) -> None:
@@ -199,3 +213,63 @@ async def test_revoked_key_does_not_use_its_former_sites_share(vendor: Simulated
     await vendor.deliver_log(site, start)
     body = encode_delivery(site, leaves=[])
     await check_flood_is_limited(*(prepare_delivery(vendor, body, key) for key in (old_key, new_key)))
+
+
+@simulate_vendor()
+async def test_many_commands_are_replayed_in_steps_and_only_if_witnessed(vendor: SimulatedVendor) -> None:
+    site, loop = vendor.sites[0], asyncio.get_running_loop()
+    for _ in range(100):
+        site.append_command(Pause())
+    apply_command, step_counts = SiteLedger._apply_command, [0]
+
+    def count_command(*arguments: Any) -> None:
+        step_counts[-1] += 1
+        loop.call_soon(step_counts.append, 0)
+        apply_command(*arguments)
+
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        monkeypatch.setattr(SiteLedger, "_apply_command", count_command)
+        with pytest.raises(VerificationError):
+            await vendor.deliver_log(site, checkpoint=site.sign_checkpoint(witness_times=[]))
+        assert sum(step_counts) == 0
+        assert (await vendor.deliver_log(site)).size == len(site.leaves)
+        stores = [host.program.replica.store for host in vendor.shards[0]]
+        await wait_until(lambda: all(store.totals.leaf_count == len(site.leaves) for store in stores))
+    assert max(step_counts) <= len(stores)
+
+
+@simulate_vendor()
+async def test_forks_from_an_unauthorised_signer_are_charged_to_their_site(vendor: SimulatedVendor) -> None:
+    site, other_site = vendor.sites
+    admission = SiteAdmission(
+        site.ledger.chain.enrolment.vendor_key,
+        lambda: asyncio.sleep(0),
+        lambda roster_notes, signer: verify_chain(roster_notes).authorize_reader(signer),
+        dataclasses.replace(
+            vendor.shards[0][0].program.replica.environment, get_cpu_seconds=itertools.count().__next__
+        ),
+    )
+    verify_chain.results.clear()
+    for index, (sender, error_type) in enumerate(
+        [(site, AuthorizationError), (site, UnavailableError), (other_site, AuthorizationError)]
+    ):
+        link = sender.sign_roster(auditor_keys=(derive_key(f"auditor-{index}").verifier.encode(),))
+        body = encode_delivery(sender, roster_notes=(*sender.ledger.roster_notes, link))
+        with pytest.raises(error_type):
+            await admission.serve_request(
+                shard.DELIVER, Request("POST", "", body), UNKNOWN_KEY.verifier, None
+            )
+
+
+@simulate_vendor()
+async def test_shard_limits_unsigned_queries_by_their_site(vendor: SimulatedVendor) -> None:
+    await asyncio.gather(*map(vendor.deliver_log, vendor.sites))
+    await asyncio.sleep(10)
+
+    async def query_status(site: SiteLogBuilder) -> int:
+        body = msgspec.msgpack.encode(witness.LogQuery(origin=site.ledger.chain.roster.origin))
+        request = Request("POST", witness.READ_KNOWN_CHECKPOINTS.path, body)
+        return (await vendor.shards[0][0].program.handle_request(request)).status
+
+    statuses = [await query_status(vendor.sites[0]) for _ in range(300)]
+    assert (statuses[0], statuses[-1], await query_status(vendor.sites[1])) == (200, 503, 200)

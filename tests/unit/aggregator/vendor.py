@@ -239,6 +239,7 @@ def _create_witness(key: SigningKey, environment, _peers) -> WitnessService:
         tls=TlsConfig(ca_file=unused, certificate_file=unused, key_file=unused),
         key_file=unused,
         vendor_keys=(VENDOR_KEY.verifier.encode(),),
+        peer_urls=(),
     )
     return WitnessService(config, key, environment)
 

@@ -80,6 +80,7 @@ class SimulatedSite:
             tls=TlsConfig(ca_file=_UNUSED_PATH, certificate_file=_UNUSED_PATH, key_file=_UNUSED_PATH),
             key_file=_UNUSED_PATH,
             vendor_keys=(VENDOR_KEY.verifier.encode(),),
+            peer_urls=(),
         )
         return Host(
             self.world,

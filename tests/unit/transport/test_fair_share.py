@@ -58,3 +58,30 @@ def test_request_of_any_size_is_admitted_and_its_debt_ends() -> None:
         assert share.get_debt_seconds("site") == 0
 
     run_simulation(run())
+
+
+def test_cpu_time_is_charged_even_after_a_wait_and_for_a_failure() -> None:
+    cpu_seconds, request_cpu_seconds = 0.0, 0.05
+
+    async def fail_after_work() -> None:
+        nonlocal cpu_seconds
+        await asyncio.sleep(0.001)
+        cpu_seconds += request_cpu_seconds
+        raise UnavailableError("the request failed")
+
+    async def flood_server(share: FairShare) -> None:
+        while True:
+            with contextlib.suppress(UnavailableError):
+                await share.run_in_turn("busy", 0, fail_after_work)
+
+    async def run() -> None:
+        share = FairShare(lambda: cpu_seconds)
+        floods = asyncio.gather(*(flood_server(share) for _ in range(200)))
+        with pytest.raises(TimeoutError):
+            async with asyncio.timeout(DURATION_SECONDS):
+                await share.run_in_turn("quiet", 0, lambda: floods)
+        assert share.get_debt_seconds("quiet") == 0
+
+    run_simulation(run())
+    expected_seconds = DURATION_SECONDS / fair_share.CPU_COST_FACTOR
+    assert expected_seconds <= cpu_seconds <= 2 * expected_seconds

@@ -57,6 +57,10 @@ PROXIES = {
 }
 
 
+def encode_deferred_response(response: Response) -> bytes:
+    return heartbeats.encode_deferred_prefix(response) + response.body
+
+
 @contextlib.asynccontextmanager
 async def run_proxy(name: str | None, directory: Path, node_port: int) -> AsyncIterator[str]:
     if name is None:
@@ -259,7 +263,7 @@ def test_handler_sends_a_heartbeat_and_retired_connection_is_not_reused() -> Non
 def test_deferred_response_is_read_in_any_chunks_and_a_truncated_one_fails(seed: int) -> None:
     generator = random.Random(seed)
     expected = Response(200, generator.randbytes(generator.randrange(300)), {"name": "value"})
-    stream = bytes(generator.choices(range(128), k=5)) + heartbeats.encode_deferred_response(expected)
+    stream = bytes(generator.choices(range(128), k=5)) + encode_deferred_response(expected)
 
     async def send_stream(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         for remainder in (stream, stream[: generator.randrange(len(stream))]):
@@ -289,8 +293,8 @@ def test_deferred_response_is_read_in_any_chunks_and_a_truncated_one_fails(seed:
 @pytest.mark.parametrize(
     "stream",
     [
-        *(heartbeats.encode_deferred_response(Response(status)) for status in (-1, 199, 1000, 2**16)),
-        heartbeats.encode_deferred_response(Response(200, b"", {"name": "a" * MAX_HEADER_BYTES})),
+        *(encode_deferred_response(Response(status)) for status in (-1, 199, 1000, 2**16)),
+        encode_deferred_response(Response(200, b"", {"name": "a" * MAX_HEADER_BYTES})),
         heartbeats.encode_heartbeat(1),
     ],
     ids=["negative-status", "interim-status", "four-digit-status", "17-bit-status", "headers", "truncated"],
@@ -321,7 +325,7 @@ def test_deferred_response_that_http_cannot_express_fails_its_request(
 
 def test_oversized_headers_are_refused_before_they_are_decoded() -> None:
     headers = dict.fromkeys(map(str, range(100_000)), "")
-    stream = heartbeats.encode_deferred_response(Response(200, b"", headers))
+    stream = encode_deferred_response(Response(200, b"", headers))
     tracemalloc.start()
     try:
         with pytest.raises(FormatError):

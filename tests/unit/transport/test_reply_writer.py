@@ -1,0 +1,53 @@
+"""Replies that their clients read slowly, or never, take a bounded amount of a server's memory."""
+
+import asyncio
+import contextlib
+import socket
+
+import pytest
+import uvloop
+
+from egressgate.transport.http_server import ServerLimits, serve_http
+from egressgate.transport.interfaces import Request, Response
+from egressgate.transport.router import Router
+from egressgate.transport.tls import create_client_context, create_server_context
+from tests.unit.transport.support import WAIT_TIMEOUT_SECONDS, Organisation, wait_until
+
+BODY_BYTES = 16 << 20
+
+
+async def build_body(request: Request) -> Response:
+    return Response(200, request.path[1:].encode() * BODY_BYTES)
+
+
+@pytest.mark.parametrize("connection_header", ["keep-alive", "close"])
+def test_equal_replies_share_memory_and_a_stalled_one_is_dropped(tmp_path, connection_header):
+    tls, router = Organisation(tmp_path).issue_server(), Router()
+    router.add_raw("GET", "/", build_body, None)
+    context = create_server_context(tls, require_client_certificate=False)
+    limits = ServerLimits(max_unsent_bytes=2 * BODY_BYTES)
+
+    async def run(stack: contextlib.ExitStack) -> None:
+        async with serve_http("127.0.0.1:0", router, context, limits) as server:
+            readers = []
+            for letter in "abbbc":
+                reader, writer = await asyncio.open_connection(
+                    "127.0.0.1", server.port, ssl=create_client_context(tls)
+                )
+                stack.callback(writer.close)
+                writer.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 2**18)
+                writer.write(f"GET /{letter} HTTP/1.1\r\nconnection: {connection_header}\r\n\r\n".encode())
+                await reader.readuntil(b"\r\n\r\n")
+                readers.append(reader)
+            assert max(each.transport.get_write_buffer_size() for each in server.connections) < 2**20
+            assert server.unsent_replies.size_bytes == 2 * BODY_BYTES
+            received_letters = ""
+            for letter, reader in zip("abbbc", readers, strict=True):
+                with contextlib.suppress(asyncio.IncompleteReadError, ConnectionError):
+                    assert (await reader.readexactly(BODY_BYTES)).count(letter.encode()) == BODY_BYTES
+                    received_letters += letter
+            assert received_letters in ("bbbc", "ac")  # The kernel decides which reply stalls first.
+            await wait_until(lambda: server.unsent_replies.size_bytes == 0)
+            stack.close()
+
+    uvloop.run(asyncio.wait_for(run(contextlib.ExitStack()), WAIT_TIMEOUT_SECONDS))
