@@ -12,6 +12,7 @@ from typer.testing import CliRunner
 from egressgate.cli.policy import app as policy_app
 from egressgate.errors import ConflictError
 from egressgate.owner.client import Owner
+from egressgate.releaser.sending.pause_record import read_pause
 from tests.support.cluster import run_cli
 
 NEW_PLAN = """
@@ -163,6 +164,25 @@ def test_stale_or_refused_budget_change_logs_nothing(cluster, monkeypatch):
     assert isinstance(CliRunner().invoke(policy_app, arguments).exception, ConflictError)
     policy = cluster.run_as("owner", "policy", "show")
     assert (policy["budget"]["epsilon"], policy["lifetime_cap"]["epsilon"]) == ("40000", "100000")
+
+
+def test_repeated_release_returns_the_original_of_a_query_that_the_plan_dropped(cluster, plan_file):
+    (original,) = cluster.run_release(0, "--query", "tasks")["releases"]
+    cluster.run_as("owner", "policy", "approve-plan", plan_file)
+    for options in ((), ("--query", "rejected")):
+        repeated = cluster.run_release(0, "--query", "tasks", *options)["releases"][-1]
+        assert repeated == original | {"duplicate": True}
+    cluster.run_release(1, "--query", "tasks", expected_exit_code=2)
+
+
+def test_releaser_stores_a_pause_until_it_sees_the_resume(cluster):
+    path = cluster.get_config("releaser").parent / "releaser/tls/pause.json"
+    cluster.run_as("owner", "policy", "pause")
+    cluster.run_release(expected_exit_code=3)
+    assert read_pause(path).is_paused
+    cluster.run_as("owner", "policy", "resume")
+    cluster.run_release()
+    assert not path.exists()
 
 
 def test_withdrawal_reports_merges_as_unknown_without_the_model_log(cluster):

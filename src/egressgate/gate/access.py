@@ -4,6 +4,7 @@ from egressgate.api.log import RosterView
 from egressgate.api.replica_serials import parse_member_id
 from egressgate.errors import AuthorizationError, UnavailableError
 from egressgate.gate.periods import GateLog
+from egressgate.ledger.chain import RosterNotes, verify_chain
 from egressgate.ledger.revocation import compute_minimum_serials
 from egressgate.transport.interfaces import Request
 
@@ -14,15 +15,15 @@ async def get_roster_view(log: GateLog) -> RosterView:
     return RosterView(roster_notes=log.store.state.roster_notes, leader_id=log.leader_id)
 
 
-def check_client_certificate(log: GateLog, request: Request) -> None:
+def check_client_certificate(log: GateLog, roster_notes: RosterNotes, request: Request) -> None:
     """Refuse a revoked certificate. Each request is checked, so a revocation covers open connections."""
     if not log.is_loaded:
         raise UnavailableError("this replica is loading its log and serves nothing yet")
     if (peer := request.peer) is None:
         return
-    minimum_serial = compute_minimum_serials(log.store.state.roster_notes).get(peer.role, 0)
-    if peer.role == "gate" and log.store.state.size:
-        replicas = dict(enumerate(log.store.state.chain.roster.replicas))
+    minimum_serial = compute_minimum_serials(roster_notes).get(peer.role, 0)
+    if peer.role == "gate" and roster_notes:
+        replicas = dict(enumerate(verify_chain(roster_notes).roster.replicas))
         if (member_id := parse_member_id(peer)) in replicas and peer.serial < replicas[member_id].serial:
             raise AuthorizationError(f"the owner replaced this replica: {peer.name}, serial {peer.serial}")
     if peer.serial < minimum_serial:

@@ -27,6 +27,7 @@ from egressgate.gate.commands import (
 from egressgate.gate.config import GateConfig
 from egressgate.gate.delivery import Deliverer
 from egressgate.gate.former_mirrors import notify_former_mirrors_forever
+from egressgate.gate.missed_rosters import MissedRosters
 from egressgate.gate.noise_supply import NoiseSupply
 from egressgate.gate.path_check import PathChecker
 from egressgate.gate.periods import GateLog, estimate_time
@@ -71,6 +72,7 @@ class GateService:
         self._noise_supply = noise_supply = NoiseSupply(log, draw_noise)
         self._sequencer = Sequencer(log, noise_supply)
         self._deliverer = Deliverer(log)
+        self._missed_rosters = MissedRosters(log)
         self._path_checker = PathChecker(log)
         self._forwarder = log.create_forwarder(self._handle_locally, _WRITE_ENDPOINTS, gate.RELEASE)
         self._router = router = Router()
@@ -120,11 +122,12 @@ class GateService:
                 self._deliverer.deliver_forever,
                 self._path_checker.check_forever,
                 functools.partial(notify_former_mirrors_forever, self.log),
-            ]
+            ],
+            replica_tasks=[self._missed_rosters.fetch_forever],
         )
 
     def get_max_request_bytes(self, request: Request) -> int:
-        check_client_certificate(self.log, request)
+        check_client_certificate(self.log, self._missed_rosters.get_roster_notes(), request)
         return self._router.get_max_request_bytes(request)
 
     async def handle_request(self, request: Request) -> Response:
@@ -132,7 +135,7 @@ class GateService:
 
     async def _handle_locally(self, request: Request) -> Response:
         # Checked again: the body may have arrived slowly, or through a follower with a stale roster.
-        check_client_certificate(self.log, request)
+        check_client_certificate(self.log, self._missed_rosters.get_roster_notes(), request)
         response = await self._router.handle_request(request)
         headers = {**response.headers, **get_policy_version(self.log).build_headers()}
         if not self.log.is_checked and request.path in RELEASE_PATHS:

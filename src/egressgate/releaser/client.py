@@ -20,6 +20,7 @@ from egressgate.api.replica_serials import ReplicaSerials, get_serials_file
 from egressgate.api.vouching import VouchedGroupClient
 from egressgate.api.withdrawals import GET_WITHDRAWN, WithdrawnRequest
 from egressgate.errors import (
+    AuthorizationError,
     ConflictError,
     EgressGateError,
     InputError,
@@ -192,17 +193,23 @@ class ReleaseClient:
         deadline = loop.time() + timeout_seconds
         for _ in range(_MAX_PLAN_ATTEMPT_COUNT):
             encoded_plan = await self.fetch_plan(deadline - loop.time())
+            # The gate returns the original of a query that the plan has dropped since, and needs no totals.
+            dropped = await self._fetch_dropped_queries(encoded_plan, window, query_names, deadline)
+            planned_names = [name for name in query_names if name not in dropped]
+            if dropped and not planned_names:
+                request = _build_request(encoded_plan, dropped, window, base_version, wait_for, attempt_id)
+                return await self._submit_request(request, encoded_plan, deadline)
             announcement_timeout_seconds = min((deadline - loop.time()) / 2, _ANNOUNCEMENT_TIMEOUT_SECONDS)
             await self.announce_release(
-                encoded_plan, window, query_names=query_names, timeout_seconds=announcement_timeout_seconds
+                encoded_plan, window, query_names=planned_names, timeout_seconds=announcement_timeout_seconds
             )
             remaining_seconds = deadline - loop.time()
             totals = await calls.close_if_cancelled(
-                compute_totals_in_thread(encoded_plan, files, query_names, options=self._read_options)
+                compute_totals_in_thread(encoded_plan, files, planned_names, options=self._read_options)
             )
             deadline = loop.time() + remaining_seconds
             request = _build_request(
-                encoded_plan, totals.payloads, window, base_version, wait_for, attempt_id
+                encoded_plan, {**totals.payloads, **dropped}, window, base_version, wait_for, attempt_id
             )
             try:
                 report = await self._submit_request(request, encoded_plan, deadline)
@@ -272,6 +279,24 @@ class ReleaseClient:
             diagnostics=totals.diagnostics,
         )
 
+    async def _fetch_dropped_queries(
+        self, encoded_plan: bytes, window: datetime.date, query_names: Collection[str], deadline: float
+    ) -> dict[str, bytes]:
+        """Return an empty total for each of `query_names` that is released, and that the plan lacks."""
+        names = [name for name in query_names if name not in decode_plan(encoded_plan).queries_by_name]
+        if not names:
+            return {}
+        _check_window(window)
+        ledger = await self.fetch_ledger(deadline - asyncio.get_running_loop().time())
+        return {name: b"" for name in names if ledger.is_released(window, name)}
+
+    async def _is_certificate_accepted(self, timeout_seconds: float) -> bool:
+        try:
+            await self.fetch_plan(timeout_seconds)
+        except (AuthorizationError, UnavailableError):
+            return False
+        return True
+
     async def _call_release(self, request: ReleaseRequest, deadline: float) -> ReleaseReply:
         """Withhold the totals from a leader that the witnesses have not confirmed. It may be replaced."""
         loop, gate = asyncio.get_running_loop(), self._get_gate()
@@ -303,6 +328,12 @@ class ReleaseClient:
                 for name, release in releases.items():
                     if release.status == "pending" and release.reason is None:
                         releases[name] = msgspec.structs.replace(release, reason=str(error))
+                break
+            except AuthorizationError as error:
+                if await self._is_certificate_accepted(deadline - loop.time()):
+                    raise  # It has another role, so no attempt was charged. One before a revocation may be.
+                for name in request.totals:
+                    releases[name] = msgspec.structs.replace(releases[name], reason=str(error))
                 break
             for release in verify_reply(reply, request, encoded_plan, self._anchor):
                 # A verified proof stays valid, even if a new leader cannot repeat it yet.

@@ -23,7 +23,7 @@ from egressgate.errors import (
     UnavailableError,
     VerificationError,
 )
-from egressgate.ledger.log_state import RosterEntry, build_genesis_leaf
+from egressgate.ledger.log_state import Leaf, RosterEntry, build_genesis_leaf
 from egressgate.ledger.roster import Roster, TreeHead
 from egressgate.ledger.statement import parse_statement
 from egressgate.node.environment import Environment
@@ -78,11 +78,16 @@ class SignedLog(Generic[State]):
         self._requested_recheck_count = 0
 
     async def run(
-        self, leader_tasks: Sequence[LeaderTask], prepare_witnessing: PrepareWitnessing | None = None
+        self,
+        leader_tasks: Sequence[LeaderTask],
+        prepare_witnessing: PrepareWitnessing | None = None,
+        replica_tasks: Sequence[LeaderTask] = (),
     ) -> None:
-        """Run until cancelled. Each of `leader_tasks` runs for as long as this replica leads."""
+        """Run until cancelled, as `replica_tasks` do. `leader_tasks` run while this replica leads."""
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._node.run())
+            for replica_task in replica_tasks:
+                tasks.create_task(replica_task())
             tasks.create_task(self._replica.outbound.journal.wait_for_failure())
             tasks.create_task(
                 self._node.run_while_leader(lambda: self._run_leader(leader_tasks, prepare_witnessing))
@@ -206,6 +211,11 @@ class SignedLog(Generic[State]):
         """Start the rechecks of the witnesses and the mirror now, and wait for that of the witnesses."""
         self._requested_recheck_count += 1
         await self.request_round()
+
+    async def fetch_mirror_leaves(self, start: int) -> list[Leaf]:
+        """Return one page of the mirror's leaves, unverified. It needs no leadership."""
+        chain = self.store.state.chain
+        return (await self._replica.outbound.fetch_mirror_page(chain, chain.roster.generation, start)).leaves
 
     def open_mirror_connection(self) -> None:
         self._replica.outbound.open_mirror_connection()
