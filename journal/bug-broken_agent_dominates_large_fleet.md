@@ -12,4 +12,6 @@ every accuracy equals that of algorithm 2 to the printed decimal.
 
 **Test.** `test_one_broken_site_is_clipped_whatever_its_rank` in `tests/unit/lineage/test_pooling.py`.
 
-**Cost.** One more pass over the sites' sums, and two norms for each site. TIMING
+**Cost.** One more pass over the sites' sums, and two norms for each site.
+`benchmarks.weekly_merge --sites 340 --values 10000`, alternately on a busy machine: 1.91, 2.49 and 1.84 s with an operator of 0.3.0, and 2.24, 2.40 and 2.59 s
+with this one. That includes the other changes to a first merge.
