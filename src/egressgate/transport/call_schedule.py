@@ -170,6 +170,10 @@ class CallSchedule(Generic[Target]):
         attempts = self._list_pending_attempts()
         return max((each.progress.loss_time if each.progress else math.inf for each in attempts), default=0.0)
 
+    def get_transfer_seconds(self) -> float:
+        """Return the total time for which the bytes of the running attempts have kept moving."""
+        return sum(each.progress.transfer_seconds for each in self.running if each.progress)
+
     def is_exhausted(self) -> bool:
         """Return whether every candidate of an unanswered target has failed, and none may still answer."""
         return not self.has_stragglers() and all(

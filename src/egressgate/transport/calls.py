@@ -98,6 +98,7 @@ async def run_call(
     operation: Hashable = None,
     fails_fast: bool = False,
     max_timeout_seconds: float = 0.0,
+    max_transfer_seconds: float = 0.0,
     straggler_seconds: float | None = None,
     spawn: Spawn | None = None,
 ) -> Answers[Target, Answer]:
@@ -108,17 +109,22 @@ async def run_call(
     `operation` names the calls that have this one's usual latency.
     `fails_fast` ends the call once every candidate has answered or failed, for a caller that has a backoff.
     `max_timeout_seconds` replaces the timeout once a server has shown that it is alive, but slow or busy.
+    `max_transfer_seconds` is how far a transfer that makes progress may extend the timeout.
     `straggler_seconds`, plus the last reply's latency, is how long running attempts may still add answers.
     `spawn` lets the remaining attempts run until the timeout, instead of being cancelled.
     """
     # Followers confirm a leader's stall themselves, and their extension would add to this one.
     call = _RunningCall(
-        history, send, MIN_OVERDUE_SECONDS if fan_out == "leader" else MAX_CONFIRMATION_SECONDS / 2
+        history,
+        send,
+        MIN_OVERDUE_SECONDS if fan_out == "leader" else MAX_CONFIRMATION_SECONDS / 2,
+        max_transfer_seconds,
     )
     if timeout_seconds <= 0:
         return call.answers
     now = call.loop.time()
-    deadline, max_deadline = now + timeout_seconds, now + max(timeout_seconds, max_timeout_seconds)
+    deadline = now + timeout_seconds
+    max_deadline = first_max_deadline = now + max(timeout_seconds, max_timeout_seconds)
     schedule = CallSchedule(
         history,
         candidates,
@@ -138,6 +144,9 @@ async def run_call(
             now = await call.collect_timely_replies(schedule, is_complete, deadline)
         while not is_complete():
             call.report_progress(schedule)
+            max_deadline = max(
+                max_deadline, first_max_deadline + call.get_transfer_extension_seconds(schedule)
+            )
             if now >= (deadline := max_deadline if schedule.has_live_server else deadline):
                 schedule.record_timeout()
                 break
@@ -167,12 +176,14 @@ class _RunningCall(Generic[Target, Answer]):
         history: CallHistory,
         send: Callable[[Attempt[Target]], Awaitable[Answer]],
         max_extension_seconds: float = 0.0,
+        max_transfer_seconds: float = 0.0,
     ) -> None:
         self.loop = asyncio.get_running_loop()
         self.answers: Answers[Target, Answer] = Answers()
         self.last_latency_seconds = 0.0
         self._history = history
         self._send = send
+        self._max_transfer_seconds = max_transfer_seconds
         self._wakeup: asyncio.Future[None] = self.loop.create_future()
         self._attempts: dict[
             asyncio.Task[Answer | EgressGateError], tuple[ScheduledAttempt[Target], RequestMonitor]
@@ -189,7 +200,8 @@ class _RunningCall(Generic[Target, Answer]):
         for scheduled in schedule.start_due_attempts(now):
             # The timeout of hedges bounds their number in a call of any length.
             limit_seconds = MAX_CALL_SECONDS if scheduled.needs_new_connection else math.inf
-            attempt = Attempt(scheduled, min(deadline - now, limit_seconds), self._history.throttle)
+            timeout_seconds = min(deadline - now, limit_seconds) + self._max_transfer_seconds
+            attempt = Attempt(scheduled, timeout_seconds, self._history.throttle)
             attempt.monitor.wake_caller = partial(self._record_new_progress, scheduled, attempt.monitor)
             task = self.loop.create_task(self._run_attempt(attempt))
             task.add_done_callback(self._end_wait)
@@ -199,6 +211,10 @@ class _RunningCall(Generic[Target, Answer]):
         self._has_new_progress = False
         for scheduled, monitor in self._attempts.values():
             schedule.record_progress(scheduled, monitor.read_progress())
+
+    def get_transfer_extension_seconds(self, schedule: CallSchedule[Target]) -> float:
+        """Allow twice a transfer's time, because one that stalls is repeated only after that long."""
+        return min(2 * schedule.get_transfer_seconds(), self._max_transfer_seconds)
 
     async def collect_timely_replies(
         self, schedule: CallSchedule[Target], is_complete: Callable[[], bool], deadline: float
@@ -239,10 +255,12 @@ class _RunningCall(Generic[Target, Answer]):
     ) -> None:
         """`wait_seconds` is for slow servers. One whose repeat is lost too gets only twice the latency."""
         now, latency_seconds = self.loop.time(), self.last_latency_seconds
-        max_end_time = min(now + latency_seconds + wait_seconds, deadline)
-        while now < max_end_time and schedule.has_stragglers():
+        idle_end_time = min(now + latency_seconds + wait_seconds, deadline)
+        while schedule.has_stragglers():
             self.report_progress(schedule)
-            self.start_due_attempts(schedule, now, deadline)
+            if now >= (max_end_time := idle_end_time + self.get_transfer_extension_seconds(schedule)):
+                return
+            self.start_due_attempts(schedule, now, max(deadline, max_end_time))
             if now >= (end_time := schedule.get_last_loss_time() + 2 * latency_seconds):
                 return
             now = await self.wait_for_change(schedule, now, min(end_time, max_end_time))

@@ -23,7 +23,7 @@ from egressgate.transport.interfaces import HttpClient
 from egressgate.transport.rpc import Call, Endpoint, Message, Reply
 from egressgate.transport.signed import Credentials
 from egressgate.transport.throttling import RequestTooLargeError
-from egressgate.transport.timing import MAX_CALL_SECONDS, MIN_BYTES_PER_SECOND
+from egressgate.transport.timing import MAX_CALL_SECONDS, MAX_DOWNLOAD_SECONDS, MIN_BYTES_PER_SECOND
 
 # The client of each path, by `Candidate.via`, in the order of preference.
 Paths = Mapping[int | None, HttpClient]
@@ -59,9 +59,17 @@ class GroupClient:
         self._history = history or _create_history(credentials)
 
     async def call(
-        self, endpoint: Endpoint[Message, Reply], message: Message, timeout_seconds: float
+        self,
+        endpoint: Endpoint[Message, Reply],
+        message: Message,
+        timeout_seconds: float,
+        *,
+        is_download: bool = False,
     ) -> Reply:
-        """Return the first reply, or raise the first error that a retry cannot resolve."""
+        """Return the first reply, or raise the first error that a retry cannot resolve.
+
+        With `is_download`, the time in which a reply makes progress does not count towards the timeout.
+        """
         url, reply = await _call_group(
             self._history,
             self.urls,
@@ -70,6 +78,7 @@ class GroupClient:
             timeout_seconds,
             fan_out="leader",
             first_index=self.leader_id,
+            max_transfer_seconds=MAX_DOWNLOAD_SECONDS if is_download else 0,
         )
         self.leader_id = self.urls.index(url)
         return reply
@@ -106,12 +115,15 @@ class ShardClient:
         timeout_seconds: float,
         *,
         is_probe: bool = False,
+        is_download: bool = False,
     ) -> Reply:
         """Like `GroupClient.call`. A probe is cheap, so it also goes to members that may have recovered."""
         call = Call(endpoint, message, self._credentials)
-        return await self.send_call(call, timeout_seconds, is_probe=is_probe)
+        return await self.send_call(call, timeout_seconds, is_probe=is_probe, is_download=is_download)
 
-    async def send_call(self, call: Call[Reply], timeout_seconds: float, *, is_probe: bool = False) -> Reply:
+    async def send_call(
+        self, call: Call[Reply], timeout_seconds: float, *, is_probe: bool = False, is_download: bool = False
+    ) -> Reply:
         size_bytes = len(call.request.body)
         _, reply = await _call_group(
             self._history,
@@ -126,6 +138,7 @@ class ShardClient:
             max_timeout_seconds=MAX_CALL_SECONDS + size_bytes / MIN_BYTES_PER_SECOND
             if self._fails_fast
             else 0,
+            max_transfer_seconds=MAX_DOWNLOAD_SECONDS if is_download else 0,
             spawn=_spawn_probe if is_probe else None,
         )
         return reply

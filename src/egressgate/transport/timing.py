@@ -14,6 +14,8 @@ MIN_BYTES_PER_SECOND = 100e3
 CALL_TIMEOUT_SECONDS = 5.0
 # The same, for a call whose servers are busy or whose transfer is slow. It covers a burst of the whole fleet.
 MAX_CALL_SECONDS = 60.0
+# A download that makes progress extends its call by up to this time: the largest model at half that rate.
+MAX_DOWNLOAD_SECONDS = 900.0
 # The default timeout of a command or an API call, which outlasts such a burst.
 DEFAULT_TIMEOUT_SECONDS = MAX_CALL_SECONDS
 # A client that waits for a state checks it this often. A longer interval would show in a command's time.

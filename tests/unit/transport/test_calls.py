@@ -445,6 +445,30 @@ def test_slow_upload_is_sent_once_unless_it_used_to_be_fast() -> None:
     assert network.run_call(operation="upload") < MIN_OVERDUE_SECONDS + 4 * LATENCY_SECONDS
 
 
+@pytest.mark.parametrize(
+    ("behaviour", "expected_seconds"),
+    [
+        (Behaviour(90.1, transfer_seconds=90), 90.1),
+        (Behaviour(NEVER), 5),
+        (Behaviour(NEVER, transfer_seconds=NEVER), 105),
+    ],
+    ids=["slow", "silent", "endless"],
+)
+def test_only_progress_extends_the_timeout_of_a_download(
+    behaviour: Behaviour, expected_seconds: float
+) -> None:
+    network = Network(lambda *_: behaviour)
+    assert network.run_call(5, max_transfer_seconds=100) == pytest.approx(expected_seconds, abs=SLACK_SECONDS)
+    assert bool(network.answers.replies) == (behaviour.delay_seconds < NEVER)
+
+
+def test_straggler_whose_download_makes_progress_adds_its_answer() -> None:
+    slow = Behaviour(8.1, transfer_seconds=8)
+    network = Network(lambda candidate, _: slow if candidate.target == "a" else HEALTHY, 3)
+    network.run_call(5, straggler_seconds=0.5, max_transfer_seconds=100)
+    assert len(network.answers.replies) == 4
+
+
 @pytest.mark.parametrize(("loss_seconds", "request_count"), [(math.inf, 2), (MIN_OVERDUE_SECONDS, 6)])
 def test_pending_connect_is_repeated_only_if_lost_and_with_a_backoff(
     loss_seconds: float, request_count: int
