@@ -30,6 +30,8 @@ from egressgate.lineage.recipe import PUBLISH_ALGORITHM, Recipe
 from egressgate.lineage.site_lineage import LineageItem
 from egressgate.lineage.usage import Exclusion, UsageRange, UsageRecord
 from egressgate.tlog.merkle import MemoryTree, build_inclusion_proof, hash_leaf
+from egressgate.tlog.note import cosign_text, parse_note
+from egressgate.tlog.witness_protocol import SIZE_CONTENT_TYPE, parse_add_checkpoint
 from egressgate.transport.config import TlsConfig, write_config
 from egressgate.transport.interfaces import Request, Response
 from egressgate.transport.router import Router
@@ -124,6 +126,7 @@ class FakeSite:
         self.journals: list[list[gate.SendRecord]] = [[], [], []]
         self.journal_id = "first"
         self.has_quorum = True
+        self.halt_reason: str | None = None
         self.plan_proposal: str | None = None
         self.merged_epoch_count = 0  # The model log refuses a shorter chain than the last merge saw.
         self.stopped_urls: set[str] = set()
@@ -277,7 +280,7 @@ class FakeSite:
                 )
                 for generation, view in self.gate.items()
             ]
-            return gate.HeadReply(heads=heads, halt_reason=None)
+            return gate.HeadReply(heads=heads, halt_reason=self.halt_reason)
 
         async def read_leaves(message, _):
             end = min(message.end, message.start + PAGE_LEAF_COUNT)
@@ -294,7 +297,7 @@ class FakeSite:
             )
 
         async def get_policy(*_):
-            return gate.PolicyReply(ledger=self.log.ledger, last_witnessed=None, halt_reason=None)
+            return gate.PolicyReply(ledger=self.log.ledger, last_witnessed=None, halt_reason=self.halt_reason)
 
         router = Router()
         router.add_endpoint(gate.READ_HEAD, read_head, None)
@@ -315,7 +318,16 @@ class FakeSite:
                 roster_notes=view.roster_notes, checkpoint=view.checkpoint if is_held else None
             )
 
+        async def add_checkpoint(request):
+            submission, view = parse_add_checkpoint(request.body), self.witnesses[index]
+            if submission.old_size != len(view.leaves):
+                return Response(409, b"%d\n" % len(view.leaves), {"content-type": SIZE_CONTENT_TYPE})
+            if (text := parse_note(submission.note).text) != parse_note(view.checkpoint).text:
+                return Response(422, b"")
+            return Response(200, cosign_text(text, WITNESS_KEYS[index], self.log.time_seconds).encode())
+
         router = Router()
+        router.add_raw("POST", witness.ADD_CHECKPOINT_PATH, add_checkpoint, None, 2**16)
         router.add_signed(
             witness.REPORT_LOG, report_log, WITNESS_KEYS[index].verifier.name, WITNESS_KEYS[index]
         )

@@ -35,7 +35,7 @@ from egressgate.audit.sources.peers import Peers
 from egressgate.audit.sources.proposal_reader import ProposalReader
 from egressgate.audit.sources.site_reader import SiteReader
 from egressgate.audit.sources.witness_reader import WitnessReports, read_witnesses
-from egressgate.audit.store import AuditStore
+from egressgate.audit.store import BUSY_TIMEOUT_SECONDS, AuditStore
 from egressgate.errors import NotFoundError, UnavailableError, UpgradeNeededError, VerificationError
 from egressgate.ledger.chain import Trust
 from egressgate.ledger.statement import Statement
@@ -84,11 +84,12 @@ class Auditor:
         outbound_http: HttpClient,
         random_source: random.Random | None = None,
         max_cached_entry_count: int = DEFAULT_CACHED_ENTRY_COUNT,
+        lock_timeout_seconds: float = BUSY_TIMEOUT_SECONDS,
     ) -> None:
         trust = load_config(config.trust_file, Trust)
         key = load_signing_key(config.key_file)
         self._interval_seconds = config.cross_check_interval_seconds
-        self._store = AuditStore(config.state_directory, trust)
+        self._store = AuditStore(config.state_directory, trust, lock_timeout_seconds)
         site = create_site_history(trust.site, Eviction(self._store, max_cached_entry_count))
         receipts = ReceiptIndex(site, self._store, max_cached_entry_count // _ENTRIES_PER_CACHED_RECEIPT)
         gate_http = refuse_replaced_replicas(gate_http, lambda: site.chain)
@@ -100,6 +101,7 @@ class Auditor:
         self._proposals = ProposalReader(site, self._peers, self._model.client)
         self._records = VerifiedRecords(site, receipts, self._model.history)
         self._verified_versions: set[int] = set()
+        self._compared_position = (0, 0)  # The merged position for which the site log was last read again.
         self._lock = asyncio.Lock()  # Held by a cross-check, and by `pull_model`.
         self._cross_check_task: asyncio.Task[None] | None = None
         detail = "the audit has not finished comparing the gate, the witnesses, the shard and the model log"
@@ -160,6 +162,10 @@ class Auditor:
         self._status = self._status or self._build_status()
         return self._status
 
+    def tolerate_refusals(self) -> None:
+        """From now on, report a gate that refuses the auditor as unavailable, and do not raise."""
+        self._site.raises_refusals = False
+
     def build_report(self) -> AuditReport:
         """Return what has been verified so far, without any request."""
         report = build_report(
@@ -210,11 +216,11 @@ class Auditor:
             self._status = None
             assessment = self._model.assess_view()
             assessment.violations += self._store.list_forks("model")
-            _raise_first_finding(assessment, is_lag_fatal=version is None and not self._model.is_current)
+            _raise_first_finding(assessment, is_lag_fatal=version is None and not self._model.is_confirmed)
             versions = list_versions(self._model.history)
             version = len(versions) if version is None else version
             if not 1 <= version <= len(versions):
-                _raise_first_finding(assessment, is_lag_fatal=not self._model.is_current)
+                _raise_first_finding(assessment, is_lag_fatal=not self._model.is_confirmed)
                 newest = f"the newest is {len(versions)}" if versions else "the vendor has not merged one yet"
                 raise NotFoundError(f"the model log has no such version; {newest}")
             # 3. The file is the one that the version's manifest names.
@@ -264,13 +270,19 @@ class Auditor:
             await self._site.refresh_view(timeout_seconds)
         # 3. The gate must now serve everything that they showed.
         await self._site.reconcile_witnesses(reports, timeout_seconds)
-        await self._site.wait_for_position(find_merged_position(model), timeout_seconds)
+        merged_position = find_merged_position(model)
+        await self._site.wait_for_position(merged_position, timeout_seconds)
         findings.merge(assess_usage(site, model, self._site.is_confirmed, self._verified_versions))
+        has_current_mirror = findings.state == "ok" and not any(
+            finding.check == "mirror-behind" for finding in findings.warnings
+        )
         await self._site.read_stop(timeout_seconds)
         # 4. The journals come last, so that they cover every receipt.
-        findings.merge(await self._journals.reconcile_journals(timeout_seconds))
+        vendor_position = merged_position if has_current_mirror else None
+        findings.merge(await self._journals.reconcile_journals(vendor_position, timeout_seconds))
         findings.merge(self._model.assess_view())
         self._cross_check_findings, self._status = findings, None
+        self._compared_position = merged_position
         self._incomplete_count = self._incomplete_count + 1 if self._collect_findings().lags else 0
         self._cross_check_time = start_time + self._draw_delay_seconds(is_periodic)
 
@@ -304,6 +316,9 @@ class Auditor:
         assessment = Assessment(violations=self._store.list_forks())
         assessment.merge(self._site.assess_view())
         assessment.merge(self._cross_check_findings)
+        # A cross-check that is interrupted adds no findings.
+        assessment.merge(Assessment(violations=self._journals.list_stored_violations()))
+        assessment.merge(Assessment(violations=self._model.assess_view().violations))
         assessment.merge(assess_recoveries(self._records.site))
         assessment.merge(assess_recoveries(self._records.model))
         assessment.merge(assess_lifetime_cap(self._records.site, self._records.receipts))
@@ -317,8 +332,11 @@ class Auditor:
         return assessment
 
     def _get_coverage(self) -> Coverage:
+        # A running cross-check may have read a version that merged entries which the copy still lacks.
+        known_position = max(self._records.site.position, self._compared_position)
+        is_compared = find_merged_position(self._records.model) <= known_position
         return Coverage(
-            is_site_log_current=self._site.is_confirmed,
+            is_site_log_current=self._site.is_confirmed and is_compared,
             is_model_log_current=self._model.is_confirmed,
             unread_entry_count=self._site.unread_entry_count + self._model.unread_entry_count,
         )
@@ -348,11 +366,13 @@ async def open_auditor(
     config: AuditorConfig | str | os.PathLike[str],
     tls_contexts: list[ReloadableContext] | None = None,
     max_cached_entry_count: int = DEFAULT_CACHED_ENTRY_COUNT,
+    lock_timeout_seconds: float = BUSY_TIMEOUT_SECONDS,
 ) -> AsyncIterator[Auditor]:
     """Yield an auditor with its own HTTPS connections, which stay open between polls.
 
     `config` is a configuration, or the path of its file. The connections' contexts are appended to
-    `tls_contexts`, so that the caller can reload the certificates.
+    `tls_contexts`, so that the caller can reload the certificates. `lock_timeout_seconds` is the longest wait
+    for another audit that is writing to the state directory.
     """
     if not isinstance(config, AuditorConfig):
         config = load_config(Path(config), AuditorConfig)
@@ -362,7 +382,9 @@ async def open_auditor(
     ):
         if tls_contexts is not None:
             tls_contexts += [gate_http.context, outbound_http.context]
-        with closing(Auditor(config, gate_http, outbound_http, None, max_cached_entry_count)) as auditor:
+        with closing(
+            Auditor(config, gate_http, outbound_http, None, max_cached_entry_count, lock_timeout_seconds)
+        ) as auditor:
             yield auditor
 
 

@@ -28,7 +28,7 @@ from egressgate.errors import FormatError, InputError, UpgradeNeededError, Verif
 from egressgate.ledger.canonical import decode_canonical
 from egressgate.ledger.chain import Trust
 from egressgate.ledger.log_state import Leaf
-from egressgate.ledger.statement import parse_statement
+from egressgate.ledger.statement import SignedStatement, parse_statement
 from egressgate.lineage.site_lineage import LineageItem
 from egressgate.tlog.keys import parse_verifier_key
 from egressgate.tlog.note import verify_signatures
@@ -74,7 +74,12 @@ def _verify_stream(file: BinaryIO, trust: Trust, handle_payload: PayloadHandler 
         return summarize_findings(Assessment(violations=[verify_evidence(evidence, trust)]))
     if header.format < 1 or first_line != records.encode_record(records.HeaderRecord(header.format)):
         raise FormatError("the first line is not the header of an evidence bundle")
-    return _BundleVerifier(file, first_line, trust, handle_payload).verify_bundle(header.format)
+    verifier = _BundleVerifier(file, first_line, trust, handle_payload)
+    try:
+        return verifier.verify_bundle(header.format)
+    except UpgradeNeededError:
+        verifier.verify_digest()  # One altered byte can look like a later format.
+        raise
 
 
 def _create_unknown_verdict() -> records.VerdictRecord:
@@ -130,7 +135,9 @@ class _BundleVerifier:
             detail = "the bundle has no model log, so it is unknown which versions used the releases"
             assessment.lags.append(Finding("model-log-missing", detail))
         # 5. The usage records match the site log, and each recovery names the right checkpoint.
-        assessment.merge(assess_usage(site, model, verdict.coverage.is_site_log_current, set()))
+        # An unfinished watch of 0.3.0 states that its copy is current beside a version that it has just read.
+        is_site_current = verdict.coverage.is_site_log_current and not verdict.lags
+        assessment.merge(assess_usage(site, model, is_site_current, set()))
         assessment.merge(assess_recoveries(site))
         assessment.merge(assess_recoveries(model))
         assessment.merge(assess_lifetime_cap(site, self._records.receipts))
@@ -139,6 +146,22 @@ class _BundleVerifier:
         if verdicts:
             assessment.require_coverage(verdict.coverage)
         return build_report(self._records, assessment, verdict.coverage, traffic=None)
+
+    def verify_digest(self) -> None:
+        """Skip the remaining records, and check that the seal states the digest of the file."""
+        for _ in self._groups:
+            pass
+        if (sealed := self._parse_seal().body.sha256) != (actual := self._digest.hexdigest()):
+            raise VerificationError("bundle-sha256", f"sha256 is {actual}, but the seal states {sealed}")
+
+    def _parse_seal(self) -> SignedStatement[records.Seal]:
+        try:
+            record = decode_canonical(self._last_line[:-1], records.SealRecord)
+            return parse_statement(record.note, records.Seal)
+        except (FormatError, UpgradeNeededError) as error:  # The bundle's format fixes that of its seal.
+            raise VerificationError(
+                "bundle-seal", f"the last line is not a seal{_TRUNCATION_HINT}"
+            ) from error
 
     def _verify_generation(self) -> int:
         site = self._records.site
@@ -190,13 +213,7 @@ class _BundleVerifier:
         log = self._records.site.newest_copy
         if log is None:
             raise VerificationError("entry-count", f"the bundle has no site log{_TRUNCATION_HINT}")
-        try:
-            record = decode_canonical(self._last_line[:-1], records.SealRecord)
-        except FormatError as error:
-            raise VerificationError(
-                "bundle-seal", f"the last line is not a seal{_TRUNCATION_HINT}"
-            ) from error
-        signed = parse_statement(record.note, records.Seal)
+        signed = self._parse_seal()
         auditor_keys = map(parse_verifier_key, log.state.chain.roster.auditor_keys)
         if not self._last_line.endswith(b"\n") or not verify_signatures(signed.note, auditor_keys):
             raise VerificationError("bundle-seal", "no auditor key of the site's roster signed the seal")

@@ -4,11 +4,15 @@ Events are derived from the verified logs, so none is lost while the watch is do
 after its events are durable: a crash repeats at most one batch, with the same IDs, and never skips one.
 """
 
+import asyncio
 import datetime
+import fcntl
 import itertools
 import os
+import select
 import sys
 import uuid
+import weakref
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -22,7 +26,8 @@ from egressgate.audit.reports.report import AuditReport, convert_to_datetime
 from egressgate.errors import CorruptStateError, InputError, UpgradeNeededError
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.entries import CommandEntry, ReleaseEntry
-from egressgate.storage.files import sync_directory, write_file
+from egressgate.storage.files import create_directory, sync_directory, write_file
+from egressgate.transport.timing import POLL_INTERVAL_SECONDS
 
 EVENT_FORMAT = 1
 CURSOR_FORMAT = 1
@@ -51,16 +56,55 @@ class EventStream:
         self._path = path if path == STANDARD_OUTPUT else path.absolute()
         name = compute_digest(os.fsencode(self._path))[:16]
         self._cursor_file = state_directory / "events" / f"cursor-{name}.json"
-        self._append_lines(b"")  # An unusable destination fails at the start.
+        self._unwritten = bytearray()  # The part of a batch for which stdout had no room.
+        self._unwritten_cursor: bytes | None = None  # The cursor after that batch.
+        if path == STANDARD_OUTPUT:
+            self._lock_cursor()
+        self._write_lines()  # An unusable destination fails at the start.
 
-    def write_new_events(self, records: VerifiedRecords, summary: AuditReport) -> None:
-        """Append the events that follow the stored cursor. `summary` must describe `records`."""
+    def write_new_events(self, records: VerifiedRecords, summary: AuditReport) -> bool:
+        """Append the events that follow the stored cursor. `summary` must describe `records`.
+
+        Return False if stdout is full. The caller then repeats the call after `drain_batch`.
+        """
+        if not self._flush_batch():
+            return False
         cursor = self._read_cursor()
         events = _list_events(records, summary, cursor)
         while batch := list(itertools.islice(events, BATCH_EVENT_COUNT)):
             common = {"format": EVENT_FORMAT, "site": summary.site}
-            self._append_lines(msgspec.json.Encoder().encode_lines([common | event for event in batch]))
-            write_file(self._cursor_file, msgspec.json.encode(cursor))
+            self._unwritten += msgspec.json.Encoder().encode_lines([common | event for event in batch])
+            self._unwritten_cursor = msgspec.json.encode(cursor)
+            if not self._flush_batch():
+                return False
+        return True
+
+    async def drain_batch(self) -> None:
+        while not self._flush_batch():
+            await asyncio.to_thread(_wait_for_stdout, POLL_INTERVAL_SECONDS)
+
+    def _lock_cursor(self) -> None:
+        """Every process has another stdout, so two that shared its cursor would each miss events."""
+        create_directory(self._cursor_file.parent.parent, 0o700)
+        create_directory(self._cursor_file.parent)
+        descriptor = os.open(self._cursor_file.parent, os.O_RDONLY)
+        weakref.finalize(self, os.close, descriptor)
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise InputError(
+                "another watch with this state_directory writes its events to stdout; pass --events FILE"
+            ) from None
+
+    def _flush_batch(self) -> bool:
+        """Return whether the whole batch is written, and its cursor is stored."""
+        if self._unwritten_cursor is not None:
+            self._write_lines()
+            if self._unwritten:
+                return False
+            write_file(self._cursor_file, self._unwritten_cursor)
+            self._unwritten_cursor = None
+        return True
 
     def _read_cursor(self) -> _Cursor:
         try:
@@ -75,23 +119,33 @@ class EventStream:
             raise UpgradeNeededError(f"upgrade needed: {self._cursor_file} has format {cursor.format}")
         return cursor
 
-    def _append_lines(self, lines: bytes) -> None:
-        """The file is opened for each batch, so it can be rotated by renaming it."""
+    def _write_lines(self) -> None:
         try:
-            if self._path == STANDARD_OUTPUT:
-                sys.stdout.buffer.write(lines)
-                sys.stdout.buffer.flush()
-                return
-            with self._path.open("a+b") as file:
-                size_bytes = file.tell()
-                is_torn = size_bytes > 0 and os.pread(file.fileno(), 1, size_bytes - 1) != b"\n"
-                file.write(b"\n" * is_torn + lines)
-                file.flush()
-                os.fsync(file.fileno())
-            if size_bytes == 0:
-                sync_directory(self._path.parent)
+            if self._path != STANDARD_OUTPUT:
+                self._append_lines(bytes(self._unwritten))
+                self._unwritten.clear()
+            while self._unwritten and _wait_for_stdout(0):
+                # A writable pipe takes PIPE_BUF bytes without blocking. Whole lines survive an exit.
+                size_bytes = self._unwritten.rfind(b"\n", 0, select.PIPE_BUF) + 1 or select.PIPE_BUF
+                del self._unwritten[: os.write(sys.stdout.fileno(), self._unwritten[:size_bytes])]
         except OSError as error:
             raise InputError(f"cannot append events to {self._path}: {error.strerror or error}") from error
+
+    def _append_lines(self, lines: bytes) -> None:
+        """The file is opened for each batch, so it can be rotated by renaming it."""
+        with self._path.open("a+b") as file:
+            size_bytes = file.tell()
+            is_torn = size_bytes > 0 and os.pread(file.fileno(), 1, size_bytes - 1) != b"\n"
+            file.write(b"\n" * is_torn + lines)
+            file.flush()
+            os.fsync(file.fileno())
+        if size_bytes == 0:
+            sync_directory(self._path.parent)
+
+
+def _wait_for_stdout(timeout_seconds: float) -> bool:
+    """Return whether stdout is writable."""
+    return bool(select.select([], [sys.stdout], [], timeout_seconds)[1])
 
 
 def _list_events(records: VerifiedRecords, summary: AuditReport, cursor: _Cursor) -> Iterator[Event]:

@@ -4,12 +4,12 @@ Any number of processes may share one directory. Every write is one transaction,
 compare-and-swap on its size, so the stored high-water marks never move back and never hold two histories.
 """
 
-import fcntl
 import hashlib
 import os
 import sqlite3
-from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
+import tempfile
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from typing import Any, Literal
 
@@ -20,7 +20,7 @@ from egressgate.audit.findings import Finding, LogName
 from egressgate.errors import CorruptStateError, InputError, UnavailableError, UpgradeNeededError
 from egressgate.ledger.chain import Trust
 from egressgate.ledger.log_state import Leaf
-from egressgate.storage.files import create_directory, write_file
+from egressgate.storage.files import create_directory, sync_directory, write_file
 
 STORE_VERSION = 1
 BUSY_TIMEOUT_SECONDS = 60.0
@@ -37,6 +37,7 @@ CREATE TABLE leaves (
 CREATE TABLE records (kind TEXT, generation INT, number INT, data BLOB, UNIQUE (kind, generation, number));
 PRAGMA user_version = {STORE_VERSION};
 COMMIT;
+PRAGMA journal_mode = WAL;
 """
 _LEAF_RANGE = (
     "FROM leaves WHERE log = ? AND generation = ? AND leaf_index >= ? AND leaf_index < ? ORDER BY leaf_index"
@@ -48,22 +49,22 @@ class StoreUnavailableError(UnavailableError):
 
 
 class AuditStore:
-    def __init__(self, directory: Path, trust: Trust) -> None:
+    def __init__(
+        self, directory: Path, trust: Trust, lock_timeout_seconds: float = BUSY_TIMEOUT_SECONDS
+    ) -> None:
         self.directory = directory
         self._evidence_directory = directory / "evidence"
         create_directory(directory.parent)
         create_directory(directory, 0o700)
-        # Changing the journal mode ignores SQLite's busy timeout, so openers take turns on a file lock.
-        descriptor = os.open(directory, os.O_RDONLY)
-        try:
-            fcntl.flock(descriptor, fcntl.LOCK_EX)
-            with self._translate_errors():
-                self._connection = sqlite3.connect(
-                    directory / "audit.sqlite3", timeout=BUSY_TIMEOUT_SECONDS, isolation_level=None
-                )
+        path = directory / "audit.sqlite3"
+        with self._translate_errors():
+            self._create_database(path)
+            self._connection = sqlite3.connect(path, timeout=lock_timeout_seconds, isolation_level=None)
+            try:
                 self._initialize_database(msgspec.json.encode(trust))
-        finally:
-            os.close(descriptor)
+            except BaseException:
+                self.close()
+                raise
 
     def close(self) -> None:
         self._connection.close()
@@ -125,12 +126,22 @@ class AuditStore:
         statement = "SELECT generation, number, data FROM records WHERE kind = ? ORDER BY generation, number"
         return list(self._query_rows(statement, kind))
 
-    def add_records(self, kind: RecordKind, records: list[tuple[int, int, bytes]]) -> None:
-        """Durably add each record whose generation and number are new."""
-        if records:
-            with self._open_transaction("IMMEDIATE"):
-                rows = ((kind, *record) for record in records)
-                self._connection.executemany("INSERT OR IGNORE INTO records VALUES (?, ?, ?, ?)", rows)
+    def add_records(
+        self,
+        kind: RecordKind,
+        records: list[tuple[int, int, bytes]],
+        read_time: Callable[[bytes], int] | None = None,
+    ) -> None:
+        """Durably add each record whose generation and number are new, or whose `read_time` is earlier."""
+        if not records:
+            return
+        statement = "SELECT data FROM records WHERE kind = ? AND generation = ? AND number = ?"
+        with self._open_transaction("IMMEDIATE"):
+            for generation, number, data in records:
+                row = self._connection.execute(statement, (kind, generation, number)).fetchone()
+                if row is None or (read_time and row[0] != data and read_time(data) < read_time(row[0])):
+                    values = (kind, generation, number, data)
+                    self._connection.execute("REPLACE INTO records VALUES (?, ?, ?, ?)", values)
 
     def delete_record(self, kind: RecordKind, generation: int, number: int) -> None:
         with self._open_transaction("IMMEDIATE"):
@@ -187,14 +198,29 @@ class AuditStore:
             "move it aside to audit again without the earlier high-water marks"
         )
 
+    def _create_database(self, path: Path) -> None:
+        """Link a complete database to `path` unless one exists, so that an empty one is always damage."""
+        has_write_ahead_log = path.with_name(f"{path.name}-wal").exists()
+        if path.exists():
+            return
+        if has_write_ahead_log:
+            raise self.create_corruption_error(f"{path.name} is missing beside its write-ahead log")
+        with tempfile.TemporaryDirectory(dir=self.directory) as temporary_directory:
+            temporary_path = Path(temporary_directory, path.name)
+            with closing(sqlite3.connect(temporary_path)) as connection:
+                connection.executescript(_SCHEMA)
+            with suppress(FileExistsError):  # A concurrent audit was first.
+                os.link(temporary_path, path)
+        sync_directory(self.directory)
+
     def _initialize_database(self, anchors: bytes) -> None:
         (version,) = self._connection.execute("PRAGMA user_version").fetchone()
         if version > STORE_VERSION:
             raise UpgradeNeededError(f"upgrade needed: the state in {self.directory} has format {version}")
+        if version == 0:
+            raise self.create_corruption_error("its database is empty")
         self._connection.execute("PRAGMA journal_mode = WAL")
         self._connection.execute("PRAGMA synchronous = FULL")
-        if version == 0:
-            self._connection.executescript(_SCHEMA)
         stored = self._connection.execute("SELECT anchors FROM trust").fetchone()
         if stored is None:
             self._connection.execute("INSERT INTO trust VALUES (?)", (anchors,))

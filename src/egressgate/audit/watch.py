@@ -32,6 +32,7 @@ class Watcher:
 
     async def run(self, interval_seconds: float, timeout_seconds: float) -> None:
         await self._auditor.cross_check(timeout_seconds)
+        self._auditor.tolerate_refusals()  # A refusal at the start is a configuration error.
         while True:
             status = await self._auditor.poll(timeout_seconds)
             self._poll_count += 1
@@ -60,11 +61,8 @@ def _derive_metrics(status: AuditStatus, report: AuditReport) -> dict[str, float
         "audit_undelivered_releases": status.undelivered_release_count,
         "audit_payload_bytes_total": report.payload_size_bytes,
     }
-    weakening_times = [change.logged_at for change in report.policy_changes if change.weakenings]
     metrics |= {
-        "audit_policy_weakened_timestamp_seconds": max(
-            (time.timestamp() for time in weakening_times if time), default=0
-        ),
+        "audit_policy_weakened_timestamp_seconds": _find_weakening_time(report),
         "audit_lifetime_cap_spent": report.budget is not None
         and report.budget.lifetime_run_count == 0
         and not report.budget.is_closed,
@@ -78,3 +76,12 @@ def _derive_metrics(status: AuditStatus, report: AuditReport) -> dict[str, float
             "audit_lifetime_epsilon": report.lifetime.epsilon,
         }
     return metrics
+
+
+def _find_weakening_time(report: AuditReport) -> float:
+    """A successor's first entry has no time, so it takes that of the next change."""
+    time, times = report.witnessed_at, [0.0]
+    for change in reversed(report.policy_changes):
+        if (time := change.logged_at or time) and change.weakenings:
+            times.append(time.timestamp())
+    return max(times)

@@ -7,14 +7,13 @@ from typing import Annotated
 import msgspec
 import typer
 
-from egressgate.audit.auditor import open_auditor
 from egressgate.audit.config import AuditorConfig
 from egressgate.audit.events import STANDARD_OUTPUT
 from egressgate.audit.reports.release_detail import ReleaseDetail
 from egressgate.audit.reports.report import AuditReport
 from egressgate.cli import audit_options as options
 from egressgate.cli.audit_text import format_release, format_verdict
-from egressgate.cli.audit_timeout import AuditTimeoutOption, run_limited_audit
+from egressgate.cli.audit_timeout import AuditTimeoutOption, open_limited_auditor, run_limited_audit
 from egressgate.cli.audit_watch import Watch
 from egressgate.cli.common import (
     ConfigOption,
@@ -86,7 +85,11 @@ def audit_site(
     async def run_audit() -> AuditReport:
         auditor_config = load_config(config, AuditorConfig)
         watch = Watch(auditor_config, output, events_file, metrics_address) if is_watching else None
-        async with watch.open_auditor() if watch else open_auditor(auditor_config) as auditor:
+        async with (
+            watch.open_auditor()
+            if watch
+            else open_limited_auditor(auditor_config, timeout_seconds) as auditor
+        ):
             if watch is not None:
                 await watch.run_until_signal(auditor, interval_seconds, timeout_seconds)
             report = auditor.build_report() if watch else await run_limited_audit(auditor, timeout_seconds)
@@ -125,7 +128,7 @@ def show_release(
     """Show one release in full. That is its bytes, values, charge, plan, proof, receipt and versions."""
 
     async def find_release() -> tuple[AuditReport, ReleaseDetail | None]:
-        async with open_auditor(config) as auditor:
+        async with open_limited_auditor(config, timeout_seconds) as auditor:
             report = await run_limited_audit(auditor, timeout_seconds)
             try:
                 return report, auditor.describe_release(index, generation)

@@ -43,7 +43,7 @@ def format_report(report: AuditReport, selection: ReleaseFilter, has_all_rows: b
         return format_verdict(report)
     releases, conditions = selection.filter_report(report).releases, selection.describe_selection()
     version = selection.model_version
-    is_complete = report.is_site_log_current and (version is None or report.get_version(version) is not None)
+    is_complete = selection.is_complete(report)
     origin = formatting.describe_supplied_weights(report, version)
     if version is not None and report.get_version(version) is None:
         origin = f"version {version} is not in the verified model log"

@@ -1,12 +1,16 @@
 """The `--timeout` of `audit`, `budget` and `model pull`, which make a sequence of bounded requests."""
 
 import asyncio
+import math
 from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
+from contextlib import AbstractAsyncContextManager, asynccontextmanager
+from pathlib import Path
 from typing import Annotated
 
-from egressgate.audit.auditor import QUORUM_TIMEOUT_SECONDS, Auditor
+from egressgate.audit.auditor import QUORUM_TIMEOUT_SECONDS, Auditor, open_auditor
+from egressgate.audit.config import AuditorConfig
 from egressgate.audit.reports.report import AuditReport
+from egressgate.audit.store import BUSY_TIMEOUT_SECONDS
 from egressgate.cli.common import create_optional_timeout_option
 from egressgate.errors import UnavailableError
 
@@ -25,6 +29,14 @@ def compute_request_timeout(timeout_seconds: float | None) -> float:
     if timeout_seconds is None:
         return QUORUM_TIMEOUT_SECONDS
     return min(QUORUM_TIMEOUT_SECONDS, timeout_seconds / _REQUEST_SHARE_COUNT)
+
+
+def open_limited_auditor(
+    config: AuditorConfig | Path, timeout_seconds: float | None
+) -> AbstractAsyncContextManager[Auditor]:
+    """SQLite blocks the event loop while it waits for a lock, so `limit_duration` cannot end that wait."""
+    lock_timeout_seconds = min(BUSY_TIMEOUT_SECONDS, (timeout_seconds or math.inf) / 2)
+    return open_auditor(config, lock_timeout_seconds=lock_timeout_seconds)
 
 
 @asynccontextmanager

@@ -44,10 +44,20 @@ class Watch:
         self, auditor: Auditor, interval_seconds: float, timeout_seconds: float | None
     ) -> None:
         """Return on SIGINT or SIGTERM. `timeout_seconds` only shortens the timeout of each request."""
+        has_backlog = asyncio.Event()
+
+        def write_events(summary: AuditReport) -> None:
+            if self._events is not None and not self._events.write_new_events(auditor.records, summary):
+                has_backlog.set()
+
+        async def write_backlog() -> None:
+            while await has_backlog.wait() and self._events is not None:
+                has_backlog.clear()
+                await self._events.drain_batch()
+                write_events(auditor.build_summary())
 
         def handle_change(summary: AuditReport) -> None:
-            if self._events is not None:
-                self._events.write_new_events(auditor.records, summary)
+            write_events(summary)
             now = format_time(datetime.datetime.now(datetime.UTC))
             _log_text(f"{now} [{summary.state}] {format_verdict(summary)}")
             if self._output.has_files:
@@ -62,8 +72,12 @@ class Watch:
             )
             for signal_number in (signal.SIGINT, signal.SIGTERM):
                 asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
-            with suppress(asyncio.CancelledError):
-                await task
+            tasks = (task, asyncio.create_task(write_backlog()))
+            await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+            for each in tasks:
+                each.cancel()
+                with suppress(asyncio.CancelledError):
+                    await each
 
     async def _serve_metrics(self, stack: AsyncExitStack, watcher: Watcher, address: str) -> None:
         # Imported on use: the server would lengthen the start of every audit.

@@ -5,10 +5,9 @@ import asyncio
 import msgspec
 import typer
 
-from egressgate.audit.auditor import open_auditor
 from egressgate.audit.reports.report import AuditReport
 from egressgate.cli.audit_text import format_budget
-from egressgate.cli.audit_timeout import AuditTimeoutOption, run_limited_audit
+from egressgate.cli.audit_timeout import AuditTimeoutOption, open_limited_auditor, run_limited_audit
 from egressgate.cli.common import ConfigOption, JsonOption, create_app, format_example, print_result
 
 app = create_app()
@@ -35,7 +34,7 @@ def show_budget(
     """Show the privacy budget that is spent and left. It is derived from a full audit."""
 
     async def run_audit() -> AuditReport:
-        async with open_auditor(config) as auditor:
+        async with open_limited_auditor(config, timeout_seconds) as auditor:
             return await run_limited_audit(auditor, timeout_seconds)
 
     report = asyncio.run(run_audit())

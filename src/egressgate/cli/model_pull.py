@@ -10,11 +10,9 @@ import typer
 
 from egressgate.aggregator.config import OperatorConfig
 from egressgate.aggregator.session import open_session
-from egressgate.audit.auditor import open_auditor
-from egressgate.audit.config import AuditorConfig
 from egressgate.audit.reports.formatting import format_size
 from egressgate.cli.audit_options import write_output_file
-from egressgate.cli.audit_timeout import AuditTimeoutOption, limit_duration
+from egressgate.cli.audit_timeout import AuditTimeoutOption, limit_duration, open_limited_auditor
 from egressgate.cli.common import ConfigOption, JsonOption, print_progress, print_result
 from egressgate.lineage.manifest import Manifest, find_reverting_version, verify_model
 from egressgate.transport.config import load_config
@@ -65,7 +63,7 @@ def pull_model(
 
 async def _pull_as_auditor(config_file: Path, version: int | None, timeout_seconds: float | None) -> Download:
     async with (
-        open_auditor(load_config(config_file, AuditorConfig)) as auditor,
+        open_limited_auditor(config_file, timeout_seconds) as auditor,
         limit_duration(timeout_seconds) as request_timeout_seconds,
     ):
         manifest, model = await auditor.pull_model(version, request_timeout_seconds)

@@ -66,7 +66,7 @@ class _JournalledClient:
         record = SendRecord(
             sequence=self._journal.next_sequence,
             time=int(self._environment.get_time_seconds()),
-            url=base_url + request.path,
+            url=base_url.rstrip("/") + request.path,
             size_bytes=len(body),
             sha256=hashlib.sha256(body).digest(),
             wire_size_bytes=None if body is request.body else len(request.body),

@@ -105,12 +105,21 @@ class SendJournal:
     def read_page(self, offset: int) -> JournalReply:
         offset = min(offset, self._file.get_size_bytes())
         data = self._file.read(offset, PAGE_SIZE_BYTES)
+        if data and self._splits_record(offset, data):
+            # The journal has shrunk, and has grown beyond `offset` again.
+            return JournalReply(journal_id=self._journal_id, records=[], next_offset=0)
         size_bytes = data.rfind(b"\n") + 1 or len(data)
         return JournalReply(
             journal_id=self._journal_id,
             records=_parse_lines(data[:size_bytes]),
             next_offset=offset + size_bytes,
         )
+
+    def _splits_record(self, offset: int, data: bytes) -> bool:
+        """Return whether `offset`, at which `data` was read, is inside a valid line."""
+        start = max(0, offset - _EDGE_SIZE_BYTES)
+        prefix = self._file.read(start, offset - start).rpartition(b"\n")[2]
+        return bool(prefix and _parse_lines(prefix + data.partition(b"\n")[0]))
 
 
 def _parse_lines(data: bytes) -> list[SendRecord]:

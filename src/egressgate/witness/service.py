@@ -184,14 +184,15 @@ class WitnessService:
         await self._logs.wait_until_caught_up(query.origin)
         if query.origin not in self._logs.sites:
             return messages.LogReport(roster_notes=(), checkpoint=None)
-        roster_notes = self._logs.sites[query.origin].chain.notes
+        chain = self._logs.sites[query.origin].chain
         note = self._logs.get_record(query.origin).cosigned
-        if note is not None:
-            # The new timestamp lets an auditor prove that the log had not grown by this time.
+        if note is not None and query.origin == chain.roster.origin:
+            # The new timestamp lets an auditor prove that the log had not grown by this time. An ended
+            # generation gets none, because the site's releases continue in its successor.
             held = parse_note(note.encode())
             note = held.add_signatures([self._logs.create_cosignature(held.text)]).encode().decode()
         await self._logs.wait_until_durable(query.origin)
-        return messages.LogReport(roster_notes=roster_notes, checkpoint=note.encode() if note else None)
+        return messages.LogReport(roster_notes=chain.notes, checkpoint=note.encode() if note else None)
 
     async def _read_known_checkpoints(
         self, query: messages.LogQuery, _request: Request

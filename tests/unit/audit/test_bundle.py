@@ -263,3 +263,31 @@ def test_bundle_of_format_1_verifies_and_claims_no_completeness(site, lines):
     assert [row.usage for row in report.releases[-3:]] == ["merged", "unknown", "unknown"]
     lines = drop(LAST_RECEIPT + 1, MODEL_CHECKPOINT)(lines)
     assert verify_lines(site, seal_again(lines, site.log.auditor_key, model_entry_count=0)).exit_code == 75
+
+
+@pytest.mark.parametrize("kind", [b"receipt", b"command", b"roster", b"bundle-seal"])
+def test_altered_statement_version_is_an_invalid_file(site, lines, kind):
+    data = b"".join(lines).replace(b"egressgate/%s/v1" % kind, b"egressgate/%s/v2" % kind, 1)
+    assert verify_lines(site, [data]).is_file_invalid
+
+
+def test_sealed_statement_of_a_later_version_needs_an_upgrade(site, lines):
+    with pytest.raises(UpgradeNeededError):
+        verify_lines(site, seal_again(alter(FIRST_RECEIPT, b"/v1", b"/v2")(lines), site.log.auditor_key))
+
+
+def test_bundle_that_is_exported_during_a_cross_check_accuses_no_one(site, tmp_path):
+    verdicts = set()
+
+    def export_bundle(_url, path):
+        if path == "/v1/model-head" and not site.model.models:
+            site.log_night()
+            site.merge_version()
+        auditor.export_bundle(tmp_path / "bundle.jsonl")
+        verdicts.add(verify_file(tmp_path / "bundle.jsonl", site.trust).verdict)
+
+    with site.open_auditor() as auditor:
+        asyncio.run(auditor.cross_check(TIMEOUT_SECONDS))
+        site.before_request = export_bundle
+        asyncio.run(auditor.cross_check())
+    assert verdicts == {"proven", "incomplete"}

@@ -3,7 +3,9 @@
 import asyncio
 import contextlib
 import json
+import os
 import random
+import sys
 from pathlib import Path
 from typing import Any
 
@@ -109,3 +111,33 @@ def test_crashes_repeat_events_and_never_skip_one(
 def test_unusable_destination_is_refused_at_the_start(tmp_path: Path) -> None:
     with pytest.raises(InputError, match="cannot append events"):
         events.EventStream(tmp_path / "absent" / "events", tmp_path)
+
+
+def test_second_stream_on_stdout_is_refused_while_the_first_exists(tmp_path: Path) -> None:
+    first = events.EventStream(events.STANDARD_OUTPUT, tmp_path)
+    with pytest.raises(InputError, match="another watch"):
+        events.EventStream(events.STANDARD_OUTPUT, tmp_path)
+    del first
+    events.EventStream(events.STANDARD_OUTPUT, tmp_path)
+
+
+def test_full_pipe_neither_blocks_the_watch_nor_loses_events(
+    site: FakeSite, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    read_descriptor, write_descriptor = os.pipe2(os.O_NONBLOCK)
+    with (
+        os.fdopen(read_descriptor, "rb", buffering=0) as reader,
+        os.fdopen(write_descriptor, "w") as writer,
+        site.open_auditor() as auditor,
+        monkeypatch.context() as patch,
+    ):
+        patch.setattr(sys, "stdout", writer)
+        asyncio.run(auditor.cross_check(TIMEOUT_SECONDS))
+        stream = events.EventStream(events.STANDARD_OUTPUT, site.config.state_directory)
+        os.write(write_descriptor, bytes(2**22))
+        assert not stream.write_new_events(auditor.records, auditor.build_summary())
+        assert not list(site.config.state_directory.glob("events/*"))
+        reader.read()
+        asyncio.run(stream.drain_batch())
+        assert stream.write_new_events(auditor.records, auditor.build_summary())
+        assert len([json.loads(line) for line in reader.read().splitlines()]) == 10

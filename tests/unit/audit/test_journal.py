@@ -1,10 +1,13 @@
 """Reconciliation of the send journals with the log."""
 
+from contextlib import closing
+
 import msgspec
 import pytest
 
 from egressgate.api.shard import MirrorRequest
 from egressgate.api.witness import AddRoster, LogQuery
+from egressgate.audit.store import AuditStore
 from egressgate.ledger.roster import Witness
 from egressgate.tlog.keys import KeyType
 from tests.support.audit_site import GATE_URLS, SHARD_URL, WITNESS_URLS, list_checks
@@ -101,3 +104,116 @@ def test_gap_in_a_journal_is_a_warning(site, damage):
     assert report.releases[-1].delivery == "no-receipt"
     site.log_night()
     assert site.run_audit().releases[-1].delivery == "not-sent"
+
+
+def store_legacy_violation(site, url, reason):
+    """Store a violation for the last record of replica 0, in the state that version 0.3.0 wrote."""
+    record, count = site.journals[0][-1], len(site.journals[0])
+    detail = f"record {record.sequence}, {record.size_bytes} bytes to {url}: {reason}"
+    state = {"journal_id": site.journal_id, "offset": count, "next_sequence": count, "request_count": count}
+    state |= {"sent_ranges": [(0, 0, 8)], "violations": [{"check": "unjustified-send", "detail": detail}]}
+    with closing(AuditStore(site.config.state_directory, site.trust)) as store:
+        store.swap_journal_state(0, None, msgspec.msgpack.encode(state))
+
+
+def move_last_witness(site, url):
+    *others, last = site.log.ledger.chain.roster.witnesses
+    site.log.append_roster(witnesses=(*others, msgspec.structs.replace(last, url=url)))
+    site.log.append_handover()
+    site.routers[url] = site.routers[last.url]
+    site.publish_checkpoint()
+
+
+@pytest.mark.parametrize("is_upgrade", [False, True])
+def test_trailing_slash_of_an_approved_url_is_justified(site, is_upgrade):
+    move_last_witness(site, "https://new.example/")
+    url = "https://new.example//add-checkpoint"
+    site.journal_request(url, b"x", tree_size=7, root=site.log.tree.compute_root(7))
+    if is_upgrade:
+        store_legacy_violation(site, url, "no roster approves this destination")
+    report = site.run_audit()
+    assert (report.state, report.warnings, report.journalled_request_count) == ("ok", [], 3)
+
+
+@pytest.mark.parametrize("is_upgrade", [False, True])
+def test_unwitnessed_checkpoint_that_a_restore_lost_is_only_a_gap(site, is_upgrade):
+    url = WITNESS_URLS[0] + "/add-checkpoint"
+    site.journal_request(url, b"x", tree_size=10, root=bytes(32))
+    if is_upgrade:
+        store_legacy_violation(site, url, "its tree of size 10 is not in the log")
+    else:
+        site.run_audit()
+    site.journals[0].pop()
+    site.log_night()
+    for report in (site.run_audit(), site.run_audit()):
+        assert (report.state, list_checks(report.warnings)) == ("ok", ["journal-gap"])
+
+
+@pytest.mark.parametrize(
+    ("name", "reason", "is_record_kept"),
+    [
+        ("destination", "no roster approves this destination", True),
+        ("destination", "no roster approves this destination", False),
+        ("other tree", "its tree of size 7 is not in the log", True),
+    ],
+)
+def test_true_violation_survives_the_upgrade(site, name, reason, is_record_kept):
+    UNJUSTIFIED_SENDS[name](site)
+    store_legacy_violation(site, site.journals[0][-1].url, reason)
+    if not is_record_kept:
+        site.journals[0].pop()
+    assert [finding.check for finding in site.run_audit().violations] == ["unjustified-send"]
+
+
+@pytest.mark.parametrize(("halt_reason", "state"), [("restored", "lagging"), (None, "violation")])
+def test_read_under_an_archived_chain_is_justified_once_the_log_has_that_chain(site, halt_reason, state):
+    site.halt_reason = halt_reason
+    site.journal_request(
+        "https://new.example/v1/report", msgspec.msgpack.encode(LogQuery(origin=site.origin))
+    )
+    assert site.run_audit().state == state
+    site.halt_reason = None
+    move_last_witness(site, "https://new.example")
+    report = site.run_audit()
+    assert (report.state, report.warnings, report.journalled_request_count) == ("ok", [], 3)
+
+
+def test_never_sent_is_not_claimed_without_the_shard(site):
+    site.log_night()
+    site.stopped_urls = {SHARD_URL}
+    assert site.run_audit().releases[-1].delivery == "no-receipt"
+
+
+def test_never_sent_is_not_claimed_by_the_first_audit_of_a_replaced_journal(site):
+    site.log_night()
+    site.journals[0] = []
+    assert site.run_audit().releases[-1].delivery == "no-receipt"
+
+
+@pytest.mark.parametrize("has_shrunk", [False, True])
+def test_requests_that_reuse_lost_sequence_numbers_are_counted(site, has_shrunk):
+    site.run_audit()
+    if has_shrunk:
+        site.journals[0].clear()
+    site.log_night()
+    site.journal_delivery(sequence=0)
+    report = site.run_audit()
+    assert (report.journalled_request_count, list_checks(report.warnings)) == (3, ["journal-gap"])
+
+
+def test_stored_violation_is_reported_without_any_request(site):
+    UNJUSTIFIED_SENDS["destination"](site)
+    site.run_audit()
+    with site.open_auditor() as auditor:
+        assert list_checks(auditor.build_report().violations) == ["unjustified-send"]
+
+
+@pytest.mark.parametrize("urls", [GATE_URLS[:2], (*GATE_URLS[:2], GATE_URLS[0])])
+def test_replica_that_gate_urls_omits_keeps_its_violation_and_counts_as_unread(site, urls):
+    site.journals.reverse()
+    UNJUSTIFIED_SENDS["destination"](site)
+    site.journals.reverse()
+    site.run_audit()
+    site.config = msgspec.structs.replace(site.config, gate_urls=urls)
+    report = site.run_audit()
+    assert list_checks(report.violations + report.warnings) == ["journal-unavailable", "unjustified-send"]

@@ -2,10 +2,12 @@
 
 import pytest
 
+from egressgate.audit import ReleaseFilter
+from egressgate.cli.audit_text import format_report
 from egressgate.ledger.commands import ActivateFormat, SetLifetimeCap
 from egressgate.ledger.period import SECONDS_PER_DAY
 from egressgate.ledger.roster import TreeHead
-from tests.support.audit_site import list_checks
+from tests.support.audit_site import GATE_URLS, list_checks
 
 
 def test_successor_in_the_same_period_counts_its_cap_once(site):
@@ -74,3 +76,30 @@ def test_lifetime_cap_of_a_successor_must_count_the_earlier_spend(site, missing_
     site.publish_checkpoint()
     site.deliver_log()
     assert sorted(list_checks(site.run_audit().warnings)) == [*expected_checks, "successor-log"]
+
+
+def test_use_of_lost_entries_is_unknown(site):
+    site.log.append_night()
+    site.merge_version()
+    site.start_successor()
+    report = site.run_audit()
+    text = format_report(report, ReleaseFilter(model_version=1), has_all_rows=False)
+    assert report.versions[0].is_lower_bound
+    assert all(f"{name:<11}unknown" in text for name in ("What left", "When", "Models"))
+
+
+@pytest.mark.parametrize("has_original_of_same_size", [False, True])
+def test_receipt_of_a_refilled_shard_does_not_postdate_a_delivery(site, has_original_of_same_size):
+    expected = site.log.time_seconds
+    site.log.time_seconds += 10 * SECONDS_PER_DAY
+    site.mirror[0].receipts, gate_receipts = [site.log.sign_receipt()], site.gate[0].receipts
+    site.gate[0].receipts = []
+    site.run_audit()
+    site.log.time_seconds = expected
+    if not has_original_of_same_size:
+        site.log.append_night()
+        site.publish_checkpoint()
+        gate_receipts = [site.log.sign_receipt()]
+    site.gate[0].receipts = gate_receipts
+    for site.stopped_urls in (set(), set(GATE_URLS)):
+        assert site.run_audit().releases[3].delivered_at.timestamp() == expected

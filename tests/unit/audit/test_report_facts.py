@@ -255,3 +255,13 @@ def test_weights_supplied_before_any_release_derive_from_none(tmp_path: Path) ->
     report = site.run_nights().run_audit()
     assert ReleaseFilter(model_version=1, includes_inherited=True).filter_report(report).releases == []
     assert "no release had left by then" in render_text(report, model_version=1)
+
+
+@pytest.mark.parametrize(("skew_seconds", "expected_count"), [(600, 4), (601, 2)])
+def test_supplied_weights_may_derive_from_releases_within_the_clock_tolerance(
+    site: FakeSite, skew_seconds: int, expected_count: int
+) -> None:
+    site.log.time_seconds -= skew_seconds
+    site.supply_weights()
+    selection = ReleaseFilter(model_version=1, includes_inherited=True)
+    assert len(selection.filter_report(site.run_audit()).releases) == expected_count

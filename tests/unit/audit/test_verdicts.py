@@ -3,11 +3,14 @@
 import asyncio
 import itertools
 import sqlite3
+import time
 from contextlib import closing
 
 import pytest
+from msgspec.structs import replace
 
-from egressgate.errors import CorruptStateError
+from egressgate.audit.store import AuditStore, StoreUnavailableError
+from egressgate.errors import CorruptStateError, UnavailableError
 from egressgate.ledger.roster import Replica
 from egressgate.tlog.keys import KeyType
 from tests.support.audit_site import (
@@ -150,3 +153,82 @@ def test_damaged_stored_checkpoint_is_refused_and_blames_no_one(site: FakeSite) 
         connection.execute("UPDATE records SET data = x'00' WHERE kind = 'site-checkpoint'")
     with pytest.raises(CorruptStateError):
         site.run_audit()
+
+
+def test_truncated_database_is_refused(site: FakeSite) -> None:
+    site.run_audit()
+    (site.config.state_directory / "audit.sqlite3").write_bytes(b"")
+    for _ in range(2):
+        with pytest.raises(CorruptStateError, match="empty"):
+            site.run_audit()
+
+
+def test_wait_for_a_paused_audit_is_bounded(site: FakeSite) -> None:
+    site.run_audit()
+    directory, start_time = site.config.state_directory, time.monotonic()
+    with closing(sqlite3.connect(directory / "audit.sqlite3")) as paused_audit:
+        paused_audit.execute("PRAGMA locking_mode = EXCLUSIVE")
+        paused_audit.execute("BEGIN EXCLUSIVE")
+        with pytest.raises(StoreUnavailableError, match="locked"):
+            AuditStore(directory, site.trust, TIMEOUT_SECONDS)
+    assert time.monotonic() - start_time < 30
+
+
+def use_standard_witnesses(site: FakeSite) -> None:
+    witnesses = site.log.ledger.chain.roster.witnesses
+    site.log.append_roster(witnesses=tuple(replace(each, is_standard=True) for each in witnesses))
+    site.log.append_handover()
+    site.publish_checkpoint()
+
+
+@pytest.mark.parametrize("fault", ["unreachable", "ahead"])
+def test_standard_witnesses_must_confirm_the_copy(site: FakeSite, fault: str) -> None:
+    use_standard_witnesses(site)
+    report = site.run_audit()
+    assert (report.verdict, report.warnings) == ("proven", [])
+    if fault == "ahead":
+        witness_unserved_night(site)
+    else:
+        site.stopped_urls = set(WITNESS_URLS[:2])
+    report = site.run_audit()
+    assert (report.verdict, report.is_site_log_current) == ("incomplete", False)
+
+
+def test_release_during_an_audit_with_standard_witnesses_is_read(site: FakeSite) -> None:
+    def release_once(_url: str, path: str) -> None:
+        if path == "/add-checkpoint":
+            site.before_request = lambda *_: None
+            site.log_night()
+
+    use_standard_witnesses(site)
+    site.before_request = release_once
+    report = site.run_audit()
+    assert (report.verdict, len(report.releases)) == ("proven", 6)
+
+
+@pytest.mark.parametrize(("night_count", "expected"), [(0, ["fork", "roster-fork"]), (1, ["roster-fork"])])
+def test_fork_whose_branches_have_different_rosters_is_a_violation(
+    site: FakeSite, night_count: int, expected: list[str]
+) -> None:
+    branch = FakeSite(site.config.state_directory.parent).run_nights(2)
+    for each, name in ((site, "first"), (branch, "second")):
+        keys = each.log.ledger.chain.roster.auditor_keys
+        each.log.append_roster(auditor_keys=(*keys, derive_key(name).verifier.encode()))
+        each.log.append_handover()
+        each.publish_checkpoint()
+    site.witnesses = branch.run_nights(night_count).witnesses
+    assert list_checks(site.run_audit().violations) == expected
+
+
+@pytest.mark.parametrize("version", [None, 2])
+def test_old_model_head_is_not_taken_for_the_newest_without_the_witnesses(
+    site: FakeSite, version: int | None
+) -> None:
+    site.merge_version()
+    old_checkpoint = site.model_checkpoint
+    site.run_nights().merge_version()
+    site.model_checkpoint = old_checkpoint
+    for site.stopped_urls in (set(WITNESS_URLS), set()):
+        with site.open_auditor() as auditor, pytest.raises(UnavailableError):
+            asyncio.run(auditor.pull_model(version, TIMEOUT_SECONDS))
+        assert site.run_audit().verdict == "incomplete"

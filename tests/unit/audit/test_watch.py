@@ -8,6 +8,7 @@ import pytest
 
 from egressgate.audit import AuditReport
 from egressgate.audit.watch import Watcher
+from egressgate.errors import AuthorizationError
 from egressgate.ledger.commands import ActivateFormat, SetLifetimeCap
 from tests.support.audit_site import (
     GATE_URLS,
@@ -92,3 +93,32 @@ def test_metric_shows_a_spent_lifetime_cap(site: FakeSite, epsilon: str, expecte
         watcher = Watcher(auditor, lambda _: asyncio.current_task().cancel())
         asyncio.run(watcher.run(0, TIMEOUT_SECONDS))
     assert watcher.collect_metrics()["audit_lifetime_cap_spent"] == expected
+
+
+def test_metric_dates_a_successor_log(site: FakeSite) -> None:
+    site.start_successor()
+    expected = site.log.time_seconds
+    site.log.time_seconds += 3600
+    site.publish_checkpoint()
+    with site.open_auditor() as auditor, suppress(asyncio.CancelledError):
+        watcher = Watcher(auditor, lambda _: asyncio.current_task().cancel())
+        asyncio.run(watcher.run(0, TIMEOUT_SECONDS))
+    assert watcher.collect_metrics()["audit_policy_weakened_timestamp_seconds"] == expected
+
+
+def test_running_watch_is_incomplete_while_the_gate_refuses_it(site: FakeSite) -> None:
+    verdicts: list[str] = []
+
+    def refuse_auditor(url: str, _path: str) -> None:
+        if url in GATE_URLS and len(verdicts) == 1:
+            raise AuthorizationError("the certificate is revoked")
+
+    def handle_change(report: AuditReport) -> None:
+        verdicts.append(report.verdict)
+        if len(verdicts) == 3:
+            asyncio.current_task().cancel()
+
+    site.before_request = refuse_auditor
+    with site.open_auditor() as auditor, suppress(asyncio.CancelledError):
+        asyncio.run(Watcher(auditor, handle_change).run(0, 10))
+    assert verdicts == ["proven", "incomplete", "proven"]

@@ -51,3 +51,13 @@ def test_failed_write_stops_the_replica_and_loses_no_later_record() -> None:
     journal = SendJournal(drive.attach_disk(), generator)
     journal.record_request(SendRecord(journal.next_sequence, 0, "url", 1, b"digest", 0))
     assert [record.sequence for record in journal.read_page(0).records] == [0]
+
+
+def test_offset_inside_a_record_is_answered_like_one_beyond_the_end() -> None:
+    generator = random.Random(0)
+    journal = SendJournal(Drive(generator).attach_disk(), generator)
+    journal.record_request(SendRecord(0, 0, "url", 1, b"first", 0))
+    offset = journal.read_page(0).next_offset
+    journal.record_request(SendRecord(1, 0, "url", 1, b"second", 0))
+    assert len(journal.read_page(offset).records) == 1
+    assert journal.read_page(offset - 1).next_offset == journal.read_page(offset + 1).next_offset == 0

@@ -18,6 +18,10 @@ class VerifiedReceipt:
     note: str
 
 
+def read_receipt_time(note: bytes) -> int:
+    return parse_statement(note.decode(), Receipt).body.time
+
+
 class ReceiptIndex:
     """The first receipt for each size. With a `store` that has them all, only the newest stay in memory."""
 
@@ -38,6 +42,15 @@ class ReceiptIndex:
         receipts = self._receipts.get(generation, {})
         yield from (receipts[size] for size in sorted(receipts) if size > after_size)
 
+    def list_earliest(self, generation: int, after_size: int = -1) -> list[VerifiedReceipt]:
+        """Like `read_receipts`, but omit each receipt that was signed after one for a larger size."""
+        receipts: list[VerifiedReceipt] = []
+        for receipt in self.read_receipts(generation, after_size):
+            while receipts and receipts[-1].time > receipt.time:
+                receipts.pop()
+            receipts.append(receipt)
+        return receipts
+
     def read_stored(
         self, store: AuditStore, generation: int, after_size: int, last_size: int
     ) -> Iterator[VerifiedReceipt]:
@@ -51,8 +64,8 @@ class ReceiptIndex:
     def get_delivered_size(self, generation: int) -> int:
         return max(self._receipts.get(generation, ()), default=0)
 
-    def is_cached(self, generation: int, size: int) -> bool:
-        return size in self._receipts.get(generation, ())
+    def get_cached(self, generation: int, size: int) -> VerifiedReceipt | None:
+        return self._receipts.get(generation, {}).get(size)
 
     def verify_receipt(self, generation: int, note: str) -> VerifiedReceipt | None:
         """Return the verified receipt, or None if the copy still lacks its entries or its shard's key."""
@@ -76,7 +89,8 @@ class ReceiptIndex:
         if receipt.size <= self._evicted_sizes.get(generation, -1):
             return
         receipts = self._receipts.setdefault(generation, {})
-        receipts.setdefault(receipt.size, receipt)
+        if receipt.time < receipts.setdefault(receipt.size, receipt).time:
+            receipts[receipt.size] = receipt
         if self._store is not None and len(receipts) > self._max_cached_count:
             for size in sorted(receipts)[: len(receipts) // 2]:
                 self._evicted_sizes[generation] = receipts.pop(size).size

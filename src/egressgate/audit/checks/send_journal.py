@@ -5,6 +5,7 @@ witness or shard that the owner approved, and its body is one that the log deter
 """
 
 import hashlib
+import re
 
 import msgspec
 
@@ -23,6 +24,12 @@ MAX_VIOLATION_COUNT = 20
 # An add-checkpoint body has at most 63 proof lines and the signature lines of two rosters.
 MAX_CHECKPOINT_REQUEST_BYTES = 16 * 2**10
 MAX_START_ENCODING_BYTES = 8  # The msgpack size of the largest index, beyond that of index 0.
+UNKNOWN_POSITION: Position = (2**32, 0)  # Beyond every entry.
+
+# `gate recover` sends these under the owner's archived chain, before the log has that chain again.
+_RECOVERY_PATHS = (witness.REPORT_LOG.path, shard.READ_MIRROR_HEAD.path, shard.READ_MIRROR.path)
+_UNAPPROVED_REASON = "no roster approves this destination"
+_VIOLATION_PATTERN = re.compile(r"record \d+, \d+ bytes to (?P<url>\S+): (?P<reason>.*)")
 
 Range = tuple[int, int, int]  # The generation, start and end of some entries.
 
@@ -40,6 +47,26 @@ class JournalState(msgspec.Struct, kw_only=True):
     sent_ranges: list[Range] = []  # Disjoint and sorted.
     deferred: list[SendRecord] = []  # They refer to entries or rosters that the copy does not have yet.
     violations: list[Finding] = []
+    # Versions up to 0.3.0 stored none of the following fields.
+    epoch_count: int = 0  # Of the chain under which `violations` were last checked.
+    last_time: int = 2**63 - 1  # Of the last record that was read.
+    # While the journal is read again: the `next_sequence` and `last_time` that the counts already cover.
+    counted_sequence: int = 0
+    counted_time: int = 0
+    unjournalled_end: Position = (0, 0)  # Of the last delivery that has a receipt and no record.
+
+    def record_gap(self) -> None:
+        self.gap_count += 1
+        self.gap_position = UNKNOWN_POSITION
+
+    def rewind_journal(self) -> None:
+        if self.next_sequence >= self.counted_sequence:
+            self.counted_sequence, self.counted_time = self.next_sequence, self.last_time
+        self.offset = self.next_sequence = 0
+
+
+class _LostTreeError(Exception):
+    """The gate may have lost the entries of a record's checkpoint, so the record cannot be checked."""
 
 
 def merge_ranges(ranges: list[Range]) -> list[Range]:
@@ -53,29 +80,46 @@ def merge_ranges(ranges: list[Range]) -> list[Range]:
 
 
 class SendChecker:
-    """Checks records against the log. `is_chain_final` means that no record can know a later roster."""
+    """Checks records against the log. A record that a fault may yet explain is deferred.
+
+    `is_chain_final`: the log had no later roster when the records were written.
+    `is_log_complete`: the witnesses confirm the log, and it awaits no recovery.
+    `has_lost_data`: some journal has a gap. None if that is unknown.
+    """
 
     def __init__(
-        self, history: SiteHistory, store: AuditStore, chain: RosterChain, is_chain_final: bool
+        self,
+        history: SiteHistory,
+        store: AuditStore,
+        chain: RosterChain,
+        is_chain_final: bool,
+        is_log_complete: bool = False,
+        has_lost_data: bool | None = None,
     ) -> None:
         self._history = history
         self._store = store
         self._chain = chain
         self._is_chain_final = is_chain_final
+        self._is_log_complete = is_log_complete
+        self._has_lost_data = has_lost_data
         self._justified_sha256 = b""  # Of the last delivery that was checked, which its retries repeat.
         self.needs_newer_chain = False
         witness_paths = (witness.ADD_CHECKPOINT_PATH, witness.ADD_ROSTER.path, witness.REPORT_LOG.path)
         shard_endpoints = (shard.DELIVER, shard.READ_MIRROR_HEAD, shard.READ_MIRROR, shard.READ_PROPOSAL)
-        self._paths_by_url = {
-            member.url.rstrip("/") + path: path
+        destinations = [
+            (member.url, path)
             for roster in chain.rosters
             for member in roster.witnesses
             for path in witness_paths
-        } | {
-            url.rstrip("/") + endpoint.path: endpoint.path
+        ] + [
+            (url, endpoint.path)
             for mirror in chain.list_mirrors()
             for url in mirror.urls
             for endpoint in shard_endpoints
+        ]
+        # Replicas up to 0.3.0 journal a URL's trailing slash, although they do not send it.
+        self._paths_by_url = {
+            base_url + path: path for url, path in destinations for base_url in (url, url.rstrip("/"))
         }
         self._fixed_digests = {
             (path, hashlib.sha256(msgspec.msgpack.encode(message)).digest())
@@ -86,39 +130,64 @@ class SendChecker:
         """Advance `state` over one page. Return whether the journal may have more records."""
         is_replaced = state.journal_id not in ("", page.journal_id)
         if is_replaced or page.next_offset < state.offset:
-            self._record_gap(state)
-            state.journal_id, state.offset = page.journal_id, 0
-            state.next_sequence = 0 if is_replaced else state.next_sequence
+            state.record_gap()
+            state.rewind_journal()
+            state.journal_id = page.journal_id
+            state.counted_sequence = 0 if is_replaced else state.counted_sequence
             return True
         for record in page.records:
-            if record.sequence >= state.next_sequence:
-                if record.sequence > state.next_sequence:
-                    self._record_gap(state)
-                state.next_sequence = record.sequence + 1
+            # A replica that has lost records uses their sequence numbers again, at later times.
+            if record.sequence >= state.counted_sequence or record.time > state.counted_time:
+                if record.sequence != state.next_sequence:
+                    state.record_gap()
                 state.request_count += record.max_send_count
                 state.size_bytes += record.max_send_count * record.size_bytes
+            state.next_sequence, state.last_time = record.sequence + 1, record.time
             self._apply_record(state, record)
-        has_more = bool(page.records) and page.next_offset > state.offset
+        has_more = page.next_offset > state.offset
         state.journal_id, state.offset = page.journal_id, page.next_offset
+        if not has_more:
+            if state.next_sequence < state.counted_sequence and not state.gap_count:
+                state.record_gap()  # It had shrunk before `recheck_violations`.
+            state.counted_sequence = 0
         return has_more
+
+    def recheck_violations(self, state: JournalState) -> None:
+        """Read the journal again if a longer chain, or this version's rules, may justify a violation."""
+        if state.violations and state.epoch_count < len(self._chain.notes):
+            state.rewind_journal()
+            if state.epoch_count == 0:
+                state.violations = [each for each in state.violations if not self._may_be_false(each)]
+        state.epoch_count = max(state.epoch_count, len(self._chain.notes))
 
     def retry_deferred(self, state: JournalState) -> None:
         deferred, state.deferred = state.deferred, []
         for record in deferred:
             self._apply_record(state, record)
 
-    def _record_gap(self, state: JournalState) -> None:
-        state.gap_count += 1
-        state.gap_position = self._history.position
+    def _may_be_false(self, violation: Finding) -> bool:
+        """Return whether versions up to 0.3.0 stored such a violation against honest gates too."""
+        match = _VIOLATION_PATTERN.fullmatch(violation.detail)
+        if match is None or (path := self._paths_by_url.get(match["url"])) is None:
+            return False
+        if match["reason"] == _UNAPPROVED_REASON:
+            return path in _RECOVERY_PATHS or match["url"].endswith(f"/{path}")
+        return path == witness.ADD_CHECKPOINT_PATH and match["reason"].startswith("its tree of size")
 
     def _apply_record(self, state: JournalState, record: SendRecord) -> None:
+        subject = f"record {record.sequence}, {record.size_bytes} bytes to {record.url[:300]}: "
         try:
             is_decided = self._verify_record(record)
-        except VerificationError as error:
-            if len(state.violations) < MAX_VIOLATION_COUNT:
-                detail = f"record {record.sequence}, {record.size_bytes} bytes to {record.url[:300]}"
-                state.violations.append(Finding("unjustified-send", f"{detail}: {error.detail}"))
+        except _LostTreeError:
+            state.record_gap()
             return
+        except VerificationError as error:
+            violation = Finding("unjustified-send", subject + error.detail)
+            if len(state.violations) < MAX_VIOLATION_COUNT and violation not in state.violations:
+                state.violations.append(violation)
+            return
+        if is_decided and record.url.endswith(_RECOVERY_PATHS):
+            state.violations = [each for each in state.violations if not each.detail.startswith(subject)]
         if record.start is not None and record.tree_size is not None:
             sent_range = (record.generation, record.start, record.tree_size)
             state.sent_ranges = merge_ranges([*state.sent_ranges, sent_range])
@@ -129,7 +198,7 @@ class SendChecker:
         """Return True if the log justifies `record`, and False if that cannot be decided yet."""
         # 1. The destination is an endpoint of an approved witness or shard.
         if (path := self._paths_by_url.get(record.url)) is None:
-            return self._defer_for_chain("no roster approves this destination")
+            return self._defer_for_chain(record, _UNAPPROVED_REASON)
         # 2. Compression added no bytes.
         if record.wire_size_bytes is not None and record.wire_size_bytes > record.size_bytes:
             raise VerificationError("journal", f"the deflated body has {record.wire_size_bytes} bytes")
@@ -139,24 +208,33 @@ class SendChecker:
         if path == witness.ADD_CHECKPOINT_PATH:
             if record.size_bytes > MAX_CHECKPOINT_REQUEST_BYTES:
                 raise VerificationError("journal", "the body is too large for a checkpoint")
-            return self._verify_tree(record)
+            return self._verify_tree(record, is_witnessed=False)
         if path == shard.READ_MIRROR.path:
             request = shard.MirrorReadRequest(roster_notes=self._chain.notes, generation=0, start=0)
             is_expected = record.size_bytes <= len(msgspec.msgpack.encode(request)) + MAX_START_ENCODING_BYTES
         else:
             is_expected = (path, record.sha256) in self._fixed_digests
-        return is_expected or self._defer_for_chain("the body is not one that this endpoint needs")
+        return is_expected or self._defer_for_chain(record, "the body is not one that this endpoint needs")
 
-    def _verify_tree(self, record: SendRecord) -> bool:
+    def _verify_tree(self, record: SendRecord, *, is_witnessed: bool) -> bool:
         if record.tree_size is None or record.root is None or record.tree_size < 1:
             raise VerificationError("journal", "the record names no checkpoint")
         log = self._history.copies.get(record.generation)
         if log is None or record.tree_size > log.size:
             # The entries of an ended generation that are still missing are reported as lost.
             return any(generation > record.generation for generation in self._history.copies)
-        if not log.has_prefix(record.tree_size, record.root):
-            raise VerificationError("journal", f"its tree of size {record.tree_size} is not in the log")
-        return True
+        if log.has_prefix(record.tree_size, record.root):
+            return True
+        if not is_witnessed:
+            # A restored gate loses entries that no witness quorum has seen, and logs others at their indexes.
+            if record.generation < self._chain.roster.generation:
+                return True
+            if self._has_lost_data:
+                raise _LostTreeError
+            if self._has_lost_data is None or not self._is_log_complete:
+                self.needs_newer_chain = True
+                return False
+        raise VerificationError("journal", f"its tree of size {record.tree_size} is not in the log")
 
     def _verify_delivery(self, record: SendRecord) -> bool:
         start, size, epoch, note = record.start, record.tree_size, record.epoch, record.checkpoint
@@ -165,11 +243,11 @@ class SendChecker:
         if self._justified_sha256 and record.sha256 == self._justified_sha256:
             return True
         if epoch >= len(self._chain.notes):
-            return self._defer_for_chain(f"the log has no roster of epoch {epoch}")
+            return self._defer_for_chain(record, f"the log has no roster of epoch {epoch}")
         origin = self._chain.enrolment.format_origin(record.generation)
         if not self._is_witnessed(note, Checkpoint(origin, size, record.root)):
             raise VerificationError("journal", f"the delivery of size {size} has no witnessed checkpoint")
-        is_decided = self._verify_tree(record)
+        is_decided = self._verify_tree(record, is_witnessed=True)
         if size > self._history.get_size(record.generation):
             return is_decided
         delivery = shard.Delivery(
@@ -193,8 +271,8 @@ class SendChecker:
                 continue
         return False
 
-    def _defer_for_chain(self, reason: str) -> bool:
-        if self._is_chain_final:
+    def _defer_for_chain(self, record: SendRecord, reason: str) -> bool:
+        if self._is_chain_final and (self._is_log_complete or not record.url.endswith(_RECOVERY_PATHS)):
             raise VerificationError("journal", reason)
         self.needs_newer_chain = True
         return False

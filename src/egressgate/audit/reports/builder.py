@@ -84,7 +84,7 @@ def build_report(
     return msgspec.structs.replace(
         build_summary(records, assessment, coverage, traffic),
         releases=releases,
-        versions=_list_version_rows(records.model, merged_counts),
+        versions=_list_version_rows(records, merged_counts),
     )
 
 
@@ -137,7 +137,7 @@ def _list_releases(
 ) -> list[ReleaseRow]:
     rows = _create_rows(records.site.copies[generation], generation)  # By log index.
     delivered_size = 0
-    for receipt in records.receipts.read_receipts(generation):
+    for receipt in records.receipts.list_earliest(generation):
         delivered_at = convert_to_datetime(receipt.time)
         for row in filter(None, rows[delivered_size : receipt.size]):
             row.delivery, row.delivered_at = "delivered", delivered_at
@@ -185,7 +185,8 @@ def _create_rows(log: SiteCopy, generation: int) -> list[ReleaseRow | None]:
     ]
 
 
-def _list_version_rows(model: ModelHistory, merged_counts: collections.Counter[int]) -> list[VersionRow]:
+def _list_version_rows(records: VerifiedRecords, merged_counts: collections.Counter[int]) -> list[VersionRow]:
+    model = records.model
     manifests = {usage.manifest.version: usage.manifest for usage in list_versions(model)}
     supplied_versions: dict[int, int | None] = {0: None}
     for version, manifest in manifests.items():
@@ -203,6 +204,10 @@ def _list_version_rows(model: ModelHistory, merged_counts: collections.Counter[i
             excluded_count=sum(len(span.exclusions) for span in usage.ranges),
             inherited_by=list_inheriting_versions(manifests, usage.manifest.version),
             supplied_in_version=supplied_versions[usage.manifest.version],
+            is_lower_bound=any(
+                span.end > max(span.start, records.site.get_size(generation))
+                for generation, span in enumerate(usage.ranges)
+            ),
         )
         for usage in list_versions(model)
     ]

@@ -5,7 +5,7 @@ import datetime
 
 from egressgate.audit.checks.periods import PeriodRow
 from egressgate.audit.findings import AuditState
-from egressgate.audit.reports.report import AuditReport, Delivery, ReleaseRow, Usage
+from egressgate.audit.reports.report import AuditReport, Delivery, ReleaseFilter, ReleaseRow, Usage
 from egressgate.ledger.remaining_runs import CAP_NAMES
 
 _VERDICTS: dict[AuditState, tuple[str, str]] = {
@@ -79,7 +79,7 @@ def describe_supplied_weights(report: AuditReport, version: int | None) -> str |
         return None
     text = f"the vendor supplied the weights of version {supplied.version}, and their origin is unknown"
     earlier_count = sum(map(supplied.may_derive_from, report.releases))
-    if earlier_count == 0 and report.is_site_log_current:
+    if earlier_count == 0 and ReleaseFilter().is_complete(report):
         return f"{text}; no release had left by then"
     return (
         f"{text}; they may derive from anything delivered by {format_time(supplied.logged_at)} UTC "

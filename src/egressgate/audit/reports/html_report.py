@@ -37,7 +37,6 @@ def render_html(report: AuditReport, selection: ReleaseFilter, payloads: Payload
         "cap": formatting.describe_cap,
     }
     releases = selection.filter_report(report).releases
-    version = selection.model_version
     return environment.get_template("report.html").render(
         report=report,
         verdict=formatting.describe_verdict(report),
@@ -47,7 +46,7 @@ def render_html(report: AuditReport, selection: ReleaseFilter, payloads: Payload
         forecast=formatting.describe_forecast(report),
         cap_names=CAP_NAMES,
         selection=selection.describe_selection(),
-        is_complete=report.is_site_log_current and (version is None or version <= len(report.versions)),
+        is_complete=selection.is_complete(report),
         releases=releases,
         table=build_release_table(report, releases, payloads),
         status_filters=STATUS_FILTERS,

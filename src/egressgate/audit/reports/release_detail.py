@@ -69,7 +69,7 @@ def describe_release(
         definition=query,
         proof=TlogProof(index, hashes, log.checkpoint, leaf.entry).encode().decode(),
         policy=log.state.chain.roster.format_policy(),
-        receipt=next((receipt.note for receipt in records.receipts.read_receipts(generation, index)), None),
+        receipt=next((receipt.note for receipt in records.receipts.list_earliest(generation, index)), None),
         inherited_by=report.versions[row.model_version - 1].inherited_by if row.model_version else [],
         possibly_inherited_by=[
             version.version

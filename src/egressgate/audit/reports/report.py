@@ -10,13 +10,16 @@ from egressgate.audit.checks.log_copy import Position
 from egressgate.audit.checks.periods import PeriodRow
 from egressgate.audit.findings import AuditState, Finding, PendingProposal, Verdict, View
 from egressgate.ledger.remaining_runs import Cap
+from egressgate.ledger.roster import CLOCK_TOLERANCE_SECONDS
 from egressgate.lineage.usage import ExclusionReason
 from egressgate.privacy.plan import Plan
 
 _MAX_TIME_SECONDS = 253_402_300_799  # The end of the year 9999.
+# The gate's clock may be ahead of the witnesses' by the tolerance, and the model log's as far behind.
+_MAX_CLOCK_SKEW = datetime.timedelta(seconds=2 * CLOCK_TOLERANCE_SECONDS)
 
-# "sent" has a journal record and no receipt yet. "not-sent" has neither, in journals that are complete.
-# "no-receipt" is one of those two: some journal was not available, as in any offline verification.
+# "sent" has a journal record and no receipt yet. "not-sent" has neither, and the shard lacks it too.
+# "no-receipt" is one of those two: the shard or a journal was unavailable or incomplete, as it is offline.
 Delivery = Literal["delivered", "sent", "not-sent", "no-receipt"]
 # "not-merged" and "withdrawn" hold as of `AuditReport.model_witnessed_at`. The next version may merge the
 # first, and must exclude the second. "unknown" means that a version which was not verified may have used it.
@@ -53,14 +56,15 @@ class VersionRow(msgspec.Struct, frozen=True, kw_only=True):
     inherited_by: list[int]  # The later versions that derive from this one, and so from its releases.
     # The newest version, of this one and its ancestors, whose weights the vendor supplied and did not merge.
     supplied_in_version: int | None
+    is_lower_bound: bool = False  # It read entries that the verified log lacks, so it may have merged more.
 
     def may_derive_from(self, release: ReleaseRow) -> bool:
         """Return whether `release` may have reached the vendor before this version was logged."""
         if (read_by := release.model_version or release.excluded_from_version) and read_by < self.version:
             return True
-        # The gate's clock may be ahead of the vendor's, so the earlier of their two times counts.
+        # A receipt is never dated before its entries, so it can be as far ahead as the gate's clock.
         earliest_time = min(release.logged_at, release.delivered_at or release.logged_at)
-        return release.delivery != "not-sent" and earliest_time <= self.logged_at
+        return release.delivery != "not-sent" and earliest_time - self.logged_at <= _MAX_CLOCK_SKEW
 
 
 class PolicyChange(msgspec.Struct, frozen=True, kw_only=True):
@@ -208,6 +212,15 @@ class ReleaseFilter:
             )
         ]
         return msgspec.structs.replace(report, releases=releases)
+
+    def is_complete(self, report: AuditReport) -> bool:
+        """Return whether `filter_report` is known to list every release that meets the conditions."""
+        has_lost_entries = report.lifetime is not None and report.lifetime.is_lower_bound
+        if self.model_version is None:
+            return report.is_site_log_current and not has_lost_entries
+        if (version := report.get_version(self.model_version)) is None or version.is_lower_bound:
+            return False
+        return report.is_site_log_current and not (self.includes_inherited and has_lost_entries)
 
     def describe_selection(self) -> str | None:
         """Return the conditions in words, or None if there is none."""

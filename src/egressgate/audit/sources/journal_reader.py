@@ -7,7 +7,14 @@ import msgspec
 
 from egressgate.api.gate import READ_JOURNAL, JournalReply, JournalRequest
 from egressgate.audit.checks.journal_gaps import JournalGaps, find_unjournalled_ranges
-from egressgate.audit.checks.send_journal import MAX_DEFERRED_COUNT, JournalState, SendChecker, merge_ranges
+from egressgate.audit.checks.log_copy import Position
+from egressgate.audit.checks.send_journal import (
+    MAX_DEFERRED_COUNT,
+    UNKNOWN_POSITION,
+    JournalState,
+    SendChecker,
+    merge_ranges,
+)
 from egressgate.audit.findings import Assessment, Finding
 from egressgate.audit.reports.report import Traffic
 from egressgate.audit.sources.peers import Peers
@@ -18,7 +25,7 @@ from egressgate.ledger.chain import RosterChain
 from egressgate.transport.call_history import Candidate
 from egressgate.transport.calls import Attempt, run_call
 from egressgate.transport.rpc import call_endpoint
-from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, STRAGGLER_SECONDS
+from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, MAX_DOWNLOAD_SECONDS, STRAGGLER_SECONDS
 
 MAX_PAGE_COUNT = 4096  # Of one journal in one audit; the next audit continues.
 
@@ -32,7 +39,17 @@ class JournalReader:
         self._peers = peers
         self._urls = urls
 
-    async def reconcile_journals(self, timeout_seconds: float) -> Assessment:
+    def list_stored_violations(self) -> list[Finding]:
+        return [
+            violation
+            for _, member_id, data in self._store.list_records("journal")
+            for violation in _list_violations(member_id, self._decode_state(data))
+        ]
+
+    async def reconcile_journals(
+        self, vendor_position: Position | None, timeout_seconds: float
+    ) -> Assessment:
+        """`vendor_position` bounds what the vendor holds without a receipt. None if that is unknown."""
         assessment, history = Assessment(), self._site.history
         if (chain := history.chain) is None:
             return assessment
@@ -40,28 +57,39 @@ class JournalReader:
         # A poll may add receipts while the journals are read, so the sizes to cover are taken first.
         delivered_sizes = {each: self._site.receipts.get_delivered_size(each) for each in history.copies}
         stored = {member_id: data for _, member_id, data in self._store.list_records("journal")}
-        states = [self._decode_state(stored.get(member_id)) for member_id in range(len(self._urls))]
+        states = [
+            self._decode_state(stored.get(member_id)) for member_id in range(len(chain.roster.replicas))
+        ]
+        is_log_complete = self._site.is_confirmed
         failures = await self._read_journals(states, chain, timeout_seconds)
-        traffic = Traffic()
-        for member_id, state in enumerate(states):
-            # If a concurrent audit stored its state first, the next audit continues from that one.
-            if (data := msgspec.msgpack.encode(state)) != stored.get(member_id):
-                self._store.swap_journal_state(member_id, stored.get(member_id), data)
-            source = f"the send journal of replica {member_id}"
-            traffic.request_count += state.request_count
-            traffic.size_bytes += state.size_bytes
-            traffic.sent_ranges = merge_ranges(traffic.sent_ranges + state.sent_ranges)
-            traffic.complete_from = max(traffic.complete_from, state.gap_position)
-            assessment.violations += [
-                Finding(item.check, f"{source}, {item.detail}") for item in state.violations
-            ]
-            if (failure := failures.get(member_id)) is not None:
-                assessment.warnings.append(Finding("journal-unavailable", f"{source}: {failure}"))
+        traffic = Traffic(
+            sent_ranges=merge_ranges([each for state in states for each in state.sent_ranges]),
+            # A restored journal shows no gap if no audit had read the records that it lost.
+            complete_from=vendor_position or UNKNOWN_POSITION,
+        )
         unjournalled_ranges = []
         if not failures:
             traffic.complete_to = position
             for generation, size in delivered_sizes.items():
                 unjournalled_ranges += find_unjournalled_ranges(generation, size, traffic.sent_ranges)
+        unjournalled_end = max(
+            ((generation, end) for generation, _, end in unjournalled_ranges), default=(0, 0)
+        )
+        for member_id, state in enumerate(states):
+            if unjournalled_end > state.unjournalled_end:
+                state.unjournalled_end, state.gap_position = unjournalled_end, UNKNOWN_POSITION
+            if state.gap_position == UNKNOWN_POSITION and is_log_complete:
+                state.gap_position = history.position
+            # If a concurrent audit stored its state first, the next audit continues from that one.
+            if (data := msgspec.msgpack.encode(state)) != stored.get(member_id):
+                self._store.swap_journal_state(member_id, stored.get(member_id), data)
+            traffic.request_count += state.request_count
+            traffic.size_bytes += state.size_bytes
+            traffic.complete_from = max(traffic.complete_from, state.gap_position)
+            assessment.violations += _list_violations(member_id, state)
+            if (failure := failures.get(member_id)) is not None:
+                detail = f"the send journal of replica {member_id}: {failure}"
+                assessment.warnings.append(Finding("journal-unavailable", detail))
         self.traffic, self.gaps = traffic, JournalGaps(states, unjournalled_ranges)
         assessment.merge(self.gaps.assess_gaps(chain, self._store.read_acknowledgements()))
         return assessment
@@ -93,6 +121,7 @@ class JournalReader:
             needed_count=max(1, len(states) - len(self._urls) // 2),
             fan_out="all",
             fails_fast=True,
+            max_transfer_seconds=MAX_DOWNLOAD_SECONDS,
             straggler_seconds=STRAGGLER_SECONDS,
         )
         replies, errors = answers.replies, answers.errors
@@ -104,14 +133,24 @@ class JournalReader:
         """Advance `states`. Return, by member ID, why a journal was not read to its end."""
         checker = SendChecker(self._site.history, self._store, chain, is_chain_final=False)
         for state in states:
+            if self._site.is_confirmed:
+                checker.recheck_violations(state)
             checker.retry_deferred(state)
         failures = await self._read_pages(states, checker, timeout_seconds)
         if checker.needs_newer_chain:
             # A replica may have acted on a roster change that is not witnessed yet. The chain that the leader
             # has committed now includes every change that the records read so far could have used.
             with suppress(UnavailableError, VerificationError):
-                chain = await self._site.read_committed_chain(timeout_seconds)
-                checker = SendChecker(self._site.history, self._store, chain, is_chain_final=True)
+                chain, is_halted = await self._site.read_committed_chain(timeout_seconds)
+                is_unread = any(len(states[each].deferred) < MAX_DEFERRED_COUNT for each in failures)
+                checker = SendChecker(
+                    self._site.history,
+                    self._store,
+                    chain,
+                    is_chain_final=True,
+                    is_log_complete=self._site.is_confirmed and not is_halted,
+                    has_lost_data=any(state.gap_count for state in states) or (None if is_unread else False),
+                )
                 for state in states:
                     checker.retry_deferred(state)
         return failures
@@ -120,8 +159,11 @@ class JournalReader:
         self, states: Sequence[JournalState], checker: SendChecker, timeout_seconds: float
     ) -> dict[int, str]:
         """Each round also asks the finished members, whose replies bound the wait for a silent one."""
-        responsive_states, unfinished_ids = dict(enumerate(states)), set(range(len(states)))
-        failures: dict[int, str] = {}
+        unfinished_ids = {self._urls.index(url) for url in self._urls[: len(states)]}
+        responsive_states = {each: states[each] for each in sorted(unfinished_ids)}
+        failures = {
+            each: "gate_urls has no URL for it" for each in range(len(states)) if each not in unfinished_ids
+        }
         for _ in range(MAX_PAGE_COUNT):
             pages = await self._fetch_pages(responsive_states, timeout_seconds)
             for member_id in sorted(unfinished_ids):
@@ -139,3 +181,8 @@ class JournalReader:
                 break
             responsive_states = {each: states[each] for each in pages if not isinstance(pages[each], str)}
         return failures | dict.fromkeys(unfinished_ids, f"it has more than {MAX_PAGE_COUNT} new pages")
+
+
+def _list_violations(member_id: int, state: JournalState) -> list[Finding]:
+    source = f"the send journal of replica {member_id}"
+    return [Finding(each.check, f"{source}, {each.detail}") for each in state.violations]

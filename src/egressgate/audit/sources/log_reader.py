@@ -122,6 +122,9 @@ class LogReader(ABC, Generic[Copy, Head]):
         self._target = self._compare_witnesses(reports)
         if self._has_witness_quorum:  # Without one, a log cannot finish a checkpoint.
             await self.wait_for_position(self._target, timeout_seconds)
+        elif reports is not None and (size := reports.find_claimed_size()):
+            position = max(self._target, (reports.roster.generation, size))
+            await self.wait_for_position(position, timeout_seconds)
         # The copy has grown since the first comparison, so more of the checkpoints can now be checked.
         self._target = min(self._target, self._compare_witnesses(reports))
 

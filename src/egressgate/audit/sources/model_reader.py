@@ -58,7 +58,9 @@ class ModelReader(LogReader[ModelCopy, model_log.ModelHead]):
         """Return the model file, if it is the one that the verified `manifest` names."""
         client, site_notes = self._get_signed_client()
         request = model_log.ModelRequest(roster_notes=site_notes, version=manifest.version)
-        reply = await await_reply(client.call(model_log.READ_MODEL, request, timeout_seconds))
+        reply = await await_reply(
+            client.call(model_log.READ_MODEL, request, timeout_seconds, is_download=True)
+        )
         verify_model(manifest, reply.model)
         return reply.model
 
@@ -76,7 +78,9 @@ class ModelReader(LogReader[ModelCopy, model_log.ModelHead]):
         async def read_page(start: int, end: int) -> list[Leaf]:
             client, site_notes = self._get_signed_client()
             request = model_log.LineageRequest(roster_notes=site_notes, start=start, end=end)
-            page = await await_reply(client.call(model_log.READ_LINEAGE, request, timeout_seconds))
+            page = await await_reply(
+                client.call(model_log.READ_LINEAGE, request, timeout_seconds, is_download=True)
+            )
             return [convert_to_leaf(item) for item in page.items]
 
         if head.roster_notes:

@@ -9,7 +9,7 @@ from egressgate.api.log import Empty, LeavesRequest
 from egressgate.api.stop import GET_STOP
 from egressgate.audit.checks.fork_evidence import read_checkpoint
 from egressgate.audit.checks.log_copy import Position, SiteCopy, SiteHistory
-from egressgate.audit.checks.receipts import ReceiptIndex
+from egressgate.audit.checks.receipts import ReceiptIndex, read_receipt_time
 from egressgate.audit.findings import Assessment, Finding, View
 from egressgate.audit.reports.report import convert_to_datetime
 from egressgate.audit.sources.log_reader import LogReader
@@ -34,6 +34,7 @@ class SiteReader(LogReader[SiteCopy, gate.HeadReply]):
     ) -> None:
         super().__init__(history, store, peers)
         self.receipts = receipts
+        self.raises_refusals = True  # Otherwise a gate that refuses the auditor counts as unavailable.
         self._client = GroupClient(peers.gate_http, urls, history=peers.history)
         self._receipt_cursors: dict[int, int] = {}  # By generation: the last size read from the gate.
         self._stop_finding: Finding | None = None
@@ -45,11 +46,11 @@ class SiteReader(LogReader[SiteCopy, gate.HeadReply]):
             for receipt in self.receipts.read_stored(self._store, generation, -1, log.size):
                 self.receipts.add_receipt(generation, receipt)
 
-    async def read_committed_chain(self, timeout_seconds: float) -> RosterChain:
-        """Return the roster chain with any change that is committed but not yet witnessed."""
+    async def read_committed_chain(self, timeout_seconds: float) -> tuple[RosterChain, bool]:
+        """Return the chain with any change that is not yet witnessed, and whether the gate has halted."""
         reply = await await_reply(self._client.call(gate.GET_POLICY, Empty(), timeout_seconds))
         chain = verify_chain(reply.ledger.roster_notes).verify_anchor(self.history.anchor)
-        return chain.select_longer(self.history.chain or chain)
+        return chain.select_longer(self.history.chain or chain), reply.halt_reason is not None
 
     async def read_stop(self, timeout_seconds: float) -> None:
         """Ask the leader for a stop, or a pause that is not witnessed yet. Neither has a proof.
@@ -115,7 +116,9 @@ class SiteReader(LogReader[SiteCopy, gate.HeadReply]):
 
         async def read_page(start: int, _end: int) -> list[Leaf]:
             request = shard.MirrorReadRequest(roster_notes=chain.notes, generation=generation, start=start)
-            page = await await_reply(client.call(shard.READ_MIRROR, request, timeout_seconds))
+            page = await await_reply(
+                client.call(shard.READ_MIRROR, request, timeout_seconds, is_download=True)
+            )
             notes.extend(page.receipts)
             return page.leaves
 
@@ -140,7 +143,7 @@ class SiteReader(LogReader[SiteCopy, gate.HeadReply]):
         try:
             return await await_reply(self._client.call(gate.READ_HEAD, request, timeout_seconds))
         except UnavailableError as error:
-            if isinstance(error.__cause__, InputError):
+            if self.raises_refusals and isinstance(error.__cause__, InputError):
                 raise error.__cause__ from None  # The auditor's own certificate or URLs are wrong.
             raise
 
@@ -157,26 +160,36 @@ class SiteReader(LogReader[SiteCopy, gate.HeadReply]):
 
     async def _read_leaves(self, generation: int, timeout_seconds: float, start: int, end: int) -> list[Leaf]:
         request = LeavesRequest(generation=generation, start=start, end=end)
-        return (await await_reply(self._client.call(gate.READ_LEAVES, request, timeout_seconds))).leaves
+        return (
+            await await_reply(self._client.call(gate.READ_LEAVES, request, timeout_seconds, is_download=True))
+        ).leaves
 
     async def _read_receipts(self, head: gate.LogHead, timeout_seconds: float) -> None:
         generation = head.generation
         delivered_size = min(head.delivered_size, self.history.get_size(generation))
         while (cursor := self._receipt_cursors.get(generation, 0)) < delivered_size:
             request = gate.ReceiptsRequest(generation=generation, after_size=cursor)
-            page = await await_reply(self._client.call(gate.READ_RECEIPTS, request, timeout_seconds))
-            if (size := self._add_receipts(generation, page.receipts)) <= cursor:
+            page = await await_reply(
+                self._client.call(gate.READ_RECEIPTS, request, timeout_seconds, is_download=True)
+            )
+            if (size := self._add_receipts(generation, page.receipts, is_from_gate=True)) <= cursor:
                 raise UnavailableError(f"no receipt of a known shard was served after size {cursor}")
             self._receipt_cursors[generation] = size
 
-    def _add_receipts(self, generation: int, notes: list[str]) -> int:
-        """Verify and store each receipt that the copy covers. Return the largest of their sizes."""
+    def _add_receipts(self, generation: int, notes: list[str], *, is_from_gate: bool = False) -> int:
+        """Verify and store each receipt that the copy covers. Return the largest of their sizes.
+
+        A refilled shard signs new receipts, so the gate's replaces a later one. A shard cannot backdate one.
+        """
         receipts = [receipt for note in notes if (receipt := self.receipts.verify_receipt(generation, note))]
         new_receipts = [
-            receipt for receipt in receipts if not self.receipts.is_cached(generation, receipt.size)
+            receipt
+            for receipt in receipts
+            if (cached := self.receipts.get_cached(generation, receipt.size)) is None
+            or (is_from_gate and receipt.time < cached.time)
         ]
         records = [(generation, receipt.size, receipt.note.encode()) for receipt in new_receipts]
-        self._store.add_records("receipt", records)
+        self._store.add_records("receipt", records, read_receipt_time if is_from_gate else None)
         for receipt in new_receipts:
             self.receipts.add_receipt(generation, receipt)
         return max((receipt.size for receipt in receipts), default=0)

@@ -6,19 +6,22 @@ from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any
 
-from egressgate.api.witness import REPORT_LOG, LogQuery, LogReport
+from egressgate.api.witness import ADD_CHECKPOINT_PATH, REPORT_LOG, LogQuery, LogReport
 from egressgate.audit.checks.fork_evidence import ForkError
+from egressgate.audit.checks.log_copy import LogCopy
 from egressgate.audit.findings import Assessment, Finding, View
 from egressgate.audit.sources.follower import LogFollower
 from egressgate.audit.sources.peers import Peers, record_failure
 from egressgate.audit.store import AuditStore
-from egressgate.errors import UpgradeNeededError, VerificationError
-from egressgate.ledger.chain import verify_chain
+from egressgate.errors import UnavailableError, UpgradeNeededError, VerificationError
+from egressgate.ledger.chain import RosterChain, verify_chain
 from egressgate.ledger.roster import Roster, Witness
 from egressgate.tlog.keys import VerifierKey, parse_verifier_key
-from egressgate.tlog.note import parse_note, verify_signatures
+from egressgate.tlog.note import Note, parse_note, parse_signature_lines, select_signatures, verify_signatures
+from egressgate.tlog.witness_protocol import SIZE_CONTENT_TYPE, AddCheckpoint, parse_size_conflict
 from egressgate.transport.call_history import Candidate
 from egressgate.transport.calls import Answers, Attempt, run_call
+from egressgate.transport.interfaces import HttpClient, Request
 from egressgate.transport.rpc import call_endpoint
 from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, STRAGGLER_SECONDS
 
@@ -28,7 +31,19 @@ class WitnessReports:
     """The replies of one roster's witnesses, or the reason for each missing reply. Nothing is verified."""
 
     roster: Roster
-    replies: list[LogReport | str]
+    replies: list[LogReport | int | str]  # A standard witness that holds another tree states only its size.
+
+    def find_claimed_size(self) -> int:
+        """Return the size from which the copy covers the claims of enough standard witnesses for a quorum."""
+        sizes = {
+            parse_verifier_key(witness.key): reply if isinstance(reply, int) else 0
+            for witness, reply in zip(self.roster.witnesses, self.replies, strict=True)
+            if not isinstance(reply, str)
+        }
+        for size in sorted(sizes.values()):
+            if self.roster.has_witness_quorum([key for key in sizes if sizes[key] <= size]):
+                return size
+        return 0
 
     def find_median_time(self) -> int | None:
         """Return the median time of the reports' valid cosignatures, which one faulty witness cannot set."""
@@ -53,45 +68,73 @@ async def read_witnesses(
     # A chain is bounded, and each further iteration has a longer one.
     while history.chain is not None and (reports is None or reports.roster != history.chain.roster):
         roster = history.chain.roster
-        replies = await _fetch_reports(peers, roster, known_reports or {}, get_url, timeout_seconds)
+        log = history.copies.get(roster.generation)
+        replies = await _fetch_reports(peers, roster, log, known_reports or {}, get_url, timeout_seconds)
         reports = WitnessReports(roster, replies)
         for index, reply in enumerate(replies):
             if isinstance(reply, LogReport) and reply.roster_notes:
                 try:
-                    history.add_chain(verify_chain(reply.roster_notes))
+                    chain = verify_chain(reply.roster_notes).verify_anchor(history.anchor)
+                    if not _has_diverged(reply, history.chain):  # Its checkpoint may still prove a fork.
+                        history.add_chain(chain)
                 except (VerificationError, UpgradeNeededError) as error:
                     replies[index] = f"its roster chain is invalid: {error}"
     return reports
 
 
+def _has_diverged(report: LogReport, chain: RosterChain | None) -> bool:
+    notes = chain.notes if chain else ()
+    return any(own != other for own, other in zip(notes, report.roster_notes, strict=False))
+
+
+async def _resubmit_checkpoint(
+    http: HttpClient, attempt: Attempt[str], key: VerifierKey, log: LogCopy[Any] | None
+) -> LogReport | int:
+    """Ask a standard witness, which has no reports. It cosigns the copy's tree only if that is its newest."""
+    if log is None:
+        raise UnavailableError("no checkpoint of the newest generation is verified yet")
+    request = Request("POST", ADD_CHECKPOINT_PATH, AddCheckpoint(log.size, [], log.checkpoint).encode())
+    response = await http.send_request(attempt.target, request, attempt.timeout_seconds)
+    has_size = response.headers.get("content-type", "").startswith(SIZE_CONTENT_TYPE)
+    if response.status == 409 and has_size and (size := parse_size_conflict(response.body)) != log.size:
+        return size
+    if response.status != 200:
+        raise UnavailableError(f"it answered HTTP {response.status} to the verified checkpoint")
+    note, lines = parse_note(log.checkpoint), select_signatures(parse_signature_lines(response.body), [key])
+    if not verify_signatures(Note(note.text, lines), [key]):
+        raise UnavailableError("its reply has no cosignature of its key")
+    return LogReport(roster_notes=(), checkpoint=note.add_signatures(lines).encode())
+
+
 async def _fetch_reports(
     peers: Peers,
     roster: Roster,
+    log: LogCopy[Any] | None,
     known: Mapping[Witness, LogReport],
     get_url: Callable[[Witness], str],
     timeout_seconds: float,
-) -> list[LogReport | str]:
+) -> list[LogReport | int | str]:
     urls = {witness: get_url(witness) for witness in roster.witnesses}
-    keys = {
-        url: witness.key for witness, url in urls.items() if not witness.is_standard and witness not in known
-    }
+    witnesses = {url: witness for witness, url in urls.items() if witness not in known}
 
-    async def fetch_report(attempt: Attempt[str]) -> LogReport:
-        http, key = attempt.bind_client(peers.outbound_http), keys[attempt.target]
+    async def fetch_report(attempt: Attempt[str]) -> LogReport | int:
+        http, key = attempt.bind_client(peers.outbound_http), witnesses[attempt.target].key
+        if witnesses[attempt.target].is_standard:
+            return await _resubmit_checkpoint(http, attempt, parse_verifier_key(key), log)
         credentials = peers.create_credentials(parse_verifier_key(key).name, key)
         query = LogQuery(origin=roster.origin)
         return await call_endpoint(
             http, attempt.target, REPORT_LOG, query, attempt.timeout_seconds, credentials
         )
 
-    def is_enough(answers: Answers[str, LogReport]) -> bool:
-        settled = (each for each, url in urls.items() if url in answers.replies or url not in keys)
+    def is_enough(answers: Answers[str, LogReport | int]) -> bool:
+        settled = (each for each, url in urls.items() if url in answers.replies or url not in witnesses)
         has_quorum = roster.has_witness_quorum([parse_verifier_key(each.key) for each in settled])
         return has_quorum and bool(answers.replies)  # A known quorum spares no other witness its request.
 
     answers = await run_call(
         peers.history,
-        [Candidate(url) for url in keys],
+        [Candidate(url) for url in witnesses],
         fetch_report,
         min(timeout_seconds, CALL_TIMEOUT_SECONDS),
         max_timeout_seconds=timeout_seconds,
@@ -102,11 +145,8 @@ async def _fetch_reports(
         straggler_seconds=STRAGGLER_SECONDS,
     )
     return [
-        "a standard witness has no endpoint for signed reports"
-        if witness.is_standard
-        else known.get(witness)
-        or answers.replies.get(urls[witness])
-        or str(answers.errors.get(urls[witness], "no reply"))
+        known.get(witness)
+        or answers.replies.get(urls[witness], str(answers.errors.get(urls[witness], "no reply")))
         for witness in roster.witnesses
     ]
 
@@ -120,6 +160,7 @@ def compare_witnesses(
         return assessment
     roster, log_name = reports.roster, follower.history.name
     sizes: dict[VerifierKey, int] = {}
+    log, diverged_keys = follower.history.newest_copy, []
     for witness, reply in zip(roster.witnesses, reports.replies, strict=True):
         key = parse_verifier_key(witness.key)
         detail = reply if isinstance(reply, str) else "its checkpoint conflicts with the verified log"
@@ -134,15 +175,28 @@ def compare_witnesses(
                 except VerificationError as error:
                     # The log did not sign it, so this is the one faulty witness that the quorum tolerates.
                     detail = f"its checkpoint is invalid: {error}"
+            if _has_diverged(reply, follower.history.chain):
+                detail = "its roster chain diverges from that of the log"
+                sizes.pop(key, None)
+            if log is not None and _has_diverged(reply, log.state.chain):
+                diverged_keys.append(key)
+        elif isinstance(reply, int):
+            detail = f"it states that the log has {reply} entries"
+            if reply <= follower.history.get_size(roster.generation):
+                sizes[key] = reply
         if key in sizes:
             assessment.views.append(View(log=log_name, role="witness", name=key.name, size=sizes[key]))
             continue
         assessment.views.append(View(log=log_name, role="witness", name=key.name, detail=detail))
-        if not witness.is_standard:
-            assessment.warnings.append(Finding("witness-report", f"{log_name} log, {key.name}: {detail}"))
+        assessment.warnings.append(Finding("witness-report", f"{log_name} log, {key.name}: {detail}"))
 
-    standard_keys = [parse_verifier_key(witness.key) for witness in roster.witnesses if witness.is_standard]
-    if not roster.has_witness_quorum([*sizes, *standard_keys]):
+    # Fewer witnesses may hold a roster that the owner signed, and that the log lost before it was witnessed.
+    if roster.has_witness_quorum(diverged_keys):
+        detail = (
+            f"a witness quorum holds a roster chain that diverges from that of the verified {log_name} log"
+        )
+        assessment.violations.append(Finding("roster-fork", detail))
+    if not roster.has_witness_quorum(list(sizes)):
         detail = f"no witness quorum reported on the {log_name} log, so it may have more entries"
         assessment.lags.append(Finding("witness-quorum-unavailable", detail))
     return assessment

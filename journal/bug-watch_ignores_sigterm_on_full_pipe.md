@@ -1,0 +1,14 @@
+# A full pipe blocked a watch
+
+**Found by.** An independent tester (a model).
+
+**How it showed.** With `--events -` and a stalled reader, the watch ignored SIGTERM and `/metrics` did not answer.
+
+**Cause.** The write blocked the event loop.
+
+**Fix.** The watch writes whole lines only while stdout has room, keeps the rest of one batch, and stores the cursor after it. Later events come from
+the logs. A writer thread was rejected, because it would read copies that the audit is extending.
+
+**Test.** `tests/unit/audit/test_events.py`: `test_full_pipe_neither_blocks_the_watch_nor_loses_events`.
+
+**Cost.** A verdict that comes and goes while the pipe is full has no event. Metrics and stderr show it.
