@@ -426,11 +426,31 @@ def test_owner_sees_proposals_in_policy_audits_and_events_until_they_are_accepte
             assert f"roster accept-proposal {sha256}" in text
         assert list_acceptances(cluster, "plan") == ["pending"]
 
+        # No mirror holds a proposal, so the operator's commands restore them.
+        for names, command in (
+            (cluster.list_members("model-log"), ("model", "recover")),
+            (cluster.list_members("shard-0"), ("fleet", "proposals")),
+        ):
+            cluster.erase_disks(*names)
+            cluster.start_nodes(names)
+            cluster.run_as("operator", *command)
+            assert list(list_proposals(cluster).values()) == report["proposals"]
+
         cluster.run_as("owner", "policy", "approve-plan", "--proposal", plan_sha256, "--yes")
         accept_proposal(cluster)
         assert list_proposals(cluster) == {}
         assert cluster.run_as("auditor", "audit")["proposals"] == []
         assert list_acceptances(cluster, "plan") == list_acceptances(cluster) == ["accepted"]
+
+        # No log shows whether the owner has accepted other URLs of the model log.
+        operator = load_config(operator_file := cluster.directory / "vendor/operator.toml", OperatorConfig)
+        for urls, expected_state in (
+            (operator.model_log_urls, "accepted"),
+            (operator.model_log_urls[::-1], "unknown"),
+        ):
+            write_config(operator_file, replace(operator, model_log_urls=urls))
+            assert propose_services(cluster) == {}
+            assert list_acceptances(cluster) == [expected_state]
 
         cluster.kill_nodes(*cluster.list_members("model-log"))
         assert cluster.run_as("owner", "policy", "show")["proposals"] is None

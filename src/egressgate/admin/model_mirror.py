@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from egressgate.admin.roster_changes import RosterEditor
 from egressgate.aggregator.config import OperatorConfig
+from egressgate.aggregator.proposals import restore_service_proposals
 from egressgate.aggregator.session import Session, run_operation
 from egressgate.api import vendor
 from egressgate.api.model_log import READ_MODEL_HEAD, ModelHeadRequest
@@ -28,16 +29,18 @@ from egressgate.transport.timing import DEFAULT_TIMEOUT_SECONDS
 def recover_model_log(
     config_file: Path, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS
 ) -> vendor.RecoveryResult:
-    """Refill a halted model log from its mirror. A complete log that has no mirror gets one."""
+    """Refill a halted model log and its proposals. A complete log that has no mirror gets one."""
     chain = _read_archived_chain(config_file)
     request = vendor.RecoveryRequest(roster_notes=chain.notes if chain else ())
 
     async def request_recovery(session: Session) -> vendor.RecoveryResult:
         group = GroupClient(session.http, session.model_log_urls)
         try:
-            return await group.call(vendor.RECOVER_MODEL_LOG, request, timeout_seconds)
+            result = await group.call(vendor.RECOVER_MODEL_LOG, request, timeout_seconds)
         except NotFoundError:
             raise UpgradeNeededError("upgrade needed: the model log's leader has no recovery") from None
+        await restore_service_proposals(session)
+        return result
 
     result = run_operation(config_file, request_recovery, timeout_seconds)
     if not result.has_mirror:

@@ -7,17 +7,20 @@ import msgspec
 from msgspec.structs import replace
 
 from egressgate.aggregator.config import OperatorConfig
+from egressgate.aggregator.proposal_archive import ArchivedServiceProposal
 from egressgate.aggregator.proposals import (
     fetch_service_proposals,
     fetch_site_chains,
+    judge_services,
     publish_service_proposals,
 )
 from egressgate.aggregator.registry_repair import rebuild_registry
 from egressgate.aggregator.session import Session, run_operation
 from egressgate.errors import InputError, NotFoundError, RefusedError
+from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.roster import Witness
-from egressgate.ledger.service_proposal import ServiceProposal, describe_changes, get_key_name
+from egressgate.ledger.service_proposal import ServiceProposal, describe_roster_changes, get_key_name
 from egressgate.owner.files import hold_lock
 from egressgate.provision.vendor import (
     list_enrolled_mirrors,
@@ -61,6 +64,7 @@ class _ServiceProposer:
         self._key = load_vendor_key(config)
         self._mirrors = {each.shard: each for each in list_enrolled_mirrors(record.layout, config.shards)}
         self._model_log_urls = list_model_log_urls(record.layout, config)
+        self._first_model_log_urls = record.first_model_log_urls
         groups = record.witness_groups
         if shard is not None and shard not in self._mirrors:
             raise NotFoundError(f"the vendor has no shard named {shard}")
@@ -80,19 +84,37 @@ class _ServiceProposer:
         if unknown_sites := set(sites).difference(each.site for each in enrolments.values()):
             raise NotFoundError(f"the registry has no site named {', '.join(sorted(unknown_sites))}")
         chains = await fetch_site_chains(session, enrolments)
-        previous_proposals = await fetch_service_proposals(session, chains)
-        result, notes = PublishedProposals(), {}
+        previous_records = await fetch_service_proposals(session, chains)
+        result, records = PublishedProposals(), {}
         for slot, enrolment in enrolments.items():
             if (chain := chains.get(slot)) is None:
                 result.skipped_sites.append(enrolment.site)
                 continue
-            proposal = self._build_proposal(chain, previous_proposals.get(slot))
-            if describe_changes(proposal, chain, proposal.model_log_urls):
+            record = self._build_record(chain, previous_records.get(slot))
+            if describe_roster_changes(proposal := record.parse_proposal(), chain):
                 result.pending_sites[enrolment.site] = proposal.compute_sha256()
-            if proposal != previous_proposals.get(slot):
-                notes[slot] = proposal.sign_note(self._key)
-        await publish_service_proposals(session, notes)
+            if record != previous_records.get(slot):
+                records[slot] = record
+        await publish_service_proposals(session, records)
         return result
+
+    def _build_record(
+        self, chain: RosterChain, previous: ArchivedServiceProposal | None
+    ) -> ArchivedServiceProposal:
+        previous_proposal = previous.parse_proposal() if previous else None
+        proposal = self._build_proposal(chain, previous_proposal)
+        note = previous.note if previous and proposal == previous_proposal else proposal.sign_note(self._key)
+        known_urls, digests = self._first_model_log_urls, set[str]()
+        if previous is not None:
+            is_known = previous.site_has_model_log_urls or judge_services(previous, chain) == "accepted"
+            known_urls = previous.parse_proposal().model_log_urls if is_known else None
+            digests = {*previous.replaced_digests, compute_digest(previous.note.encode())}
+        return ArchivedServiceProposal(
+            note=note,
+            replaced_digests=tuple(sorted(digests - {compute_digest(note.encode())})),
+            changes_roster=bool(describe_roster_changes(proposal, chain)),
+            site_has_model_log_urls=known_urls == proposal.model_log_urls,
+        )
 
     def _build_proposal(self, chain: RosterChain, previous: ServiceProposal | None) -> ServiceProposal:
         site = chain.enrolment.site

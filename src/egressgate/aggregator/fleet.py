@@ -10,8 +10,15 @@ from typing import Literal
 import msgspec
 from msgspec.structs import asdict, replace
 
-from egressgate.aggregator.inventory import locate_sites, publish_proposal
+from egressgate.aggregator.inventory import (
+    fetch_reachable_inventories,
+    find_newest_proposal,
+    get_proposal_time,
+    locate_sites,
+    publish_proposal,
+)
 from egressgate.aggregator.mirror_heads import HeadReader, SiteRead, batch_by_shard
+from egressgate.aggregator.proposal_archive import ProposalArchive
 from egressgate.aggregator.session import Session
 from egressgate.api import vendor
 from egressgate.errors import InputError, NotFoundError, UnavailableError
@@ -126,32 +133,52 @@ async def fetch_fleet_status(session: Session, window: datetime.date) -> list[Fl
 
 
 async def _fetch_base_versions(
-    group: ShardClient, read: SiteRead, entry_count: int, timeout_seconds: float
+    group: ShardClient, read: SiteRead, query_count: int, timeout_seconds: float
 ) -> set[int]:
-    """Return the base versions that the last `entry_count` entries of the mirror name."""
+    """Return the base versions of the mirror's last releases, as far back as they have the same window."""
     generation, end = read.mirrored
-    start, versions = max(0, end - entry_count), set()
-    while start < end:
+    window, versions, leaf_count = None, set[int](), query_count + 1
+    while end > 0:
+        start = max(0, end - leaf_count)
         item = vendor.LeafRange(origin=read.enrolment.origin, generation=generation, start=start, end=end)
+        for entry in reversed(await _fetch_releases(group, item, timeout_seconds)):
+            if entry.window != (window := window or entry.window):
+                return versions
+            if entry.base_version is not None:
+                versions.add(entry.base_version)
+        end, leaf_count = start, 2 * leaf_count
+    return versions
+
+
+async def _fetch_releases(
+    group: ShardClient, item: vendor.LeafRange, timeout_seconds: float
+) -> list[ReleaseEntry]:
+    releases: list[ReleaseEntry] = []
+    while item.start < item.end:
         page = await group.call(vendor.READ_RANGES, vendor.RangesRequest(ranges=[item]), timeout_seconds)
         if not (leaves := page.leaves[0]):
             break
-        start += len(leaves)
-        for leaf in leaves:
-            entry = SiteLedger.decode_entry(leaf.entry)
-            if isinstance(entry, ReleaseEntry) and entry.base_version is not None:
-                versions.add(entry.base_version)
-    return versions
+        item = replace(item, start=item.start + len(leaves))
+        entries = (SiteLedger.decode_entry(leaf.entry) for leaf in leaves)
+        releases += [entry for entry in entries if isinstance(entry, ReleaseEntry)]
+    return releases
 
 
 async def propose_plan(
     session: Session, shards: Sequence[Mirror], plan: Plan, vendor_key: MessageSigner, time_seconds: int
 ) -> PlanProposal:
-    """Publish `plan` on every shard, in place of any earlier proposal. It waits there for each owner."""
+    """Publish `plan` on every shard, in place of any earlier proposal. It waits there for each owner.
+
+    Times order proposals, so this one's is later than any earlier one's, even if `time_seconds` is not.
+    """
     if not shards:
         raise InputError("the operator's configuration lists no shard")
-    plan_bytes = encode_plan(plan)
+    plan_bytes, archive = encode_plan(plan), ProposalArchive(session.config)
+    inventories = await fetch_reachable_inventories(session, shards, session.shard_timeout_seconds)
+    if (newest := find_newest_proposal(inventories, archive.read_plan())) is not None:
+        time_seconds = max(time_seconds, get_proposal_time(newest) + 1)
     proposal = PlanProposal(plan_sha256=compute_digest(plan_bytes), time=time_seconds)
     request = vendor.ProposalRequest(proposal=proposal.sign_note(vendor_key), plan=plan_bytes)
     await publish_proposal(session, shards, request)
+    archive.write_plan(request)
     return proposal

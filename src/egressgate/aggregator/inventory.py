@@ -6,10 +6,11 @@ import random
 from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
+from egressgate.aggregator.proposal_archive import ProposalArchive
 from egressgate.aggregator.session import Session
 from egressgate.api import vendor
 from egressgate.api.log import Empty
-from egressgate.errors import NotFoundError, UnavailableError, UpgradeNeededError
+from egressgate.errors import EgressGateError, NotFoundError, UnavailableError, UpgradeNeededError
 from egressgate.ledger.chain import RosterChain, verify_chain
 from egressgate.ledger.commands import PlanProposal
 from egressgate.ledger.roster import Enrolment, Mirror
@@ -79,7 +80,10 @@ class SiteLocations(NamedTuple):
 
 
 async def locate_sites(session: Session, registry: Mapping[int, Enrolment] | None = None) -> SiteLocations:
-    """Ask every shard. A former one knows where a site has moved, and still serves its outdated mirror."""
+    """Ask every shard. A former one knows where a site has moved, and still serves its outdated mirror.
+
+    A shard that turns out to have lost the plan proposal gets it again.
+    """
     enrolments = dict(session.load_enrolments() if registry is None else registry)
     inventories: dict[str, vendor.Inventory] = {}  # By shard name, like `failures`.
     failures: dict[str, UnavailableError] = {}
@@ -91,6 +95,7 @@ async def locate_sites(session: Session, registry: Mapping[int, Enrolment] | Non
             failures[shard.shard] = UnavailableError(f"{shard.shard} is unreachable: {error}")
 
     await asyncio.gather(*map(fetch_from_shard, session.config.shards if session.config else ()))
+    await _restore_proposal(session, inventories)
     epochs = merge_epochs(inventories.values())
     mirrored_sites, registered_sites = set(), set()
     for note in sorted(epochs, key=epochs.__getitem__):
@@ -122,11 +127,28 @@ async def fetch_chains(
     return chains
 
 
-def find_newest_proposal(inventories: Iterable[vendor.Inventory]) -> vendor.ProposalRequest | None:
-    proposals = [inventory.proposal for inventory in inventories if inventory.proposal is not None]
-    return max(
-        proposals, key=lambda item: parse_statement(item.proposal, PlanProposal).body.time, default=None
-    )
+def get_proposal_time(request: vendor.ProposalRequest) -> int:
+    return parse_statement(request.proposal, PlanProposal).body.time
+
+
+def find_newest_proposal(
+    inventories: Iterable[vendor.Inventory], archived: vendor.ProposalRequest | None = None
+) -> vendor.ProposalRequest | None:
+    proposals = [*(inventory.proposal for inventory in inventories), archived]
+    return max(filter(None, proposals), key=get_proposal_time, default=None)
+
+
+async def _restore_proposal(session: Session, inventories: Mapping[str, vendor.Inventory]) -> None:
+    """Give the newest proposal to each shard that answered without it. A failure waits for the next call."""
+    with contextlib.suppress(EgressGateError, OSError):  # That includes `TimeoutError`.
+        proposal = find_newest_proposal(inventories.values(), ProposalArchive(session.config).read_plan())
+        if proposal is None or session.config is None:
+            return
+        names = {name for name, inventory in inventories.items() if inventory.proposal != proposal}
+        async with asyncio.timeout(session.witness_timeout_seconds):
+            await publish_proposal(
+                session, [each for each in session.config.shards if each.shard in names], proposal
+            )
 
 
 async def publish_proposal(

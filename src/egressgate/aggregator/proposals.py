@@ -17,21 +17,24 @@ from egressgate.aggregator.inventory import (
     locate_sites,
 )
 from egressgate.aggregator.mirror_heads import batch_by_shard
+from egressgate.aggregator.proposal_archive import ArchivedServiceProposal, ProposalArchive
 from egressgate.aggregator.session import Session
 from egressgate.api import proposals
 from egressgate.errors import NotFoundError, UnavailableError, UpgradeNeededError, VerificationError
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.roster import Enrolment, Mirror
-from egressgate.ledger.service_proposal import ServiceProposal, describe_changes
-from egressgate.ledger.statement import parse_statement
+from egressgate.ledger.service_proposal import describe_roster_changes
 from egressgate.transport.group_client import GroupClient
 
 AcceptanceState = Literal["accepted", "pending", "not-proposed", "unknown"]
 
 
 class SiteAcceptance(msgspec.Struct, frozen=True, kw_only=True):
-    """A state is `unknown` while the site has no mirror on a reachable shard."""
+    """A state is `unknown` while the site has no mirror on a reachable shard.
+
+    So is `services` if at most the model log's URLs are new to the site, because no log records those.
+    """
 
     site: str
     shard: str
@@ -52,25 +55,52 @@ async def fetch_site_chains(session: Session, enrolments: Mapping[int, Enrolment
     return {slot: chains[each.origin] for slot, each in enrolments.items() if each.origin in chains}
 
 
-async def fetch_service_proposals(session: Session, slots: Iterable[int]) -> dict[int, ServiceProposal]:
-    """Return, by slot, the proposals on the pages of `slots`."""
-    group, notes = GroupClient(session.http, session.model_log_urls), dict[int, str]()
+async def fetch_service_proposals(
+    session: Session, slots: Iterable[int]
+) -> dict[int, ArchivedServiceProposal]:
+    """Return, by slot, the proposals on the pages of `slots`. Any that the model log has lost is restored."""
+    records: dict[int, ArchivedServiceProposal] = {}
     for index in sorted({slot // proposals.PAGE_SLOT_COUNT for slot in slots}):
-        request = proposals.ProposalPageRequest(index=index)
-        try:
-            page = await group.call(proposals.READ_PROPOSAL_PAGE, request, session.timeout_seconds)
-        except NotFoundError:
-            raise UpgradeNeededError("upgrade needed: the model log does not store proposals") from None
-        notes |= page.proposals
-    return {slot: parse_statement(note, ServiceProposal).body for slot, note in notes.items()}
+        records |= await _reconcile_page(session, index)
+    return records
 
 
-async def publish_service_proposals(session: Session, notes: Mapping[int, str]) -> None:
-    """Replace the proposal of each slot in `notes`."""
-    group = GroupClient(session.http, session.model_log_urls)
-    for index, slots in itertools.groupby(sorted(notes), lambda slot: slot // proposals.PAGE_SLOT_COUNT):
-        page = proposals.ProposalPage(index=index, proposals={slot: notes[slot] for slot in slots})
+async def restore_service_proposals(session: Session) -> None:
+    for index in ProposalArchive(session.config).list_page_indexes():
+        await _reconcile_page(session, index)
+
+
+async def _reconcile_page(session: Session, index: int) -> dict[int, ArchivedServiceProposal]:
+    group, request = (
+        GroupClient(session.http, session.model_log_urls),
+        proposals.ProposalPageRequest(index=index),
+    )
+    try:
+        notes = (await group.call(proposals.READ_PROPOSAL_PAGE, request, session.timeout_seconds)).proposals
+    except NotFoundError:
+        raise UpgradeNeededError("upgrade needed: the model log does not store proposals") from None
+    records = ProposalArchive(session.config).read_page(index)
+    lost_notes = {
+        slot: record.note
+        for slot, record in records.items()
+        if slot not in notes or compute_digest(notes[slot].encode()) in record.replaced_digests
+    }
+    if lost_notes:
+        page = proposals.ProposalPage(index=index, proposals=lost_notes)
         await group.call(proposals.UPDATE_PROPOSAL_PAGE, page, session.timeout_seconds)
+    for slot, note in (notes | lost_notes).items():
+        if slot not in records or records[slot].note != note:
+            records[slot] = ArchivedServiceProposal(note=note)
+    return records
+
+
+async def publish_service_proposals(session: Session, records: Mapping[int, ArchivedServiceProposal]) -> None:
+    """Replace the proposal of each slot in `records`."""
+    group, archive = GroupClient(session.http, session.model_log_urls), ProposalArchive(session.config)
+    for index, slots in itertools.groupby(sorted(records), lambda slot: slot // proposals.PAGE_SLOT_COUNT):
+        page = proposals.ProposalPage(index=index, proposals={slot: records[slot].note for slot in slots})
+        await group.call(proposals.UPDATE_PROPOSAL_PAGE, page, session.timeout_seconds)
+        archive.write_page(index, archive.read_page(index) | {slot: records[slot] for slot in page.proposals})
 
 
 async def fetch_acceptances(
@@ -84,7 +114,7 @@ async def fetch_acceptances(
         fetch_service_proposals(session, enrolments),
         fetch_reachable_inventories(session, shards, session.shard_timeout_seconds),
     )
-    plan_proposal = find_newest_proposal(inventories)
+    plan_proposal = find_newest_proposal(inventories, ProposalArchive(session.config).read_plan())
     plan_sha256 = plan_proposal and compute_digest(plan_proposal.plan)
     slots = {enrolment.site: slot for slot, enrolment in enrolments.items()}
     acceptances = []
@@ -95,19 +125,19 @@ async def fetch_acceptances(
         elif plan_proposal is None:
             plan = "not-proposed"
         if (slot := slots.get(status.site)) is not None:
-            services = _judge_services(service_proposals.get(slot), chains.get(slot))
+            services = judge_services(service_proposals.get(slot), chains.get(slot))
             acceptances.append(
                 SiteAcceptance(site=status.site, shard=status.shard, plan=plan, services=services)
             )
     return acceptances
 
 
-def _judge_services(proposal: ServiceProposal | None, chain: RosterChain | None) -> AcceptanceState:
-    if proposal is None:
+def judge_services(record: ArchivedServiceProposal | None, chain: RosterChain | None) -> AcceptanceState:
+    if record is None:
         return "not-proposed"
     if chain is None:
         return "unknown"
     with contextlib.suppress(VerificationError):  # The owner has since added witnesses of the vendor.
-        if not describe_changes(proposal, chain, proposal.model_log_urls):
-            return "accepted"
+        if not describe_roster_changes(record.parse_proposal(), chain):
+            return "accepted" if record.changes_roster or record.site_has_model_log_urls else "unknown"
     return "pending"

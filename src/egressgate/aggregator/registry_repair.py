@@ -12,6 +12,7 @@ from egressgate.aggregator.inventory import (
     merge_epochs,
     publish_proposal,
 )
+from egressgate.aggregator.proposal_archive import ProposalArchive
 from egressgate.aggregator.registry import get_enrolment_path, read_verified_files
 from egressgate.aggregator.session import Session
 from egressgate.api import vendor
@@ -82,7 +83,7 @@ async def rebuild_registry(
         )
 
     shards_without_proposal = []
-    if (proposal := find_newest_proposal(inventories)) is not None:
+    if (proposal := find_newest_proposal(inventories, ProposalArchive(config).read_plan())) is not None:
         pairs = list(zip(config.shards, inventories, strict=True))
         shards_without_proposal = [shard.shard for shard, item in pairs if item is _NO_REPLY]
         shards = [shard for shard, item in pairs if item is not _NO_REPLY and item.proposal != proposal]

@@ -46,7 +46,7 @@ def verify_service_proposal(note: str, chain: RosterChain) -> ServiceProposal:
         raise VerificationError("service-proposal", f"the proposal is not for {chain.enrolment.site}")
     # 3. No proposed witness has the name of another operator's.
     for witness in proposal.witnesses:
-        if not is_vendor_witness(witness, vendor_key):
+        if not is_vendor_witness(witness, enrolment):
             raise VerificationError("service-proposal", f"{get_key_name(witness)} is not a vendor's witness")
     return proposal
 
@@ -55,8 +55,10 @@ def get_key_name(witness: Witness) -> str:
     return parse_verifier_key(witness.key).name
 
 
-def is_vendor_witness(witness: Witness, vendor_key: str) -> bool:
-    pattern = rf"{re.escape(parse_verifier_key(vendor_key).name)}/witness-[0-9]+"
+def is_vendor_witness(witness: Witness, enrolment: Enrolment) -> bool:
+    """An origin is `<vendor>/<site>/<suffix>`. The vendor's key can have any name, if it is in a token."""
+    vendor_name = enrolment.origin.rsplit("/", 2)[0]
+    pattern = rf"{re.escape(vendor_name)}/witness-[0-9]+"
     return re.fullmatch(pattern, get_key_name(witness)) is not None
 
 
@@ -66,8 +68,8 @@ def substitute_witnesses(chain: RosterChain, proposed: Sequence[Witness]) -> tup
     Nothing is added or removed, and every flag stays, so the vendor's share of each quorum cannot change.
     Witnesses are paired by name, and otherwise in order.
     """
-    witnesses, vendor_key = chain.roster.witnesses, chain.enrolment.vendor_key
-    names = [get_key_name(witness) for witness in witnesses if is_vendor_witness(witness, vendor_key)]
+    witnesses, enrolment = chain.roster.witnesses, chain.enrolment
+    names = [get_key_name(witness) for witness in witnesses if is_vendor_witness(witness, enrolment)]
     successors = {get_key_name(witness): witness for witness in proposed}
     unpaired = (witness for witness in proposed if get_key_name(witness) not in names)
 
@@ -81,7 +83,7 @@ def substitute_witnesses(chain: RosterChain, proposed: Sequence[Witness]) -> tup
         return replace(witness, key=successor.key, url=successor.url)
 
     return tuple(
-        substitute_witness(witness) if is_vendor_witness(witness, vendor_key) else witness
+        substitute_witness(witness) if is_vendor_witness(witness, enrolment) else witness
         for witness in witnesses
     )
 
@@ -90,6 +92,13 @@ def describe_changes(
     proposal: ServiceProposal, chain: RosterChain, model_log_urls: Sequence[str]
 ) -> list[str]:
     """Return a line for each change that `proposal` would make. An accepted one makes none."""
+    changes = describe_roster_changes(proposal, chain)
+    if proposal.model_log_urls != tuple(model_log_urls):
+        changes.append(f"New URLs of the model log: {', '.join(proposal.model_log_urls)}.")
+    return changes
+
+
+def describe_roster_changes(proposal: ServiceProposal, chain: RosterChain) -> list[str]:
     changes = []
     if (mirror := proposal.parse_mirror()) != chain.enrolment.mirror:
         changes.append(f"New destination of releases: {mirror.shard} at {', '.join(mirror.urls)}.")
@@ -98,6 +107,4 @@ def describe_changes(
             changes.append(f"New witness in place of {get_key_name(old)}: {new.key} at {new.url}.")
         elif old.url != new.url:
             changes.append(f"New URL of {get_key_name(old)}: {new.url}.")
-    if proposal.model_log_urls != tuple(model_log_urls):
-        changes.append(f"New URLs of the model log: {', '.join(proposal.model_log_urls)}.")
     return changes

@@ -47,6 +47,7 @@ class VendorRecord(msgspec.Struct, frozen=True, kw_only=True):
     format: Literal[1] = 1
     layout: VendorLayout
     witness_groups: tuple[tuple[Witness, ...], ...]
+    first_model_log_urls: tuple[str, ...] | None = None  # For sites. Release 0.3.0 did not record them.
 
 
 def load_vendor_record(directory: Path) -> VendorRecord:
@@ -130,7 +131,10 @@ def initialize_vendor(
     )
     config.registry_directory.mkdir()
     write_config(directory / OPERATOR_CONFIG_FILE_NAME, config)
-    write_vendor_record(directory, VendorRecord(layout=layout, witness_groups=witness_groups))
+    urls = list_model_log_urls(layout, config)
+    write_vendor_record(
+        directory, VendorRecord(layout=layout, witness_groups=witness_groups, first_model_log_urls=urls)
+    )
     return config
 
 

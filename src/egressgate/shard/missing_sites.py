@@ -45,8 +45,7 @@ class MissingSiteCounter:
 
         if has_release(window):
             return False
-        if has_release(previous_window):
-            is_due = now_seconds - max(mirror.receipt_time for mirror in mirrors) > OVERDUE_SECONDS
-        else:
+        is_due = all(now_seconds - mirror.receipt_time > OVERDUE_SECONDS for mirror in mirrors)
+        if not is_due and not has_release(previous_window):
             is_due = await is_missing(previous_window)
         return is_due and await is_missing(window)

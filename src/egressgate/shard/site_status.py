@@ -6,8 +6,9 @@ policy, so the rest comes from the leaves.
 
 import asyncio
 import bisect
+import contextlib
 import datetime
-from collections.abc import AsyncIterator, Iterator, Sequence
+from collections.abc import AsyncGenerator, Iterator, Sequence
 from typing import NamedTuple
 
 from egressgate.api import vendor
@@ -24,6 +25,7 @@ from egressgate.shard.records import MirrorLeaves
 from egressgate.shard.replica import ShardReplica
 from egressgate.shard.segments import Segment
 from egressgate.shard.snapshot import MirrorState
+from egressgate.shard.store import apply_leaves_in_steps
 
 _STATES_BY_REFUSAL: dict[str, vendor.WindowState] = {
     "closed": "closed",
@@ -53,14 +55,12 @@ async def build_window_status(
     def list_missing(plan: bytes | None) -> list[str]:
         return [query for query in _list_queries(plan) if query not in arrivals]
 
-    # 1. The plan is that of the releases, or else that of the night. An open window has the present one.
-    if window >= convert_to_date(history.now_seconds):
-        plan = ledger.plan
-    elif arrivals:
+    # 1. The plan is that of the releases, or else that of the night.
+    if arrivals:
         digests = dict.fromkeys(arrival.plan_sha256 for arrival in reversed(arrivals.values()))
         plan = min(map(replica.store.find_plan, digests), key=lambda plan: len(list_missing(plan)))
     else:
-        plan = (await history.find_policy()).plan
+        plan = (await history.find_policy(())).plan
 
     # 2. The reason for each query that has no release.
     state: vendor.WindowState = "delivered"
@@ -97,7 +97,7 @@ def _list_queries(plan: bytes | None) -> list[str]:
 
 class _Policy(NamedTuple):
     plan: bytes | None
-    ledger: SiteLedger | None  # None if the next entry is a release, which shows that nothing forbade one.
+    ledger: SiteLedger | None  # None if later releases show that nothing forbade the queries.
 
 
 class _SiteHistory:
@@ -111,7 +111,7 @@ class _SiteHistory:
         self._window = window
         self._start_seconds = (window - convert_to_date(0)).days * SECONDS_PER_DAY
         self._night_end_seconds = self._start_seconds + 2 * SECONDS_PER_DAY
-        self._policy: _Policy | None = None
+        self._replayed_ledger: SiteLedger | None = None
 
     async def find_arrivals(self) -> dict[str, _Arrival]:
         """Return an item for each of the window's releases, by query name and in log order."""
@@ -149,7 +149,7 @@ class _SiteHistory:
 
     async def find_refusal(self, queries: Sequence[str]) -> vendor.WindowState | None:
         """Return the state for which the site's own ledger refused one of `queries` at the night's end."""
-        if (ledger := (await self.find_policy()).ledger) is None:
+        if (ledger := (await self.find_policy(queries)).ledger) is None:
             return None
         for query in queries:
             try:
@@ -161,27 +161,44 @@ class _SiteHistory:
                     return _STATES_BY_REFUSAL[error.check]
         return None
 
-    async def find_policy(self) -> _Policy:
-        """Return the policy at the night's end, or the present one until then."""
-        self._policy = self._policy or await self._read_policy()
-        return self._policy
-
-    async def _read_policy(self) -> _Policy:
+    async def find_policy(self, queries: Sequence[str]) -> _Policy:
+        """Return the policy for `queries` at the night's end, or the present one until then."""
         mirror = self._mirrors[0]
         for successor in self._mirrors[1:]:
-            start_date = successor.ledger.closed_through or convert_to_date(successor.receipt_time)
+            # A closed successor opens no period, and the commands that it repeats have no time.
+            start_date = successor.ledger.closed_through or convert_to_date(
+                (await self._read_record(successor, 0)).time
+            )
             mirror = successor if (start_date - self._window).days <= 1 else mirror
         if (size := await self._find_index(mirror, self._night_end_seconds)) == mirror.ledger.size:
             return _Policy(mirror.ledger.plan, mirror.ledger)
-        record = await self._read_record(mirror, size)
-        entry = SiteLedger.decode_entry(record.leaves[size - record.start].entry)
-        if isinstance(entry, ReleaseEntry):
-            return _Policy(self._replica.store.find_plan(entry.plan_sha256), None)
-        # The next entry may have changed the policy, and only a replay shows what it replaced.
-        ledger = SiteLedger()
-        async for leaves in self._iterate_leaves(mirror, 0, size):
-            ledger.apply_leaves(leaves)
-        return _Policy(ledger.plan, ledger)
+        if (plan_sha256 := await self._find_admitting_plan(mirror, size, queries)) is not None:
+            return _Policy(self._replica.store.find_plan(plan_sha256), None)
+        if self._replayed_ledger is None:
+            self._replayed_ledger = SiteLedger()
+            async for leaves in self._iterate_leaves(mirror, 0, size):
+                await apply_leaves_in_steps(self._replayed_ledger, leaves)
+        return _Policy(self._replayed_ledger.plan, self._replayed_ledger)
+
+    async def _find_admitting_plan(
+        self, mirror: SiteMirror, start: int, queries: Sequence[str]
+    ) -> str | None:
+        """Return the plan's digest, if the releases that directly follow `start` include all `queries`.
+
+        Releases only reduce the budget, so the ledger at `start` admitted each of them too.
+        """
+        if self._window <= (mirror.ledger.closed_through or datetime.date.min):
+            return None
+        pending = set(queries)
+        async with contextlib.aclosing(self._iterate_leaves(mirror, start, mirror.ledger.size)) as pages:
+            async for leaves in pages:
+                for leaf in leaves:
+                    if not isinstance(entry := SiteLedger.decode_entry(leaf.entry), ReleaseEntry):
+                        return None
+                    pending.discard(entry.query)
+                    if not pending:
+                        return entry.plan_sha256
+        return None
 
     async def _find_index(self, mirror: SiteMirror, time_seconds: int) -> int:
         """Return the number of entries before `time_seconds`, by an exponential search from the log's end."""
@@ -198,7 +215,9 @@ class _SiteHistory:
                 high = record.start + earlier_count
         return high
 
-    async def _iterate_leaves(self, mirror: SiteMirror, start: int, end: int) -> AsyncIterator[list[Leaf]]:
+    async def _iterate_leaves(
+        self, mirror: SiteMirror, start: int, end: int
+    ) -> AsyncGenerator[list[Leaf], None]:
         segments = self._replica.store.segments.iterate_segments(mirror, start)
         while start < end:
             record = await self._read_next_record(segments)

@@ -8,7 +8,7 @@ import pytest
 
 from egressgate.aggregator.fleet import FleetSite, fetch_fleet_status, summarize_arrivals
 from egressgate.api.vendor import READ_STATUS, StatusRequest
-from egressgate.ledger.commands import Pause, Resume, SetBudget, Withdraw
+from egressgate.ledger.commands import Close, Pause, Resume, SetBudget, Withdraw
 from egressgate.ledger.period import SECONDS_PER_DAY
 from egressgate.shard.missing_sites import COUNT_INTERVAL_SECONDS
 from egressgate.transport.rpc import call_endpoint
@@ -152,3 +152,53 @@ async def test_metric_counts_sites_that_are_overdue_without_a_reason(vendor: Sim
     assert await count_missing_sites(2) == 1
     punctual.append_night(get_window(1))
     assert await count_missing_sites(2.1) == 2
+
+
+@simulate_vendor(site_count=1)
+async def test_metric_counts_an_overdue_site_whose_previous_day_is_withdrawn(vendor: SimulatedVendor) -> None:
+    (site,) = vendor.sites
+    site.append_command(Withdraw(first_window=START_DATE, last_window=START_DATE))
+    await vendor.deliver_log(site)
+    set_day(vendor, 2)
+    await asyncio.sleep(COUNT_INTERVAL_SECONDS + 1)
+    assert vendor.shards[0][0].program.collect_metrics()["shard_missing_sites"] == 1
+
+
+@simulate_vendor(site_count=1)
+async def test_later_release_of_a_cheaper_query_keeps_a_night_out_of_budget(vendor: SimulatedVendor) -> None:
+    (site,) = vendor.sites
+    site.approve_plan(WIDER_PLAN_TOML + b"weight = 100\n")
+    site.append_command(SetBudget(epsilon="8", delta="1e-6", runs_per_period=2))
+    site.append_night()
+    for day in (1, 2, 3):
+        set_day(vendor, day + 1)
+        for query in ("tasks", "update"):
+            site.append_leaf(site.build_release(query, get_window(day)))
+    await vendor.deliver_log(site)
+    assert await fetch_states(vendor, range(4)) == ["delivered", "partial", *["out-of-budget"] * 2]
+
+
+@simulate_vendor(site_count=1)
+async def test_plan_change_keeps_the_state_and_base_versions_of_todays_run(vendor: SimulatedVendor) -> None:
+    (site,) = vendor.sites
+    site.append_leaf(site.build_release("update", base_version=7))
+    site.append_leaf(site.build_release("tasks"))
+    site.approve_plan(PLAN_TOML.replace(b'name = "update"', b'name = "renamed"'))
+    await vendor.deliver_log(site)
+    (status,) = await fetch_fleet_status(vendor.session, START_DATE)
+    assert (status.state, status.unknown_base_versions) == ("delivered", [7])
+
+
+@simulate_vendor(site_count=1)
+async def test_later_delivery_of_a_closed_successor_keeps_past_nights_closed(vendor: SimulatedVendor) -> None:
+    (site,) = vendor.sites
+    await vendor.deliver_log(site)
+    set_day(vendor, 2)
+    site.start_successor()
+    site.approve_plan()
+    site.append_command(Close())
+    await vendor.deliver_log(site)
+    set_day(vendor, 9)
+    site.append_command(Withdraw(last_window=START_DATE))
+    await vendor.deliver_log(site)
+    assert await fetch_states(vendor, range(4, 5)) == ["closed"]

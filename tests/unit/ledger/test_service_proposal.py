@@ -19,14 +19,15 @@ def build_witness(name: str, **fields: bool) -> Witness:
 
 
 def build_group(first_index: int, size: int = 4) -> list[Witness]:
-    return [build_witness(f"vendor/witness-{first_index + offset}") for offset in range(size)]
+    """They have the vendor's name, as its origins do. `VENDOR_KEY` has another, like a key in a token."""
+    return [build_witness(f"egressgate/witness-{first_index + offset}") for offset in range(size)]
 
 
 @pytest.mark.parametrize("seed", range(20))
 def test_proposal_keeps_other_witnesses_and_every_flag(seed: int) -> None:
     source = random.Random(seed)
     own = [
-        build_witness("vendor/witness", is_mandatory=True),
+        build_witness("egressgate/witness", is_mandatory=True),
         build_witness("other/witness-0", is_standard=True),
     ]
     vendors = [

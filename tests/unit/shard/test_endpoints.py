@@ -8,7 +8,9 @@ import pytest
 from msgspec.structs import replace
 
 from egressgate.aggregator.fleet import fetch_fleet_status, propose_plan
+from egressgate.aggregator.inventory import publish_proposal
 from egressgate.api import shard
+from egressgate.api.vendor import ProposalRequest
 from egressgate.api.witness import (
     READ_KNOWN_CHECKPOINTS,
     READ_KNOWN_CHECKPOINTS_BATCH,
@@ -17,6 +19,7 @@ from egressgate.api.witness import (
     LogQueryBatch,
 )
 from egressgate.errors import AuthorizationError, ConflictError, VerificationError
+from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.commands import Close, Pause, PlanProposal, Receipt, SetBudget
 from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.roster import Replica
@@ -238,9 +241,11 @@ async def test_fleet_status_tells_the_states_apart(vendor):
 async def test_proposal_reaches_every_shard_and_an_older_one_cannot_replace_it(vendor):
     plan = parse_plan_toml(PLAN_TOML)
     await propose_plan(vendor.session, vendor.mirrors, plan, VENDOR_KEY, 2000)
+    older_plan = encode_plan(replace(plan, privacy_unit="other"))
+    older_note = PlanProposal(plan_sha256=compute_digest(older_plan), time=1000).sign_note(VENDOR_KEY)
     with pytest.raises(ConflictError):
-        await propose_plan(
-            vendor.session, vendor.mirrors, replace(plan, privacy_unit="other"), VENDOR_KEY, 1000
+        await publish_proposal(
+            vendor.session, vendor.mirrors, ProposalRequest(proposal=older_note, plan=older_plan)
         )
     with pytest.raises(VerificationError, match="signature"):
         await propose_plan(vendor.session, vendor.mirrors, plan, SHARD_KEY, 3000)
@@ -261,3 +266,12 @@ async def test_wrong_shard_clock_affects_only_its_own_receipt(vendor):
         append_update(site, age_days)
         times.append(parse_statement((await vendor.deliver_log(site)).receipt, Receipt).body.time)
     assert times[0] > times[1] == site.time_seconds
+
+
+@simulate_vendor()
+async def test_new_proposal_replaces_one_from_a_clock_that_was_ahead(vendor):
+    plan, site = parse_plan_toml(PLAN_TOML), vendor.sites[0]
+    await propose_plan(vendor.session, vendor.mirrors, replace(plan, privacy_unit="other"), VENDOR_KEY, 2**32)
+    await propose_plan(vendor.session, vendor.mirrors, plan, VENDOR_KEY, 1000)
+    request = shard.MirrorRequest(roster_notes=site.ledger.roster_notes, generation=0)
+    assert (await vendor.call_shard(site, shard.READ_PROPOSAL, request)).plan == encode_plan(plan)

@@ -1,0 +1,74 @@
+"""The operator's copies of its proposals. The services hold them outside any mirrored log."""
+
+from typing import Literal, TypeVar
+
+import msgspec
+
+from egressgate.aggregator.config import OperatorConfig
+from egressgate.api.vendor import ProposalRequest
+from egressgate.errors import InputError
+from egressgate.ledger.service_proposal import ServiceProposal
+from egressgate.ledger.statement import parse_statement
+from egressgate.storage.files import write_file
+
+_PLAN_FILE_NAME = "plan.json"
+_PAGE_FILE_NAME = "services-{}.json"
+
+
+class ArchivedServiceProposal(msgspec.Struct, frozen=True, kw_only=True):
+    note: str
+    replaced_digests: tuple[str, ...] = ()  # Of the notes that were proposed to the site earlier.
+    # What was known at the time of the proposal. A site's log does not show its URLs of the model log.
+    changes_roster: bool = False
+    site_has_model_log_urls: bool = False
+
+    def parse_proposal(self) -> ServiceProposal:
+        return parse_statement(self.note, ServiceProposal).body
+
+
+class _PlanFile(msgspec.Struct, frozen=True):
+    proposal: ProposalRequest | None = None
+    format: Literal[1] = 1
+
+
+class _PageFile(msgspec.Struct, frozen=True):
+    proposals: dict[int, ArchivedServiceProposal] = {}  # By slot.
+    format: Literal[1] = 1
+
+
+Contents = TypeVar("Contents", _PlanFile, _PageFile)
+
+
+class ProposalArchive:
+    """A directory inside the registry. Without a `config`, it is always empty."""
+
+    def __init__(self, config: OperatorConfig | None) -> None:
+        self._directory = config.registry_directory / "proposals" if config else None
+
+    def read_plan(self) -> ProposalRequest | None:
+        return self._read_file(_PLAN_FILE_NAME, _PlanFile).proposal
+
+    def write_plan(self, proposal: ProposalRequest) -> None:
+        self._write_file(_PLAN_FILE_NAME, _PlanFile(proposal))
+
+    def read_page(self, index: int) -> dict[int, ArchivedServiceProposal]:
+        return self._read_file(_PAGE_FILE_NAME.format(index), _PageFile).proposals
+
+    def write_page(self, index: int, proposals: dict[int, ArchivedServiceProposal]) -> None:
+        self._write_file(_PAGE_FILE_NAME.format(index), _PageFile(proposals))
+
+    def list_page_indexes(self) -> list[int]:
+        paths = self._directory.glob(_PAGE_FILE_NAME.format("*")) if self._directory else ()
+        return sorted(int(text) for path in paths if (text := path.stem.partition("-")[2]).isdecimal())
+
+    def _read_file(self, name: str, file_type: type[Contents]) -> Contents:
+        if self._directory is None or not (path := self._directory / name).exists():
+            return file_type()
+        try:
+            return msgspec.json.decode(path.read_bytes(), type=file_type)
+        except (msgspec.DecodeError, UnicodeDecodeError) as error:
+            raise InputError(f"{path} is invalid: {error}; delete it, and propose again") from error
+
+    def _write_file(self, name: str, contents: _PlanFile | _PageFile) -> None:
+        if self._directory is not None:
+            write_file(self._directory / name, msgspec.json.encode(contents))
