@@ -45,7 +45,7 @@ class WitnessService:
         if key.verifier.key_type is not KeyType.COSIGNATURE:
             raise InputError(f"key_file holds {key.verifier.name}, which is not a cosignature key")
         self._logs = LogRegistry(config, key, environment)
-        self._share = FairShare()
+        self._share = FairShare(environment.get_cpu_seconds)
         self._loaded = asyncio.Event()
         self._cosignature_count = 0
         self._router = router = Router()
@@ -95,7 +95,7 @@ class WitnessService:
 
     async def _add_checkpoint(self, request: Request) -> Response:
         submission = parse_add_checkpoint(request.body)
-        note = parse_note(submission.note)
+        note = parse_note(submission.note).add_signatures(())  # One line for each key bounds step 2.
         checkpoint = parse_checkpoint(note.text)
         origin = checkpoint.origin
 
@@ -108,21 +108,31 @@ class WitnessService:
         chain = self._logs.sites[origin].chain
         _authorize_checkpoint(note, chain, request.headers)
 
-        # 3. It extends the cosigned tree (400, 409, 422). No await separates that check from the write.
-        record = rules.record_if_witnessed(self._logs.get_record(origin), note, chain)
-        extended_record, response = self._extend_tree(record, submission, note, checkpoint, chain)
-        self._logs.put_record(extended_record)
+        async def cosign_checkpoint() -> Response:
+            if (newest_chain := self._logs.sites[origin].chain) is not chain:
+                _authorize_checkpoint(note, newest_chain, request.headers)
 
-        # 4. The reply is sent only once its tree is durable, whichever request wrote it.
-        await self._logs.wait_until_durable(origin)
+            # 3. It extends the cosigned tree (400, 409, 422). No await separates that check from the write.
+            record = rules.record_if_witnessed(self._logs.get_record(origin), note, newest_chain)
+            record, response = self._extend_tree(record, submission, note, checkpoint, newest_chain)
+            self._logs.put_record(record)
+
+            # 4. The reply is sent only once its tree is durable, whichever request wrote it.
+            await self._logs.wait_until_durable(origin)
+            return response
+
         # Any reader of a checkpoint can replay it, so a replay does not use the share of new checkpoints.
-        is_replay = extended_record.cosigned == record.cosigned
-        await self._wait_for_turn(origin, "replay" if is_replay else "checkpoint", len(request.body))
-        return response
+        is_new = _is_extension(self._logs.get_record(origin), submission, checkpoint)
+        client = (chain.enrolment.origin, "checkpoint" if is_new else "replay")
+        return await self._share.run_in_turn(client, len(request.body), cosign_checkpoint)
 
-    async def _wait_for_turn(self, origin: str, request_kind: str, size_bytes: int = 0) -> None:
-        """A site has one share for each `request_kind`. All unknown origins count as one site."""
+    async def _wait_for_turn(self, origin: str, request_kind: str) -> None:
+        """A site has one share for each `request_kind`. All unknown origins count as one site.
+
+        A read costs the bytes that the witness holds for the log, which bound its reply.
+        """
         site = self._logs.sites.get(origin)
+        size_bytes = self._logs.count_stored_bytes(origin) if site else 0
         await self._share.wait_for_turn((site and site.chain.enrolment.origin, request_kind), size_bytes)
 
     def _extend_tree(
@@ -172,9 +182,11 @@ class WitnessService:
         return Response(200, record.cosigned.encode(), _TEXT_HEADERS)
 
     async def _add_roster(self, message: messages.AddRoster, request: Request) -> Empty:
-        chain = self._logs.add_chain(message.roster_notes)
-        await self._logs.wait_until_durable(chain.roster.origin)
-        await self._wait_for_turn(chain.roster.origin, "roster", len(request.body))
+        async def store_chain() -> None:
+            await self._logs.wait_until_durable(self._logs.add_chain(message.roster_notes).roster.origin)
+
+        origin = self._logs.verify_admitted_chain(message.roster_notes[:1]).enrolment.origin
+        await self._share.run_in_turn((origin, "roster"), len(request.body), store_chain)
         return Empty()
 
     async def _report_log(self, query: messages.LogQuery, signer: VerifierKey) -> messages.LogReport:
@@ -246,6 +258,17 @@ def _authorize_checkpoint(note: Note, chain: RosterChain, headers: Mapping[str, 
         chain.roster.verify_replica_signatures(note)
     except VerificationError as error:
         raise AuthorizationError(f"under roster epoch {chain.roster.epoch}: {error}") from error
+
+
+def _is_extension(record: LogRecord, submission: AddCheckpoint, checkpoint: Checkpoint) -> bool:
+    cosigned = rules.read_checkpoint(record.origin, record.cosigned)
+    if not submission.old_size == cosigned.size < checkpoint.size:
+        return False
+    try:
+        verify_consistency(cosigned.size, checkpoint.size, submission.proof, cosigned.root, checkpoint.root)
+    except VerificationError:
+        return False
+    return True
 
 
 def _keep_conflict(record: LogRecord, note: Note, chain: RosterChain) -> LogRecord:

@@ -1,21 +1,27 @@
 import asyncio
+import itertools
+from pathlib import Path
+from unittest import mock
 
 import msgspec
 import pytest
 from msgspec.structs import replace
 
 from egressgate.api.witness import READ_KNOWN_CHECKPOINTS, LogQuery
-from egressgate.errors import AuthorizationError, VerificationError
+from egressgate.errors import AuthorizationError, UnavailableError, VerificationError
 from egressgate.ledger.chain import verify_chain
 from egressgate.ledger.roster import Replica, TreeHead
+from egressgate.tlog import keys
 from egressgate.tlog.keys import KeyType, generate_signing_key
 from egressgate.tlog.note import NoteSignature, parse_note, parse_signature_lines, verify_signatures
 from egressgate.tlog.witness_protocol import SIZE_CONTENT_TYPE, AddCheckpoint
+from egressgate.transport.config import TlsConfig
 from egressgate.transport.rpc import call_endpoint
-from egressgate.witness.rules import MAX_CONFLICT_COUNT
-from egressgate.witness.store import Conflict
+from egressgate.witness.config import WitnessConfig
+from egressgate.witness.rules import MAX_CONFLICT_COUNT, record_if_witnessed
+from egressgate.witness.store import Conflict, LogRecord
 from tests.simulation.runtime.loop import run_simulation
-from tests.support.site_log import START_TIME_SECONDS, WITNESS_KEYS, derive_key
+from tests.support.site_log import START_TIME_SECONDS, VENDOR_KEY, WITNESS_KEYS, derive_key
 from tests.unit.witness.fleet import WITNESS_URLS, Fleet, SubmittingLog, wait_until, with_fleet
 
 
@@ -30,7 +36,8 @@ def test_replayed_checkpoints_wait_and_new_ones_do_not() -> None:
         await wait_until(replays[0].done)
         assert (await fleet.submit_checkpoint(0, log.build_submission(3, 7))).status == 200
         assert loop.time() - start_time < 0.01 and not replays[-1].done()  # The clock is virtual.
-        assert {response.status for response in await asyncio.gather(*replays)} == {200}
+        # A replay that has waited is answered from the larger tree.
+        assert {each.body for each in await asyncio.gather(*replays) if each.status != 200} == {b"7\n"}
 
     run_simulation(run())
 
@@ -218,3 +225,42 @@ async def test_only_configured_vendors_and_owners_are_admitted(fleet: Fleet, log
     await fleet.cosign_tree(log, [0], 0, 5)
     with pytest.raises(AuthorizationError, match="site-0001"):
         await fleet.add_roster(0, SubmittingLog("site-0001").roster_notes)
+
+
+def test_cpu_time_of_checkpoints_and_refused_rosters_is_charged_before_further_work() -> None:
+    async def run() -> None:
+        fleet, log = Fleet(), SubmittingLog()
+        for index in range(4):
+            await fleet.start_witness(index)
+        await fleet.cosign_tree(log, [0], 0, 3)
+        fleet.services[0]._share._get_cpu_seconds = itertools.count().__next__
+        replay = log.build_submission(3, 3)
+        assert [(await fleet.submit_checkpoint(0, replay)).status for _ in range(2)] == [200, 503]
+        assert fleet.services[0].collect_metrics()["witness_cosignatures_total"] == 2
+        for error_type in (VerificationError, UnavailableError):
+            with pytest.raises(error_type):
+                await fleet.add_roster(0, log.roster_notes * 2)
+        await fleet.cosign_tree(SubmittingLog("other"), [0], 0, 3)
+
+    run_simulation(run())
+
+
+def test_invalid_witness_lines_are_verified_once_for_the_whole_chain() -> None:
+    log = SubmittingLog()
+    for _ in range(5):
+        log.builder.append_roster()
+        log.builder.append_handover()
+    lines = [NoteSignature(key.verifier.name, key.verifier.key_id, bytes(72)) for key in WITNESS_KEYS]
+    note, record = parse_note(log.sign_note(3)).add_signatures(lines), LogRecord(origin=log.origin)
+    with mock.patch.object(keys, "is_valid_signature", wraps=keys.is_valid_signature) as verification:
+        assert record_if_witnessed(record, note, log.builder.ledger.chain) is record
+    assert verification.call_count < 2 * len(note.signatures)
+
+
+def test_configuration_without_peer_urls_is_refused() -> None:
+    fields = {"name": "witness", "listen": "127.0.0.1:1", "vendor_keys": (VENDOR_KEY.verifier.encode(),)}
+    fields |= {name: Path(name) for name in ("data_directory", "runtime_directory", "key_file")}
+    fields["tls"] = TlsConfig(ca_file=Path(), certificate_file=Path(), key_file=Path())
+    assert msgspec.convert(fields | {"peer_urls": []}, WitnessConfig).peer_urls == ()
+    with pytest.raises(msgspec.ValidationError, match="peer_urls"):
+        msgspec.convert(fields, WitnessConfig)
