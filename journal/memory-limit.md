@@ -31,3 +31,9 @@ is instead an open-addressing set of the 64-bit keyed hashes that the rows alrea
 with a probability of n / 2^63. It is read by the outcome readers, so there is no second definition of a label. On a busy machine, 5,000,000 labels in CSV
 added up to 1.6 s and 100 MiB to the reference site. It matches on the spelling, not the folded key: otherwise an agent could make any
 registered unit ambiguous by adding another spelling.
+
+## What a reader holds
+
+Pages, footers and the listing also take memory, so `estimate_overhead` takes them from the sums. A Parquet cell of 100 million list elements peaked at 2,208 MiB, and
+a label of 600 MB at 4,110 MiB. Hence the forecast of 22 bytes for an element, and of 5 for a byte of text beside its page and dictionary. The entries whose names
+end in `_memory` or `_memory_limit` have each case.

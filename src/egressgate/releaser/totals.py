@@ -36,7 +36,7 @@ from egressgate.releaser.sums.accumulator import Accumulator
 from egressgate.releaser.sums.batches import EncodedBatch
 from egressgate.releaser.sums.layout import Layout, compile_layout
 from egressgate.releaser.sums.register import UNREGISTERED_STATUS, load_register
-from egressgate.releaser.sums.resources import choose_thread_count, divide_memory
+from egressgate.releaser.sums.resources import choose_thread_count, divide_memory, estimate_overhead
 
 
 def compute_totals(
@@ -104,8 +104,13 @@ def compute_file_totals(
     is_prefetching = any(segment.prefetched_ranges for segment in segments)
     if thread_count is None:
         thread_count = choose_thread_count(files, len(segments), options.memory_limit_mib, is_prefetching)
-    register_size_bytes = len(register.hash_set) if register else 0
-    budget = divide_memory(options.memory_limit_mib, thread_count, register_size_bytes, is_prefetching)
+    overhead_bytes = (len(register.hash_set) if register else 0) + estimate_overhead(
+        len(files),
+        [segment.metadata_size_bytes for segment in segments],
+        max((segment.page_memory_bytes for segment in segments), default=0),
+        thread_count,
+    )
+    budget = divide_memory(options.memory_limit_mib, thread_count, overhead_bytes, is_prefetching)
 
     def read_unit_hashes(file: OutcomeFile, limit: int) -> set[int]:
         hashes: set[int] = set()

@@ -217,3 +217,18 @@ def test_partition_directory_supplies_a_column_that_the_file_lacks(tmp_path: Pat
         (tmp_path / directory).mkdir(parents=True)
         write_table(tmp_path / directory / f"a.{file_format}", columns)
     assert compute_values(plan, tmp_path) == {"q": [43], "rows": [6]}
+
+
+@pytest.mark.xfail(
+    strict=True, reason="a day that is held back for its cells tells the vendor about one unit"
+)
+def test_day_without_a_readable_value_is_not_spent_on_noise(tmp_path: Path) -> None:
+    (tmp_path / "a.csv").write_text("unit,x\na,Decimal<1.5>\n")
+    with pytest.raises(InputError):
+        compute_totals(PLAN, tmp_path, is_unattended=True)
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="the row has the bytes of a second header")
+def test_row_whose_unit_and_other_cells_are_all_column_names_holds_no_day_back(tmp_path: Path) -> None:
+    (tmp_path / "a.csv").write_bytes(build_csv("x,unit,note"))
+    assert compute_totals(PLAN, tmp_path, is_unattended=True).diagnostics.queries["q"].used_row_count == 2

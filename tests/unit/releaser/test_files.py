@@ -126,7 +126,7 @@ def test_gzip_gives_the_clean_result_unless_truncated(tmp_path: Path, file_forma
     [
         ("a.csv", f"Outcomes of {MARKER}\n\n{CSV}".encode(), "no title above it"),
         ("a.csv", CSV.replace(",", ";").replace("1.5", "1,500").encode(), "decimal comma"),
-        ("a.csv", CSV.replace("1.5", '"1,234.5"').encode(), "digit grouping"),
+        ("a.csv", CSV.replace("1.5", '"1,234"').encode(), "digit grouping"),
         ("a.csv", CSV.replace("1.5", "$1.50").encode(), "currency"),
         ("a.csv", CSV.replace("1.5", "\uff11\uff0e\uff15").encode(), "display format"),
         ("a.csv", CSV.replace("1.5", "1,5").encode(), "line 2: a row and the header differ in field count"),

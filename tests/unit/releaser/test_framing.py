@@ -256,3 +256,26 @@ def test_row_with_a_number_is_data_although_its_unit_is_a_column_name(tmp_path: 
     with mock.patch("egressgate.releaser.readers.row_splitter._Header.is_data_row") as is_data_row:
         assert compute_total(tmp_path / "a.csv", text, is_unattended=False) == 1
     is_data_row.assert_not_called()
+
+
+@pytest.mark.parametrize(
+    ("text", "decimal_mark", "expected_value"),
+    [
+        ("1,234.5", None, 1234.5),
+        ("-1,234,567", ".", -1234567),
+        ("1.234,5", ",", 1234.5),
+        ("1,234.5", ",", 0),
+        *(
+            (text, ".", 0)
+            for text in ("1,234", "1.234,5", "1,23.5", "1,2345.5", "0,234.5", "1234,567.5", "1,234.")
+        ),
+    ],
+)
+def test_grouped_digits_are_read_only_if_the_cell_is_unambiguous(
+    tmp_path: Path, text: str, decimal_mark: Any, expected_value: float
+) -> None:
+    (tmp_path / "a.csv").write_text(f'unit,x\na,"{text}"\n')
+    query = Query(name="q", kind="sum", column="x", clip_norm=2**21)
+    totals = compute_totals(build_plan(query), tmp_path, decimal_mark=decimal_mark, is_unattended=True)
+    assert decode_values(query, totals.payloads["q"])[0] == expected_value
+    assert ("display_format" in totals.diagnostics.causes) == (expected_value == 0)

@@ -5,7 +5,7 @@ import threading
 import time
 from collections import Counter
 from collections.abc import Iterable
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 from unittest import mock
 
@@ -15,7 +15,7 @@ import pytest
 
 from benchmarks import workload
 from egressgate.errors import FileChangedError, InputError
-from egressgate.releaser.readers._parquet_footer import list_column_chunks
+from egressgate.releaser.readers.parquet_metadata import Footer, parse_row_group
 from egressgate.releaser.sources.concurrency import map_requests
 from egressgate.releaser.sources.local_store import LOCAL_STORE
 from egressgate.releaser.sources.prefetch import MAX_BLOCK_SIZE_BYTES, PrefetchedFile, Prefetcher
@@ -271,10 +271,18 @@ def test_footer_parser_agrees_with_pyarrow_and_survives_damage(use_dictionary: b
             chunk = metadata.row_group(group_index).column(index)
             start = chunk.dictionary_page_offset or chunk.data_page_offset
             expected.append((group_index, index, start, chunk.total_compressed_size))
-    footer, generator = data.to_pybytes()[-8 - metadata.serialized_size : -8], random.Random(1)
-    assert list_column_chunks(footer) == expected
-    assert list_column_chunks(b"\x19" * 2**20) == list_column_chunks(b"\x1c" * 2**20) == []
+    groups = list(Footer(pa.BufferReader(data), data.size).iterate_row_groups())
+    leaves, generator = [(index, "") for index in range(metadata.num_columns)], random.Random(1)
+    assert expected == [
+        (group_index, index, chunk.stored.start, len(chunk.stored))
+        for group_index, group in enumerate(groups)
+        for index, chunk in enumerate(parse_row_group(group, leaves).chunks)
+    ]
+    for byte in (b"\x19", b"\x1c"):
+        with pytest.raises(ValueError, match="malformed"):
+            parse_row_group(byte * 2**20, leaves)
     for _ in range(3000):
-        offset = generator.randrange(len(footer))
-        damaged = footer[:offset] + generator.randbytes(4) + footer[offset + generator.choice([4, 2**20]) :]
-        assert all(min(chunk) >= 0 for chunk in list_column_chunks(damaged))
+        offset = generator.randrange(len(group := groups[0]))
+        damaged = group[:offset] + generator.randbytes(4) + group[offset + generator.choice([4, 2**20]) :]
+        with suppress(ValueError, EOFError):
+            assert all(chunk.stored.start >= 0 for chunk in parse_row_group(damaged, leaves).chunks)

@@ -325,21 +325,21 @@ def test_native_folding_agrees_with_the_model_for_every_character_of_three_bytes
 
 
 @pytest.mark.parametrize("label_column", ["unit", "label"])
-def test_parquet_dictionary_of_units_is_decoded_once_per_row_group(
+def test_parquet_dictionary_of_units_is_not_rebuilt_for_each_batch(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, label_column: str
 ) -> None:
-    """Decoding it for each batch would take time quadratic in the row count."""
+    """That would take time quadratic in the row count."""
     query = Query(name="q", kind="sum", column="x", clip_norm=512, where={label_column: (1, 2)})
     units = pa.array([str(row % 5) for row in range(50)])
     table = pa.table({"unit": units, "label": units, "x": range(50)})
     expected = compute_totals(build_plan(query), write_table(tmp_path / "a.arrow", table))
     pq.write_table(table.set_column(0, "unit", units.dictionary_encode()), tmp_path / "b.parquet", 30)
     monkeypatch.setattr("egressgate.releaser.readers.base.BATCH_VALUE_COUNT", 21)
-    with mock.patch.object(
-        pq.ParquetFile, "iter_batches", autospec=True, side_effect=pq.ParquetFile.iter_batches
-    ) as spy:
+    with mock.patch("egressgate.releaser.sums.batches.encode_units", side_effect=encode_units) as spy:
         assert compute_totals(build_plan(query), tmp_path / "b.parquet") == expected
-    assert [call.args[1] for call in spy.call_args_list if "unit" in call.args[3]] == [30, 20]
+    assert {pa.types.is_dictionary(call.args[0].type) for call in spy.call_args_list} == {
+        label_column == "unit"
+    }
 
 
 @pytest.mark.parametrize("text_type", [pa.string(), pa.string_view()])

@@ -174,6 +174,33 @@ static RowStatus read_element(const NumberFormat *format, Span *element, double 
     return ROW_NOT_A_NUMBER;
 }
 
+/* Read 1,234.5 or 1,234,567 if `mark` is a point. A single separator, as in 1,234, may be a decimal mark. */
+static bool read_grouped_number(Span cell, char mark, double *value) {
+    char number[64], *next = number, separator = mark == '.' ? ',' : '.';
+    if (cell.size_bytes == 0 || cell.size_bytes > sizeof number) return false;
+    const char *text = cell.start, *end = text + cell.size_bytes, *first = text + (*text == '-' || *text == '+');
+    while (text < end && (text < first || is_digit(*text))) *next++ = *text++;
+    if (text == first || text - first > 3 || *first == '0') return false;
+    size_t group_count = 0;
+    for (; end - text >= 4 && *text == separator; text += 4, next += 3, group_count++) {
+        if (!is_digit(text[1]) || !is_digit(text[2]) || !is_digit(text[3])) return false;
+        memcpy(next, text + 1, 3);
+    }
+    if (end - text > 1 && *text == mark && group_count > 0) {
+        for (*next++ = '.', text++; text < end && is_digit(*text);) *next++ = *text++;
+    } else if (group_count < 2) {
+        return false;
+    }
+    return text == end && read_number(&(NumberFormat){.has_decimal_point = true}, number, next, value) == next;
+}
+
+static RowStatus read_scalar(const NumberFormat *format, Span *cell, double *value) {
+    RowStatus status = read_element(format, cell, value);
+    if (status != ROW_NOT_A_NUMBER) return status;
+    /* With both marks, 1.234,5 must stay an anomaly: it shows that the file's 1.234 is misread. */
+    return read_grouped_number(*cell, format->has_decimal_point ? '.' : ',', value) ? ROW_USED : status;
+}
+
 /* Vectors, such as `[1, 2]`, `{1,2}`, `[1. 2.]` or `1;2` */
 
 static Span trim_brackets(Span cell) {
@@ -258,7 +285,7 @@ static RowStatus read_cell(NumberColumn *column, size_t row, UnalignedFloat64 *v
         status = read_vector(&column->format, &cell, values, length);
     } else {
         double value = 0;
-        status = read_element(&column->format, &cell, &value);
+        status = read_scalar(&column->format, &cell, &value);
         *values = value, *length = 1;
     }
     if (status == ROW_NOT_A_NUMBER) {

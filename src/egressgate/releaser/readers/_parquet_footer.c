@@ -1,4 +1,4 @@
-/* Finds the column chunks in a Parquet footer (see _parquet_footer.pyi). */
+/* Reads the Thrift structures of Parquet's footers and page headers (see _parquet_footer.pyi). */
 #define PY_SSIZE_T_CLEAN
 #include <Python.h>
 #include <stdint.h>
@@ -8,21 +8,28 @@ enum { MAX_DEPTH = 32 };
 /* The types of Thrift's compact protocol that parquet.thrift uses. */
 enum { STOP, BOOLEAN_TRUE, BOOLEAN_FALSE, BYTE, I16, I32, I64, DOUBLE, BINARY, LIST, STRUCT = 12 };
 
-/* The structures from the root to a chunk's metadata, and the ID of the field that leads to the next one. */
-enum { FILE_METADATA, ROW_GROUP, COLUMN_CHUNK, COLUMN_METADATA, OTHER_LEVEL };
-static const uint64_t CHILD_FIELD_IDS[COLUMN_METADATA] = {4, 1, 3};
-enum { COMPRESSED_SIZE_ID = 7, DATA_OFFSET_ID = 9, DICTIONARY_OFFSET_ID = 11 };
-
 typedef struct {
-    const uint8_t *next, *end; /* After an error, `next` is `end`, which ends every loop. */
-    Py_ssize_t indexes[OTHER_LEVEL + 1]; /* Of the current element in the list of each level. */
-    PyObject *chunks;
+    const uint8_t *start, *next, *end; /* After an error, `next` is `end`, which ends every loop. */
+    PyObject *error_type;
 } Parser;
 
-static uint8_t read_byte(Parser *parser) { return parser->next < parser->end ? *parser->next++ : STOP; }
+static void record_error(Parser *parser, PyObject *error_type) {
+    if (parser->error_type == NULL) parser->error_type = error_type;
+    parser->next = parser->end;
+}
 
 static void skip_bytes(Parser *parser, uint64_t count) {
-    parser->next = count < (uint64_t)(parser->end - parser->next) ? parser->next + count : parser->end;
+    if (count <= (uint64_t)(parser->end - parser->next)) {
+        parser->next += count;
+    } else {
+        record_error(parser, PyExc_EOFError);
+    }
+}
+
+static uint8_t read_byte(Parser *parser) {
+    uint8_t byte = parser->next < parser->end ? *parser->next : STOP;
+    skip_bytes(parser, 1);
+    return byte;
 }
 
 static uint64_t read_varint(Parser *parser) {
@@ -39,60 +46,90 @@ static uint64_t read_zigzag(Parser *parser) {
     return (value >> 1) ^ -(value & 1);
 }
 
-static void read_struct(Parser *parser, int level, int depth);
+/* Return the type of the field after the one with `id`, and update `id`. */
+static int read_field_header(Parser *parser, uint64_t *id) {
+    uint8_t header = read_byte(parser);
+    if ((header & 15) != STOP) *id = header >> 4 ? *id + (header >> 4) : read_zigzag(parser);
+    return header & 15;
+}
 
-/* Return the value if it is an integer. `level` is that of a structure, or of the structures in a list. */
-static uint64_t read_value(Parser *parser, int type, int level, int depth) {
-    if (type >= I16 && type <= I64) return read_zigzag(parser);
-    if (type >= BOOLEAN_TRUE && type <= BINARY) {
-        skip_bytes(parser, type == BINARY ? read_varint(parser) : type == DOUBLE ? 8 : 1);
-    } else if (type == LIST && depth < MAX_DEPTH) {
-        uint8_t header = read_byte(parser);
-        uint64_t count = header >> 4 == 15 ? read_varint(parser) : (uint64_t)header >> 4;
-        for (uint64_t index = 0; index < count && parser->next < parser->end; index++) {
-            parser->indexes[level] = (Py_ssize_t)index;
-            read_value(parser, header & 15, level, depth + 1);
-        }
-    } else if (type == STRUCT && depth < MAX_DEPTH) {
-        read_struct(parser, level, depth + 1);
+/* Return the type of the items. A Boolean item takes a byte, whereas the value of a Boolean field is its type. */
+static int read_list_header(Parser *parser, uint64_t *count) {
+    uint8_t header = read_byte(parser), type = header & 15;
+    *count = header >> 4 == 15 ? read_varint(parser) : (uint64_t)header >> 4;
+    return type == BOOLEAN_TRUE || type == BOOLEAN_FALSE ? BYTE : type;
+}
+
+static void skip_value(Parser *parser, int type, int depth) {
+    uint64_t count, id = 0;
+    if (type >= I16 && type <= I64) {
+        read_varint(parser);
+    } else if (type >= BOOLEAN_TRUE && type <= BINARY) {
+        skip_bytes(parser, type == BINARY ? read_varint(parser) : type == DOUBLE ? 8 : type == BYTE);
+    } else if (type == LIST && depth > 0) {
+        for (type = read_list_header(parser, &count); count > 0 && !parser->error_type; count--)
+            skip_value(parser, type, depth - 1);
+    } else if (type == STRUCT && depth > 0) {
+        while ((type = read_field_header(parser, &id)) != STOP) skip_value(parser, type, depth - 1);
     } else {
-        parser->next = parser->end;
+        record_error(parser, PyExc_ValueError);
     }
-    return 0;
 }
 
-static void append_chunk(Parser *parser, const unsigned long long *fields) {
-    unsigned long long start = fields[DICTIONARY_OFFSET_ID];
-    if (start == 0 || start > fields[DATA_OFFSET_ID]) start = fields[DATA_OFFSET_ID];
-    PyObject *chunk = Py_BuildValue("nnKK", parser->indexes[ROW_GROUP], parser->indexes[COLUMN_CHUNK], start,
-                                    fields[COMPRESSED_SIZE_ID]);
-    if (chunk == NULL || PyList_Append(parser->chunks, chunk) < 0) parser->next = parser->end;
-    Py_XDECREF(chunk);
+static PyObject *build_value(Parser *parser, int type, int depth);
+
+static PyObject *build_list(Parser *parser, int depth) {
+    PyObject *items = PyList_New(0);
+    uint64_t count;
+    for (int type = read_list_header(parser, &count); items != NULL && count > 0 && !parser->error_type; count--) {
+        PyObject *item = build_value(parser, type, depth);
+        if (item == NULL || PyList_Append(items, item) < 0) Py_CLEAR(items);
+        Py_XDECREF(item);
+    }
+    return items;
 }
 
-static void read_struct(Parser *parser, int level, int depth) {
-    unsigned long long fields[DICTIONARY_OFFSET_ID + 1] = {0};
+static PyObject *build_struct(Parser *parser, int depth) {
+    PyObject *fields = PyDict_New();
     uint64_t id = 0;
-    for (uint8_t header; ((header = read_byte(parser)) & 15) != STOP;) {
-        id = header >> 4 ? id + (header >> 4) : read_zigzag(parser);
-        if ((header & 15) <= BOOLEAN_FALSE) continue; /* The value of a Boolean field is its type. */
-        int child_level = level < COLUMN_METADATA && id == CHILD_FIELD_IDS[level] ? level + 1 : OTHER_LEVEL;
-        uint64_t value = read_value(parser, header & 15, child_level, depth);
-        if (id <= DICTIONARY_OFFSET_ID) fields[id] = value;
+    for (int type; fields != NULL && (type = read_field_header(parser, &id)) != STOP;) {
+        PyObject *value = build_value(parser, type, depth);
+        PyObject *key = value == NULL ? NULL : PyLong_FromUnsignedLongLong(id);
+        if (key == NULL || PyDict_SetItem(fields, key, value) < 0) Py_CLEAR(fields);
+        Py_XDECREF(key);
+        Py_XDECREF(value);
     }
-    if (level == COLUMN_METADATA) append_chunk(parser, fields);
+    return fields;
 }
 
-static PyObject *list_column_chunks(PyObject *Py_UNUSED(module), PyObject *footer) {
-    const uint8_t *start = (const uint8_t *)PyBytes_AsString(footer);
-    if (start == NULL) return NULL;
-    Parser parser = {.next = start, .end = start + PyBytes_GET_SIZE(footer), .chunks = PyList_New(0)};
-    if (parser.chunks != NULL) read_struct(&parser, FILE_METADATA, 0);
-    if (PyErr_Occurred()) Py_CLEAR(parser.chunks);
-    return parser.chunks;
+static PyObject *build_value(Parser *parser, int type, int depth) {
+    if (type == BOOLEAN_TRUE || type == BOOLEAN_FALSE) return PyBool_FromLong(type == BOOLEAN_TRUE);
+    if (type >= I16 && type <= I64) return PyLong_FromLongLong((long long)read_zigzag(parser));
+    if (type == LIST && depth > 0) return build_list(parser, depth - 1);
+    if (type == STRUCT && depth > 0) return build_struct(parser, depth - 1);
+    Parser content = *parser;
+    if (type == BINARY) read_varint(&content);
+    skip_value(parser, type, MAX_DEPTH);
+    return PyObject_CallFunction((PyObject *)&PySlice_Type, "nn", content.next - parser->start,
+                                 parser->next - parser->start);
 }
 
-static PyMethodDef METHODS[] = {{"list_column_chunks", list_column_chunks, METH_O, NULL}, {0}};
+static PyObject *read_value(PyObject *Py_UNUSED(module), PyObject *arguments) {
+    const uint8_t *data;
+    Py_ssize_t size_bytes, offset;
+    int type, depth;
+    if (!PyArg_ParseTuple(arguments, "y#nii", &data, &size_bytes, &offset, &type, &depth)) return NULL;
+    Parser parser = {data, data, data + size_bytes, NULL};
+    skip_bytes(&parser, (uint64_t)offset);
+    PyObject *value = build_value(&parser, type, depth < MAX_DEPTH ? depth : MAX_DEPTH);
+    if (value == NULL) return NULL;
+    if (parser.error_type == NULL) return Py_BuildValue("Nn", value, parser.next - data);
+    Py_DECREF(value);
+    PyErr_SetString(parser.error_type, "a Thrift structure is truncated or malformed");
+    return NULL;
+}
+
+static PyMethodDef METHODS[] = {{"read_value", read_value, METH_VARARGS, NULL}, {0}};
 static PyModuleDef MODULE = {PyModuleDef_HEAD_INIT, .m_name = "_parquet_footer", .m_methods = METHODS};
 
 PyMODINIT_FUNC PyInit__parquet_footer(void) { return PyModuleDef_Init(&MODULE); }

@@ -1,5 +1,8 @@
-def list_column_chunks(footer: bytes, /) -> list[tuple[int, int, int, int]]:
-    """Return the row group index, column index, offset and size of each chunk in a Parquet footer.
+from typing import Any
 
-    No number is negative. A damaged footer gives the chunks before the damage, or arbitrary ones.
+def read_value(data: bytes, offset: int, type_code: int, depth: int, /) -> tuple[Any, int]:
+    """Return the value of Thrift's compact protocol at `offset`, and its end.
+
+    A struct is a dict by field ID. A binary, a double, and a list or struct that is nested in `depth` others,
+    is the slice of `data` that holds it. Raises EOFError if `data` ends first, or else ValueError.
     """

@@ -73,7 +73,7 @@ def read_messages(content: FileRange) -> tuple[pa.Schema, list[Table], Iterator[
         schema, schema_table = read_footer_schema(footer), Table(footer).read_table(FOOTER_SCHEMA)
         messages = _iterate_blocks(content, Table(footer))
     else:
-        metadata, offset = _read_metadata(content, 0)
+        metadata, offset = read_metadata(content, 0)
         schema, schema_table = read_message_schema(metadata), Table(metadata).read_table(MESSAGE_HEADER)
         messages = _iterate_stream(content, offset)
     if schema_table.read_integer(_SCHEMA_ENDIANNESS, "<h"):
@@ -84,7 +84,7 @@ def read_messages(content: FileRange) -> tuple[pa.Schema, list[Table], Iterator[
 def _iterate_blocks(content: FileRange, footer: Table) -> Iterator[Message]:
     for index in (_FOOTER_DICTIONARIES, _FOOTER_BATCHES):
         for offset, metadata_size_bytes, body_size_bytes in footer.read_structs(index, _BLOCK_CODES):
-            metadata, body_start = _read_metadata(content, offset)
+            metadata, body_start = read_metadata(content, offset)
             message = _parse_message(content, metadata, body_start)
             expected = (index == _FOOTER_DICTIONARIES, offset + metadata_size_bytes, body_size_bytes)
             if (message.is_dictionary, body_start, message.body.size_bytes) != expected:
@@ -95,7 +95,7 @@ def _iterate_blocks(content: FileRange, footer: Table) -> Iterator[Message]:
 def _iterate_stream(content: FileRange, offset: int) -> Iterator[Message]:
     """Unlike pyarrow, refuse a stream that was cut between two batches, or has data after its end."""
     while offset + 8 <= content.size_bytes:
-        metadata, offset = _read_metadata(content, offset)
+        metadata, offset = read_metadata(content, offset)
         if not metadata:
             if offset != content.size_bytes:
                 raise InputError(
@@ -107,7 +107,7 @@ def _iterate_stream(content: FileRange, offset: int) -> Iterator[Message]:
     raise InputError("the Arrow stream has no end marker; it is truncated, or its writer was not closed")
 
 
-def _read_metadata(content: FileRange, offset: int) -> tuple[bytes, int]:
+def read_metadata(content: FileRange, offset: int) -> tuple[bytes, int]:
     """Return a Message table, which is empty at the end of a stream, and the offset that follows it."""
     prefix = content.read_bytes(offset, 8)
     prefix = prefix if prefix.startswith(CONTINUATION_MARKER) else prefix[:4]  # The legacy format has none.

@@ -14,6 +14,7 @@ from egressgate.releaser.readers.workers import Workers
 from egressgate.releaser.sources.outcome_file import OutcomeFile
 from egressgate.releaser.sums.batches import EncodedBatch
 from egressgate.releaser.sums.layout import Layout
+from egressgate.releaser.sums.resources import BASE_SIZE_BYTES
 
 Batches = Iterator[EncodedBatch]
 
@@ -29,7 +30,7 @@ BATCH_VALUE_COUNT = 2**21
 class Reader(Protocol):
     """The module of one file format."""
 
-    def list_segments(self, file: OutcomeFile, layout: Layout) -> list[Segment]: ...
+    def list_segments(self, file: OutcomeFile, layout: Layout) -> Sequence[Segment]: ...
 
     def read_small_file(
         self, file: OutcomeFile, layout: Layout, anomalies: list[Anomaly]
@@ -59,14 +60,18 @@ class DamagedFileError(ValueError):
 
 
 def get_batch_row_count(layout: Layout) -> int:
-    return max(1, min(32_768, BATCH_VALUE_COUNT // layout.values_per_row))
+    return count_batch_rows(layout.values_per_row)
+
+
+def count_batch_rows(values_per_row: int) -> int:
+    return max(1, min(32_768, BATCH_VALUE_COUNT // values_per_row))
 
 
 def check_decoded_size(description: str, size_bytes: int, layout: Layout) -> None:
     """Refuse what cannot be decoded in pieces and would get the process killed, with every other day."""
-    if size_bytes > layout.options.memory_limit_mib * 2**20:
+    if (size_mib := (BASE_SIZE_BYTES + size_bytes) // 2**20) > layout.options.memory_limit_mib:
         raise InputError(
-            f"{description} needs about {size_bytes // 2**20} MiB to decode, which exceeds memory_limit_mib; "
+            f"{description} needs about {size_mib} MiB to decode, which exceeds memory_limit_mib; "
             "raise that in releaser.toml, or write the file in smaller pieces and without oversized cells"
         )
 

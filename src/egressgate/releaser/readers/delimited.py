@@ -10,7 +10,7 @@ import csv
 import re
 from collections.abc import Callable, Iterator
 from functools import partial
-from itertools import dropwhile, islice
+from itertools import chain, dropwhile, islice
 
 import pyarrow as pa
 
@@ -33,7 +33,7 @@ from egressgate.releaser.readers.row_splitter import (
     find_malformed_line,
     split_columns,
 )
-from egressgate.releaser.readers.text import read_chunks, repair_encoding
+from egressgate.releaser.readers.text import divide_lines, read_chunks, repair_encoding
 from egressgate.releaser.readers.workers import Workers
 from egressgate.releaser.sources.outcome_file import OutcomeFile
 from egressgate.releaser.sums.batches import EncodedBatch, encode_batch
@@ -76,7 +76,8 @@ def _read_batches(file: OutcomeFile, layout: Layout, workers: Workers) -> Batche
 
 def _split_file(file: OutcomeFile, layout: Layout) -> Iterator[tuple[Block, _BlockParser]]:
     with file.open_stream() as stream:
-        splitter = RowSplitter(read_chunks(stream))
+        pieces = (divide_lines(chunk, 1, len(layout.column_names)) for chunk in read_chunks(stream))
+        splitter = RowSplitter(text for text, _ in chain.from_iterable(pieces))
         header_line = _read_header(splitter.read_lines())
         if not (header := header_line.rstrip(b"\r\n")):
             return  # pandas and Spark write no header for a part without rows.

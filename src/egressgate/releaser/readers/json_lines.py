@@ -9,7 +9,6 @@ import re
 from collections.abc import Callable, Iterator
 from decimal import Decimal
 from functools import lru_cache, partial
-from itertools import islice
 
 import pyarrow as pa
 
@@ -18,7 +17,13 @@ from egressgate.privacy.plan import normalize_label
 from egressgate.releaser._kernel import count_byte, split_json_lines
 from egressgate.releaser.causes import MAX_ROW_SIZE_BYTES, Anomaly, Cause, FramingFault
 from egressgate.releaser.readers.base import Batches, Segment, get_columns, get_partition_values
-from egressgate.releaser.readers.text import LINE_ENDING_PATTERN, count_lines, read_chunks, repair_encoding
+from egressgate.releaser.readers.text import (
+    LINE_ENDING_PATTERN,
+    count_lines,
+    divide_lines,
+    read_chunks,
+    repair_encoding,
+)
 from egressgate.releaser.readers.workers import Workers
 from egressgate.releaser.sources.file_names import split_file_name
 from egressgate.releaser.sources.outcome_file import OutcomeFile
@@ -28,8 +33,6 @@ from egressgate.releaser.sums.layout import LabelColumn, Layout
 from egressgate.releaser.sums.rows import build_text_array, view_texts
 
 LINE_ROW, _LINE_BLANK, _LINE_MALFORMED, _LINE_OVERSIZED = range(4)  # As in native/json_scan.h.
-# An absent key takes no byte of the text, but about 30 bytes of memory, like any other cell.
-MAX_BLOCK_CELL_COUNT = 2**19
 _MAX_KEY_SIZE_BYTES = 2**14  # A column's name has at most 256 characters, before any escapes.
 _SCALAR_DECODER = json.JSONDecoder(parse_int=str, strict=False)
 _NESTED_DECODER = json.JSONDecoder(parse_int=Decimal, strict=False)
@@ -82,24 +85,8 @@ def _number_blocks(chunks: Iterator[bytes], file: OutcomeFile, layout: Layout) -
             or (not line_count and text.strip() and split_file_name(file.path)[1] == ".json")
         ):
             raise InputError(f"no rows with {layout.unit_column!r}: {FramingFault.JSON_DOCUMENT}")
-        yield from divide_lines(text, line_number, line_count, layout)
+        yield from divide_lines(text, line_number, len(layout.column_names))
         line_number += line_count
-
-
-def divide_lines(
-    text: bytes, line_number: int, line_count: int, layout: Layout
-) -> Iterator[tuple[bytes, int]]:
-    """Yield blocks of at most MAX_BLOCK_CELL_COUNT cells, each with the number of its first line."""
-    start = 0
-    if line_count * len(layout.column_names) > MAX_BLOCK_CELL_COUNT:
-        block_line_count = max(1, MAX_BLOCK_CELL_COUNT // len(layout.column_names))
-        for ending in islice(
-            LINE_ENDING_PATTERN.finditer(text), block_line_count - 1, None, block_line_count
-        ):
-            yield text[start : ending.end()], line_number
-            start, line_number = ending.end(), line_number + block_line_count
-    if start < len(text):
-        yield text[start:], line_number
 
 
 def _join_lines(chunks: Iterator[bytes]) -> Iterator[bytes]:

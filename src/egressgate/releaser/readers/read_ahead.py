@@ -3,9 +3,9 @@
 import threading
 from collections import deque
 from collections.abc import Callable, Generator, Iterable, Iterator
-from concurrent.futures import Executor
+from concurrent.futures import Executor, Future
 from contextlib import closing
-from itertools import islice
+from itertools import repeat
 from typing import Generic, TypeVar
 
 Item = TypeVar("Item")
@@ -84,8 +84,11 @@ def read_ahead(
     producer_count: int,
     capacity_bytes: int,
     next_capacity_bytes: int,
+    slot_counts: Iterable[int] | None = None,
 ) -> Generator[Item, None, None]:
     """Run `producer_count` producers at a time, each at most `capacity_bytes` ahead of the consumer.
+
+    A producer counts as its item of `slot_counts`. One that exceeds `producer_count` runs alone.
 
     The producer that the consumer needs next may instead run until it and the current one hold
     `next_capacity_bytes`: memory saves the most time there.
@@ -94,9 +97,14 @@ def read_ahead(
     generator to stop the producers early.
     """
     with closing(_Channels[Item](capacity_bytes, next_capacity_bytes)) as channels:
-        pending = (executor.submit(channels.fill_channel, channels.add_channel(), each) for each in producers)
-        running = deque(islice(pending, producer_count))
-        while running:
-            yield from channels.drain_first_channel()
-            running.popleft().result()
-            running.extend(islice(pending, 1))
+        running: deque[tuple[Future[None], int]] = deque()
+
+        def finish_producers(free_slot_count: int) -> Iterator[Item]:
+            while running and sum(count for _, count in running) + free_slot_count > producer_count:
+                yield from channels.drain_first_channel()
+                running.popleft()[0].result()
+
+        for producer, count in zip(producers, slot_counts or repeat(1), strict=False):
+            yield from finish_producers(count)
+            running.append((executor.submit(channels.fill_channel, channels.add_channel(), producer), count))
+        yield from finish_producers(producer_count)

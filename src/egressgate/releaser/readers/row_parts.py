@@ -25,7 +25,8 @@ from egressgate.releaser.readers.base import (
     get_columns,
 )
 from egressgate.releaser.readers.frames import Frame, join_ranges, read_frames, read_run
-from egressgate.releaser.readers.json_lines import LINE_ROW, FileScanner, convert_column, divide_lines
+from egressgate.releaser.readers.json_lines import LINE_ROW, FileScanner, convert_column
+from egressgate.releaser.readers.text import divide_lines
 from egressgate.releaser.readers.workers import Workers
 from egressgate.releaser.sources.outcome_file import OutcomeFile
 from egressgate.releaser.sums.batches import EncodedBatch, encode_anomalies, encode_batch
@@ -63,7 +64,7 @@ def _read_batches(file: OutcomeFile, layout: Layout, workers: Workers) -> Batche
         line_number = 1
         for content, frame in read_frames(file, ROW_PART_MAGIC):
             _check_line_count(buffer := content.read_buffer(), frame)
-            blocks = divide_lines(_copy_text(buffer, frame), line_number, frame.row_count, layout)
+            blocks = divide_lines(_copy_text(buffer, frame), line_number, len(layout.column_names))
             yield from ((block, buffer, frame) for block in blocks)
             line_number += frame.row_count
 

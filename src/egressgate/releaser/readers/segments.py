@@ -22,7 +22,7 @@ from egressgate.releaser.readers.base import (
     Reader,
     Segment,
 )
-from egressgate.releaser.readers.parquet_ranges import get_footer_range, list_row_group_ranges
+from egressgate.releaser.readers.parquet_metadata import get_footer_range
 from egressgate.releaser.readers.read_ahead import read_ahead
 from egressgate.releaser.readers.workers import Workers
 from egressgate.releaser.sources.file_names import FileFormat
@@ -30,7 +30,7 @@ from egressgate.releaser.sources.outcome_file import OutcomeFile
 from egressgate.releaser.sources.prefetch import PrefetchedFile, Prefetcher, SegmentRanges
 from egressgate.releaser.sums.batches import encode_anomalies
 from egressgate.releaser.sums.layout import Layout
-from egressgate.releaser.sums.resources import MemoryBudget
+from egressgate.releaser.sums.resources import MemoryBudget, count_thread_shares
 
 _ReadFunction = Callable[[Workers], Iterator[FileBatch]]
 
@@ -38,6 +38,8 @@ _ReadFunction = Callable[[Workers], Iterator[FileBatch]]
 class FileSegment(NamedTuple):
     read_batches: _ReadFunction
     prefetched_ranges: SegmentRanges
+    page_memory_bytes: int = 0  # While it is read.
+    metadata_size_bytes: int = 0  # For as long as it is listed.
 
 
 _READERS: dict[FileFormat, Reader] = {
@@ -50,7 +52,7 @@ _PART_READERS: dict[FileFormat, PartReader] = {"egrows": row_parts, "egtable": t
 _MAX_PART_RUN_SIZE_BYTES = 16 * 2**20  # Parts are not compressed, and their numbers are not text.
 _MAX_RUN_SIZE_BYTES, _MAX_RUN_FILE_COUNT = 4 * 2**20, 256
 _MAX_RUN_DECODED_SIZE_BYTES = 32 * 2**20
-_READ_ERRORS = (InputError, OSError, ValueError, ArithmeticError, pa.ArrowException)
+_READ_ERRORS = (InputError, OSError, EOFError, ValueError, ArithmeticError, pa.ArrowException)
 
 
 def list_segments(files: Sequence[OutcomeFile], layout: Layout) -> list[FileSegment]:
@@ -70,7 +72,13 @@ def read_segments(
     segments: list[FileSegment], thread_count: int, budget: MemoryBudget
 ) -> Generator[FileBatch, None, None]:
     def read_segment(index: int, workers: Workers) -> Iterator[FileBatch]:
-        yield from segments[index].read_batches(workers)
+        has_large_pages = count_thread_shares(segments[index].page_memory_bytes) > 1
+        for item in segments[index].read_batches(workers):
+            yield item
+            if has_large_pages:
+                pa.default_memory_pool().release_unused()  # It would keep earlier pages for a second.
+        if has_large_pages:
+            pa.default_memory_pool().release_unused()
         prefetcher.finish_segment(index)
 
     def produce_batches(index: int) -> Iterator[tuple[FileBatch, int]]:
@@ -86,9 +94,15 @@ def read_segments(
         decoders = ThreadPoolExecutor(thread_count, "decoder")
         workers = Workers(decoders, look_ahead_count=thread_count // reader_count)
         producers = (partial(produce_batches, index) for index in range(len(segments)))
+        slot_counts = (count_thread_shares(segment.page_memory_bytes) for segment in segments)
         with decoders, ThreadPoolExecutor(reader_count, "reader") as readers:
             yield from read_ahead(
-                producers, readers, reader_count, budget.read_ahead_bytes, budget.next_read_ahead_bytes
+                producers,
+                readers,
+                thread_count,
+                budget.read_ahead_bytes,
+                budget.next_read_ahead_bytes,
+                slot_counts,
             )
 
 
@@ -109,12 +123,7 @@ def _list_run_segments(files: list[OutcomeFile], layout: Layout) -> list[FileSeg
     whole_files = [item for file in files for item in file.forecast_ranges()]
     if len(files) > 1 or (whole_files and files[0].is_small):
         return [FileSegment(partial(_read_run, files, layout), whole_files)]
-    functions = _list_file_segments(file := files[0], layout)
-    if not _is_read_by_column(file):
-        return [FileSegment(function, whole_files) for function in functions]
-    with _attribute_errors(file):
-        group_ranges = [file.forecast_ranges(ranges) for ranges in list_row_group_ranges(file, layout)]
-    return list(map(FileSegment, functions, group_ranges))
+    return _list_file_segments(files[0], layout)
 
 
 def _is_read_by_column(file: OutcomeFile) -> bool:
@@ -157,7 +166,7 @@ def _read_run(files: list[OutcomeFile], layout: Layout, workers: Workers) -> Ite
         return
     for file in files:
         for segment in _list_file_segments(file, layout):
-            yield from segment(workers)
+            yield from segment.read_batches(workers)
 
 
 def _encode_run(files: list[OutcomeFile], layout: Layout) -> list[FileBatch]:
@@ -177,14 +186,25 @@ def _encode_run(files: list[OutcomeFile], layout: Layout) -> list[FileBatch]:
     return batches
 
 
-def _list_file_segments(file: OutcomeFile, layout: Layout) -> list[_ReadFunction]:
+def _list_file_segments(file: OutcomeFile, layout: Layout) -> list[FileSegment]:
     def read_segment(segment: Segment, workers: Workers) -> Iterator[FileBatch]:
         with _attribute_errors(file):
             yield from ((batch, [(file, batch.units.keys.row_count)]) for batch in segment(workers))
 
+    def describe_segment(segment: Segment) -> FileSegment:
+        if not isinstance(segment, parquet.RowGroupSegment):
+            return FileSegment(partial(read_segment, segment), file.forecast_ranges())
+        ranges = file.forecast_ranges(segment.stored_ranges)
+        return FileSegment(
+            partial(read_segment, segment),
+            ranges,
+            segment.forecast.memory_bytes,
+            len(segment.compressed_metadata),
+        )
+
     reader = _PART_READERS.get(file.format) or _READERS[file.format]
     with _attribute_errors(file):
-        return [partial(read_segment, segment) for segment in reader.list_segments(file, layout)]
+        return list(map(describe_segment, reader.list_segments(file, layout)))
 
 
 @contextmanager
@@ -200,7 +220,7 @@ def _attribute_errors(file: OutcomeFile) -> Iterator[None]:
         raise InputError(f"{file.path}: the file is not UTF-8 text; save it as UTF-8") from None
     except (OSError, DamagedFileError, pa.ArrowNotImplementedError) as error:
         raise InputError(f"{file.path}: unreadable {file.format} file: {error}") from None
-    except (ValueError, ArithmeticError, pa.ArrowException) as error:
+    except (EOFError, ValueError, ArithmeticError, pa.ArrowException) as error:
         # These messages may quote a value.
         cause = f"it is truncated, damaged or in another format ({type(error).__name__})"
         raise InputError(f"{file.path}: unreadable {file.format} file: {cause}") from None

@@ -12,6 +12,8 @@ from egressgate.releaser._kernel import count_byte
 from egressgate.releaser.causes import Anomaly, Cause
 
 BLOCK_SIZE_BYTES = 4 * 2**20  # With 1 MiB, waiting for the GIL doubled the time on four threads.
+# An empty cell or an absent key takes hardly any text, but about 30 bytes of memory, like any other cell.
+_MAX_BLOCK_CELL_COUNT = 2**19
 LINE_ENDING_PATTERN = re.compile(rb"\r\n?|\n")
 _REPAIR_SIZE_BYTES = 2**14
 _CODECS_BY_MAGIC = {
@@ -46,6 +48,17 @@ def count_lines(text: bytes, start: int = 0, end: int | None = None) -> int:
     """Return the number of line endings in `text[start:end]`. A lone CR counts only if there is no LF."""
     view = memoryview(text)[start:end]
     return count_byte(view, b"\n") or count_byte(view, b"\r")
+
+
+def divide_lines(text: bytes, line_number: int, column_count: int) -> Iterator[tuple[bytes, int]]:
+    """Yield blocks of about _MAX_BLOCK_CELL_COUNT cells at most, each with the number of its first line."""
+    if count_lines(text) <= max(2, _MAX_BLOCK_CELL_COUNT // column_count):
+        yield text, line_number
+        return
+    ending, middle = b"\n" if b"\n" in text else b"\r", len(text) // 2
+    end = text.find(ending, middle, -1) + 1 or text.rfind(ending, 0, middle) + 1
+    yield from divide_lines(text[:end], line_number, column_count)
+    yield from divide_lines(text[end:], line_number + count_lines(text, 0, end), column_count)
 
 
 def repair_encoding(block: bytes, first_line_number: int, anomalies: list[Anomaly]) -> bytes:

@@ -1,14 +1,15 @@
 """The part of Thrift's compact protocol that Parquet's page headers and a minimal footer need."""
 
-from collections.abc import Callable
-from typing import Any
+from typing import Any, TypeVar
 
+from egressgate.releaser.readers._parquet_footer import read_value
 from egressgate.releaser.readers.base import DamagedFileError
 
 Struct = dict[int, Any]  # By field id.
+Value = TypeVar("Value")
 
-_TRUE, _FALSE, _INT32, _INT64, _BINARY, _LIST, _STRUCT = 1, 2, 5, 6, 8, 9, 12
-_MAX_DEPTH = 4
+_INT32, _INT64, _BINARY, _LIST, _STRUCT = 5, 6, 8, 9, 12
+_FIELD_MESSAGE = "the footer or a page header has a missing or invalid field"
 
 
 class Int64(int):
@@ -18,22 +19,25 @@ class Int64(int):
 _TYPE_CODES: dict[type, int] = {int: _INT32, Int64: _INT64, bytes: _BINARY, list: _LIST, dict: _STRUCT}
 
 
-def read_struct(read_bytes: Callable[[int], bytes], depth: int = 0) -> Struct:
-    """Return the integer and struct fields. Boolean and binary fields are skipped."""
-    fields: Struct = {}
-    field_id = 0
-    while header := int.from_bytes(read_bytes(1)):
-        field_id, type_code = field_id + (header >> 4), header & 15
-        if type_code in (_INT32, _INT64):
-            number = _read_varint(read_bytes)
-            fields[field_id] = number >> 1 ^ -(number & 1)
-        elif type_code == _BINARY:
-            read_bytes(_read_varint(read_bytes))
-        elif type_code == _STRUCT and depth < _MAX_DEPTH:
-            fields[field_id] = read_struct(read_bytes, depth + 1)
-        elif type_code not in (_TRUE, _FALSE):
-            raise DamagedFileError("a page header has a field of an unexpected type")
-    return fields
+def read_struct(data: bytes, offset: int = 0, depth: int = 1) -> tuple[Struct, int]:
+    """Return the fields and the end. A binary, or a container nested in `depth` others, is a slice."""
+    return read_value(data, offset, _STRUCT, depth)
+
+
+def locate_items(data: bytes, items: slice) -> list[slice]:
+    """Return the position of each struct of the list at `items`."""
+    spans: list[slice] = read_value(data, items.start, _LIST, 1)[0]
+    if spans and data[items.start] & 15 != _STRUCT:
+        raise DamagedFileError(_FIELD_MESSAGE)
+    return spans
+
+
+def get_field(fields: Struct, field_id: int, field_type: type[Value], default: Value | None = None) -> Value:
+    """Without `default`, the field is required. No integer that is read may be negative."""
+    value = fields.get(field_id, default)
+    if not isinstance(value, field_type) or (isinstance(value, int) and value < 0):
+        raise DamagedFileError(_FIELD_MESSAGE)
+    return value
 
 
 def encode_value(value: int | bytes | list[Any] | Struct) -> bytes:
@@ -49,16 +53,6 @@ def encode_value(value: int | bytes | list[Any] | Struct) -> bytes:
         data += bytes([(field_id - previous_id) << 4 | _TYPE_CODES[type(field)]]) + encode_value(field)
         previous_id = field_id
     return data + b"\0"
-
-
-def _read_varint(read_bytes: Callable[[int], bytes]) -> int:
-    number = 0
-    for shift in range(0, 64, 7):
-        byte = int.from_bytes(read_bytes(1))
-        number |= (byte & 127) << shift
-        if byte < 128:
-            break
-    return number
 
 
 def _encode_varint(number: int) -> bytes:

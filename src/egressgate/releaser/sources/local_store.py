@@ -15,6 +15,7 @@ from egressgate.releaser.sources.store import MAX_FILE_COUNT, FileEntry, build_c
 MAX_DIRECTORY_DEPTH = 64
 _MAX_DIRECTORY_PATH_COUNT = 64  # Directories that link to each other have a factorial number of paths.
 _PROBE_COUNT = 5
+_STATUS_GROUP_SIZE = 4096  # A status takes more memory than the entry that it becomes.
 
 
 class LocalStore:
@@ -132,7 +133,14 @@ def _walk_directory(
     with os.scandir(directory) as iterator:
         children = list(islice(iterator, MAX_FILE_COUNT + 1))
     check_file_count(directory, len(children))
-    statuses = map_requests(_find_status, [child.path for child in children], is_local=True)
+    groups = (
+        children[start : start + _STATUS_GROUP_SIZE] for start in range(0, len(children), _STATUS_GROUP_SIZE)
+    )
+    statuses = (
+        status
+        for group in groups
+        for status in map_requests(_find_status, [child.path for child in group], is_local=True)
+    )
     for child, status in zip(children, statuses, strict=True):
         if status is None:
             if child.is_symlink():

@@ -73,7 +73,7 @@ def _read_register(location: Location, outcome_layout: Layout, causes: CauseCoun
     verify_checksums(files.checksums)
     segments = list_segments(files, compile_layout(encode_plan(plan), frozenset(), options))
     thread_count = choose_thread_count(files, len(segments), options.memory_limit_mib)
-    budget = divide_memory(options.memory_limit_mib, thread_count, register_size_bytes=0)
+    budget = divide_memory(options.memory_limit_mib, thread_count, overhead_bytes=0)
     with closing(read_segments(segments, thread_count, budget)) as batches:
         for batch, sources in batches:
             anomalies.append((batch.anomalies, sources[0][0].path))

@@ -13,7 +13,8 @@ _MIN_THREADED_SIZE_BYTES = 32 * _MIB
 # Measured break-evens (journal/small-files.md). A segment needs 1 MiB.
 _MIN_THREADED_FILE_SIZE_BYTES = {"parquet": 2**18, "arrow": 2**19, "jsonl": 2**16, "csv": 2**17}
 # Measured: the interpreter with its libraries, and the buffers of one thread (journal/memory-limit.md).
-_BASE_SIZE_BYTES, _THREAD_SIZE_BYTES = 128 * _MIB, 72 * _MIB
+BASE_SIZE_BYTES, _THREAD_SIZE_BYTES = 128 * _MIB, 72 * _MIB
+_FILE_SIZE_BYTES, _SEGMENT_SIZE_BYTES = 1536, 2048  # The objects that describe one.
 _MIB_PER_THREAD = 256
 _MAX_PREFETCH_SIZE_BYTES = 256 * _MIB
 _CLIENT_SIZE_BYTES = 64 * _MIB  # A store's client, with the buffers of its connections.
@@ -41,14 +42,29 @@ def choose_thread_count(
     return thread_count if sums_bytes > memory_limit_mib * _MIB // 4 else thread_count - 1
 
 
+def count_thread_shares(page_memory_bytes: int) -> int:
+    """A segment with large pages takes the memory of several threads, which then wait."""
+    return 1 + page_memory_bytes // _THREAD_SIZE_BYTES
+
+
+def estimate_overhead(
+    file_count: int, metadata_sizes: Sequence[int], page_memory_bytes: int, thread_count: int
+) -> int:
+    """Return the memory of the listing, the segments' metadata, and pages beyond the threads' share."""
+    listing_bytes = (
+        file_count * _FILE_SIZE_BYTES + len(metadata_sizes) * _SEGMENT_SIZE_BYTES + sum(metadata_sizes)
+    )
+    return listing_bytes + max(0, page_memory_bytes - max(1, thread_count - 1) * _THREAD_SIZE_BYTES)
+
+
 def divide_memory(
-    memory_limit_mib: int, thread_count: int, register_size_bytes: int, is_prefetching: bool = False
+    memory_limit_mib: int, thread_count: int, overhead_bytes: int, is_prefetching: bool = False
 ) -> MemoryBudget:
     """The sums always get a quarter of the limit, so that no input needs an unbounded number of passes."""
     limit_bytes = memory_limit_mib * _MIB
     next_read_ahead_bytes = min(limit_bytes // 12, 192 * _MIB) if thread_count > 1 else 0
-    reading_bytes = _BASE_SIZE_BYTES + thread_count * _THREAD_SIZE_BYTES + next_read_ahead_bytes
+    reading_bytes = BASE_SIZE_BYTES + thread_count * _THREAD_SIZE_BYTES + next_read_ahead_bytes
     prefetch_bytes = min(limit_bytes // 12, _MAX_PREFETCH_SIZE_BYTES)
     reading_bytes += prefetch_bytes + _CLIENT_SIZE_BYTES if is_prefetching else 0
-    sums_bytes = max(limit_bytes - reading_bytes - register_size_bytes, limit_bytes // 4)
+    sums_bytes = max(limit_bytes - reading_bytes - overhead_bytes, limit_bytes // 4)
     return MemoryBudget(sums_bytes, 16 * _MIB, next_read_ahead_bytes, prefetch_bytes)

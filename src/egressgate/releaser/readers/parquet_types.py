@@ -1,0 +1,67 @@
+"""Restores the Arrow types that a Parquet writer stored in the footer, where they change a cell's meaning.
+
+pyarrow would restore every type. It then fails for a 128-bit integer or for dictionaries whose union outgrows
+their index type, and allocates a stated list size for each null.
+"""
+
+import base64
+from functools import lru_cache
+
+import pyarrow as pa
+
+from egressgate.privacy.plan import MAX_QUERY_VALUE_COUNT, normalize_label
+from egressgate.releaser.readers.arrow_messages import FileRange, read_metadata
+from egressgate.releaser.readers.arrow_schema import (
+    format_wide_integers,
+    is_wide_integer,
+    read_message_schema,
+)
+from egressgate.releaser.readers.nested_arrays import map_children
+
+SCHEMA_KEY = b"ARROW:schema"
+
+
+@lru_cache(maxsize=16)
+def find_stored_types(encoded_schema: bytes | None, column_names: tuple[str, ...]) -> dict[str, pa.DataType]:
+    """Return the types for `restore_type`, by the file's name of each of `column_names` that needs one."""
+    if not encoded_schema:
+        return {}
+    message = base64.b64decode(encoded_schema)
+    schema = read_message_schema(read_metadata(FileRange(pa.BufferReader(message), 0, len(message)), 0)[0])
+    return {
+        field.name: field.type
+        for field in schema
+        if normalize_label(field.name) in column_names and _changes_meaning(field.type)
+    }
+
+
+def restore_type(array: pa.Array, stored_type: pa.DataType) -> pa.Array:
+    """A type that does not fit the column is ignored, as by pyarrow: some tools copy an outdated schema."""
+    if not _changes_meaning(stored_type):
+        return array
+    if isinstance(stored_type, pa.DictionaryType):
+        return restore_type(array, stored_type.value_type)
+    if is_wide_integer(stored_type):
+        return format_wide_integers(array, stored_type) if array.type == pa.binary(16) else array
+    if pa.types.is_duration(stored_type):
+        return array.view(stored_type) if array.type == pa.int64() else array
+    if isinstance(stored_type, pa.BaseExtensionType):
+        is_tensor = isinstance(stored_type, pa.FixedShapeTensorType) and pa.types.is_list(array.type)
+        storage = array.cast(stored_type.storage_type) if is_tensor else array
+        return stored_type.wrap_array(storage) if storage.type == stored_type.storage_type else array
+    if array.type.num_fields != stored_type.num_fields:
+        return array
+    return map_children(array, lambda child, index: restore_type(child, stored_type.field(index).type))
+
+
+def _changes_meaning(data_type: pa.DataType) -> bool:
+    if isinstance(data_type, pa.DictionaryType):
+        return _changes_meaning(data_type.value_type)
+    if isinstance(data_type, pa.FixedShapeTensorType):
+        permutation = data_type.permutation or []
+        return (
+            permutation != sorted(permutation) and data_type.storage_type.list_size <= MAX_QUERY_VALUE_COUNT
+        )
+    if is_wide_integer(data_type) or pa.types.is_duration(data_type) or data_type in (pa.uuid(), pa.bool8()):
+        return True
+    return any(_changes_meaning(data_type.field(index).type) for index in range(data_type.num_fields))

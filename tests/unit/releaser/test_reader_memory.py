@@ -1,0 +1,164 @@
+"""What a reader decodes at once is bounded, whatever the layout of its file."""
+
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from unittest import mock
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from egressgate.errors import InputError
+from egressgate.privacy.plan import Plan, Query, encode_plan, normalize_label
+from egressgate.releaser.parts.part_format import FRAME_SIZE_BYTES
+from egressgate.releaser.parts.table_encoding import encode_table_frames
+from egressgate.releaser.readers.parquet_metadata import open_reader
+from egressgate.releaser.readers.read_ahead import read_ahead
+from egressgate.releaser.readers.segments import FileSegment, list_segments
+from egressgate.releaser.readers.workers import Workers
+from egressgate.releaser.sources.files import find_outcome_files
+from egressgate.releaser.sources.local_store import LocalStore
+from egressgate.releaser.sums.accumulator import Accumulator
+from egressgate.releaser.sums.keys import encode_labels
+from egressgate.releaser.sums.layout import compile_layout
+from egressgate.releaser.totals import compute_totals
+from tests.unit.releaser.outcomes import build_plan, build_vector_plan, compute_values, write_table
+
+READERS = "egressgate.releaser.readers"
+COUNT_PLAN = build_plan(Query(name="q", kind="count", clip_norm=1))
+LABEL_PLAN = build_plan(Query(name="q", kind="histogram", column="x", categories=("a",), clip_norm=1))
+
+
+def list_plan_segments(plan: Plan, path: Path) -> list[FileSegment]:
+    return list_segments(find_outcome_files(path), compile_layout(encode_plan(plan), frozenset()))
+
+
+@pytest.mark.parametrize("file_format", ["jsonl", "egrows", "csv"])
+def test_batch_of_text_rows_is_bounded_by_its_cells(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, file_format: str
+) -> None:
+    monkeypatch.setattr(f"{READERS}.text._MAX_BLOCK_CELL_COUNT", 20)
+    plan = build_vector_plan(8, 128)
+    path = write_table(
+        tmp_path / f"a.{file_format}", {"unit": range(25), "x": [[float(row)] * 8 for row in range(25)]}
+    )
+    [segment] = list_plan_segments(plan, path)
+    assert max(batch.units.keys.row_count for batch, _ in segment.read_batches(Workers())) <= 20
+    assert compute_values(plan, path) == {"q": [300] * 8}
+
+
+def test_long_json_key_is_not_normalized(tmp_path: Path) -> None:
+    path = write_table(tmp_path / "a.jsonl", {"Unit": [1], "\ud55c" * 2**14: [1]})
+    with mock.patch(f"{READERS}.json_lines.normalize_label", side_effect=normalize_label) as spy:
+        assert compute_values(COUNT_PLAN, path) == {"q": [1]}
+    assert {call.args[0] for call in spy.call_args_list} == {"Unit"}
+
+
+def test_frames_of_a_dictionary_column_have_the_usual_size() -> None:
+    table = pa.table({"prompt": pa.DictionaryArray.from_arrays([0] * 1000, ["y" * 2**14])})
+    assert max(len(frame.body) for frame, _ in encode_table_frames(table)) < 1.1 * FRAME_SIZE_BYTES
+
+
+def test_large_frame_is_verified_and_read_in_pieces(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(f"{READERS}.frames._MAX_LOADED_SIZE_BYTES", 2**10)
+    path = write_table(tmp_path / "a.egtable", {"unit": [1], "unused": ["y" * 2**21]})
+    [segment], size_bytes = list_plan_segments(COUNT_PLAN, path), pa.total_allocated_bytes()
+    assert [pa.total_allocated_bytes() - size_bytes < 2**20 for _ in segment.read_batches(Workers())] == [
+        True
+    ]
+    path.write_bytes(path.read_bytes().replace(b"yyyy\0", b"yyyz\0").replace(b"yyyy\xff", b"yyyz\xff"))
+    with pytest.raises(InputError, match="checksum"):
+        compute_totals(COUNT_PLAN, path)
+
+
+def test_parquet_footer_is_parsed_one_row_group_at_a_time(tmp_path: Path) -> None:
+    pq.write_table(pa.table({"unit": range(5)}), tmp_path / "a.parquet", row_group_size=1)
+    with mock.patch(f"{READERS}.parquet_metadata.open_reader", side_effect=open_reader) as spy:
+        assert compute_values(COUNT_PLAN, tmp_path) == {"q": [5]}
+    assert {open_reader(*call.args).num_row_groups for call in spy.call_args_list} == {0, 1}
+
+
+def test_distinct_labels_of_one_unit_do_not_enlarge_or_divide_later_batches(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    for name in ("_MAX_UNSCANNED_GROUP_SIZE_BYTES", "_BATCH_TEXT_SIZE_BYTES"):
+        monkeypatch.setattr(f"{READERS}.parquet_pages.{name}", 2**16)
+    monkeypatch.setattr(f"{READERS}.parquet._MAX_DICTIONARY_GROWTH_BYTES", 2**16)
+    labels = [f"{row:01000}" for row in range(2000)] + ["a"] * 20_000
+    table = pa.table({"unit": range(len(labels)), "x": labels})
+    pq.write_table(table, tmp_path / "a.parquet", use_dictionary=False, max_rows_per_page=500)
+    with mock.patch("egressgate.releaser.sums.batches.encode_labels", side_effect=encode_labels) as spy:
+        assert compute_totals(LABEL_PLAN, tmp_path).diagnostics.queries["q"].used_row_count == 20_000
+    assert max(call.args[0].nbytes for call in spy.call_args_list) < 2**18
+    assert spy.call_count < 50
+
+
+@pytest.fixture(params=[False, True], ids=["local", "prefetched"])
+def choose_latency(request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(LocalStore, "has_latency", lambda *_: request.param)
+    if request.param:
+        monkeypatch.setattr("egressgate.releaser.sources.outcome_file.MAX_SMALL_FILE_SIZE_BYTES", 0)
+
+
+@pytest.mark.usefixtures("choose_latency")
+@pytest.mark.parametrize("is_list", [False, True])
+def test_parquet_cell_that_exceeds_the_memory_limit_is_refused_by_name(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_list: bool
+) -> None:
+    monkeypatch.setattr(f"{READERS}.parquet_pages._MAX_UNSCANNED_GROUP_SIZE_BYTES", 2**20)
+    monkeypatch.setattr(f"{READERS}.base.BASE_SIZE_BYTES", 504 * 2**20)
+    cells = pa.ListArray.from_arrays([0, 2**21], pa.repeat(0, 2**21)) if is_list else ["y" * 2**21]
+    write_table(tmp_path / "a.parquet", {"unit": [1], "x": [[1]]})
+    write_table(tmp_path / "b.parquet", {"unit": [2], "x": cells})
+    with pytest.raises(InputError, match=r"b\.parquet: a page or a cell in rows 1 to 1 .* memory_limit_mib"):
+        compute_totals(build_vector_plan(1), tmp_path, memory_limit_mib=512, is_unattended=True)
+    assert compute_values(build_vector_plan(1), tmp_path) == {"q": [1]}
+
+
+@pytest.mark.usefixtures("choose_latency")
+@pytest.mark.parametrize("version", ["1.0", "2.0"])
+@pytest.mark.parametrize("page_row_count", [2**10, 2**18])
+def test_segment_states_the_memory_of_its_pages(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, page_row_count: int, version: str
+) -> None:
+    monkeypatch.setattr(f"{READERS}.parquet_pages._MAX_UNSCANNED_GROUP_SIZE_BYTES", 2**20)
+    options = {
+        "use_dictionary": False,
+        "compression": "none",
+        "data_page_size": 2**30,
+        "data_page_version": version,
+    }
+    pq.write_table(
+        pa.table({"unit": range(2**18)}), tmp_path / "a.parquet", max_rows_per_page=page_row_count, **options
+    )
+    [segment] = list_plan_segments(COUNT_PLAN, tmp_path)
+    assert segment.page_memory_bytes == pytest.approx(2 * 8 * page_row_count, rel=0.01)
+
+
+def test_producer_that_takes_every_slot_runs_alone() -> None:
+    producers = [lambda: iter([("item", 1)])] * 5
+    with (
+        ThreadPoolExecutor(2) as executor,
+        mock.patch.object(executor, "submit", wraps=executor.submit) as spy,
+    ):
+        items = read_ahead(producers, executor, 2, 10, 10, slot_counts=[1, 1, 3, 2, 1])
+        assert [spy.call_count for _ in items] == [2, 2, 3, 4, 5]
+
+
+def test_listing_takes_its_memory_from_the_sums(tmp_path: Path) -> None:
+    paths = [write_table(tmp_path / f"{index}.jsonl", {"unit": [index]}) for index in range(101)]
+    with mock.patch("egressgate.releaser.totals.Accumulator", side_effect=Accumulator) as spy:
+        for location in (paths[0], tmp_path):
+            compute_totals(COUNT_PLAN, location)
+    first_limit_bytes, second_limit_bytes = (call.args[2] for call in spy.call_args_list)
+    assert first_limit_bytes - second_limit_bytes >= 100 * 2**10
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="pyarrow cannot skip one cell of a Parquet page")
+def test_parquet_cell_that_exceeds_the_memory_limit_skips_only_its_row(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(f"{READERS}.parquet_pages._MAX_UNSCANNED_GROUP_SIZE_BYTES", 2**20)
+    monkeypatch.setattr(f"{READERS}.base.BASE_SIZE_BYTES", 1016 * 2**20)
+    path = write_table(tmp_path / "a.parquet", {"unit": [1, 2], "x": ["a", "y" * 2**21]})
+    assert compute_totals(LABEL_PLAN, path, is_unattended=True).diagnostics.queries["q"].used_row_count == 1

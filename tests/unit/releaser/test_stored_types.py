@@ -1,0 +1,83 @@
+"""No type or layout that a writer chooses because of one cell makes its file unreadable."""
+
+import base64
+import datetime
+import json
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from egressgate.errors import InputError
+from egressgate.privacy.plan import Query
+from egressgate.releaser.totals import compute_totals
+from tests.unit.releaser.outcomes import build_plan, build_vector_plan, compute_values, write_table
+
+FIXTURES = Path(__file__).parents[2] / "fixtures/polars"
+COUNT_PLAN = build_plan(Query(name="q", kind="count", clip_norm=1))
+
+
+@pytest.fixture(autouse=True, params=[0, 2**20], ids=["alone", "in a run"])
+def choose_read_path(request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("egressgate.releaser.sources.outcome_file.MAX_SMALL_FILE_SIZE_BYTES", request.param)
+
+
+@pytest.mark.parametrize("name", ["int128.parquet", "int128.arrow", "int128.arrows"])
+def test_128_bit_integers_of_polars_are_units_and_values(tmp_path: Path, name: str) -> None:
+    plan = build_plan(
+        *COUNT_PLAN.queries,
+        Query(name="x", kind="sum", column="x", clip_norm=2.0**64),
+        Query(name="v", kind="vector_sum", column="v", dimension=2, clip_norm=2.0**64),
+    )
+    path = write_table(tmp_path / name.rstrip("s"), {"unit": [str(2**127)], "x": [None], "v": [None]})
+    assert compute_values(plan, FIXTURES / name, path) == {"q": [2], "x": [2**62], "v": [2**62] * 2}
+
+
+@pytest.mark.parametrize("file_format", ["parquet", "arrow", "egtable"])
+def test_range_index_of_pandas_is_a_column_only_of_the_table_that_it_describes(
+    tmp_path: Path, file_format: str
+) -> None:
+    index = {"kind": "range", "name": "Unit", "start": 940, "stop": -1529, "step": -823}
+    table = pa.table({"x": [1] * 3}, metadata={"pandas": json.dumps({"index_columns": [index]})})
+    write_table(tmp_path / f"a.{file_format}", {"unit": [117, -706, 5]})
+    path = write_table(tmp_path / f"b.{file_format}", pa.concat_tables([table[:1], table[1:]]))
+    if file_format == "parquet":
+        pq.write_table(table, path, row_group_size=2)
+    assert compute_values(COUNT_PLAN, tmp_path) == {"q": [4]}
+    for other_table in (table[:2], pa.concat_tables([table] * 2)):
+        write_table(path, other_table)
+        with pytest.raises(InputError, match="missing column 'unit'"):
+            compute_totals(COUNT_PLAN, tmp_path)
+
+
+def test_dictionaries_may_outgrow_their_index_type_in_one_row_group(tmp_path: Path) -> None:
+    units, data_type = list(map(str, range(200))), pa.dictionary(pa.int8(), pa.string())
+    write_table(tmp_path / "a.parquet", {"unit": pa.chunked_array([units[:100], units[100:]], data_type)})
+    write_table(tmp_path / "b.parquet", {"unit": [0]})
+    assert compute_values(COUNT_PLAN, tmp_path) == {"q": [200]}
+
+
+def test_types_that_only_the_stored_schema_states_keep_their_text(tmp_path: Path) -> None:
+    members = [pa.array([[datetime.timedelta(hours=1)]]), pa.array([1], pa.bool8())]
+    for index, suffix in enumerate(("arrow", "parquet", "parquet")):
+        write_table(
+            tmp_path / f"{index}.{suffix}",
+            {"unit": pa.StructArray.from_arrays(members, ["a", "b"]), "x": [index]},
+        )
+    assert compute_values(COUNT_PLAN, tmp_path) == {"q": [1]}
+
+
+def test_stored_list_size_is_not_trusted(tmp_path: Path) -> None:
+    schemas = [pa.schema({"unit": pa.int64(), "x": pa.list_(pa.int8(), size)}) for size in (2, 2 + 2**20)]
+    path = write_table(tmp_path / "a.parquet", pa.table({"unit": [1, 2], "x": [None, [1, 0]]}, schemas[0]))
+    intact_text, damaged_text = (base64.b64encode(schema.serialize()) for schema in schemas)
+    assert intact_text in path.read_bytes()
+    path.write_bytes(path.read_bytes().replace(intact_text, damaged_text))
+    assert compute_values(build_vector_plan(2), path) == {"q": [1, 0]}
+
+
+def test_list_of_labels_is_an_input_error(tmp_path: Path) -> None:
+    plan = build_plan(Query(name="q", kind="histogram", column="x", categories=("a",), clip_norm=1))
+    with pytest.raises(InputError, match="a label must be a single value"):
+        compute_totals(plan, write_table(tmp_path / "a.parquet", {"unit": [1], "x": [["a"]]}))
