@@ -3,6 +3,8 @@
 import contextlib
 import hashlib
 import os
+import socket
+import struct
 import threading
 from collections.abc import Callable, Iterator
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -48,6 +50,7 @@ class StoreResponse(NamedTuple):
     byte_interval_seconds: float = 0  # The delay before each byte of the body.
 
 
+CONNECTION_RESET = StoreResponse(0)
 Interceptor = Callable[[StoreRequest], StoreResponse | None]
 
 
@@ -80,6 +83,10 @@ def serve_object_store(root: Path, intercept: Interceptor = lambda _: None) -> I
             if (response := intercept(request)) is None:
                 with lock:
                     response = answer_request(root / request.path, request)
+            if response is CONNECTION_RESET:
+                self.connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+                self.connection.close()
+                return
             self.send_response(response.status)
             for header in (*response.headers, ("Content-Length", str(len(response.body))), _DATE_HEADER):
                 self.send_header(*header)

@@ -325,3 +325,35 @@ def test_empty_marker_that_precedes_its_files_releases_no_empty_table(
     (path := publish_unlisted_day(tmp_path) / "a.csv").unlink()
     run_scenario(scenario)
     assert submissions == [(2, None)]
+
+
+@pytest.mark.parametrize("offset_seconds", [-15, -8])
+def test_link_to_the_outcome_directory_is_followed_anew(
+    tmp_path: Path, submissions: list[tuple[int, int | None]], offset_seconds: int
+) -> None:
+    async def scenario(site: ClientSite) -> None:
+        async with run_scheduler(site, link):
+            await sleep_until_offset(site, offset_seconds)
+            link.unlink()
+            link.symlink_to("new")
+            assert await list_released_ages(site, 1) == [1]
+
+    publish_day(tmp_path / "old", 1)
+    publish_day(tmp_path / "new", 1, text=OTHER_CSV + "b,\n")
+    (link := tmp_path / "current").symlink_to("old")
+    run_scenario(scenario)
+    assert submissions == [(1, None)]
+
+
+def test_changed_day_stays_reported_after_a_restart(tmp_path: Path) -> None:
+    async def scenario(site: ClientSite) -> None:
+        async with run_scheduler(site, tmp_path, sent_days_file=tmp_path / "sent.json"):
+            await list_released_ages(site, 0)
+            CHANGES["added"](day_directory)
+            await list_released_ages(site, 1)
+        async with run_scheduler(site, tmp_path, sent_days_file=tmp_path / "sent.json") as scheduler:
+            await list_released_ages(site, 2)
+        assert len(scheduler.metrics.changed_windows) == 1
+
+    day_directory = publish_unlisted_day(tmp_path)
+    run_scenario(scenario)

@@ -44,7 +44,7 @@ async def run_scheduler(
     site: ClientSite, directory: Path, interval_seconds: int = INTERVAL_SECONDS, **options: Any
 ) -> AsyncIterator[Scheduler]:
     config = ScheduleConfig(
-        uri=directory.as_uri(),
+        directory=directory,
         send_time=datetime.time(3, 1),
         retry_interval_seconds=interval_seconds,
         catch_up_days=4,

@@ -7,6 +7,7 @@ import itertools
 import subprocess
 import sys
 import threading
+from fnmatch import fnmatch
 from pathlib import Path
 from unittest import mock
 
@@ -24,6 +25,7 @@ from egressgate.releaser.sources.locations import resolve_location
 from egressgate.releaser.totals import compute_totals
 from egressgate.releaser.writer import OutcomeWriter
 from tests.support.object_store import (
+    CONNECTION_RESET,
     Interceptor,
     StoreRequest,
     StoreResponse,
@@ -204,10 +206,33 @@ def test_google_object_with_a_content_encoding_is_read_as_stored(root: Path) -> 
         assert compute_totals(PLAN, url).diagnostics.row_count == 4
 
 
-def test_credentials_may_be_limited_to_the_named_object(root: Path) -> None:
+@pytest.mark.parametrize(("name", "pattern"), [("day/a.csv", "day/a.csv"), ("day/", "day/*")])
+def test_credentials_may_be_limited_to_the_named_object(root: Path, name: str, pattern: str) -> None:
     def forbid_other_keys(request: StoreRequest) -> StoreResponse | None:
-        is_allowed = request.path == "bucket/day/a.csv" or request.query.get("prefix") == "day/a.csv/"
-        return None if is_allowed else StoreResponse(403)
+        key = request.query.get("prefix", request.path.removeprefix("bucket/"))
+        return None if fnmatch(key, pattern) else StoreResponse(403)
 
     with serve_object_store(root, forbid_other_keys) as template:
-        assert compute_totals(PLAN, template.format("bucket/day/a.csv")).diagnostics.row_count == 2
+        assert compute_totals(PLAN, template.format(f"bucket/{name}")).diagnostics.row_count == 2
+
+
+def test_forbidden_listing_of_a_completed_day_is_not_an_empty_table(root: Path) -> None:
+    (root / "bucket/day/_SUCCESS").touch()
+    with pytest.raises(InputError, match="403 Forbidden"):
+        count_rows(root, lambda request: StoreResponse(403) if request.query else None)
+
+
+def test_upload_is_repeated_after_a_connection_reset(root: Path) -> None:
+    def reset_first_uploads(request: StoreRequest) -> StoreResponse:
+        response = answer_request(root / request.path, request)
+        if request.method == "PUT" and request.path not in paths:
+            paths.add(request.path)
+            return CONNECTION_RESET
+        return response
+
+    paths: set[str] = set()
+    with serve_object_store(root, reset_first_uploads) as template:
+        writer = OutcomeWriter(template.format("bucket"), WINDOW)
+        writer.write_rows([], "a")
+        writer.mark_complete()
+    assert {path.name for path in (root / writer.directory).iterdir()} == {"a.egrows", "_SUCCESS"}

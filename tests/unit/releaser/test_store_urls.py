@@ -8,6 +8,7 @@ import subprocess
 import sys
 import threading
 from collections.abc import Callable, Iterator
+from datetime import UTC, datetime, timedelta
 from functools import partial
 from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
@@ -19,6 +20,7 @@ import pytest
 
 from egressgate.errors import InputError
 from egressgate.releaser.sources import store_urls
+from egressgate.releaser.sources.credentials import choose_aws_credentials
 from egressgate.releaser.sources.day_directories import DayDirectories
 from egressgate.releaser.sources.locations import resolve_location
 from tests.support.object_store import StoreRequest, StoreResponse, serve_object_store
@@ -46,6 +48,8 @@ def server(tmp_path: Path) -> Iterator[Server]:
     def intercept(request: StoreRequest) -> StoreResponse | None:
         requests.append(request)
         is_token_request = request.path.endswith("token") or "resource" in request.query
+        if request.path == "unsteady-token" and len(requests) == 1:
+            return StoreResponse(503)
         return StoreResponse(200, TOKEN_REPLY) if is_token_request else None
 
     with serve_object_store(tmp_path, intercept):
@@ -81,7 +85,7 @@ def test_federated_google_credentials_are_exchanged_for_a_token(server: Server, 
         "type": "external_account",
         "audience": "dummy",
         "subject_token_type": "urn:ietf:params:oauth:token-type:jwt",
-        "token_url": f"http://{server.host}/token",
+        "token_url": f"http://{server.host}/unsteady-token",
         "credential_source": {"file": str(tmp_path / "subject")},
     }
     (tmp_path / "google.json").write_text(json.dumps(description))
@@ -203,7 +207,9 @@ def test_rotated_keys_are_loaded_at_the_next_attempt(server: Server, tmp_path: P
     (path := tmp_path / ".aws/credentials").parent.mkdir()
     path.write_text("[default]\naws_access_key_id=OLD\naws_secret_access_key=x\n")
     directories = DayDirectories("s3://bucket")
+    fetch_keys = choose_aws_credentials("", "")["credential_provider"]
     path.write_text(path.read_text().replace("OLD", "NEW"))
+    assert fetch_keys()["access_key_id"] == "NEW"
     directories.check_root()
     assert "Credential=NEW/" in server.requests[-1].headers["authorization"]
 
@@ -230,3 +236,19 @@ def test_only_the_url_adds_an_authority(
         with pytest.raises(OSError, match="error sending request"):
             resolve_location(f"{url}&retry_limit_seconds=0")[0].find_file(path)
         https_server.shutdown()
+
+
+def test_expiry_of_temporary_keys_reaches_the_client(server: Server, tmp_path: Path) -> None:
+    del os.environ["AWS_ACCESS_KEY_ID"], os.environ["AWS_SECRET_ACCESS_KEY"]
+    expiry_time = datetime.now(UTC) + timedelta(minutes=9)
+    keys = {
+        "Version": 1,
+        "AccessKeyId": "PROCESS",
+        "SecretAccessKey": "x",
+        "Expiration": expiry_time.isoformat(),
+    }
+    (tmp_path / ".aws").mkdir()
+    (tmp_path / "keys.json").write_text(json.dumps(keys))
+    (tmp_path / ".aws/config").write_text(f"[default]\ncredential_process = cat {tmp_path}/keys.json\n")
+    assert choose_aws_credentials("", "")["credential_provider"]()["expires_at"] <= expiry_time
+    assert "Credential=PROCESS/" in server.fetch_headers("s3://bucket/a")["authorization"]

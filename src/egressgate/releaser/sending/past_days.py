@@ -61,15 +61,16 @@ class PastDayMonitor:
                 known_versions = [record[window] for record in records if window in record]
                 if known_versions and not versions.without_change_times.difference(*known_versions):
                     continue  # Deleting a sent day's files is normal.
-                await asyncio.to_thread(self._sent_days.record_day, window, versions.without_change_times)
                 if known_versions:
+                    await asyncio.to_thread(self._sent_days.record_change, window)
                     self._metrics.changed_windows.add(window)
                     logger.error(
                         "window %s changed after it was sent: its release lacks the files that were added or "
                         "replaced, and cannot be repeated; write the marker after the last file",
                         window,
                     )
-        self._metrics.changed_windows.intersection_update(sent_windows)
+                await asyncio.to_thread(self._sent_days.record_day, window, versions.without_change_times)
+        self._metrics.changed_windows = set(self._sent_days.get_changed_windows())
 
     async def report_partial_days(
         self, client: ReleaseClient, ledger: SiteLedger, due_windows: list[datetime.date]

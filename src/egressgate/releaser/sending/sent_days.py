@@ -29,6 +29,7 @@ class _SentDaysFile(msgspec.Struct, frozen=True, kw_only=True):
     format: Literal[1] = 1
     file_versions: dict[datetime.date, FileVersions]
     unreleased_queries: dict[datetime.date, frozenset[str]] = {}
+    changed_windows: frozenset[datetime.date] = frozenset()
 
 
 class SentDays:
@@ -48,13 +49,22 @@ class SentDays:
 
     def retain_days(self, windows: Collection[datetime.date]) -> None:
         versions = self._records.file_versions
-        self._store_records(file_versions={window: versions[window] for window in versions.keys() & windows})
+        self._store_records(
+            file_versions={window: versions[window] for window in versions.keys() & windows},
+            changed_windows=self._records.changed_windows.intersection(windows),
+        )
 
     def get_file_versions(self) -> Mapping[datetime.date, FileVersions]:
         return self._records.file_versions
 
     def record_day(self, window: datetime.date, versions: FileVersions) -> None:
         self._store_records(file_versions=self._records.file_versions | {window: versions})
+
+    def get_changed_windows(self) -> frozenset[datetime.date]:
+        return self._records.changed_windows
+
+    def record_change(self, window: datetime.date) -> None:
+        self._store_records(changed_windows=self._records.changed_windows | {window})
 
     def get_unreleased_queries(self) -> Mapping[datetime.date, frozenset[str]]:
         return self._records.unreleased_queries

@@ -7,6 +7,7 @@ library takes up to 0.2 s to import, so it is loaded only for a source that need
 import os
 import shutil
 from datetime import UTC, datetime, timedelta
+from itertools import filterfalse
 from pathlib import Path
 from typing import Any
 
@@ -14,8 +15,8 @@ import msgspec
 
 _GOOGLE_DEFAULT_PATH = "~/.config/gcloud/application_default_credentials.json"
 _AWS_PROFILE_PATHS = {"AWS_SHARED_CREDENTIALS_FILE": "~/.aws/credentials", "AWS_CONFIG_FILE": "~/.aws/config"}
-# botocore returns keys that last 10 minutes or more, and the client asks again 5 minutes before the expiry.
-_AWS_KEY_LIFETIME = timedelta(minutes=10)
+# The client is told the first of these that the keys outlast, and asks again from 5 minutes before its end.
+_AWS_KEY_LIFETIMES_SECONDS = (600, 1)
 
 
 def choose_aws_credentials(access_key_id: str, secret_access_key: str) -> dict[str, Any]:
@@ -30,16 +31,22 @@ def choose_aws_credentials(access_key_id: str, secret_access_key: str) -> dict[s
     if os.environ.get("AWS_ACCESS_KEY_ID") or not (has_profiles or is_metadata_disabled):
         return {}
 
+    from botocore.credentials import RefreshableCredentials
     from botocore.exceptions import BotoCoreError
     from botocore.session import Session
 
     def fetch_keys() -> dict[str, Any]:
-        keys = source.get_frozen_credentials()
+        lifetime_seconds = _AWS_KEY_LIFETIMES_SECONDS[0]
+        if isinstance(source, RefreshableCredentials):
+            keys = source.get_frozen_credentials()
+            lifetime_seconds = next(filterfalse(source.refresh_needed, _AWS_KEY_LIFETIMES_SECONDS), 0)
+        else:  # Only a new session reads rotated keys.
+            keys = (Session().get_credentials() or source).get_frozen_credentials()
         return {
             "access_key_id": keys.access_key,
             "secret_access_key": keys.secret_key,
             "token": keys.token,
-            "expires_at": datetime.now(UTC) + _AWS_KEY_LIFETIME,
+            "expires_at": datetime.now(UTC) + timedelta(seconds=lifetime_seconds),
         }
 
     try:
@@ -64,9 +71,16 @@ def choose_google_credentials(is_anonymous: bool) -> dict[str, Any]:
     from google.auth import default, exceptions
     from google.auth.credentials import with_scopes_if_required
     from google.auth.transport.requests import Request
+    from requests import Session
+    from requests.adapters import HTTPAdapter
+    from urllib3 import Retry
 
     def fetch_token() -> dict[str, Any]:
-        source.refresh(Request())
+        retry = Retry(6, allowed_methods=None, status_forcelist=(429, 500, 502, 503, 504), backoff_factor=0.5)
+        with Session() as session:
+            session.mount("https://", adapter := HTTPAdapter(max_retries=retry))
+            session.mount("http://", adapter)
+            source.refresh(Request(session))
         return {"token": source.token, "expires_at": source.expiry.replace(tzinfo=UTC)}
 
     try:

@@ -35,7 +35,7 @@ class DayDirectories:
 
     def check_root(self) -> None:
         """Also load the store's credentials again, because a client keeps keys that were rotated."""
-        self._store, _ = resolve_location(self._location, calls=self._calls)
+        self._store, self._root = resolve_location(self._location, calls=self._calls)
         with convert_file_errors(self._root):
             if not self._store.is_directory(self._root):
                 raise InputError(f"{self._root} is not a directory")
@@ -63,7 +63,9 @@ class DayDirectories:
         return _hash_versions(path, (entry for entry in entries if entry.path.startswith(f"{path}/")))
 
     def _get_day_path(self, window: datetime.date) -> str:
-        return f"{self._root.rstrip('/')}/{window}"
+        # A local location may be a symbolic link, which can be replaced at any time.
+        root = resolve_location(self._location)[1] if self._store.is_local else self._root
+        return f"{root.rstrip('/')}/{window}"
 
 
 def _hash_versions(directory: str, entries: Iterable[FileEntry]) -> DayVersions:

@@ -6,8 +6,8 @@ Every file in a directory is read exactly once, listed as ignored, or refused.
 import os
 import posixpath
 from collections import defaultdict
-from collections.abc import Callable, Hashable, Iterable
-from contextlib import suppress
+from collections.abc import Callable, Hashable, Iterable, Iterator
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from functools import partial
 from os import PathLike
@@ -108,18 +108,32 @@ class _Lookup:
     named_path: str
     file: FileEntry | None = None
     marker: FileEntry | None = None
+    denial: PermissionError | None = None
     entries: list[FileEntry] = field(default_factory=list)
 
     def find_file(self) -> None:
-        with convert_file_errors(self.name):
+        with self._defer_denial():
             self.file = self.store.find_file(self.path)
 
     def find_marker(self) -> None:
         self.marker = _find_marker(self.store, self.path)
 
     def list_files(self) -> None:
-        with convert_file_errors(self.name):
+        with self._defer_denial():
             self.entries = self.store.list_files(self.path)
+
+    def check_permission(self) -> None:
+        """Credentials may cover only the file, or only the keys under the directory."""
+        if self.denial is not None and not self.entries and not (self.file and self.file.size_bytes):
+            raise InputError(f"{self.name}: {self.denial}")
+
+    @contextmanager
+    def _defer_denial(self) -> Iterator[None]:
+        with convert_file_errors(self.name):
+            try:
+                yield
+            except PermissionError as error:
+                self.denial = error
 
 
 def _find_marker(store: Store, directory: str) -> FileEntry | None:
@@ -136,6 +150,8 @@ def _run_lookups(lookups: list[_Lookup], requests: list[Callable[[], None]]) -> 
         parents[lookup.store].append(lookup.path)
     checks = [partial(table_formats.check_enclosing_directories, *item) for item in parents.items()]
     map_requests(lambda request: request(), requests + checks, all(store.is_local for store in parents))
+    for lookup in lookups:
+        lookup.check_permission()
     entries = (entry for lookup in lookups for entry in (lookup.file, *lookup.entries) if entry)
     target_paths = [entry.target_path for entry in entries if entry.target_path]
     table_formats.check_table_paths(target_paths)

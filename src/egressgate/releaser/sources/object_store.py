@@ -21,14 +21,16 @@ from egressgate.releaser.sources.store import FileEntry, build_change_error
 from egressgate.releaser.sources.store_urls import BucketUrl, build_clients
 
 if TYPE_CHECKING:
-    from obstore import GetOptions, ObjectMeta
+    from obstore import GetOptions, ObjectMeta, PutResult
 
 Result = TypeVar("Result")
 
 _THREAD_COUNT_VARIABLE = "TOKIO_WORKER_THREADS"
 _MAX_BODY_RETRY_COUNT = 2
 _UPLOAD_HEDGE_DELAY_SECONDS = 10
+_UPLOAD_BACKOFFS_SECONDS = (0.025, 0.1, 0.5, *[2] * 15)
 _USUAL_UPLOAD_BYTES_PER_SECOND, _MIN_UPLOAD_BYTES_PER_SECOND = 2**18, 2**13
+_BROKEN_CONNECTION_PATTERN = re.compile(r"HttpError \{\s*kind: (Interrupted|Timeout|Unknown)")
 _URL_PATTERN = re.compile(r"https?://[^\s)]+")
 # The client reports a refused listing as a generic error.
 _DENIAL_PATTERN = re.compile(r"status code: (401|403) ")
@@ -128,7 +130,7 @@ class ObjectStore:
         """
         key = _get_key(path)
 
-        async def put_object() -> str | None:
+        async def put_object() -> "PutResult":
             mode: obstore.PutMode = "create"
             if replaced_entry is not None:  # Google's condition is on the generation, which no listing has.
                 metadata = await self._fetch_metadata(key)
@@ -138,18 +140,9 @@ class ObjectStore:
             start_upload = partial(
                 obstore.put_async, self._clients.uploads, key, data, mode=mode, use_multipart=False
             )
-            # The client reports no progress of an upload, so both limits follow from its size.
-            delay_seconds = _UPLOAD_HEDGE_DELAY_SECONDS + len(data) / _USUAL_UPLOAD_BYTES_PER_SECOND
-            timeout_seconds = self._clients.upload_timeout_seconds + len(data) / _MIN_UPLOAD_BYTES_PER_SECOND
-            with suppress(TimeoutError):
-                async with asyncio.timeout(timeout_seconds):
-                    upload = self._uploads.run_request(
-                        partial(self._calls.run_call, start_upload), delay_seconds
-                    )
-                    return (await upload)["e_tag"]
-            raise OSError(f"the upload of {len(data)} bytes did not finish in {timeout_seconds:.0f} s")
+            return await self._run_upload(start_upload, len(data))
 
-        return self._build_entry(path, len(data), self._run_request(put_object()))
+        return self._build_entry(path, len(data), self._run_request(put_object())["e_tag"])
 
     def delete_file(self, path: str) -> None:
         """Remove `path` if it exists."""
@@ -157,6 +150,26 @@ class ObjectStore:
             self._run_request(
                 self._calls.run_call(lambda: obstore.delete_async(self._clients.reads, _get_key(path)))
             )
+
+    async def _run_upload(self, start_upload: Callable[[], Awaitable[Result]], size_bytes: int) -> Result:
+        async def upload_with_retries() -> Result:
+            """The client repeats no conditional request whose connection broke."""
+            for backoff_seconds in _UPLOAD_BACKOFFS_SECONDS:
+                try:
+                    return await self._calls.run_call(start_upload)
+                except BaseError as error:
+                    if not _BROKEN_CONNECTION_PATTERN.search(str(error)):
+                        raise
+                await asyncio.sleep(backoff_seconds)
+            return await self._calls.run_call(start_upload)
+
+        # The client reports no progress of an upload, so both limits follow from its size.
+        delay_seconds = _UPLOAD_HEDGE_DELAY_SECONDS + size_bytes / _USUAL_UPLOAD_BYTES_PER_SECOND
+        timeout_seconds = self._clients.upload_timeout_seconds + size_bytes / _MIN_UPLOAD_BYTES_PER_SECOND
+        with suppress(TimeoutError):
+            async with asyncio.timeout(timeout_seconds):
+                return await self._uploads.run_request(upload_with_retries, delay_seconds)
+        raise OSError(f"the upload of {size_bytes} bytes did not finish in {timeout_seconds:.0f} s")
 
     async def _fetch_metadata(self, key: str) -> "ObjectMeta":
         return await self._run_hedged_call(self._reads, lambda: obstore.head_async(self._clients.reads, key))
