@@ -9,6 +9,8 @@
 **Fix.** The client has no shutdown function, but it holds a call's future until it is done. So an exit handler cancels the calls, and waits
 up to 5 s until a weak set of their futures is empty. `os._exit` was rejected, because it would not help programs that use the Python API.
 All 40 runs of the reproduction then exited with 2.
+At first, 4 of 80 exits waited the whole 5 s, because PyO3 defers a reference that is dropped without the GIL until its next call. Each poll
+now makes one. After that, 1 of 500 exits had a call after the handler, so it also waits for the loop's tasks.
 
 **Test.** `test_process_exits_only_after_the_client_has_dropped_its_calls`.
 

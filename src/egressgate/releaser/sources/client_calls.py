@@ -15,7 +15,7 @@ _EXIT_POLL_INTERVAL_SECONDS, _MAX_EXIT_POLL_COUNT = 0.001, 5000
 
 # A thread of the client holds the future of a call, even a cancelled one, while it needs the interpreter.
 _LIVE_CALLS = weakref.WeakSet[asyncio.Future[Any]]()
-os.register_at_fork(after_in_child=_LIVE_CALLS.clear)
+_CALLER_PROCESS_IDS: set[int] = set()  # A forked child has no thread of the client.
 
 
 class ClientCalls:
@@ -29,6 +29,7 @@ class ClientCalls:
         """`start_call` must return the client's own future. Raises OSError after `close`."""
         call = asyncio.ensure_future(start_call())
         _LIVE_CALLS.add(call)
+        _CALLER_PROCESS_IDS.add(os.getpid())
         self._calls.add(call)
         try:
             if self._is_closed:
@@ -66,10 +67,14 @@ def _finish_live_calls() -> None:
     """A thread of the client that completes a call during finalization crashes the process."""
 
     async def cancel_and_wait() -> None:
+        from obstore.store import MemoryStore
+
         for _ in range(_MAX_EXIT_POLL_COUNT):
-            if not [call.cancel() for call in _LIVE_CALLS]:
+            MemoryStore()  # Any call into the client releases the references that it dropped without the GIL.
+            # Any other task, even one that is being cancelled, can still start a call.
+            if not [call.cancel() for call in _LIVE_CALLS] and len(asyncio.all_tasks()) == 1:
                 return
             await asyncio.sleep(_EXIT_POLL_INTERVAL_SECONDS)
 
-    if _LIVE_CALLS:
+    if os.getpid() in _CALLER_PROCESS_IDS:
         start_request(cancel_and_wait()).result()
