@@ -1,16 +1,17 @@
 """The operator's copies of its proposals. The services hold them outside any mirrored log."""
 
-from typing import Literal, TypeVar
+from typing import TypeVar
 
 import msgspec
 
 from egressgate.aggregator.config import OperatorConfig
 from egressgate.api.vendor import ProposalRequest
-from egressgate.errors import InputError
+from egressgate.errors import InputError, UpgradeNeededError
 from egressgate.ledger.service_proposal import ServiceProposal
 from egressgate.ledger.statement import parse_statement
 from egressgate.storage.files import write_file
 
+_FORMAT = 1
 _PLAN_FILE_NAME = "plan.json"
 _PAGE_FILE_NAME = "services-{}.json"
 
@@ -26,14 +27,16 @@ class ArchivedServiceProposal(msgspec.Struct, frozen=True, kw_only=True):
         return parse_statement(self.note, ServiceProposal).body
 
 
-class _PlanFile(msgspec.Struct, frozen=True):
+class _ArchiveFile(msgspec.Struct, frozen=True, kw_only=True):
+    format: int = _FORMAT
+
+
+class _PlanFile(_ArchiveFile, frozen=True):
     proposal: ProposalRequest | None = None
-    format: Literal[1] = 1
 
 
-class _PageFile(msgspec.Struct, frozen=True):
+class _PageFile(_ArchiveFile, frozen=True):
     proposals: dict[int, ArchivedServiceProposal] = {}  # By slot.
-    format: Literal[1] = 1
 
 
 Contents = TypeVar("Contents", _PlanFile, _PageFile)
@@ -65,7 +68,11 @@ class ProposalArchive:
         if self._directory is None or not (path := self._directory / name).exists():
             return file_type()
         try:
-            return msgspec.json.decode(path.read_bytes(), type=file_type)
+            if (
+                version := msgspec.json.decode(data := path.read_bytes(), type=_ArchiveFile).format
+            ) > _FORMAT:
+                raise UpgradeNeededError(f"upgrade needed: {path} has format {version}")
+            return msgspec.json.decode(data, type=file_type)
         except (msgspec.DecodeError, UnicodeDecodeError) as error:
             raise InputError(f"{path} is invalid: {error}; delete it, and propose again") from error
 

@@ -20,6 +20,8 @@ SMALL_BODY_BYTES = 65536
 CPU_COST_FACTOR = 4
 # CPU time and replies are charged only afterwards, so this bounds the work that a client gets on credit.
 MAX_CONCURRENT_REQUESTS = 8
+# A request that waits is one of the server's active requests, so a client's further ones are refused at once.
+MAX_UNPAID_REQUESTS = 64
 
 _EXCEEDED_DETAIL = "the client has exceeded its share of the server"
 
@@ -34,6 +36,7 @@ class FairShare:
 
     def __init__(self, get_cpu_seconds: Callable[[], float] = lambda: 0.0) -> None:
         self._get_cpu_seconds = get_cpu_seconds
+        self._unpaid_counts: collections.Counter[Hashable] = collections.Counter()
         self._semaphores: dict[Hashable, asyncio.Semaphore] = collections.defaultdict(
             lambda: asyncio.Semaphore(MAX_CONCURRENT_REQUESTS)
         )
@@ -65,7 +68,8 @@ class FairShare:
         """Like `wait_for_turn`, and then run `handler` and charge its CPU time, even if it raises."""
         semaphore = self._semaphores[client]
         try:
-            await asyncio.wait_for(semaphore.acquire(), MAX_DELAY_SECONDS if semaphore.locked() else None)
+            with self._count_unpaid_request(client):
+                await asyncio.wait_for(semaphore.acquire(), MAX_DELAY_SECONDS if semaphore.locked() else None)
         except TimeoutError:
             raise OverloadedError(_EXCEEDED_DETAIL, MAX_DELAY_SECONDS) from None
         try:
@@ -79,11 +83,22 @@ class FairShare:
         debt_seconds = self.get_debt_seconds(client)
         if debt_seconds > MAX_DELAY_SECONDS:
             if size_bytes <= SMALL_BODY_BYTES:
-                await asyncio.sleep(MAX_DELAY_SECONDS)
+                with self._count_unpaid_request(client):
+                    await asyncio.sleep(MAX_DELAY_SECONDS)
             raise OverloadedError(_EXCEEDED_DETAIL, self.get_debt_seconds(client))
         self.charge_client(client, size_bytes, request_count=1)
         if debt_seconds > 0:
             await asyncio.sleep(debt_seconds)
+
+    @contextlib.contextmanager
+    def _count_unpaid_request(self, client: Hashable) -> Iterator[None]:
+        if self._unpaid_counts[client] >= MAX_UNPAID_REQUESTS:
+            raise OverloadedError(_EXCEEDED_DETAIL, MAX_DELAY_SECONDS)
+        self._unpaid_counts[client] += 1
+        try:
+            yield
+        finally:
+            self._unpaid_counts[client] -= 1
 
     def _add_debt(self, client: Hashable, cost_seconds: float) -> None:
         earliest_time = asyncio.get_running_loop().time() - MAX_CREDIT_SECONDS

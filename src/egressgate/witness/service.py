@@ -209,10 +209,10 @@ class WitnessService:
     async def _read_known_checkpoints(
         self, query: messages.LogQuery, _request: Request
     ) -> messages.KnownCheckpoints:
-        await self._wait_for_turn(query.origin, "known checkpoints")
         # This never waits for a catch-up, so witnesses that all rebooted cannot wait for one another.
         if query.origin not in self._logs.sites:
             return messages.KnownCheckpoints(roster_notes=(), checkpoints=[])
+        await self._wait_for_turn(query.origin, "known checkpoints")
         roster_notes = self._logs.sites[query.origin].chain.notes
         record = self._logs.get_record(query.origin)
         await self._logs.wait_until_durable(query.origin)
@@ -234,8 +234,10 @@ class WitnessService:
                 task.cancel()
 
     async def _find_longer_logs(self, query: messages.LogSizes, _request: Request) -> messages.LongerLogs:
-        known_origin = next((log.origin for log in query.logs if log.origin in self._logs.sites), "")
-        await self._wait_for_turn(known_origin, "longer logs")
+        # The site with the least debt pays, so that none can block a query that names others too.
+        sites = filter(None, (self._logs.sites.get(log.origin) for log in query.logs))
+        if clients := [(site.chain.enrolment.origin, "longer logs") for site in sites]:
+            await self._share.wait_for_turn(min(clients, key=self._share.get_debt_seconds))
         return messages.LongerLogs(
             indexes=[index for index, log in enumerate(query.logs) if self._is_longer(log)]
         )

@@ -76,7 +76,7 @@ def test_cpu_time_is_charged_even_after_a_wait_and_for_a_failure() -> None:
 
     async def run() -> None:
         share = FairShare(lambda: cpu_seconds)
-        floods = asyncio.gather(*(flood_server(share) for _ in range(200)))
+        floods = asyncio.gather(*(flood_server(share) for _ in range(50)))
         with pytest.raises(TimeoutError):
             async with asyncio.timeout(DURATION_SECONDS):
                 await share.run_in_turn("quiet", 0, lambda: floods)
@@ -85,3 +85,19 @@ def test_cpu_time_is_charged_even_after_a_wait_and_for_a_failure() -> None:
     run_simulation(run())
     expected_seconds = DURATION_SECONDS / fair_share.CPU_COST_FACTOR
     assert expected_seconds <= cpu_seconds <= 2 * expected_seconds
+
+
+def test_one_client_keeps_a_bounded_number_of_requests_waiting() -> None:
+    async def run() -> None:
+        share = FairShare()
+        share.charge_client("debtor", 2**30)
+        for send_request in (
+            lambda: share.wait_for_turn("debtor"),
+            lambda: share.run_in_turn("slow", 0, lambda: asyncio.sleep(5)),
+        ):
+            tasks = [asyncio.create_task(send_request()) for _ in range(1000)]
+            _, waiting = await asyncio.wait(tasks, timeout=0.1)
+            assert 0 < len(waiting) < 100
+            await asyncio.gather(*tasks, return_exceptions=True)
+
+    run_simulation(run())

@@ -7,7 +7,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from egressgate.api.witness import READ_KNOWN_CHECKPOINTS, LogQuery
+from egressgate.api.witness import FIND_LONGER_LOGS, READ_KNOWN_CHECKPOINTS, LogQuery, LogSize, LogSizes
 from egressgate.errors import AuthorizationError, UnavailableError, VerificationError
 from egressgate.ledger.chain import verify_chain
 from egressgate.ledger.roster import Replica, TreeHead
@@ -264,3 +264,16 @@ def test_configuration_without_peer_urls_is_refused() -> None:
     assert msgspec.convert(fields | {"peer_urls": []}, WitnessConfig).peer_urls == ()
     with pytest.raises(msgspec.ValidationError, match="peer_urls"):
         msgspec.convert(fields, WitnessConfig)
+
+
+@with_fleet
+async def test_flood_of_queries_blocks_none_about_other_sites(fleet: Fleet, log: SubmittingLog) -> None:
+    logs = [log, SubmittingLog("other")]
+    for each in logs:
+        await fleet.cosign_tree(each, [0], 0, 3)
+    for client in ((log.origin, "longer logs"), (None, "known checkpoints")):
+        fleet.services[0]._share.charge_client(client, 2**40)
+    sizes = LogSizes(logs=[LogSize(each.origin, 1) for each in logs])
+    assert (await call_endpoint(fleet, WITNESS_URLS[0], FIND_LONGER_LOGS, sizes, 1)).indexes == [0, 1]
+    reply = await call_endpoint(fleet, WITNESS_URLS[0], READ_KNOWN_CHECKPOINTS, LogQuery(origin="new"), 1)
+    assert reply.roster_notes == ()
