@@ -121,7 +121,11 @@ def test_slices_of_any_type_equal_the_rows_that_were_written(tmp_path: Path, com
     texts = [None if index % 5 == 0 else key for index, key in enumerate(KEYS)]
     lists = [None if index % 7 == 0 else [index, None][: index % 3] for index in range(len(KEYS))]
     unused_columns = [
-        pa.UnionArray.from_sparse(pa.array([0] * len(KEYS), pa.int8()), [pa.array(KEYS)]),
+        # pyarrow would read past the buffer of a sliced union, so each batch has its own.
+        pa.chunked_array(
+            pa.UnionArray.from_sparse(pa.array([0] * count, pa.int8()), [pa.array(KEYS[:count])])
+            for count in (29, 21)
+        ),
         pa.array(KEYS, pa.run_end_encoded(pa.int32(), pa.string())),
     ]
     columns = [

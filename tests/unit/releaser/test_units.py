@@ -38,6 +38,15 @@ FOLD_TABLE = _build_fold_table()
 TEXTS = st.lists(st.sampled_from(FRAGMENTS), max_size=4).map("".join) | st.text(max_size=3)
 
 
+class NAType:
+    """Stands for the type of pandas.NA."""
+
+
+class Timedelta(datetime.timedelta):
+    def __str__(self) -> str:
+        return "0 days 01:00:00"  # As in pandas.
+
+
 def count_units(path: Path, **options: Any) -> int:
     totals = compute_totals(PLAN, path, **options)
     assert compute_totals(PLAN, path, thread_count=3, **options) == totals
@@ -257,6 +266,8 @@ def test_unknown_unit_matching_is_an_error(tmp_path: Path) -> None:
         ("7.50", pa.array([Decimal("7.50")])),
         ("\\xFFA\\x5C", pa.array([b"\xffA\\"])),
         ("\ufeffa", pa.array(["a"])),
+        ([1, NAType()], pa.array([[1, None]])),
+        (Timedelta(hours=1), pa.array([3600], pa.duration("s"))),
         *(
             ({"id": [member]}, pa.array([{"id": [member]}]))
             for member in (TIMESTAMP, b"C-17", Decimal("7.50"), datetime.timedelta(hours=1))

@@ -148,6 +148,8 @@ def _confine_cell(cell: Any) -> msgspec.Raw | str:
 
 
 def _convert_value(value: Any) -> Any:
+    if type(value).__name__ == "NAType":  # pandas.NA, which a nullable column has for a null cell.
+        return None
     if not hasattr(value, "tolist"):
         raise InputError(f"a value of type {type(value).__name__} cannot be written as JSON")
     return value.tolist()

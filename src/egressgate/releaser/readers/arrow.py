@@ -10,7 +10,7 @@ from egressgate.privacy.plan import normalize_label
 from egressgate.releaser.causes import MAX_ARROW_ROW_SIZE_BYTES, Anomaly, Cause
 from egressgate.releaser.parts.pandas_index import METADATA_KEY
 from egressgate.releaser.readers.arrow_columns import ColumnReader, Field, describe_field, open_columns
-from egressgate.releaser.readers.arrow_messages import FileRange, Message, read_messages
+from egressgate.releaser.readers.arrow_messages import FileRange, IpcMessage, read_messages
 from egressgate.releaser.readers.base import (
     Batches,
     DamagedFileError,
@@ -108,7 +108,7 @@ def read_batches(content: FileRange, file: OutcomeFile, layout: Layout) -> Itera
         check_index_columns(index_columns, first_row)
 
 
-def _download_body(message: Message, layout: Layout) -> Message:
+def _download_body(message: IpcMessage, layout: Layout) -> IpcMessage:
     """A prefetched file must be read in order, and the columns of a slice are far apart."""
     check_decoded_size("a record batch", message.body.size_bytes, layout)
     return message._replace(body=message.body.load_content())
@@ -131,8 +131,8 @@ def _find_slice_end(columns: Iterable[ColumnReader], start: int, max_end: int) -
 
 
 def _attach_dictionaries(
-    messages: Iterator[Message], fields: Iterable[Field], layout: Layout
-) -> Iterator[tuple[Message, _Dictionaries]]:
+    messages: Iterator[IpcMessage], fields: Iterable[Field], layout: Layout
+) -> Iterator[tuple[IpcMessage, _Dictionaries]]:
     """Yield each record batch with the dictionaries that `fields` have in it.
 
     Concatenating a dictionary for each delta would take quadratic time. A delta only appends, so batches
@@ -144,7 +144,7 @@ def _attach_dictionaries(
         for each in field.list_dictionary_fields()
     }
     dictionaries: dict[int, list[pa.Array]] = {}
-    waiting: list[tuple[Message, _Dictionaries]] = []
+    waiting: list[tuple[IpcMessage, _Dictionaries]] = []
     waiting_size_bytes = 0
     for message in messages:
         if not message.is_dictionary:

@@ -20,7 +20,7 @@ from egressgate.releaser.readers.arrow_schema import (
     is_wide_integer,
 )
 from egressgate.releaser.readers.base import DamagedFileError, check_decoded_size
-from egressgate.releaser.readers.flatbuffers import Table
+from egressgate.releaser.readers.flatbuffers import FlatBufferTable
 from egressgate.releaser.readers.nested_arrays import build_array, replace_value_type
 from egressgate.releaser.sums.layout import Layout
 from egressgate.releaser.sums.rows import FORMAT_CODES, TEXT_OFFSET_TYPES, take_values
@@ -62,7 +62,7 @@ class Field(NamedTuple):
             yield from child.list_dictionary_fields()
 
 
-def describe_field(data_type: pa.DataType, table: Table) -> Field:
+def describe_field(data_type: pa.DataType, table: FlatBufferTable) -> Field:
     """`table` is the field in the schema's metadata, which alone has its dictionary's ID."""
     field = value_field = Field(data_type, None, [])
     if table.find_field(FIELD_DICTIONARY):
@@ -127,7 +127,7 @@ class _Batch(NamedTuple):
 
 
 def open_columns(
-    header: Table,
+    header: FlatBufferTable,
     body: FileRange,
     fields: Sequence[Field],
     get_dictionary: Callable[[int], pa.Array],

@@ -17,7 +17,7 @@ from egressgate.releaser.readers.arrow_schema import (
     read_message_schema,
 )
 from egressgate.releaser.readers.base import DamagedFileError
-from egressgate.releaser.readers.flatbuffers import Table
+from egressgate.releaser.readers.flatbuffers import FlatBufferTable
 
 # Field indexes and union members of Arrow's File.fbs, Message.fbs and Schema.fbs.
 _FOOTER_DICTIONARIES, _FOOTER_BATCHES, _SCHEMA_ENDIANNESS = 2, 3, 0
@@ -50,9 +50,9 @@ class FileRange(NamedTuple):
         return FileRange(pa.BufferReader(self.read_buffer()), 0, self.size_bytes)
 
 
-class Message(NamedTuple):
+class IpcMessage(NamedTuple):
     is_dictionary: bool
-    header: Table  # A DictionaryBatch or a RecordBatch.
+    header: FlatBufferTable  # A DictionaryBatch or a RecordBatch.
     body: FileRange
 
 
@@ -62,7 +62,7 @@ def read_exactly(stream: pa.NativeFile, size_bytes: int) -> pa.Buffer:
     return buffer
 
 
-def read_messages(content: FileRange) -> tuple[pa.Schema, list[Table], Iterator[Message]]:
+def read_messages(content: FileRange) -> tuple[pa.Schema, list[FlatBufferTable], Iterator[IpcMessage]]:
     """Return the schema, its Field tables and the other messages."""
     if content.read_bytes(0, len(FILE_MAGIC)) == FILE_MAGIC:
         footer_end = content.size_bytes - _TRAILER.size
@@ -70,18 +70,21 @@ def read_messages(content: FileRange) -> tuple[pa.Schema, list[Table], Iterator[
         if magic != FILE_MAGIC:
             raise DamagedFileError("it has no footer; it is truncated, or its writer was not closed")
         footer = content.read_bytes(footer_end - size_bytes, size_bytes)
-        schema, schema_table = read_footer_schema(footer), Table(footer).read_table(FOOTER_SCHEMA)
-        messages = _iterate_blocks(content, Table(footer))
+        schema, schema_table = read_footer_schema(footer), FlatBufferTable(footer).read_table(FOOTER_SCHEMA)
+        messages = _iterate_blocks(content, FlatBufferTable(footer))
     else:
         metadata, offset = read_metadata(content, 0)
-        schema, schema_table = read_message_schema(metadata), Table(metadata).read_table(MESSAGE_HEADER)
+        schema, schema_table = (
+            read_message_schema(metadata),
+            FlatBufferTable(metadata).read_table(MESSAGE_HEADER),
+        )
         messages = _iterate_stream(content, offset)
     if schema_table.read_integer(_SCHEMA_ENDIANNESS, "<h"):
         raise InputError("the Arrow data is big-endian; write it as little-endian, or as Parquet")
     return schema, schema_table.read_tables(SCHEMA_FIELDS), messages
 
 
-def _iterate_blocks(content: FileRange, footer: Table) -> Iterator[Message]:
+def _iterate_blocks(content: FileRange, footer: FlatBufferTable) -> Iterator[IpcMessage]:
     for index in (_FOOTER_DICTIONARIES, _FOOTER_BATCHES):
         for offset, metadata_size_bytes, body_size_bytes in footer.read_structs(index, _BLOCK_CODES):
             metadata, body_start = read_metadata(content, offset)
@@ -92,7 +95,7 @@ def _iterate_blocks(content: FileRange, footer: Table) -> Iterator[Message]:
             yield message
 
 
-def _iterate_stream(content: FileRange, offset: int) -> Iterator[Message]:
+def _iterate_stream(content: FileRange, offset: int) -> Iterator[IpcMessage]:
     """Unlike pyarrow, refuse a stream that was cut between two batches, or has data after its end."""
     while offset + 8 <= content.size_bytes:
         metadata, offset = read_metadata(content, offset)
@@ -115,8 +118,8 @@ def read_metadata(content: FileRange, offset: int) -> tuple[bytes, int]:
     return content.read_bytes(start, size_bytes), start + size_bytes
 
 
-def _parse_message(content: FileRange, metadata: bytes, body_start: int) -> Message:
-    table = Table(metadata)
+def _parse_message(content: FileRange, metadata: bytes, body_start: int) -> IpcMessage:
+    table = FlatBufferTable(metadata)
     version, kind = table.read_integer(_MESSAGE_VERSION, "<h"), table.read_integer(_MESSAGE_KIND, "B")
     # Version 4 declared its compression in custom metadata.
     is_supported = version == _VERSION_5 or (
@@ -125,4 +128,4 @@ def _parse_message(content: FileRange, metadata: bytes, body_start: int) -> Mess
     if not is_supported or kind not in (_DICTIONARY_KIND, _BATCH_KIND):
         raise DamagedFileError("a message has an unsupported version or type")
     body = content.select_range(body_start, table.read_integer(_MESSAGE_BODY_SIZE, "<q"))
-    return Message(kind == _DICTIONARY_KIND, table.read_table(MESSAGE_HEADER), body)
+    return IpcMessage(kind == _DICTIONARY_KIND, table.read_table(MESSAGE_HEADER), body)

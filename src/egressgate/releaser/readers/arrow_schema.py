@@ -5,7 +5,7 @@ from functools import lru_cache
 
 import pyarrow as pa
 
-from egressgate.releaser.readers.flatbuffers import Table
+from egressgate.releaser.readers.flatbuffers import FlatBufferTable
 
 FILE_MAGIC = b"ARROW1"
 CONTINUATION_MARKER = b"\xff\xff\xff\xff"
@@ -48,7 +48,7 @@ def read_footer_schema(footer: bytes) -> pa.Schema:
 def _replace_wide_integers(data: bytes, schema_index: int) -> bytes:
     """Point each such field to a Decimal table that is appended. pyarrow has verified `data`."""
     output = bytearray(data + bytes(-len(data) % 8))
-    fields = Table(data).read_table(schema_index).read_tables(SCHEMA_FIELDS)
+    fields = FlatBufferTable(data).read_table(schema_index).read_tables(SCHEMA_FIELDS)
     while fields:
         field = fields.pop()
         fields += field.read_tables(FIELD_CHILDREN)

@@ -12,7 +12,7 @@ def _unpack_values(codes: str, data: bytes, offset: int) -> tuple[Any, ...]:
     return struct.unpack_from(codes, data, offset)
 
 
-class Table:
+class FlatBufferTable:
     """The table that the reference at `reference_offset` points to. Fields are numbered as in the schema."""
 
     def __init__(self, data: bytes, reference_offset: int = 0) -> None:
@@ -32,13 +32,13 @@ class Table:
         offset = self.find_field(index)
         return offset and int(_unpack_values(code, self._data, offset)[0])
 
-    def read_table(self, index: int) -> "Table":
+    def read_table(self, index: int) -> "FlatBufferTable":
         if not (offset := self.find_field(index)):
             raise DamagedFileError("its metadata lacks a required field")
-        return Table(self._data, offset)
+        return FlatBufferTable(self._data, offset)
 
-    def read_tables(self, index: int) -> list["Table"]:
-        return [Table(self._data, offset) for offset in self._locate_items(index, 4)]
+    def read_tables(self, index: int) -> list["FlatBufferTable"]:
+        return [FlatBufferTable(self._data, offset) for offset in self._locate_items(index, 4)]
 
     def read_structs(self, index: int, codes: str) -> list[tuple[int, ...]]:
         offsets = self._locate_items(index, struct.calcsize(codes))

@@ -86,6 +86,8 @@ def format_cell(cell: object) -> bytes | None:
         )
         nanoseconds = duration // datetime.timedelta.resolution * 1000 + nanosecond
         return format_timestamp_count(nanoseconds, has_time_zone=offset is not None)
+    if isinstance(cell, datetime.timedelta):
+        return datetime.timedelta.__str__(cell).encode()  # pandas.Timedelta has another spelling.
     if isinstance(cell, bool):
         return str(cell).lower().encode()
     return str(
