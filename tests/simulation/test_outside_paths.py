@@ -11,6 +11,7 @@ import pytest
 
 from egressgate.api import gate, shard
 from egressgate.api.log import Empty
+from egressgate.signedlog import publisher
 from egressgate.signedlog.send_journal import JOURNAL_FILE_NAME, MAX_RECORD_AGE_SECONDS
 from egressgate.transport.interfaces import Request, Response
 from tests.simulation.runtime.disk import Backup
@@ -18,6 +19,7 @@ from tests.simulation.runtime.host import Host
 from tests.simulation.runtime.loop import run_simulation, wait_until
 from tests.support.site_log import PLAN_TOML
 from tests.unit.gate.site import SimulatedSite, list_statuses
+from tests.unit.gate.test_mirror_check import replace_replica_keys
 
 ROUND_TRIP_SECONDS = 0.08
 MAX_ADDED_SECONDS = 0.3
@@ -172,6 +174,33 @@ def test_backlog_passes_a_body_limit_in_smaller_ranges(limit_bytes: int, max_del
         site.world.network.heal_links()
         assert await wait_for_delivery(site) < 12
         assert count_deliveries(paths) <= max_delivery_count
+
+    run_scenario(scenario, WIDE_PLAN_TOML)
+
+
+@pytest.mark.parametrize("event", ["none", "roster change", "upgrade"])
+def test_backlog_of_a_witness_outage_is_witnessed_in_steps(event: str, monkeypatch) -> None:
+    async def scenario(site: SimulatedSite, paths: list[Path]) -> None:
+        if event == "upgrade":  # Two witnesses cosign the whole backlog, so it cannot be divided.
+            monkeypatch.setattr(publisher, "MAX_RANGE_BYTES", 2**30)
+        else:
+            limit_body_size(paths, NGINX_BODY_LIMIT_BYTES)
+        await measure_release_seconds(site, 0)
+        for host in site.witnesses[:2]:
+            host.kill_process()
+        for age_days in range(1, 11):
+            await site.release_window(age_days)
+        assert site.find_leader().program.log.store.head.unwitnessed_size_bytes > NGINX_BODY_LIMIT_BYTES
+        site.retired_keys = site.keys.replica_keys.copy()
+        change = asyncio.create_task(
+            replace_replica_keys(site, 1) if event == "roster change" else asyncio.sleep(0)
+        )
+        await asyncio.sleep(1)
+        monkeypatch.undo()
+        for host in site.gates + site.witnesses[:2]:
+            host.start_process()
+        await change
+        await measure_release_seconds(site, 11)
 
     run_scenario(scenario, WIDE_PLAN_TOML)
 

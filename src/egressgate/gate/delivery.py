@@ -16,12 +16,10 @@ from egressgate.gate.periods import GateLog
 from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.roster import Mirror
 from egressgate.node.backoff import Backoff
+from egressgate.signedlog.publisher import MAX_RANGE_BYTES
 from egressgate.signedlog.records import StoreCheckpoint
 from egressgate.transport.throttling import RequestTooLargeError
 from egressgate.transport.timing import LIVE_SERVER_OVERDUE_SECONDS
-
-# With the roster chain and the checkpoint, a range of this size fits nginx's default body limit of 1 MiB.
-MAX_RANGE_BYTES = 896 * 2**10
 
 logger = logging.getLogger(__name__)
 

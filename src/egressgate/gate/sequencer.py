@@ -1,5 +1,6 @@
 """Step 2 of a release: checks the budget, draws noise, and commits charge, entry and payload together."""
 
+import asyncio
 import collections
 import contextlib
 from dataclasses import dataclass, field
@@ -66,6 +67,8 @@ class Sequencer:
         self, request: ReleaseRequest, queries: list[str], version: PolicyVersion | None
     ) -> dict[str, str]:
         """Wait until each of `queries` is committed or refused, or time runs out. Return the refusals."""
+        loop = asyncio.get_running_loop()
+        deadline = loop.time() + request.wait_seconds
         if get_stop(self._log) is not None:  # A draft would first wait for the witnesses.
             await self._log.confirm_leadership()
             if get_stop(self._log) is not None:
@@ -75,6 +78,10 @@ class Sequencer:
             lambda: self._log.is_checked, request.wait_seconds
         ):
             return {}
+        # A log that was restored together with its witnesses would noise a delivered release again.
+        mirror = self._log.get_mirror()
+        if not await self._log.wait_as_leader(lambda: mirror.is_checked, deadline - loop.time()):
+            return {}
         submission = _Submission(request, queries, version)
         queued_bytes = sum(each.count_bytes() for each in (*self._queue, submission))
         if len(self._queue) >= MAX_QUEUED_REQUEST_COUNT or queued_bytes > MAX_QUEUED_BYTES:
@@ -82,7 +89,7 @@ class Sequencer:
         self._queue.append(submission)
         self._log.notify_waiters()
         try:
-            await self._log.wait_as_leader(lambda: submission.is_finished, request.wait_seconds)
+            await self._log.wait_as_leader(lambda: submission.is_finished, deadline - loop.time())
         finally:
             if submission in self._queue:
                 self._queue.remove(submission)

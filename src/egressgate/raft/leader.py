@@ -24,6 +24,10 @@ MAX_IN_FLIGHT_BATCH_COUNT = 128
 _NAMED_INCARNATION = struct.Struct(">BQ")
 
 
+def count_named_incarnations(data: bytes) -> int:
+    return len(data) // _NAMED_INCARNATION.size
+
+
 @dataclass(slots=True)
 class Progress:
     """What the leader knows of one incarnation of one member, itself included."""

@@ -12,13 +12,13 @@ from egressgate.raft.calls import CallChannel, CallHandler
 from egressgate.raft.detectors import LeaderFaultDetector
 from egressgate.raft.driver import RaftDriver
 from egressgate.raft.follower import Followership
-from egressgate.raft.leader import Leadership
+from egressgate.raft.leader import Leadership, count_named_incarnations
 from egressgate.raft.messages import MAX_NUMBER, CallKind, CommitNotice, encode_frame
 from egressgate.raft.requests import PendingRequests
 from egressgate.raft.storage import RaftStorage
 from egressgate.raft.timing import RaftTiming
 from egressgate.storage.derived_state import DerivedState, StateMachine
-from egressgate.storage.entries import MAX_BATCH_SIZE_BYTES, DamagedEntryError, EntryKind
+from egressgate.storage.entries import MAX_BATCH_SIZE_BYTES, DamagedEntryError, EntryKind, RaftEntry
 from egressgate.transport.interfaces import PeerNetwork
 
 __all__ = ["LeaderTask", "RaftNode", "RaftTiming", "StateMachine"]
@@ -173,6 +173,24 @@ class RaftNode:
 
     def read_record(self, index: int) -> bytes:
         """Return the committed application record at `index`, verified against its digest."""
+        if (entry := self._read_entry(index)).kind != EntryKind.APPLICATION:
+            raise CorruptStateError(f"log entry {index} is not an application record")
+        return entry.get_data()
+
+    def has_weak_election_since(self, is_boundary: Callable[[bytes], bool]) -> bool:
+        """Return whether an election lacked a verified majority, after the last record that `is_boundary`.
+
+        Only such an election can lose committed entries. Its first entry names the unverified voters.
+        """
+        for entry in map(self._read_entry, range(self.applied_index, 0, -1)):
+            if entry.kind == EntryKind.APPLICATION:
+                if is_boundary(entry.get_data()):
+                    return False
+            elif 2 * count_named_incarnations(entry.get_data()) >= self.member_count:
+                return True
+        return False
+
+    def _read_entry(self, index: int) -> RaftEntry:
         if self._driver is None:
             raise UnavailableError("the log is not open yet")
         replica = self._driver.replica
@@ -180,13 +198,10 @@ class RaftNode:
         if not 1 <= index <= max(replica.commit_index, self.applied_index):
             raise CorruptStateError(f"index {index} is outside the committed log of {replica.commit_index}")
         try:
-            entry = replica.log.get_entries(index, index)[0]
+            return replica.log.get_entries(index, index)[0]
         except DamagedEntryError as error:
             self._driver.schedule_repair(error.index)
             raise
-        if entry.kind != EntryKind.APPLICATION:
-            raise CorruptStateError(f"log entry {index} is not an application record")
-        return entry.get_data()
 
     def rebuild_derived_state(self) -> None:
         """Delete the database, load the empty state and start a replay. A leader steps down first.

@@ -15,15 +15,18 @@ import msgspec
 from egressgate.api.policy_version import POLICY_VERSION_HEADER
 from egressgate.api.replica_serials import parse_minimum_serials
 from egressgate.errors import EgressGateError, NotLeaderError, UnavailableError
+from egressgate.node.waiting import open_task_scope
 from egressgate.signedlog.replica import LogReplica
 from egressgate.signedlog.transfer_fallback import ClientPathMonitor
 from egressgate.transport.error_body import encode_error
 from egressgate.transport.interfaces import PeerIdentity, Request, Response
 from egressgate.transport.rpc import Endpoint
-from egressgate.transport.timing import MAX_CALL_SECONDS
+from egressgate.transport.timing import LIVE_SERVER_OVERDUE_SECONDS, MAX_CALL_SECONDS, MIN_OVERDUE_SECONDS
 
 # In a reply that a follower relays: the member ID of the leader that produced it.
 LEADER_HEADER = "egressgate-leader-id"
+# A copy of a larger request would cross the links that replicate it, and delay it further.
+MAX_HEDGED_BYTES = 2 * 2**20
 
 
 class _ForwardedRequest(msgspec.Struct, frozen=True, array_like=True, tag="forward/1"):
@@ -62,6 +65,12 @@ class Forwarder:
 
     async def serve_request(self, request: Request) -> Response:
         """Serve a client. The reply is 421 only if the request cannot be forwarded to any leader."""
+        with open_task_scope() as spawn:
+            if request.send_heartbeat is not None and len(request.body) > MAX_HEDGED_BYTES:
+                spawn(_send_heartbeats_forever(request.send_heartbeat))
+            return await self._serve_or_forward(request)
+
+    async def _serve_or_forward(self, request: Request) -> Response:
         node, loop = self._replica.node, asyncio.get_running_loop()
         deadline = loop.time() + MAX_CALL_SECONDS  # So a replica that hung does not forward an old stop.
         response = await self._serve_locally(request)
@@ -146,6 +155,13 @@ class Forwarder:
                 return await self._handle_request(request)
         except EgressGateError as error:
             return encode_error(error)
+
+
+async def _send_heartbeats_forever(send_heartbeat: Callable[[float], None]) -> None:
+    """Keep the client from sending copies. It still leaves a replica that hangs or loses its leader."""
+    while True:
+        await asyncio.sleep(MIN_OVERDUE_SECONDS / 2)
+        send_heartbeat(LIVE_SERVER_OVERDUE_SECONDS)
 
 
 def _get_role(request: Request) -> str:

@@ -21,7 +21,7 @@ from egressgate.errors import (
 from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
 from egressgate.ledger.log_state import GenesisEntry, Leaf, LogState, RosterEntry
 from egressgate.signedlog.publisher import Publisher
-from egressgate.signedlog.records import StoreSetting
+from egressgate.signedlog.records import AppendLeaves, StoreSetting, decode_record
 from egressgate.signedlog.replica import LogReplica
 from egressgate.signedlog.rollback_check import MIRROR_SOURCE, Report, describe_recovery, find_own_checkpoint
 from egressgate.signedlog.store import LogStore
@@ -34,6 +34,8 @@ _MAX_EMPTY_GENERATION_COUNT = 16
 # The last proven head with its roster notes. It halts later leaders, which may be unable to reach the mirror.
 _PROOF_SETTING = "mirror-proof/1"
 _PROOF_DECODER = msgspec.msgpack.Decoder(tuple[RosterNotes, bytes])
+# Its record tells later leaders that the mirror was a prefix of the log. Its value is empty.
+_CHECKED_SETTING = "mirror-checked/1"
 
 
 class MirrorCheck:
@@ -45,14 +47,20 @@ class MirrorCheck:
         self._publisher = publisher
         self._proven_notes: set[bytes] = set()
         self._proof = replica.store.settings.get(_PROOF_SETTING)
-        if self._proof is not None:
-            roster_notes, note_bytes = _PROOF_DECODER.decode(self._proof)
-            checkpoint = parse_checkpoint(parse_note(note_bytes).text)
-            try:
+        try:
+            if self._proof is not None:
+                roster_notes, note_bytes = _PROOF_DECODER.decode(self._proof)
+                checkpoint = parse_checkpoint(parse_note(note_bytes).text)
                 publisher.keep_report(Report(MIRROR_SOURCE, verify_chain(roster_notes), checkpoint))
-            except CorruptStateError as error:
-                # The store has scheduled a rebuild, which ends this leadership.
-                raise NotLeaderError(None) from error
+            # Whether the mirror was a prefix after the last election that can have lost entries. The model
+            # log reads its mirror before every version instead.
+            self.is_checked = self._is_check_committed = (
+                replica.store.state.chain.enrolment.is_model_log
+                or not replica.node.has_weak_election_since(_follows_check)
+            )
+        except CorruptStateError as error:
+            # A rebuild or a repair is scheduled, which ends this leadership.
+            raise NotLeaderError(None) from error
 
     async def read_head(self, generation: int) -> MirrorHead:
         """Return the mirror's current head, which has passed `verify_head`."""
@@ -83,6 +91,15 @@ class MirrorCheck:
         """Raise unless `head` is a prefix of `generation`, and halt the log if its own keys signed `head`."""
         if not await self._accept_prefix(generation, head, self._replica.store.state.chain):
             raise self._build_error(generation, head)
+        if generation == self._replica.store.generation and not self._is_check_committed:
+            await self._commit_check()
+
+    async def _commit_check(self) -> None:
+        replica, self.is_checked = self._replica, True
+        replica.changes.notify_waiters()
+        if settings := replica.store.settings:  # As in `_commit_proof`.
+            await replica.commit_record(StoreSetting(_CHECKED_SETTING, settings.get(_CHECKED_SETTING), b""))
+            self._is_check_committed = True
 
     async def inspect_mirror(self, chain: RosterChain, *, accepts_revoked_keys: bool = False) -> bool:
         """Return whether the mirror that `chain` names holds only a prefix of the log, and no successor.
@@ -181,6 +198,14 @@ class MirrorCheck:
             f"the mirror's {head.size} entries of generation {generation} are not a prefix of this log, "
             f"so it gets no more; {describe_recovery(self._replica.store.state.chain)}",
         )
+
+
+def _follows_check(data: bytes) -> bool:
+    """Return whether the record `data` needed a checked mirror. Logs of version 0.3.0 have only releases."""
+    record = decode_record(data)
+    if isinstance(record, AppendLeaves):
+        return any(record.attempt_ids)
+    return isinstance(record, StoreSetting) and record.name == _CHECKED_SETTING
 
 
 def _is_prefix(store: LogStore[Any], generation: int, head: MirrorHead) -> bool:

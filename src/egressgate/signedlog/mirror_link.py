@@ -41,6 +41,11 @@ class MirrorLink:
     def has_mismatch(self) -> bool:
         return self._check.has_mismatch
 
+    @property
+    def is_checked(self) -> bool:
+        """If false, the log may have lost releases that only the mirror holds, and must admit none."""
+        return self._check.is_checked
+
     async def read_head(self, generation: int) -> MirrorHead:
         return await self._check.read_head(generation)
 

@@ -20,6 +20,9 @@ from egressgate.signedlog.witness_signing import WitnessClient
 # Finishes what must precede the witnesses' cosignatures of a state, or raises `UnavailableError`.
 PrepareWitnessing = Callable[[LogState], Awaitable[None]]
 
+# With the roster chain and the checkpoint, a range of this size fits nginx's default body limit of 1 MiB.
+MAX_RANGE_BYTES = 896 * 2**10
+
 logger = logging.getLogger(__name__)
 
 
@@ -127,6 +130,8 @@ class Publisher(Generic[State]):
 
     async def _run_round(self) -> Round:
         replica = self._replica
+        if self.rollback is None:
+            await replica.key_check.transfer_if_key_is_missing()
         await self._check_rollback()
 
         # `store.state` holds committed leaves only, and nothing is awaited between the check and this read.
@@ -134,10 +139,15 @@ class Publisher(Generic[State]):
         roster = state.chain.roster
         if self._prepare_witnessing is not None:
             await self._prepare_witnessing(state)
+        while (size := self._choose_step_size(state)) < state.size:
+            note = await replica.signer.collect_cosignatures(state, is_broadcast=True, size=size)
+            note = await self._witnesses.collect_cosignatures(state, note, size)
+            epoch = replica.store.find_epoch(size)
+            await replica.commit_record(StoreCheckpoint(roster.generation, size, epoch, note.encode()))
         # New leaves need only a majority. A recheck or a handover asks every replica, and finds the fastest.
         is_broadcast = replica.store.head.witnessed_size == state.size or state.outgoing_epoch is not None
         note = await replica.signer.collect_cosignatures(state, is_broadcast=is_broadcast)
-        note = await self._witnesses.collect_cosignatures(state, note)
+        note = await self._witnesses.collect_cosignatures(state, note, state.size)
         result = Round(state, note.encode(), roster.find_agreed_time(roster.read_cosignatures(note)))
         self.clock.record_time(result.time_seconds)
         self._set_delay_reason(
@@ -156,6 +166,19 @@ class Publisher(Generic[State]):
             draft.add_entry(HandoverEntry(time=state.time, checkpoint=result.note.decode()))
             await replica.commit_draft(draft)
         return result
+
+    def _choose_step_size(self, state: LogState) -> int:
+        """Return the next size to witness. A delivery ends at a checkpoint, so a backlog needs several."""
+        store, chain = self._replica.store, state.chain
+        if store.head.unwitnessed_size_bytes <= MAX_RANGE_BYTES or chain.enrolment.is_model_log:
+            return state.size
+        # A witness cosigns no smaller tree than it holds, and an earlier leader may have sent a larger one.
+        size = store.find_range_end(store.head.witnessed_size, MAX_RANGE_BYTES)
+        while size < self._witnesses.get_largest_size():
+            size = store.find_range_end(size, 0)
+        # After an override, the witnesses of the earlier entries' roster are gone.
+        is_signable = chain.rosters[store.find_epoch(size)] in state.list_active_rosters()
+        return size if is_signable else state.size
 
     async def _check_rollback(self) -> None:
         replica = self._replica

@@ -14,6 +14,7 @@ from egressgate.raft.node import RaftNode, RaftTiming
 from egressgate.raft.proposals import propose_record, schedule_rebuild
 from egressgate.signedlog.config import DEFAULT_RECHECK_INTERVAL_SECONDS, SignedLogConfig
 from egressgate.signedlog.draft import Draft, State
+from egressgate.signedlog.key_check import KeyCheck
 from egressgate.signedlog.keyring import Keyring
 from egressgate.signedlog.member_calls import CallDispatcher
 from egressgate.signedlog.outbound import Outbound
@@ -76,6 +77,7 @@ class LogReplica(Generic[State]):
         self.signer = ReplicaSigner(member_id, self.node, self.store, keyring, environment)
         self.calls = CallDispatcher()
         self.calls.add_handler(CosignRequest, self.signer.handle_cosign_request)
+        self.key_check = KeyCheck(self.node, self.store, keyring, self.calls)
         self.outbound.relays = RelayClient(self.node, self.calls, environment.random)
         self.relay_server = RelayServer(self.node, self.calls, self.outbound)
         self.node.set_call_handler(self.calls.handle_call)

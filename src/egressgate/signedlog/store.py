@@ -254,6 +254,17 @@ class LogStore(Generic[State]):
                     size_bytes += len(leaf.entry) + len(leaf.payload)
         return leaves
 
+    def find_range_end(self, start: int, max_size_bytes: int) -> int:
+        """Return where the records from leaf `start` end that fit `max_size_bytes`, or the first of them."""
+        end, size_bytes = start, 0
+        while end < self.state.size:
+            record = self._read_append_record(self.generation, end)
+            size_bytes += sum(len(leaf.entry) + len(leaf.payload) for leaf in record.leaves)
+            if size_bytes > max_size_bytes and end > start:
+                break
+            end = record.start + len(record.leaves)
+        return end
+
     def list_checkpoints(self, generation: int, after_size: int) -> list[StoreCheckpoint]:
         """Return one page of the witnessed checkpoints above `after_size`."""
         return self._checkpoints.list_values_after(generation, after_size, _PAGE_ROW_COUNT)

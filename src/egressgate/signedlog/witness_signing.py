@@ -2,9 +2,9 @@
 
 import asyncio
 import collections
-from typing import Any
+from typing import Any, NamedTuple
 
-from egressgate.errors import UnavailableError, UnreachableError
+from egressgate.errors import UnavailableError, UnreachableError, VerificationError
 from egressgate.ledger.log_state import LogState
 from egressgate.ledger.period import SECONDS_PER_DAY
 from egressgate.ledger.roster import Witness
@@ -15,6 +15,7 @@ from egressgate.tlog.keys import parse_verifier_key
 from egressgate.tlog.merkle import build_consistency_proof
 from egressgate.tlog.note import Note, parse_note, parse_signature_lines, select_signatures, verify_signatures
 from egressgate.tlog.witness_protocol import SIZE_CONTENT_TYPE, parse_size_conflict
+from egressgate.transport.error_body import decode_error
 from egressgate.transport.interfaces import Response
 
 # One attempt to learn that the roster is missing, one to learn the size, and one spare for a lost reply.
@@ -26,6 +27,12 @@ def read_conflict_size(response: Response) -> int | None:
     if response.status == 409 and response.headers.get("content-type", "").startswith(SIZE_CONTENT_TYPE):
         return parse_size_conflict(response.body)
     return None
+
+
+class _Submission(NamedTuple):
+    state: LogState
+    note: Note
+    size: int  # Of `note`, which may be a prefix of `state`.
 
 
 class WitnessClient:
@@ -40,18 +47,23 @@ class WitnessClient:
         self._claimed_sizes: dict[int, dict[str, int]] = collections.defaultdict(dict)
         self._locks: dict[tuple[str, int | None], asyncio.Lock] = collections.defaultdict(asyncio.Lock)
         self._attempted_sizes: dict[str, int] = {}  # By witness key.
-        self._newest_request: tuple[LogState, Note] | None = None
+        self._newest_request: _Submission | None = None
 
     def get_claimed_sizes(self) -> dict[str, int]:
         """Return, by witness key, the size beyond this generation's own with which each refused it."""
         return self._claimed_sizes[self._store.generation]
 
-    async def collect_cosignatures(self, state: LogState, replica_note: Note) -> Note:
+    def get_largest_size(self) -> int:
+        """Return the largest size within this generation's log that a witness has cosigned or reported."""
+        generation = self._store.generation
+        return max((size for key, size in self._sizes.items() if key[1] == generation), default=0)
+
+    async def collect_cosignatures(self, state: LogState, replica_note: Note, size: int) -> Note:
         """Ask every witness. Return `replica_note` with the first quorum's cosignatures, for each roster."""
         rosters = state.list_active_rosters()
         note = replica_note
         timestamps = verify_signatures(note, rosters[-1].list_replica_keys())
-        self._newest_request = request = (state, self._select_note(state, replica_note))
+        self._newest_request = request = _Submission(state, self._select_note(state, replica_note), size)
 
         def has_quorum() -> bool:
             return all(roster.has_witness_quorum(timestamps) for roster in rosters)
@@ -64,14 +76,17 @@ class WitnessClient:
 
         async def request_cosignature(witness: Witness, attempt: WitnessAttempt) -> None:
             nonlocal note
-            if self._attempted_sizes.get(witness.key) == state.size > self._store.head.witnessed_size:
+            if self._attempted_sizes.get(witness.key) == size > self._store.head.witnessed_size:
                 self._outbound.open_mirror_connection()  # The shard may return together with this witness.
-            self._attempted_sizes[witness.key] = state.size
+            self._attempted_sizes[witness.key] = size
             reply = await self._request_cosignature(request, witness, attempt)
             if not is_complete():
                 key = parse_verifier_key(witness.key)
-                lines = select_signatures(parse_signature_lines(reply), [key])
-                timestamps.update(verify_signatures(Note(note.text, lines), [key]))
+                try:
+                    lines = select_signatures(parse_signature_lines(reply), [key])
+                    timestamps.update(verify_signatures(Note(note.text, lines), [key]))
+                except VerificationError as error:  # Such as a proxy's block page.
+                    raise UnreachableError(f"its reply is no valid cosignature: {error}") from error
                 note = note.add_signatures(lines)
 
         answers = await self._outbound.call_witnesses(
@@ -82,7 +97,7 @@ class WitnessClient:
         return note
 
     async def _request_cosignature(
-        self, request: tuple[LogState, Note], witness: Witness, attempt: WitnessAttempt
+        self, request: _Submission, witness: Witness, attempt: WitnessAttempt
     ) -> bytes:
         """A slow witness skips to the newest checkpoint. A repeat does not wait for the first attempt."""
         if attempt.needs_new_connection:
@@ -91,7 +106,7 @@ class WitnessClient:
             self._require_newest(request)
             return await self._add_checkpoint(witness, attempt, request)
 
-    def _require_newest(self, request: tuple[LogState, Note]) -> None:
+    def _require_newest(self, request: _Submission) -> None:
         if request is not self._newest_request:
             raise UnreachableError("a newer checkpoint replaced this one")
 
@@ -106,18 +121,16 @@ class WitnessClient:
         stored_note = parse_note(stored.note)
         return stored_note if state.outgoing_epoch is None else stored_note.add_signatures(note.signatures)
 
-    async def _add_checkpoint(
-        self, witness: Witness, attempt: WitnessAttempt, request: tuple[LogState, Note]
-    ) -> bytes:
-        state, note = request
+    async def _add_checkpoint(self, witness: Witness, attempt: WitnessAttempt, request: _Submission) -> bytes:
+        state, note, size = request
         generation = state.chain.roster.generation
         size_key = (witness.key, generation)
         for _ in range(_MAX_ATTEMPT_COUNT):
-            old_size = min(self._sizes.get(size_key, self._store.head.witnessed_size), state.size)
-            proof = build_consistency_proof(old_size, state.size, self._store.get_subtree_reader(generation))
+            old_size = min(self._sizes.get(size_key, self._store.head.witnessed_size), size)
+            proof = build_consistency_proof(old_size, size, self._store.get_subtree_reader(generation))
             response = await self._outbound.send_checkpoint(attempt, note, old_size, proof)
             if response.status == 200:
-                self._sizes[size_key] = max(state.size, self._sizes.get(size_key, 0))
+                self._sizes[size_key] = max(size, self._sizes.get(size_key, 0))
                 return response.body
             self._require_newest(request)  # A newer checkpoint may have overtaken it, which is no conflict.
             witness_size = read_conflict_size(response)
@@ -126,10 +139,13 @@ class WitnessClient:
                 await self._outbound.send_roster(attempt)
             elif witness_size is not None and witness_size <= state.size:
                 self._sizes[size_key] = witness_size
+                if witness_size > size:
+                    break
             else:
                 self.has_conflict |= response.status in (409, 422)
                 self._claimed_sizes[generation][witness.key] = witness_size or 0
                 break
-        # The reply is unsigned, so any other status may be that of a proxy on this path.
-        error_type = UnavailableError if response.status in (409, 422, 503) else UnreachableError
+        # The reply is unsigned, so any other may be that of a proxy on this path.
+        is_own_error = response.status == 503 and not isinstance(decode_error(response), UnreachableError)
+        error_type = UnavailableError if is_own_error or response.status in (409, 422) else UnreachableError
         raise error_type(f"it answered HTTP {response.status}")

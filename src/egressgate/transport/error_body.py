@@ -67,7 +67,7 @@ def decode_error(response: Response) -> errors.EgressGateError:
         body = msgspec.json.decode(response.body, type=_ErrorBody)
         error_type = _ERROR_TYPES[body.code]
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError, KeyError):
-        return errors.UnavailableError(f"unexpected reply with HTTP status {response.status}")
+        return errors.UnreachableError(f"unexpected reply with HTTP status {response.status}")
     message = _sanitize_text(body.message)
     if error_type is errors.NotLeaderError:
         return errors.NotLeaderError(body.leader_id)

@@ -1,6 +1,8 @@
 """A follower serves any client through its leader, and never passes totals to a revoked certificate."""
 
 import asyncio
+import functools
+from unittest import mock
 
 import msgspec
 import pytest
@@ -12,6 +14,7 @@ from egressgate.api.replica_serials import MINIMUM_SERIALS_HEADER
 from egressgate.api.stop import STOP
 from egressgate.errors import AuthorizationError, NotLeaderError, UpgradeNeededError
 from egressgate.ledger.revocation import encode_revocation
+from egressgate.signedlog import forwarding
 from egressgate.transport.interfaces import PeerIdentity
 from egressgate.transport.rpc import Call
 from egressgate.transport.timing import MAX_CALL_SECONDS
@@ -213,3 +216,17 @@ def test_only_a_commit_of_a_slow_release_causes_a_heartbeat(sync_seconds, expect
         assert len(heartbeats) == expected_count
 
     simulate_site()(run_scenario)()
+
+
+@simulate_site()
+async def test_large_request_is_not_copied_through_the_followers_while_it_is_replicated(site):
+    def count_forwarded_requests() -> float:
+        return sum(host.program.collect_metrics()["forwarded_requests_total"] for host in site.gates)
+
+    for host in site.gates:
+        host.drive.wait_for_sync = functools.partial(asyncio.sleep, 1)
+    with mock.patch.object(forwarding, "MAX_HEDGED_BYTES", 0):
+        assert list_statuses(await site.release_window(wait_seconds=10)) == ["delivered"] * 2
+    assert count_forwarded_requests() == 0
+    await site.release_window(1, wait_seconds=10)
+    assert count_forwarded_requests() > 0

@@ -13,7 +13,9 @@ from egressgate.api import gate, shard
 from egressgate.api.log import CHANGE_ROSTER, Empty, RosterChange
 from egressgate.api.witness import ADD_ROSTER, AddRoster
 from egressgate.errors import UnavailableError
+from egressgate.ledger.commands import Pause
 from egressgate.ledger.roster import Replica
+from egressgate.signedlog.mirror_link import MirrorLink
 from egressgate.signedlog.outbound import Outbound
 from egressgate.tlog.checkpoint import Checkpoint
 from egressgate.tlog.keys import KeyType
@@ -128,14 +130,48 @@ async def test_halt_outlasts_its_leader_while_the_shard_is_down(site: SimulatedS
     assert list_statuses(await site.release_window(1)) == ["delivered"] * 2
 
 
+@simulate_site()
+async def test_restored_gate_admits_no_release_until_a_leader_has_read_the_mirror(
+    site: SimulatedSite,
+) -> None:
+    await site.release_window(1)
+    backups = take_backups(site.gates)
+    await site.release_window()
+    await restore_without_evidence(site, backups)
+    for _ in range(2):
+        assert [(each.status, each.payload) for each in await site.release_window()] == [
+            ("pending", None)
+        ] * 2
+        for host in site.gates:
+            host.start_process()
+    assert (await site.submit_action(Pause())).index == 6
+
+
+@simulate_site()
+async def test_check_of_the_mirror_after_a_power_loss_outlasts_its_leader(site: SimulatedSite) -> None:
+    await site.restore_gates(take_backups(site.gates), is_halt_expected=False)
+    await asyncio.sleep(5)
+    for host in site.shards:
+        host.kill_process()
+    for host in site.gates:
+        host.start_process()
+    assert list_statuses(await site.release_window()) == ["logged"] * 2
+
+
+async def fork_log(site: SimulatedSite, window_count: int) -> None:
+    """Release without a check of the mirror, as a leader of version 0.3.0 does."""
+    with mock.patch.object(MirrorLink, "is_checked", True):
+        for age_days in range(window_count):
+            assert list_statuses(await site.release_window(age_days)) == ["logged"] * 2
+
+
 async def check_diverged_log(site: SimulatedSite, mirrored_count: int, diverged_count: int) -> None:
     sent_payloads, backups = record_sent_payloads(site), take_backups(site.gates)
     for age_days in range(mirrored_count):
         await site.release_window(age_days)
     expected_payloads = sent_payloads.copy()
     await restore_without_evidence(site, backups)
-    for age_days in range(diverged_count):
-        assert list_statuses(await site.release_window(age_days)) == ["logged"] * 2
+    await fork_log(site, diverged_count)
     await start_shard_until_halted(site)
     reply = await recover_with_successor(site)
     assert reply.last_witnessed is not None and reply.last_witnessed.size == 4 + 2 * mirrored_count
@@ -252,8 +288,7 @@ async def test_new_leader_rebuilds_a_damaged_table_while_it_loads_the_proof_of_a
     backups = take_backups(site.gates)
     await site.release_window()
     await restore_without_evidence(site, backups)
-    for age_days in range(2):
-        await site.release_window(age_days)
+    await fork_log(site, 2)
     await start_shard_until_halted(site)
     await asyncio.sleep(10)
     for host in site.gates:

@@ -3,13 +3,14 @@
 import asyncio
 import hashlib
 from collections import Counter
+from unittest import mock
 
 import msgspec
 import pytest
 
 from egressgate.api import shard
 from egressgate.errors import UnavailableError
-from egressgate.transport.interfaces import Request
+from egressgate.transport.interfaces import Request, Response
 from tests.history.events import inflate_body
 from tests.simulation.path_faults import inject_faults, list_path_faults
 from tests.support.site_log import PLAN_TOML
@@ -141,3 +142,15 @@ async def test_follower_stops_an_upload_that_the_leader_has_cancelled(site):
     assert "gate-1" not in sources
     await client.send_request(site.shards[0].url, request, 30)
     assert "gate-1" in sources
+
+
+@pytest.mark.parametrize("status", [200, 403, 404, 503])
+def test_page_of_the_leaders_proxy_causes_a_relay(status: int) -> None:
+    @simulate_site()
+    async def run_scenario(site: SimulatedSite) -> None:
+        page = Response(status, b"<html>blocked</html>", {"content-type": "text/html"})
+        site.gates[0].program.log.environment.http.send_request = mock.AsyncMock(return_value=page)
+        assert list_statuses(await site.release_window()) == DELIVERED
+        assert site.find_leader() is site.gates[0]
+
+    run_scenario()

@@ -1,0 +1,43 @@
+"""A replica that missed a key rotation."""
+
+import asyncio
+
+from egressgate.api.log import CHANGE_ROSTER, RosterChange
+from tests.support.site_log import derive_key
+from tests.unit.gate.site import SimulatedSite, list_statuses, simulate_site
+from tests.unit.gate.test_mirror_check import replace_replica_keys
+
+
+def withhold_new_keys(site: SimulatedSite, *member_ids: int) -> None:
+    for member_id in member_ids:
+        keyring = site.gates[member_id].program.log._replica.keyring
+        keyring._load_keys = keyring._load_keys().copy
+
+
+async def rotate_log_key(site: SimulatedSite) -> None:
+    site.keys.log_key = derive_key("replacement").rename_key(site.keys.log_key.verifier.name)
+    change = RosterChange(roster=site.keys.sign_roster(log_key=site.keys.log_key.verifier.encode()))
+    await site.call_gate("owner", CHANGE_ROSTER, change)
+
+
+@simulate_site()
+async def test_leader_without_the_log_key_transfers_to_a_replica_that_has_it(site: SimulatedSite) -> None:
+    withhold_new_keys(site, 0, 1)
+    await rotate_log_key(site)
+    assert list_statuses(await site.release_window()) == ["delivered"] * 2
+    assert site.find_leader() is site.gates[2]
+
+
+@simulate_site()
+async def test_leader_without_its_replica_key_transfers(site: SimulatedSite) -> None:
+    withhold_new_keys(site, 0)
+    await replace_replica_keys(site, member_count=1)
+    assert list_statuses(await site.release_window()) == ["delivered"] * 2
+
+
+@simulate_site()
+async def test_key_that_no_replica_has_causes_no_election(site: SimulatedSite) -> None:
+    withhold_new_keys(site, 0, 1, 2)
+    (error,) = await asyncio.gather(rotate_log_key(site), return_exceptions=True)
+    assert "lacks the log key" in str(error)
+    assert site.gates[0].program.log._replica.node.term == 1
