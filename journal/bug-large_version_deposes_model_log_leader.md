@@ -11,7 +11,7 @@ That ended the elections, but the script still took 56 s: the client sent copies
 acknowledgements. A replica now sends heartbeats to the client of a request of over 2 MiB, and the script takes 14 s. Each is one run.
 
 **Test.** `test_leader_outlasts_a_large_frame_only_while_that_makes_progress`, `test_progress_of_an_incomplete_frame_is_reported` and
-`test_large_request_is_not_copied_through_the_followers_while_it_is_replicated`.
+`test_only_the_client_of_a_large_request_gets_heartbeats_while_it_waits`.
 
 **Cost.** The client of a request of over 2 MiB leaves a replica that hangs after 3 s. A leader of 0.3.0 takes the new reply for a repeated
 acknowledgement.

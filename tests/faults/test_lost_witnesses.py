@@ -48,7 +48,9 @@ def test_gate_that_has_diverged_sends_no_second_copy(create_scenario: Callable[.
     scenario = create_scenario(site_count=1)
     cluster = scenario.cluster
     batch = deliver_then_restore(scenario)
-    scenario.release(batch, status="logged", input_index=1)
+    scenario.release(batch, status="pending", input_index=1)
+    for command in ("pause", "resume"):  # Unlike releases, commands do not wait for the mirror.
+        cluster.run_as("owner", "policy", command)
     start_shard_until_halted(scenario)
     assert cluster.run_as("owner", "gate", "recover")["successor"]["origin"].endswith("/1")
     scenario.release(batch, status="refused", input_index=1)

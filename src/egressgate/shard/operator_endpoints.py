@@ -1,6 +1,7 @@
 """The endpoints that a shard offers to the vendor's operator."""
 
 import asyncio
+import logging
 
 from msgspec.structs import replace
 
@@ -17,8 +18,13 @@ from egressgate.shard.records import StoreProposal
 from egressgate.shard.replica import ShardReplica
 from egressgate.shard.site_status import build_window_status
 from egressgate.shard.snapshot import MAX_PROPOSAL_SEQUENCE, PROPOSAL_KEY, Snapshot
+from egressgate.shard.store import MAX_CONFLICT_COUNT
 from egressgate.transport.interfaces import Request
 from egressgate.transport.router import Router
+
+MAX_LOGS_REPLY_BYTES = 64 * 2**20  # Half of what a client reads.
+
+logger = logging.getLogger(__name__)
 
 
 class OperatorEndpoints:
@@ -55,11 +61,19 @@ class OperatorEndpoints:
         return vendor.Features(names=(vendor.MODEL_MIRROR_FEATURE,))
 
     async def _read_logs(self, request: vendor.SitesRequest, _: Request) -> vendor.MirroredLogs:
+        snapshots = await self._confirm_sites(request.origins)
+        sizes = {origin: _count_log_bytes(snapshot) for origin, snapshot in snapshots.items()}
+        while sum(sizes.values()) > MAX_LOGS_REPLY_BYTES:
+            largest = max(sizes, key=sizes.__getitem__)
+            logger.warning(
+                "omitting %s, whose rosters and checkpoints have %d bytes", largest, sizes[largest]
+            )
+            del sizes[largest], snapshots[largest]
         logs = [
             vendor.MirroredLog(
                 origin=origin, roster_notes=mirror.ledger.roster_notes, checkpoint=mirror.checkpoint
             )
-            for origin, snapshot in (await self._confirm_sites(request.origins)).items()
+            for origin, snapshot in snapshots.items()
             for mirror in snapshot.list_site_mirrors()
         ]
         return vendor.MirroredLogs(logs=logs)
@@ -97,7 +111,7 @@ class OperatorEndpoints:
             mirrors = (snapshots.get(origin) or self._store.get_snapshot(origin)).list_site_mirrors()
             status = await build_window_status(self._replica, mirrors, request.window)
             conflicts = [conflict for mirror in mirrors for conflict in self._list_conflicts(mirror.origin)]
-            sites.append(replace(status, conflicts=conflicts))
+            sites.append(replace(status, conflicts=conflicts[-MAX_CONFLICT_COUNT:]))
         return vendor.WindowStatuses(sites=sites)
 
     async def _read_status(self, message: vendor.StatusRequest, request: Request) -> vendor.StatusReply:
@@ -152,3 +166,10 @@ class OperatorEndpoints:
         if stored is not None and stored.proposal != request.proposal:
             raise ConflictError(f"the shard holds a later proposal, with the time {stored.time}")
         return Empty()
+
+
+def _count_log_bytes(snapshot: Snapshot) -> int:
+    return sum(
+        len(mirror.checkpoint) + sum(len(note.encode()) for note in mirror.ledger.roster_notes)
+        for mirror in snapshot.mirrors
+    )

@@ -41,6 +41,9 @@ from egressgate.transport.fair_share import FairShare
 from egressgate.transport.interfaces import Request
 from egressgate.transport.router import Router
 
+# Of the roster chains of all generations of one log, which every merge reads.
+MAX_SITE_CHAIN_BYTES = 16 * 2**20
+
 logger = logging.getLogger(__name__)
 
 
@@ -118,6 +121,8 @@ class SiteEndpoints:
         chain.select_longer(replay.ledger.chain)
         if replay.head.origin != origin:
             raise VerificationError("checkpoint-origin", f"the leaves are not those of {origin}")
+        # 4. A new roster keeps the log within its share of a reply to the operator.
+        _check_chain_size(self._store.get_snapshot(chain.enrolment.origin), replay.ledger.chain)
         # A slow clock here must not date the receipt before its leaves.
         time_seconds = max(self._replica.get_time_seconds(), replay.ledger.time)
         return self._replica.store_record(replace(record, time=time_seconds), replay)
@@ -257,6 +262,19 @@ class SiteEndpoints:
 def _continues_mirror(delivery: shard.Delivery, mirror: MirrorState[LogState] | None) -> bool:
     """An overlap does not: its sender lacks the head's receipt, which only the head can give."""
     return delivery.start == (mirror.ledger.size if mirror else 0) and bool(delivery.leaves)
+
+
+def _check_chain_size(snapshot: Snapshot, chain: RosterChain) -> None:
+    notes_by_origin = {mirror.origin: mirror.ledger.roster_notes for mirror in snapshot.mirrors}
+    if len(notes_by_origin.get(chain.roster.origin, ())) < len(chain.notes):
+        notes_by_origin[chain.roster.origin] = chain.notes
+        size_bytes = sum(len(note.encode()) for notes in notes_by_origin.values() for note in notes)
+        if size_bytes > MAX_SITE_CHAIN_BYTES:
+            raise VerificationError(
+                "roster-size",
+                f"the roster chains of all generations have {size_bytes} bytes; "
+                f"the limit is {MAX_SITE_CHAIN_BYTES}",
+            )
 
 
 def _is_witnessed(chain: RosterChain, delivery: shard.Delivery) -> bool:

@@ -17,6 +17,7 @@ from egressgate.shard.records import StoreConflict, StoreProposal, encode_record
 
 PROPOSAL_KEY = ""
 MAX_PROPOSAL_SEQUENCE = 2**16 - 1
+MAX_EVIDENCE_BYTES = 2**20  # In one message between replicas. With the largest record, it fits a frame.
 
 Ledger = TypeVar("Ledger", bound=LogState, covariant=True)
 
@@ -78,12 +79,13 @@ class Snapshot(msgspec.Struct, frozen=True, gc=False):
         return [mirror for mirror in self.mirrors if type(mirror.ledger) is SiteLedger]
 
     def list_evidence(self) -> list[bytes]:
-        """Return the conflicts as records. They accompany the heads, but may differ between replicas."""
-        return [
-            encode_record(StoreConflict(mirror.origin, checkpoint))
-            for mirror in self.mirrors
-            for checkpoint in mirror.conflicts
-        ]
+        """Return the newest conflicts as records. They accompany the heads, but replicas may differ."""
+        records, free_bytes = [], MAX_EVIDENCE_BYTES
+        for mirror in reversed(self.mirrors):
+            for checkpoint in mirror.conflicts:
+                if (free_bytes := free_bytes - len(checkpoint)) >= 0:
+                    records.append(encode_record(StoreConflict(mirror.origin, checkpoint)))
+        return records
 
 
 def build_proposal_head(record: StoreProposal) -> SnapshotHead:

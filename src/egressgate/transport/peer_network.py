@@ -27,7 +27,7 @@ from egressgate.errors import AuthorizationError, EgressGateError, FormatError, 
 from egressgate.storage.group_identity import GroupIdentity
 from egressgate.transport.certificates import read_identity
 from egressgate.transport.config import ReplicaConfig, parse_address
-from egressgate.transport.frame_parser import FrameParser, encode_frame, encode_frame_header
+from egressgate.transport.frame_parser import MAX_FRAME_BYTES, FrameParser, encode_frame, encode_frame_header
 from egressgate.transport.interfaces import PeerIdentity, PeerReceiver
 from egressgate.transport.resolver import Resolver
 from egressgate.transport.sliced_write import write_message
@@ -246,7 +246,7 @@ class TlsPeerNetwork:
 
     def send_frame(self, member_id: int, frame: bytes) -> None:
         links = self._peers[member_id].links
-        if not (links and links[-1].send_frame(frame)):
+        if not (links and len(frame) <= MAX_FRAME_BYTES and links[-1].send_frame(frame)):
             self._dropped_frame_count += 1
 
     def repair_link(self, member_id: int) -> bool:

@@ -219,14 +219,12 @@ def test_only_a_commit_of_a_slow_release_causes_a_heartbeat(sync_seconds, expect
 
 
 @simulate_site()
-async def test_large_request_is_not_copied_through_the_followers_while_it_is_replicated(site):
-    def count_forwarded_requests() -> float:
-        return sum(host.program.collect_metrics()["forwarded_requests_total"] for host in site.gates)
-
+async def test_only_the_client_of_a_large_request_gets_heartbeats_while_it_waits(site):
     for host in site.gates:
-        host.drive.wait_for_sync = functools.partial(asyncio.sleep, 1)
-    with mock.patch.object(forwarding, "MAX_HEDGED_BYTES", 0):
-        assert list_statuses(await site.release_window(wait_seconds=10)) == ["delivered"] * 2
-    assert count_forwarded_requests() == 0
-    await site.release_window(1, wait_seconds=10)
-    assert count_forwarded_requests() > 0
+        host.drive.wait_for_sync = functools.partial(asyncio.sleep, 5)
+    request = Call(gate.RELEASE, site.build_request(wait_seconds=1), None).request
+    for max_hedged_bytes, has_heartbeats in ((len(request.body), False), (len(request.body) - 1, True)):
+        request = replace(request, peer=PeerIdentity("releaser", "releaser"), send_heartbeat=mock.Mock())
+        with mock.patch.object(forwarding, "MAX_HEDGED_BYTES", max_hedged_bytes):
+            assert (await site.gates[0].program.handle_request(request)).status == 200
+        assert request.send_heartbeat.called == has_heartbeats

@@ -26,6 +26,7 @@ async def test_leader_without_the_log_key_transfers_to_a_replica_that_has_it(sit
     await rotate_log_key(site)
     assert list_statuses(await site.release_window()) == ["delivered"] * 2
     assert site.find_leader() is site.gates[2]
+    assert [host.program.is_ready() for host in site.gates] == [False, False, True]
 
 
 @simulate_site()

@@ -286,6 +286,18 @@ def test_followers_replace_their_links_instead_of_the_leader(configs, monkeypatc
     uvloop.run(run())
 
 
+def test_frame_beyond_the_limit_is_dropped_and_the_link_stays(configs):
+    async def run():
+        async with Member(configs[0]) as sender, Member(configs[1]) as receiver:
+            await wait_until(sender.count_peers)
+            for frame in (bytes(peer_network.MAX_FRAME_BYTES + 1), b"next"):
+                sender.network.send_frame(1, frame)
+            await wait_until(lambda: receiver.frames)
+            assert set(receiver.frames) == {(0, b"next")}
+
+    uvloop.run(run())
+
+
 def test_progress_of_an_incomplete_frame_is_reported(configs, organisation):
     async def run():
         async with Member(configs[0]) as member:
