@@ -144,7 +144,7 @@ class JournalReply(Message, frozen=True, kw_only=True):
 
 
 class DeliveryState(Message, frozen=True, kw_only=True):
-    delay_reason: str | None  # Why the last attempt to reach the shard failed; None on a follower.
+    delay_reason: str | None  # Why the last checkpoint or delivery was delayed; None on a follower.
 
 
 class RecoveryReply(Message, frozen=True, kw_only=True):

@@ -179,7 +179,7 @@ class GateService:
         return await submit_command(self.log, self._bootstrap, message.command, message.payload, version)
 
     async def _get_delivery_state(self, message: Empty, _: Request) -> gate.DeliveryState:
-        return gate.DeliveryState(delay_reason=self._deliverer.delay_reason)
+        return gate.DeliveryState(delay_reason=self.log.delay_reason or self._deliverer.delay_reason)
 
     async def _get_plan(self, message: Empty, _: Request) -> gate.PlanReply:
         await self.log.confirm_leadership()

@@ -9,6 +9,7 @@ import msgspec
 from egressgate.api import gate
 from egressgate.api.log import CHANGE_ROSTER, Acknowledgement, Empty, RosterChange
 from egressgate.errors import (
+    AuthorizationError,
     InputError,
     RefusedError,
     UnavailableError,
@@ -93,6 +94,8 @@ async def submit_note(
     try:
         request = gate.CommandRequest(command=note, payload=payload)
         acknowledgement = await session.call_endpoint(gate.SUBMIT_COMMAND, request)
+    except AuthorizationError:
+        raise  # An attempt before a revocation may have been logged.
     except (RefusedError, InputError):
         if replaced_copy is None or replaced_copy.note == note:
             session.archive.remove_command(generation, copy)

@@ -61,3 +61,12 @@ async def test_idle_gate_returns_the_plan_of_the_period_that_is_due(site: Simula
     assert (await site.call_gate("releaser", gate.GET_PLAN, Empty())).plan == site.schedule.plan_bytes
     site.world.time_offset_seconds += 100 * SECONDS_PER_DAY
     assert (await site.call_gate("releaser", gate.GET_PLAN, Empty())).plan == plan
+
+
+@simulate_site()
+async def test_delivery_state_reports_a_missing_witness_quorum(site: SimulatedSite) -> None:
+    for host in site.witnesses[:2]:
+        host.kill_process()
+    await site.release_window()
+    state = await site.call_member(site.find_leader(), "owner", gate.GET_DELIVERY, Empty())
+    assert "no witness quorum" in (state.delay_reason or "")
