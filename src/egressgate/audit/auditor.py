@@ -8,6 +8,7 @@ moments cannot produce a false violation.
 """
 
 import asyncio
+import collections
 import os
 import random
 from collections.abc import AsyncIterator, Callable, Iterator, Sequence
@@ -27,7 +28,7 @@ from egressgate.audit.config import AuditorConfig
 from egressgate.audit.findings import Assessment, AuditState, Coverage, Finding, PendingProposal
 from egressgate.audit.reports.builder import VerifiedRecords, build_report, build_summary
 from egressgate.audit.reports.release_detail import ReleaseDetail, describe_release
-from egressgate.audit.reports.report import AuditReport
+from egressgate.audit.reports.report import AuditReport, Delivery, Traffic
 from egressgate.audit.reports.warnings import assess_conditions
 from egressgate.audit.sources.journal_reader import JournalReader
 from egressgate.audit.sources.model_reader import ModelReader
@@ -69,6 +70,7 @@ class AuditStatus(msgspec.Struct, frozen=True, kw_only=True):
     model_version: int
     unread_entry_count: int
     proposals: list[PendingProposal] | None = None
+    undelivered_release_counts: dict[Delivery, int] = {}  # By what the journals show of them.
 
 
 class Auditor:
@@ -344,6 +346,13 @@ class Auditor:
     def _build_status(self) -> AuditStatus:
         assessment = self._collect_findings()
         generation, size = self._records.site.position
+        traffic = self._journals.traffic or Traffic()
+        undelivered_counts = collections.Counter(
+            traffic.classify_entry(number, index)
+            for number, log in self._records.site.copies.items()
+            for index in range(self._records.receipts.get_delivered_size(number), log.size)
+            if index not in log.control_entries
+        )
         return AuditStatus(
             state=assessment.state,
             violations=assessment.violations,
@@ -351,10 +360,8 @@ class Auditor:
             generation=generation,
             tree_size=size,
             delivered_size=self._records.receipts.get_delivered_size(generation),
-            undelivered_release_count=sum(
-                log.count_releases(self._records.receipts.get_delivered_size(number), log.size)
-                for number, log in self._records.site.copies.items()
-            ),
+            undelivered_release_count=undelivered_counts.total(),
+            undelivered_release_counts=dict(undelivered_counts),
             model_version=len(list_versions(self._records.model)),
             unread_entry_count=self._get_coverage().unread_entry_count,
             proposals=self._proposals.list_pending(),

@@ -50,6 +50,8 @@ def list_weakenings(
         sentences.append(f"The lifetime cap changes from {old_text} to {new_text}.")
     if (old_budget := limits.budget) is None:
         return sentences
+    if budget and limits.next_budget and _get_guarantee(budget) == _get_guarantee(limits.next_budget):
+        old_budget = limits.next_budget  # The owner has already confirmed that guarantee.
     new_budget, new_plan = budget or old_budget, plan or limits.plan
     clauses = []
     if _permits_more_loss(old_budget, new_budget):
@@ -65,6 +67,10 @@ def list_weakenings(
             clauses += _compare_bytes((new_plan, pending), (new_plan, budget), time_seconds)
         clauses = [f"next period's {clause}" for clause in clauses]
     return sentences + [f"The {clause}." for clause in clauses]
+
+
+def _get_guarantee(budget: SetBudget) -> tuple[Decimal, Decimal, str]:
+    return Decimal(budget.epsilon), Decimal(budget.delta), budget.period_length
 
 
 def _permits_more_loss(old: SetBudget, new: SetBudget) -> bool:

@@ -134,6 +134,10 @@ def compute_staleness(manifests: Mapping[int, Manifest], version: int, algorithm
 
 def find_reverting_version(manifests: Mapping[int, Manifest], version: int) -> int | None:
     """Return the revert that discarded `version`, unless a later one restored it."""
-    descendants = {version, *list_inheriting_versions(manifests, version)}
-    successor = manifests.get(max(descendants) + 1)
-    return successor.version if successor is not None and successor.kind == "revert" else None
+    last_version = max([version, *list_inheriting_versions(manifests, version)])
+    reverts = [
+        manifest.version
+        for manifest in manifests.values()
+        if manifest.kind == "revert" and manifest.parent_version <= last_version < manifest.version
+    ]
+    return min(reverts, default=None)

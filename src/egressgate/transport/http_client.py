@@ -89,6 +89,8 @@ class PooledHttpClient:
             cause = error.strerror or str(error) or type(error).__name__
             error_type = UnavailableError if idle_connection is None else StaleConnectionError
             raise error_type(f"the request to {base_url}{proxy_text} failed: {cause}") from None
+        if response.status == 403 and isinstance(self._config, TlsConfig):
+            pool.close_idle_connections()  # They may have a certificate that was revoked and reloaded since.
         if request.needs_new_connection and (stall_time := pool.get_wait_start_time()) < now:
             # The repeat has overtaken its original. A firewall forgets all of its connections at once.
             for each in self._pools.values():

@@ -14,6 +14,7 @@ import pytest
 
 from egressgate.audit import AuditReport, Finding, ReleaseFilter
 from egressgate.audit.findings import Assessment
+from egressgate.audit.reports import budget_chart
 from egressgate.audit.reports.builder import summarize_findings
 from egressgate.audit.reports.html_report import render_html
 from egressgate.audit.reports.payloads import PayloadPrefixes
@@ -227,6 +228,9 @@ def test_status_finds_exactly_its_releases_as_a_filter_and_as_a_search(page: Pag
         ("delivery", "never sent", [11, 12]),
         ("usage", "merged", [4]),
         ("usage", "not merged", [5, 6, 7, 9, 10, 11, 12]),
+        ("usage", "not merged yet", [6, 7, 9, 10, 11, 12]),
+        ("usage", "withdrawn, not merged yet", [6]),
+        ("delivery", "sent, no receipt yet", [9, 10]),
         ("usage", "excluded", [5]),
         ("usage", "withdrawn", [6]),
         ("usage", "use unknown", []),
@@ -243,7 +247,7 @@ def test_status_finds_exactly_its_releases_as_a_filter_and_as_a_search(page: Pag
 
     site.stopped_urls = {MODEL_URL}
     page.open_report(site, site.run_audit())
-    assert page.search_releases("not merged yet") == "1-1 of 1"
+    assert page.search_releases("not merged") == "1-1 of 1"
     assert "6 whose use is unknown are not listed" in page.read_text("totals")
 
 
@@ -404,3 +408,53 @@ def test_page_with_five_years_of_history(page: Page, tmp_path: Path, monkeypatch
     assert "only the newest 5,000" in page.read_text("print-limit")
     assert page.search_releases("2029-02 q1") == "1-20 of 28"
     assert len(page.print_rows()[0]) == 28 and page.read_text("print-limit") == ""
+
+
+def test_phrases_of_the_page_find_their_releases(page: Page, tmp_path: Path) -> None:
+    site = FakeSite(tmp_path)
+    for index in (5, 7):
+        site.run_nights().merge_version(exclusions=[Exclusion(index, "stale")])
+    page.open_report(site, report := site.run_audit())
+    for text, expected in (
+        ("merged by version 2", [6]),
+        ("excluded from 2", [7]),
+        ("excluded from version 1", [5]),
+        ("excluded from 1: stale", [5]),
+        (f"plan {report.plans[0].sha256[:8]}", [4, 5, 6, 7]),
+        ("status merged query tasks", [4, 6]),
+    ):
+        page.search_releases(text)
+        assert page.list_indexes() == expected, text
+
+
+def test_chart_draws_a_lowered_cap_on_its_own_scale_and_with_its_whole_label(
+    page: Page, site: FakeSite, report: AuditReport
+) -> None:
+    first, last = report.periods
+    last = msgspec.structs.replace(
+        last, end=site.today + datetime.timedelta(days=1), rho_cap=last.rho_spent, cap_epsilon=1.25
+    )
+    page.open_report(site, msgspec.structs.replace(report, periods=[first, last]))
+    spend_top, label_right, label = page.browser.evaluate("""{
+        const [spend, label] = ["spend", "label"].map((name) => document.querySelectorAll(`svg .${name}`)[1]);
+        [spend.getBBox().y, label.getBBox().x + label.getBBox().width, label.textContent]
+    }""")
+    assert (spend_top, label) == (budget_chart.TOP, "Cap: ε = 1.25 (lowered from 9)")
+    assert label_right <= budget_chart.WIDTH
+
+
+def test_page_describes_cancelled_plans_open_withdrawals_and_grouped_warnings(
+    page: Page, tmp_path: Path
+) -> None:
+    site = FakeSite(tmp_path).run_nights()
+    site.log.approve_plan(PLAN_TOML.replace(b"contract_id", b"client_id"))
+    site.log.approve_plan(PLAN_TOML)
+    site.log.append_command(Withdraw())
+    site.publish_checkpoint()
+    site.stopped_urls = {WITNESS_URLS[0]}
+    page.open_report(site, report := site.run_audit())
+    assert "Cancelled plan, never in force" in page.read_text("plans")
+    assert "windows up to the day of the withdrawal" in page.read_text("policy")
+    assert len(report.warnings) == 2 and page.read_text("verdict").count("Warning:") == 1
+    assert page.read_text("verdict").startswith("Verified, with 1 warning ")
+    assert "rounded to six digits" in page.read_text("releases")

@@ -3,9 +3,11 @@
 import asyncio
 import html
 import re
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
+import msgspec
 import pytest
 
 from egressgate.audit.reports.html_report import render_html
@@ -15,6 +17,7 @@ from egressgate.cli.audit_text import format_budget, format_report
 from egressgate.errors import VerificationError
 from egressgate.ledger.commands import ActivateFormat, Close, Pause, SetBudget, SetLifetimeCap, Withdraw
 from egressgate.ledger.period import SECONDS_PER_DAY
+from egressgate.lineage.manifest import find_reverting_version
 from tests.support.audit_site import (
     GATE_URLS,
     MODEL_URL,
@@ -265,3 +268,64 @@ def test_supplied_weights_may_derive_from_releases_within_the_clock_tolerance(
     site.supply_weights()
     selection = ReleaseFilter(model_version=1, includes_inherited=True)
     assert len(selection.filter_report(site.run_audit()).releases) == expected_count
+
+
+@pytest.mark.parametrize(
+    ("lifetime_epsilon", "pending"),
+    [
+        ("1.1", SetBudget(epsilon="1", delta="1e-7", runs_per_period=30)),
+        ("8", SetBudget(epsilon="8", delta="1e-6", period_length="week")),
+    ],
+)
+def test_lifetime_forecast_uses_the_charges_of_a_pending_budget(
+    site: FakeSite, lifetime_epsilon: str, pending: SetBudget
+) -> None:
+    set_lifetime_cap(site, lifetime_epsilon)
+    site.log.append_command(pending)
+    site.publish_checkpoint()
+    report, run_count = site.run_audit(), 0
+    for _ in range(60):
+        site.log.time_seconds += SECONDS_PER_DAY
+        if site.log.ledger.needs_period(site.log.time_seconds):
+            site.log.open_period()
+        with suppress(VerificationError):
+            queries = [query.name for query in report.plans[0].plan.queries]
+            site.log.ledger.verify_admissions(site.today, queries, site.log.time_seconds)
+            site.log.append_night(site.today)
+            run_count += 1
+    assert report.budget and report.budget.lifetime_run_count == run_count > 1
+    for text in (render_text(report), render_page_text(report)):
+        assert f"the lifetime cap leaves {run_count} runs" in text and "until the owner raises" not in text
+
+
+def test_paused_site_has_no_date_on_which_its_budget_runs_out(site: FakeSite) -> None:
+    site.log.append_command(SetBudget(epsilon="8", delta="1e-6", runs_per_period=9))
+    site.log.append_command(Pause())
+    site.publish_checkpoint()
+    report = site.run_audit()
+    assert report.budget and report.budget.exhausted_on is None
+    for text in (render_text(report), render_page_text(report)):
+        assert "8 more runs" in text and "runs out on" not in text and "every remaining day" not in text
+
+
+def test_other_change_of_a_pending_budget_is_no_second_weakening(site: FakeSite) -> None:
+    for lookback_days in (35, 7):
+        site.log.append_command(SetBudget(epsilon="8", delta="1e-5", lookback_days=lookback_days))
+    site.publish_checkpoint()
+    assert [bool(change.weakenings) for change in site.run_audit().policy_changes[-2:]] == [True, False]
+
+
+@pytest.mark.parametrize(("parent_version", "expected"), [(1, [None, 4, 4]), (3, [None, None, None])])
+def test_revert_across_an_init_names_the_versions_that_it_discards(
+    site: FakeSite, parent_version: int, expected: list[int | None]
+) -> None:
+    site.merge_version()
+    site.run_nights().merge_version()
+    site.supply_weights()
+    site.run_audit()
+    with site.open_auditor() as auditor:
+        manifests = auditor.list_manifests()
+    manifests[4] = msgspec.structs.replace(
+        manifests[3], version=4, kind="revert", parent_version=parent_version
+    )
+    assert [find_reverting_version(manifests, version) for version in (1, 2, 3)] == expected

@@ -122,3 +122,12 @@ def test_running_watch_is_incomplete_while_the_gate_refuses_it(site: FakeSite) -
     with site.open_auditor() as auditor, suppress(asyncio.CancelledError):
         asyncio.run(Watcher(auditor, handle_change).run(0, 10))
     assert verdicts == ["proven", "incomplete", "proven"]
+
+
+def test_status_changes_when_an_unsent_release_is_sent(site: FakeSite) -> None:
+    site.log_night()
+    with site.open_auditor() as auditor:
+        for delivery in ("not-sent", "sent"):
+            asyncio.run(auditor.cross_check(TIMEOUT_SECONDS))
+            assert asyncio.run(auditor.poll(TIMEOUT_SECONDS)).undelivered_release_counts == {delivery: 2}
+            site.journal_delivery()

@@ -18,7 +18,7 @@ from egressgate.api.witness import (
     LogQuery,
     LogQueryBatch,
 )
-from egressgate.errors import AuthorizationError, ConflictError, VerificationError
+from egressgate.errors import AuthorizationError, ConflictError, UnavailableError, VerificationError
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.commands import Close, Pause, PlanProposal, Receipt, SetBudget
 from egressgate.ledger.log_state import Leaf
@@ -30,7 +30,13 @@ from egressgate.tlog.merkle import hash_leaf
 from egressgate.transport.rpc import call_endpoint
 from tests.simulation.runtime.loop import wait_until
 from tests.support.site_log import PLAN_TOML, SHARD_KEY, START_DATE, VENDOR_KEY, SiteLogBuilder, derive_key
-from tests.unit.aggregator.vendor import append_update, build_delivery, change_enrolment, simulate_vendor
+from tests.unit.aggregator.vendor import (
+    append_update,
+    build_delivery,
+    change_enrolment,
+    run_scenario,
+    simulate_vendor,
+)
 
 
 async def read_head(vendor, site, key=None) -> shard.MirrorHead:
@@ -275,3 +281,25 @@ async def test_new_proposal_replaces_one_from_a_clock_that_was_ahead(vendor):
     await propose_plan(vendor.session, vendor.mirrors, plan, VENDOR_KEY, 1000)
     request = shard.MirrorRequest(roster_notes=site.ledger.roster_notes, generation=0)
     assert (await vendor.call_shard(site, shard.READ_PROPOSAL, request)).plan == encode_plan(plan)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="replicas agree on leaves, but not on their time"
+)
+def test_delivery_that_two_replicas_took_has_one_receipt_time():
+    run_scenario(deliver_to_two_replicas)
+
+
+async def deliver_to_two_replicas(vendor):
+    site, (first, *others) = vendor.sites[0], vendor.shards[0]
+    await vendor.deliver_log(site)
+    append_update(site)
+    for host in others:
+        host.kill_process()
+    with pytest.raises(UnavailableError):
+        await vendor.deliver_log(site)
+    first.kill_process()
+    await vendor.start_hosts(others)
+    head = await vendor.deliver_log(site)
+    await vendor.start_hosts([first])
+    assert (await read_head(vendor, site)).receipt == head.receipt

@@ -333,3 +333,20 @@ def test_accepted_connection_has_keepalive_probes(organisation):
             assert get_option(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE) == HTTP_KEEPALIVE_INTERVAL_SECONDS
 
     uvloop.run(run())
+
+
+def test_refused_client_presents_its_reloaded_certificate(organisation):
+    async def run():
+        tls, accepted_tls = organisation.issue_client("auditor"), organisation.issue_client()
+        async with (
+            start_server(organisation.issue_server()) as (url, _),
+            create_internal_client(tls, ["gate"]) as http,
+        ):
+            with pytest.raises(AuthorizationError):
+                await call_endpoint(http, url, ECHO, Text("a"), WAIT_TIMEOUT_SECONDS)
+            tls.certificate_file.write_bytes(accepted_tls.certificate_file.read_bytes())
+            tls.key_file.write_bytes(accepted_tls.key_file.read_bytes())
+            http.context.reload_files()
+            assert await call_endpoint(http, url, ECHO, Text("a"), WAIT_TIMEOUT_SECONDS) == Text("a")
+
+    uvloop.run(run())

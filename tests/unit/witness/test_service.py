@@ -18,6 +18,7 @@ from egressgate.tlog.witness_protocol import SIZE_CONTENT_TYPE, AddCheckpoint
 from egressgate.transport.config import TlsConfig
 from egressgate.transport.rpc import call_endpoint
 from egressgate.witness.config import WitnessConfig
+from egressgate.witness.registry import LogRegistry
 from egressgate.witness.rules import MAX_CONFLICT_COUNT, record_if_witnessed
 from egressgate.witness.store import Conflict, LogRecord
 from tests.simulation.runtime.loop import run_simulation
@@ -211,7 +212,11 @@ async def test_successor_log_ends_cosigning_of_its_predecessor(fleet: Fleet, log
     await fleet.cosign_tree(log, [0], 0, 1)
     assert (await fleet.submit_checkpoint(0, old_submission)).status == 403
     assert await fleet.report_size(0, old_origin) == 5
-    assert (await fleet.report_log(0, old_origin)).roster_notes == log.roster_notes
+    report = await fleet.report_log(0, old_origin)
+    assert report.roster_notes == log.roster_notes
+    # A new timestamp would vouch that the site has released nothing since.
+    with mock.patch.object(LogRegistry, "create_cosignature", side_effect=AssertionError):
+        assert await fleet.report_log(0, old_origin) == report
 
 
 @with_fleet

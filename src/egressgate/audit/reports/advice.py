@@ -121,6 +121,10 @@ _ADVICE = {
         "No action is needed for privacy. To release again, the owner raises the cap with "
         "`egressgate policy set-budget --lifetime-epsilon`.",
     ),
+    "budget-exhausted charges": Advice(
+        "The lifetime cap has no room for a run until a later period lowers the charges.",
+        "No action is needed for privacy. Releases resume by themselves then.",
+    ),
     "budget-exhausted": Advice(
         "The period's privacy budget is spent, so the gate refuses releases.",
         "No action is needed for privacy. Only the owner can raise it, with `egressgate policy set-budget`.",

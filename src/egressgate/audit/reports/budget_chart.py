@@ -6,12 +6,13 @@ import math
 from dataclasses import dataclass
 
 from egressgate.audit.checks.periods import PeriodRow
+from egressgate.audit.reports.formatting import describe_cap
 from egressgate.audit.reports.report import AuditReport
 
 WIDTH, HEIGHT = 1000, 250
 LEFT, RIGHT, TOP, BOTTOM = 46, 992, 26, 222
 MAX_DATE_TICK_COUNT = 8
-LABEL_WIDTH = 110
+LABEL_CHARACTER_WIDTH = 8  # Above the mean of the label's font.
 
 
 @dataclass(frozen=True, slots=True)
@@ -22,14 +23,15 @@ class PeriodShape:
     cap_y: float
     spend_points: str  # A step line from the period's start to the last verified day.
     spend_right: float
-    has_label: bool
+    label: str
+    label_left: float | None  # None if the label is not drawn.
 
 
 @dataclass(frozen=True, slots=True)
 class BudgetChart:
     shapes: list[PeriodShape]
     date_ticks: list[tuple[float, datetime.date]]
-    share_ticks: list[tuple[float, int]]  # In percent of the highest cap.
+    share_ticks: list[tuple[float, int]]  # In percent of each period's cap.
     width: int = WIDTH
     height: int = HEIGHT
     left: int = LEFT
@@ -42,7 +44,6 @@ def build_budget_chart(report: AuditReport) -> BudgetChart | None:
         return None
     first_day = report.periods[0].start.toordinal()
     day_count = max(period.end for period in report.periods).toordinal() - first_day
-    highest_rho = max(1, *(period.highest_rho_cap for period in report.periods))
     daily_rho: collections.Counter[int] = collections.Counter()
     for row in report.releases:
         daily_rho[row.logged_at.toordinal()] += row.rho
@@ -51,26 +52,34 @@ def build_budget_chart(report: AuditReport) -> BudgetChart | None:
     def scale_day(day: int) -> float:
         return round(LEFT + (RIGHT - LEFT) * (day - first_day) / day_count, 2)
 
-    def scale_rho(rho: float) -> float:
-        return round(BOTTOM - (BOTTOM - TOP) * min(1, rho / highest_rho), 2)
+    def scale_share(share: float) -> float:
+        return round(BOTTOM - (BOTTOM - TOP) * min(1, share), 2)
 
     shapes: list[PeriodShape] = []
+    previous_label, label_right = "", 0.0
     for period in report.periods:
         start, end = period.start.toordinal(), period.end.toordinal()
         left, right, stop = scale_day(start), scale_day(end), max(start, min(end, last_day + 1))
         points, rho = [f"{left},{BOTTOM}"], 0
         for day in range(start, stop):
             rho += daily_rho[day]
-            points.append(f"{scale_day(day)},{scale_rho(rho)} {scale_day(day + 1)},{scale_rho(rho)}")
+            y = scale_share(rho / max(1, period.rho_cap))
+            points.append(f"{scale_day(day)},{y} {scale_day(day + 1)},{y}")
         # A cap is labelled where it changes, if the label fits. The table below the chart has all of them.
-        labelled = next((shape for shape in reversed(shapes) if shape.has_label), None)
-        has_label = labelled is None or (
-            labelled.period.cap_epsilon != period.cap_epsilon
-            and labelled.left + LABEL_WIDTH <= left <= RIGHT - LABEL_WIDTH
-        )
+        label = f"Cap: ε = {describe_cap(period)}"
+        label_left = min(left + 2, WIDTH - LABEL_CHARACTER_WIDTH * len(label))
+        if has_label := label != previous_label and label_right <= label_left:
+            previous_label, label_right = label, label_left + LABEL_CHARACTER_WIDTH * len(label)
         shapes.append(
             PeriodShape(
-                period, left, right, scale_rho(period.rho_cap), " ".join(points), scale_day(stop), has_label
+                period,
+                left,
+                right,
+                TOP,
+                " ".join(points),
+                scale_day(stop),
+                label,
+                label_left if has_label else None,
             )
         )
 
@@ -82,5 +91,5 @@ def build_budget_chart(report: AuditReport) -> BudgetChart | None:
             (scale_day(date.toordinal()), date)
             for date in ticks[:: math.ceil(len(ticks) / MAX_DATE_TICK_COUNT)]
         ],
-        [(scale_rho(highest_rho * percent / 100), percent) for percent in range(0, 101, 25)],
+        [(scale_share(percent / 100), percent) for percent in range(0, 101, 25)],
     )

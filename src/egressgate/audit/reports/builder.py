@@ -30,7 +30,7 @@ from egressgate.audit.reports.report import (
 from egressgate.errors import UnavailableError, UpgradeNeededError, VerificationError
 from egressgate.ledger.entries import ReleaseEntry
 from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
-from egressgate.ledger.remaining_runs import count_remaining_runs
+from egressgate.ledger.remaining_runs import count_lifetime_runs, count_remaining_runs
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.lineage.manifest import list_inheriting_versions
 from egressgate.privacy.accounting import compute_epsilon
@@ -222,8 +222,9 @@ def describe_budget(log: SiteCopy) -> Budget | None:
     cap = min(run_counts, key=run_counts.__getitem__)
     next_run_day = _find_next_run_day(log)
     is_covered = next_run_day + run_counts[cap] >= period.end // SECONDS_PER_DAY
-    if cap == "lifetime" and run_counts[cap] == 0:
-        is_covered = False
+    if (lifetime_run_count := count_lifetime_runs(ledger, next_run_day * SECONDS_PER_DAY)) == 0:
+        cap, run_counts["lifetime"], is_covered = "lifetime", 0, False
+    has_no_date = is_covered or (run_counts[cap] > 0 and (ledger.is_paused or ledger.is_closed))
     return Budget(
         is_paused=ledger.is_paused,
         is_closed=ledger.is_closed,
@@ -233,10 +234,10 @@ def describe_budget(log: SiteCopy) -> Budget | None:
         payload_cap_bytes=schedule.payload_cap_bytes,
         privacy_unit=schedule.plan.privacy_unit,
         exhausted_on=None
-        if is_covered
+        if has_no_date
         else convert_to_date((next_run_day + run_counts[cap]) * SECONDS_PER_DAY),
         exhausted_cap=None if is_covered else cap,
-        lifetime_run_count=run_counts.get("lifetime"),
+        lifetime_run_count=lifetime_run_count,
     )
 
 

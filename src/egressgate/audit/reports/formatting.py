@@ -30,13 +30,13 @@ USAGE_DESCRIPTIONS: dict[Usage, str] = {
 }
 
 
-def describe_verdict(report: AuditReport) -> tuple[str, str]:
-    """Return a headline, and what it means."""
+def describe_verdict(report: AuditReport, warning_count: int | None = None) -> tuple[str, str]:
+    """Return a headline, and what it means. An output that groups warnings passes its own `warning_count`."""
     if report.is_file_invalid:
         return "Invalid evidence", "This file failed a check. It proves nothing about the gate or the vendor."
     headline, sentence = _VERDICTS[report.state]
     if report.ok and report.warnings:
-        return f"{headline}, with {format_count(len(report.warnings), 'warning')}", sentence
+        return f"{headline}, with {format_count(warning_count or len(report.warnings), 'warning')}", sentence
     if report.state == "lagging":
         unknowns = [
             *(["whether more releases left"] if not report.is_site_log_current else []),
@@ -105,18 +105,26 @@ def describe_forecast(report: AuditReport) -> str | None:
     runs = f"enough for {at_most}{format_count(budget.remaining_run_count, 'more run')}"
     # Periods open on demand, so the newest logged one may be over.
     has_ended = report.witnessed_at.date() >= period.end
+    is_lifetime_final = cap == "lifetime" and budget.lifetime_run_count == budget.remaining_run_count
     if cap != "lifetime" and has_ended:
         text = "that period has ended, and the next release opens a new one"
     elif cap is None:
         text = f"{runs}, which {'may cover' if at_most else 'covers'} every remaining day"
+    elif cap == "lifetime" and not is_lifetime_final:
+        text = f"{runs} at this period's charges"
+    elif budget.exhausted_on is None:
+        text = runs
     elif budget.remaining_run_count:
         text = f"{runs}; at one a day, {CAP_NAMES[cap]} runs out on {budget.exhausted_on}"
     else:
         text = f"{CAP_NAMES[cap]} has run out"
     # A new period adds no run if the lifetime cap is the smallest.
-    if not has_ended and budget.lifetime_run_count != budget.remaining_run_count:
+    has_later_runs = (
+        budget.lifetime_run_count is None or budget.lifetime_run_count > budget.remaining_run_count
+    )
+    if not has_ended and cap != "lifetime" and has_later_runs:
         text += f"{', and' if cap else ';'} it renews on {period.end}"
-    if cap == "lifetime":
+    if is_lifetime_final:
         text += ", and it never renews"
     elif (run_count := budget.lifetime_run_count) is not None:
         text += f"; the lifetime cap leaves {at_most}{format_count(run_count, 'run')}, and never renews"

@@ -37,11 +37,12 @@ def render_html(report: AuditReport, selection: ReleaseFilter, payloads: Payload
         "cap": formatting.describe_cap,
     }
     releases = selection.filter_report(report).releases
+    warnings = group_warnings(report)
     return environment.get_template("report.html").render(
         report=report,
-        verdict=formatting.describe_verdict(report),
+        verdict=formatting.describe_verdict(report, len(warnings)),
         violations=group_violations(report),
-        warnings=group_warnings(report),
+        warnings=warnings,
         chart=build_budget_chart(report),
         forecast=formatting.describe_forecast(report),
         cap_names=CAP_NAMES,

@@ -81,7 +81,9 @@ def list_plans(history: SiteHistory) -> list[PlanRow]:
             if data == states[-1].plan
             else "next-period"
             if data == states[-1].next_plan
-            else "replaced",
+            else "replaced"
+            if any(data == state.plan for state in states)
+            else "cancelled",
             columns=list_columns(plan),
             descriptions={query.name: describe_query(query) for query in plan.queries},
         )
@@ -204,7 +206,7 @@ def _describe_action(action: commands.Action, state: SiteLedger) -> str:
                 f"privacy unit {plan.privacy_unit}){delay}"
             )
         case commands.Withdraw():
-            windows = f"{action.first_window or 'the first'} to {action.last_window or 'the last'}"
+            windows = f"{action.first_window or 'up'} to {action.last_window or 'the day of the withdrawal'}"
             queries = ", ".join(action.queries) or "all queries"
             return f"Withdrew unmerged releases of {queries}, windows {windows}"
         case commands.Pause():

@@ -17,13 +17,16 @@ STATUS_FILTERS: dict[str, dict[str, Callable[[ReleaseRow], bool]]] = {
         "delivered": lambda row: row.delivery == "delivered",
         "not delivered": lambda row: row.delivery != "delivered",
         "no receipt": lambda row: row.delivery in ("sent", "no-receipt"),
+        "sent, no receipt yet": lambda row: row.delivery == "sent",
         "never sent": lambda row: row.delivery == "not-sent",
     },
     "usage": {
         "merged": lambda row: row.usage == "merged",
         "not merged": lambda row: row.usage not in ("merged", "unknown"),
+        "not merged yet": lambda row: row.usage in ("not-merged", "withdrawn"),
         "excluded": lambda row: row.usage == "excluded",
         "withdrawn": lambda row: "withdrawn" in (row.usage, row.exclusion_reason),
+        "withdrawn, not merged yet": lambda row: row.usage == "withdrawn",
         "use unknown": lambda row: row.usage == "unknown",
     },
 }
@@ -57,7 +60,7 @@ def build_release_table(
                 supplied[heir_index].version if heir_index < len(supplied) else None,
                 statuses.setdefault(_list_statuses(row), len(statuses)),
                 row.payload_sha256,
-                [float(f"{value * grid_step:.6g}") for value in grid_values],
+                [_round_value(value * grid_step) for value in grid_values],
             )
         )
     return {
@@ -80,6 +83,11 @@ def build_release_table(
             {"parent": row.parent_version, "suppliedIn": row.supplied_in_version} for row in report.versions
         ],
     }
+
+
+def _round_value(value: float) -> float:
+    """Keep every digit before the point, because zeros in their place would look exact."""
+    return round(value) if abs(value) >= 1e5 else float(f"{value:.6g}")
 
 
 def _list_statuses(row: ReleaseRow) -> tuple[str, ...]:

@@ -81,7 +81,7 @@ class PolicyChange(msgspec.Struct, frozen=True, kw_only=True):
 class PlanRow(msgspec.Struct, frozen=True, kw_only=True):
     sha256: str
     plan: Plan
-    status: Literal["current", "next-period", "replaced"]
+    status: Literal["current", "next-period", "replaced", "cancelled"]
     columns: list[str]  # All that the plan reads.
     descriptions: dict[str, str]  # By query name.
 
@@ -105,10 +105,10 @@ class Budget(msgspec.Struct, frozen=True, kw_only=True):
     payload_cap_bytes: int
     privacy_unit: str
     # At one run a day, the first day whose run is refused, and the cap that refuses it. None if every day
-    # of the period is covered.
+    # of the period is covered. A paused or closed site has no such day while runs remain.
     exhausted_on: datetime.date | None = None
     exhausted_cap: Cap | None = None
-    lifetime_run_count: int | None = None  # The runs that the lifetime cap admits at `rho_per_run`.
+    lifetime_run_count: int | None = None  # The runs that the lifetime cap admits, in all periods.
 
 
 class Lifetime(msgspec.Struct, frozen=True, kw_only=True):

@@ -8,7 +8,7 @@ from egressgate.audit.reports.formatting import format_count, format_size, forma
 from egressgate.audit.reports.report import convert_to_datetime
 from egressgate.ledger.entries import ReleaseEntry
 from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
-from egressgate.ledger.remaining_runs import find_exhausted_cap
+from egressgate.ledger.remaining_runs import count_lifetime_runs, find_exhausted_cap
 
 DELIVERY_TIMEOUT_SECONDS = 3600
 
@@ -41,7 +41,8 @@ def _find_overdue_releases(log: SiteCopy, delivered_size: int) -> Finding | None
 def _find_exhausted_cap(log: SiteCopy) -> Finding | None:
     ledger = log.state
     # A site that releases daily spends its last run on the period's last day, so tomorrow's run decides.
-    cap = find_exhausted_cap(ledger, log.read_witness_time() + SECONDS_PER_DAY)
+    time_seconds = log.read_witness_time() + SECONDS_PER_DAY
+    cap = find_exhausted_cap(ledger, time_seconds)
     schedule, period = ledger.get_schedule(), ledger.period
     if cap is None or schedule is None or period is None or ledger.is_closed:
         return None
@@ -50,6 +51,11 @@ def _find_exhausted_cap(log: SiteCopy) -> Finding | None:
             f"the lifetime cap of epsilon {ledger.lifetime_cap.epsilon} is used up, and never renews, so no "
             "full run is admitted until the owner raises it"
         )
+        if count_lifetime_runs(ledger, time_seconds):
+            detail = (
+                "the charges of this period exceed what the lifetime cap leaves, so no full run is admitted "
+                f"before {convert_to_date(period.end)}"
+            )
         return Finding("budget-exhausted", detail)
     if period.is_forfeited:  # A forfeit has its own warning.
         return None

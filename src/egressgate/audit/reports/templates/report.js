@@ -41,9 +41,11 @@ const FILTERS = {
   "version-filter": (version) => createTerm(`merged by version ${version}`, (each) => each.usage === Number(version)),
 };
 const STATUSES = Array.from(document.querySelectorAll("#delivery-filter option, #usage-filter option"), (each) => each.value).filter(Boolean);
+STATUSES.sort((first, second) => second.length - first.length); // One may start with another.
 // A status is matched whole, and `not` stays with its word, so that no term finds its own opposite.
 const TERM_PATTERN = new RegExp(
-  String.raw`(?:(index|window|logged|delivered|version) ?:? ?(?=\d))?((?:${STATUSES.join("|")})(?!\S)|(?:not )?\S+)(?: yet\b)?`,
+  String.raw`(?:((?:index|window|logged|delivered|version|merged by|excluded from)(?=(?: version)? ?:? ?\d)|plan(?= [0-9a-f]{4})|(?:query|status)(?= \S))(?: version(?= \d))? ?:? ?)?` +
+    String.raw`((?:${STATUSES.join("|")})(?!\S)|(?:not )?\S+)(?: yet\b)?`,
   "g",
 );
 
@@ -65,6 +67,13 @@ function parseVersionTerm(version) {
 }
 
 function parseTerm([, field, text]) {
+  if (field === "query") return createQueryTerm(text);
+  if (field === "plan") return createTerm(`plan ${text}`, (each) => each.charge.plan.startsWith(text));
+  if (field === "merged by") return FILTERS["version-filter"](text);
+  if (field === "excluded from") {
+    const prefix = `excluded from ${parseInt(text, 10)}`;
+    return createTerm(prefix, (each) => String(each.usage).startsWith(`${prefix}:`));
+  }
   if (STATUSES.includes(text)) return createStatusTerm(text);
   const isNumber = /^\d{1,7}$/.test(text);
   if (field === "version" && isNumber) return parseVersionTerm(Number(text));
@@ -77,6 +86,8 @@ function parseTerm([, field, text]) {
   if (/^[0-9a-f]{8,64}$/.test(text)) {
     return createTerm(`payload or plan digest ${text}`, (each) => each.digest.startsWith(text) || each.charge.plan.startsWith(text));
   }
+  const hasReason = (release) => String(release.usage).endsWith(`: ${text}`);
+  if (releases.some(hasReason)) return createTerm(`exclusion reason ${text}`, hasReason);
   return createTerm(`a query name that contains “${text}”`, (each) => each.charge.query.includes(text));
 }
 
