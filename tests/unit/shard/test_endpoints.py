@@ -292,14 +292,19 @@ def test_delivery_that_two_replicas_took_has_one_receipt_time():
 
 async def deliver_to_two_replicas(vendor):
     site, (first, *others) = vendor.sites[0], vendor.shards[0]
-    await vendor.deliver_log(site)
+    start = (await vendor.deliver_log(site)).size
     append_update(site)
+    first.clock_skew_seconds = 10**8
     for host in others:
         host.kill_process()
     with pytest.raises(UnavailableError):
-        await vendor.deliver_log(site)
+        await vendor.deliver_log(site, start)
     first.kill_process()
     await vendor.start_hosts(others)
     head = await vendor.deliver_log(site)
     await vendor.start_hosts([first])
-    assert (await read_head(vendor, site)).receipt == head.receipt
+    mirror = site.ledger.chain.enrolment.mirror
+    request = shard.MirrorRequest(roster_notes=site.ledger.roster_notes, generation=0)
+    first_mirror = replace(mirror, urls=mirror.urls[:1])
+    first_head = await vendor.call_shard(site, shard.READ_MIRROR_HEAD, request, mirror=first_mirror)
+    assert first_head.receipt == head.receipt
