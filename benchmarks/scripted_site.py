@@ -123,7 +123,7 @@ class ScriptedSite:
         state = self._log.ledger.copy_state()
 
         async def recheck_vendor() -> None:
-            await self._witnesses.collect_cosignatures(state, note)
+            await self._witnesses.collect_cosignatures(state, note, state.size)
 
         async def run_night() -> None:
             async with self._gate_lock:
@@ -174,7 +174,7 @@ class ScriptedSite:
         backoff = Backoff(self._random)
         while True:
             with contextlib.suppress(UnavailableError):
-                return await self._witnesses.collect_cosignatures(state, note)
+                return await self._witnesses.collect_cosignatures(state, note, state.size)
             await backoff.wait_after_failure()
 
     async def _deliver_leaves(self, start: int, checkpoint: StoreCheckpoint) -> shard.MirrorHead:
@@ -214,7 +214,9 @@ class ScriptedSite:
 
     async def _cross_check(self) -> None:
         """Send an auditor's requests about its site's log. Those about the model log are left out."""
-        history = SimpleNamespace(chain=self._chain, add_chain=lambda _: None)
+        history = SimpleNamespace(
+            chain=self._chain, anchor=self._chain.anchor, copies={}, add_chain=lambda _: None
+        )
         await read_witnesses(self._auditor, SimpleNamespace(history=history), QUORUM_TIMEOUT_SECONDS)
         client = self._auditor.get_shard_client(self._chain.enrolment.mirror)
         request = shard.MirrorRequest(roster_notes=self._chain.notes, generation=0)
