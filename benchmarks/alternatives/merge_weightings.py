@@ -139,7 +139,7 @@ def train_model(fleet_name: str, weighting: str, seed: int) -> tuple[float, floa
         )
         weights = WEIGHTINGS[weighting](sites)
         if weighting in ("no noise", "plain"):
-            mean = estimator.divide_weighted(sites, weights, is_clipped=False).mean
+            mean = estimator.divide_sums(sites)
         elif weighting == "algorithm 1":
             mean = estimator.divide_weighted(sites, weights, is_clipped=True).shrink_mean(1)
         elif weighting == "algorithm 4":

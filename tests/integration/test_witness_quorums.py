@@ -40,6 +40,7 @@ def test_withdrawal_under_four_of_six_witnesses_binds_after_the_shard_is_restore
     cluster.start_nodes([*shard, "witness-2", "witness-3"])
     failure = cluster.run_as("operator", "model", "merge", "--label", "first", expected_exit_code=75)
     assert "the mirror of site-0000 is behind" in failure["error"]["message"]
+    assert "the witnesses show" in failure["error"]["message"]  # Independently of the registered position.
     cluster.start_nodes(gate)
     cluster.run_release(1, "--query", "count-1")
     # With the site's two, the silent witness and one that has lost its disk would be a quorum.
@@ -60,3 +61,5 @@ def test_override_follows_an_unwitnessed_roster_of_the_model_log(cluster):
         RosterEditor(cluster.operator_config, 3).set_witnesses(witnesses)
     editor.set_witnesses(former_witnesses, is_override=True)
     assert cluster.run_as("operator", "model", "merge", "--label", "second")["version"] == 2
+    history = run_operation(cluster.operator_config, lambda session: session.model_log_client.fetch_history())
+    assert {witness.url for witness in witnesses} <= set(history.former_witness_urls)

@@ -228,6 +228,9 @@ class RollingUpgrade:
             recipe = fleet.run_operator(version, "model", "show", number).get("recipe") or {}
             # The old release can show a version of a newer algorithm, and cannot recompute it.
             is_newer = version == "old" and recipe.get("algorithm") == MERGE_ALGORITHM
+            if is_newer:
+                error = fleet.run_operator(version, "model", "verify", number, exit_code=2).get("error", {})
+                fleet.check(error.get("code") == "upgrade-needed", f"old verify of version {number}: {error}")
             result = fleet.run_operator(version, "model", "show" if is_newer else "verify", number)
             fleet.check(result.get("model_sha256") == digest, f"version {number} has another digest")
         for site in SITES:

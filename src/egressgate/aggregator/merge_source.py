@@ -12,7 +12,7 @@ from egressgate.aggregator.registry import REBUILD_ADVICE
 from egressgate.aggregator.release_reader import open_release_store, read_releases
 from egressgate.aggregator.session import Session
 from egressgate.aggregator.version_attempt import VersionAttempt
-from egressgate.aggregator.witness_reader import LogPosition
+from egressgate.api.merge_state import RegisteredWithdrawal
 from egressgate.errors import InputError, RefusedError, UnavailableError
 from egressgate.lineage.manifest import compute_staleness
 from egressgate.lineage.preview import MergePin
@@ -82,7 +82,7 @@ async def read_pinned_releases(
             read.enrolment,
             list(read.releases.frontiers),
             roster_head=read.roster_head,
-            withdrawn=read.withdrawn,
+            withdrawal=read.withdrawal,
             includes_earlier_entries=read.includes_earlier_entries,
         )
         for slot, read in reads.items()
@@ -125,7 +125,7 @@ async def create_reads(session: Session, attempt: VersionAttempt, recipe: Recipe
             enrolment,
             list(cursor.frontiers),
             roster_head=cursor.roster_head,
-            withdrawn=LogPosition(*positions.get(cursor.origin, (0, 0))),
+            withdrawal=positions.get(cursor.origin, RegisteredWithdrawal()),
             includes_earlier_entries=recipe.algorithm >= SEPARATE_CLIP_ALGORITHM,
             error=errors.get(cursor.slot),
         )

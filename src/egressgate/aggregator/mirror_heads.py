@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 
 from egressgate.aggregator.witness_reader import LogPosition, MirroredSite, WitnessReader, WitnessVerdict
 from egressgate.api import vendor
+from egressgate.api.merge_state import RegisteredWithdrawal
 from egressgate.errors import EgressGateError, UnavailableError, VerificationError
 from egressgate.ledger.chain import TrustAnchor, verify_chain
 from egressgate.ledger.roster import Enrolment, Mirror, Roster
@@ -29,7 +30,8 @@ class SiteRead:
     cursors: list[Frontier]
     heads: list[Head] | None = None  # None selects the mirror's newest witnessed checkpoints.
     roster_head: RosterHead | None = None
-    withdrawn: LogPosition = field(default_factory=LogPosition)  # Of its newest withdrawal in the model log.
+    withdrawal: RegisteredWithdrawal = field(default_factory=RegisteredWithdrawal)  # From the model log.
+    is_withdrawal_forked: bool = False  # Whether the mirror's roster chain contradicts that of `withdrawal`.
     includes_earlier_entries: bool = False  # Whether `EarlierEntryReader` completes `releases`.
     releases: SiteReleases | None = None
     error: EgressGateError | None = None  # Set exactly when `releases` is not.
@@ -49,10 +51,17 @@ class SiteRead:
         return size - mirrored_size if self.is_behind else 0
 
     @property
+    def cursor_position(self) -> LogPosition:
+        return LogPosition(len(self.cursors) - 1, self.cursors[-1].size) if self.cursors else LogPosition()
+
+    @property
+    def withdrawal_position(self) -> LogPosition:
+        return LogPosition() if self.is_withdrawal_forked else LogPosition(*self.withdrawal.position)
+
+    @property
     def proven_position(self) -> LogPosition:
         """The greatest position that the witnesses or the model log show the log to have reached."""
-        merged = LogPosition(len(self.cursors) - 1, self.cursors[-1].size) if self.cursors else LogPosition()
-        return max(merged, self.withdrawn, self.witnessed.position)
+        return max(self.cursor_position, self.withdrawal_position, self.witnessed.position)
 
 
 def batch_by_shard(enrolments: Mapping[int, Enrolment]) -> dict[Mirror, list[list[int]]]:
@@ -123,7 +132,7 @@ def _select_behind(reads: Sequence[SiteRead]) -> list[SiteRead]:
 def _describe_lag(read: SiteRead) -> str:
     generation, size = read.proven_position
     mirrored_size = size - read.undelivered_count
-    sources = {read.withdrawn: "a withdrawal shows", read.witnessed.position: "the witnesses show"}
+    sources = {read.withdrawal_position: "a withdrawal shows", read.witnessed.position: "the witnesses show"}
     source = sources.get(read.proven_position, "an earlier version read")
     return (
         f"the mirror of {read.enrolment.site} is behind: it has {mirrored_size} entries of generation "
@@ -143,6 +152,7 @@ def _select_heads(read: SiteRead, logs: Sequence[vendor.MirroredLog]) -> None:
         if roster.generation == max(mirrored):
             read.mirrored = LogPosition(roster.generation, checkpoint.size)
             read.roster = roster
+            read.is_withdrawal_forked = read.withdrawal.is_forked_from(chain)
         if read.roster_head is None or read.roster_head.epoch < roster.epoch:
             read.roster_head = RosterHead(roster.epoch, chain.head_sha256)
     generation_count = max(len(read.cursors), max(mirrored, default=-1) + 1)

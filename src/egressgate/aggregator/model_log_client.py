@@ -14,7 +14,7 @@ from egressgate.api.merge_state import (
     STORE_MERGE_REPORT,
     MergeReport,
     MergeReportRequest,
-    Positions,
+    RegisteredWithdrawal,
 )
 from egressgate.api.replica_serials import ReplicaSerials
 from egressgate.api.vouching import VouchedGroupClient
@@ -124,7 +124,7 @@ class ModelLogClient:
         except NotFoundError:
             raise UpgradeNeededError("upgrade needed: the model log cannot reserve a slot") from None
 
-    async def fetch_withdrawal_positions(self) -> Positions:
+    async def fetch_withdrawal_positions(self) -> dict[str, RegisteredWithdrawal]:
         try:
             return (
                 await self._group.call(READ_WITHDRAWAL_POSITIONS, Empty(), self._timeout_seconds)

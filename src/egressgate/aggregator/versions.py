@@ -1,7 +1,7 @@
 """The operations that add a model version, and the dry run of a merge."""
 
 from collections import defaultdict
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 
 import msgspec
 from msgspec.structs import asdict, replace
@@ -12,6 +12,7 @@ from egressgate.aggregator.merge_source import (
     read_pinned_releases,
     refuse_later_withdrawals,
 )
+from egressgate.aggregator.mirror_heads import SiteRead
 from egressgate.aggregator.model_log_client import History, encode_version, select_overflowing_slots
 from egressgate.aggregator.release_reader import open_release_store
 from egressgate.aggregator.results import MergePreview, SiteShare, UpdatePreview, VersionResult
@@ -24,8 +25,7 @@ from egressgate.aggregator.version_attempt import (
     count_exclusions,
     start_attempt,
 )
-from egressgate.aggregator.witness_reader import LogPosition
-from egressgate.api.merge_state import MergeReport
+from egressgate.api.merge_state import MergeReport, Positions, RegisteredWithdrawal
 from egressgate.errors import ConflictError, InputError, UnavailableError, VerificationError
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.roster import TreeHead
@@ -66,14 +66,14 @@ async def merge_releases(
     do not fit in `max_input_bytes` are deferred, like those of an unreachable shard.
     """
     recipe, excluded = recipe and _validate_recipe(recipe), tuple(sorted(set(excluded_sites)))
-    seen_withdrawals: defaultdict[int, set[LogPosition]] = defaultdict(set)  # By slot.
+    seen_withdrawals: defaultdict[int, set[RegisteredWithdrawal]] = defaultdict(set)  # By slot.
 
     async def build_version(attempt: VersionAttempt) -> BuiltVersion:
         requested_recipe = recipe or await _inherit_recipe(session, attempt.history)
         reads = await create_reads(session, attempt, requested_recipe)
         for read in reads:
             # Each withdrawal restarts the merge, so one site could otherwise prevent every version.
-            seen_withdrawals[read.slot].add(read.withdrawn)
+            seen_withdrawals[read.slot].add(read.withdrawal)
             if len(seen_withdrawals[read.slot]) > MAX_RESTARTS_PER_SITE:
                 read.error = UnavailableError(f"{read.enrolment.site} withdrew repeatedly during the merge")
         with open_release_store() as store:
@@ -86,7 +86,7 @@ async def merge_releases(
             requested_recipe=requested_recipe,
             deferred_sites=attempt.deferred_sites,
             unchecked_sites=attempt.unchecked_sites,
-            checked_withdrawals={},
+            checked_withdrawals=_list_checked_withdrawals(reads),
         )
         return BuiltVersion(payload, report)
 
@@ -181,9 +181,7 @@ async def merge_preview(
             requested_recipe=pin.requested_recipe or pin.recipe,
             deferred_sites=pin.deferred_sites,
             unchecked_sites=attempt.unchecked_sites,
-            checked_withdrawals={
-                read.enrolment.origin: read.withdrawn for read in later_reads.values() if read.withdrawn.size
-            },
+            checked_withdrawals=_list_checked_withdrawals(later_reads.values()),
         )
         return BuiltVersion(output.payload, report)
 
@@ -293,6 +291,15 @@ def _compute_merge(
     header = VersionHeader(attempt.version, label, "merge", parent, attempt.salt_seed, recipe, excluded_sites)
     staleness = compute_staleness(attempt.history.manifests, parent, recipe.algorithm)
     return build_merge(header, source, attempt.previous_model, staleness)
+
+
+def _list_checked_withdrawals(reads: Iterable[SiteRead]) -> Positions:
+    """A read succeeds only if it reaches its registered withdrawal, or that is on a forked roster chain."""
+    return {
+        read.enrolment.origin: read.withdrawal.position
+        for read in reads
+        if read.withdrawal.position > read.cursor_position
+    }
 
 
 def _list_heads(payload: VersionPayload) -> dict[int, tuple[TreeHead, ...]]:

@@ -5,6 +5,7 @@ A replica of 0.3.0 answers `NotFoundError` to each of these endpoints. Only the 
 
 from egressgate.api.log import MAX_BATCH_BYTES, MAX_ROSTER_CHAIN_BYTES, Acknowledgement, Empty, Message
 from egressgate.ledger.canonical import Count, Digest
+from egressgate.ledger.chain import RosterChain
 from egressgate.lineage.recipe import Recipe
 from egressgate.transport.rpc import Endpoint
 
@@ -12,8 +13,22 @@ from egressgate.transport.rpc import Endpoint
 Positions = dict[str, tuple[Count, Count]]
 
 
+def list_roster_digests(chain: RosterChain) -> tuple[str, ...]:
+    return (*filter(None, (roster.previous_sha256 for roster in chain.rosters)), chain.head_sha256)
+
+
+class RegisteredWithdrawal(Message, frozen=True, kw_only=True):
+    position: tuple[Count, Count] = (0, 0)  # As in `Positions`. The default means no withdrawal.
+    roster_digests: tuple[Digest, ...] = ()  # Of the roster chain in its proof, by epoch.
+
+    def is_forked_from(self, chain: RosterChain) -> bool:
+        """A rotated owner key can sign a fork, which the model log accepts until a merge has seen `chain`."""
+        pairs = zip(self.roster_digests, list_roster_digests(chain), strict=False)
+        return any(digest != other_digest for digest, other_digest in pairs)
+
+
 class WithdrawalPositions(Message, frozen=True, kw_only=True):
-    positions: Positions
+    positions: dict[str, RegisteredWithdrawal]  # By `Enrolment.origin`.
 
 
 class MergeReport(Message, frozen=True, kw_only=True):

@@ -10,7 +10,7 @@ from collections.abc import Callable
 import msgspec
 
 from egressgate.api.log import Acknowledgement, Empty
-from egressgate.api.merge_state import Positions, WithdrawalPositions
+from egressgate.api.merge_state import RegisteredWithdrawal, WithdrawalPositions, list_roster_digests
 from egressgate.errors import ConflictError, InputError, UnavailableError
 from egressgate.ledger.chain import RosterChain, RosterNotes
 from egressgate.ledger.site_ledger import SiteLedger
@@ -26,7 +26,7 @@ from egressgate.transport.interfaces import Request
 # Until every replica has it, a later leader may not check versions against the positions.
 WITHDRAWAL_FEATURE = "withdrawal-positions"
 _SETTING_PREFIX = "withdrawal-position/1/"
-_decode_position = msgspec.msgpack.Decoder(tuple[int, int]).decode
+_decode_withdrawal = msgspec.msgpack.Decoder(RegisteredWithdrawal).decode
 
 
 class WithdrawalRegistry:
@@ -54,8 +54,13 @@ class WithdrawalRegistry:
         name, position = _SETTING_PREFIX + chain.enrolment.origin, (chain.roster.generation, proof.index + 1)
         async with self.commit_lock:
             await log.confirm_leadership()
-            if (value := log.store.settings.get(name)) is None or _decode_position(value) < position:
-                await log.commit_setting(name, msgspec.msgpack.encode(position))
+            value = log.store.settings.get(name)
+            previous = _decode_withdrawal(value) if value else RegisteredWithdrawal()
+            if previous.position < position or previous.is_forked_from(chain):
+                withdrawal = RegisteredWithdrawal(
+                    position=position, roster_digests=list_roster_digests(chain)
+                )
+                await log.commit_setting(name, msgspec.msgpack.encode(withdrawal))
         await log.features.require_feature(WITHDRAWAL_FEATURE)
 
         # 3. Every earlier version is witnessed, so an audit that starts after the reply shows it.
@@ -77,12 +82,13 @@ class WithdrawalRegistry:
         for usage in state.sites:
             if usage.release_count and usage.ranges and usage.origin in positions:
                 read_position = (len(usage.ranges) - 1, usage.ranges[-1].end)
-                if max(read_position, checked_positions.get(usage.origin, (0, 0))) < positions[usage.origin]:
+                position = positions[usage.origin].position
+                if read_position < position and checked_positions.get(usage.origin) != position:
                     raise ConflictError(f"{usage.site} has a withdrawal that this merge has not read")
 
-    def _load_positions(self) -> Positions:
+    def _load_positions(self) -> dict[str, RegisteredWithdrawal]:
         return {
-            name.removeprefix(_SETTING_PREFIX): _decode_position(value)
+            name.removeprefix(_SETTING_PREFIX): _decode_withdrawal(value)
             for name, value in self._log.store.settings.items()
             if name.startswith(_SETTING_PREFIX)
         }

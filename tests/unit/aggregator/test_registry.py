@@ -48,3 +48,11 @@ async def test_slot_beyond_the_last_is_refused_and_not_stored(vendor: SimulatedV
     with pytest.raises(InputError, match="the last slot is 65535"):
         await vendor.session.model_log_client.reserve_slot("first", 65_536)
     assert await vendor.session.model_log_client.reserve_slot("second", 2) == 2
+
+
+@simulate_vendor()
+async def test_stored_slot_beyond_the_last_is_ignored(vendor: SimulatedVendor) -> None:
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr("egressgate.modellog.slots.MAX_SLOT_COUNT", 2**63)  # Release 0.3.0 had no limit.
+        assert await vendor.session.model_log_client.reserve_slot("first", 65_536) == 65_536
+    assert await vendor.session.model_log_client.reserve_slot("second", 2) == 2

@@ -1,6 +1,7 @@
 """The model log refuses a version that has not read a withdrawal which the site has registered."""
 
 import asyncio
+import copy
 
 import pytest
 from msgspec.structs import replace
@@ -21,6 +22,7 @@ from tests.unit.aggregator.vendor import (
     change_enrolment,
     intercept_requests,
     simulate_vendor,
+    start_successor,
 )
 
 
@@ -88,6 +90,25 @@ async def test_withdrawal_binds_if_neither_the_mirror_nor_a_vendor_witness_has_i
     vendor.find_leader(vendor.model_log).kill_process()
     assert "a withdrawal shows" in (await merge_releases(vendor.session, "first")).deferred_sites["site-0000"]
     await vendor.deliver_log(site)
+    assert (await merge_releases(vendor.session, "second")).exclusion_counts == {"withdrawn": 2}
+
+
+@simulate_vendor()
+async def test_withdrawal_on_a_forked_roster_chain_neither_defers_the_site_nor_hides_a_later_one(
+    vendor: SimulatedVendor,
+) -> None:
+    site = vendor.sites[0]
+    fork = copy.copy(site)
+    start_successor(fork)
+    fork.append_command(Withdraw())
+    await register_proof(vendor, prove_last_entry(fork))
+    site.append_roster()
+    site.append_handover()
+    await vendor.deliver_updates(1)
+    result = await merge_releases(vendor.session, "first")
+    assert (result.release_count, result.deferred_sites) == (4, {})
+    await vendor.deliver_updates()
+    withdraw_before_submissions(vendor, [Withdraw()])
     assert (await merge_releases(vendor.session, "second")).exclusion_counts == {"withdrawn": 2}
 
 
