@@ -22,3 +22,6 @@ Witnesses that fail between the leader's question and its request for cosignatur
 
 **Cost.** One request from `policy withdraw`, which takes up to a third of its timeout if the model log is down. One round of the witnesses for each version.
 A withdrawal during a merge repeats that merge. One replicated setting for each site that has withdrawn. Owners of 0.3.0 register nothing. Speed: not measured.
+
+**Review.** An independent tester (a model) agreed that `test_version_that_only_the_mirror_holds_is_not_replaced` is as strict as before. It now cuts off the witnesses
+after the commit, which gives the same state, and keeps its assertions and timeouts.

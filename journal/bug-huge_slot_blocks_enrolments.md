@@ -11,3 +11,5 @@
 **Test.** `test_slot_beyond_the_last_is_refused_and_not_stored` in `tests/unit/aggregator/test_registry.py`.
 
 **Cost.** None.
+
+**Review.** An independent tester (a model) saw the test fail without the refusal, and added `test_stored_slot_beyond_the_last_is_ignored` for the stored slot.

@@ -17,3 +17,6 @@ could not decode; and searching only after a plan change in the range, which mis
 
 **Cost.** A merge, `model verify` and `stats export` read one more night of a nightly site with a vector sum, in two more requests for each 32 sites.
 A site that backfills an old window is read back to that date. Operators of 0.3.0 cannot recompute a version of algorithm 4. Time: not measured.
+
+**Review.** An independent tester (a model) agreed that `tests/upgrade/rolling.py` cannot require the old release to recompute algorithm 4.
+It had stopped running the old `model verify` on those versions; it now requires `upgrade-needed`.

@@ -12,3 +12,5 @@ its withdrawals. A match has the reason `excluded-site`: auditors of 0.3.0 call 
 **Test.** `test_refilled_predecessor_is_used_except_for_what_its_successor_withdrew` in `tests/unit/aggregator/test_earlier_entries.py`.
 
 **Cost.** That one merge reads the whole successor log. Not measured.
+
+**Review.** An independent tester (a model) agreed that this test covers the one that it replaces in `test_mirror_lag.py`: the successor's withdrawal still binds, under both algorithms.

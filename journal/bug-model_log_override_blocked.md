@@ -11,3 +11,5 @@
 **Test.** `test_override_follows_an_unwitnessed_roster_of_the_model_log` in `tests/integration/test_witness_quorums.py`.
 
 **Cost.** One more request in each roster change of the model log.
+
+**Review.** An independent tester (a model) saw the test fail without the fix.

@@ -11,3 +11,5 @@
 **Test.** `test_moved_site_is_found_on_the_only_listed_shard` in `tests/unit/aggregator/test_deferred_sites.py`.
 
 **Cost.** One inventory request for a vendor with one shard. Not measured.
+
+**Review.** An independent tester (a model) saw the test fail without the fix.

@@ -11,3 +11,5 @@
 **Test.** `test_services_without_an_inventory_or_reservations_need_an_upgrade` in `tests/unit/aggregator/test_registry.py`.
 
 **Cost.** `vendor enrol`, `vendor propose` and `vendor rebuild-registry` need services of 0.3.0 or later.
+
+**Review.** An independent tester (a model) saw the test fail without either half of the fix.

@@ -15,3 +15,6 @@ The same tester noted that a change of the model log's witnesses left the former
 `test_former_witnesses_of_the_model_log_are_asked_but_not_awaited` in `tests/unit/aggregator/test_mirror_lag.py`.
 
 **Cost.** None beyond that of the stored position.
+
+**Review.** An independent tester (a model) saw the test of former witnesses fail without the fix. It did not cover reading them from the roster chain,
+which `test_override_follows_an_unwitnessed_roster_of_the_model_log` now asserts.

@@ -14,3 +14,6 @@ which now empties a witness even if it is the only holder that replied, in `test
 
 **Cost.** With 3 of 4, a merge needs three replies, as its own version does. With 4 of 6, two of them the site's, that site waits while one of the vendor's four is down.
 Three tests required a merge in such a state; they now complete it after the witness returns.
+
+**Review.** An independent tester (a model) agreed that the changed tests in `test_mirror_lag.py` are stricter: three fail under the former rule.
+In `tests/integration/test_witness_quorums.py`, the registered position hid whether the witnesses show the lag. That test now asserts that they do.

@@ -2,6 +2,8 @@
 
 import asyncio
 import dataclasses
+import os
+from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
@@ -31,7 +33,8 @@ def fail_requests(session: Session, path: str, error_type: type[NotFoundError | 
 
 
 def configure_shards(session: Session, *shards: Mirror) -> Session:
-    return dataclasses.replace(session, config=SimpleNamespace(shards=shards))
+    config = SimpleNamespace(shards=shards, registry_directory=Path(os.devnull))  # No archived proposal.
+    return dataclasses.replace(session, config=config)
 
 
 @simulate_vendor(shard_count=2)

@@ -1,0 +1,17 @@
+# A rotated owner key could exclude its site from every merge
+
+**Found by.** An independent tester (a model), in the [registration of withdrawals](bug-failed_merge_logs_withdrawn_release.md). No release had the bug.
+
+**How it showed.** After `roster rotate-key owner`, the former key signed a fork of the roster chain with a successor log, and registered a withdrawal in it.
+Every later merge deferred the site as behind.
+
+**Cause.** The model log learns of a rotation only from the next merge. It kept the greatest position permanently, without the chain that proved it.
+
+**Fix.** A position is stored with its chain's digests. A merge ignores one whose chain contradicts the mirror's, and its report names that exact position
+as checked. A registration replaces a position on another branch. Dropping each position once a merge has seen a later roster was rejected:
+that would also drop a valid one, before any version has read it. Until the next merge, the former key can still replace a valid position;
+that withdrawal then relies on the mirror and the witnesses alone, as in 0.3.0.
+
+**Test.** `test_withdrawal_on_a_forked_roster_chain_neither_defers_the_site_nor_hides_a_later_one` in `tests/unit/aggregator/test_withdrawal_positions.py`.
+
+**Cost.** One stored digest for each roster of a site that has withdrawn, and one report item for each site with a new withdrawal. Speed: not measured.
