@@ -13,6 +13,7 @@ from pyarrow import feather
 from egressgate.errors import FileChangedError, InputError
 from egressgate.privacy.plan import Plan, Query, encode_plan
 from egressgate.releaser.readers import arrow
+from egressgate.releaser.readers.workers import Workers
 from egressgate.releaser.sources.files import find_outcome_files
 from egressgate.releaser.sums.layout import compile_layout
 from egressgate.releaser.totals import compute_totals
@@ -109,8 +110,10 @@ def test_dictionary_deltas_are_concatenated_once_beside_a_replaced_dictionary(tm
 def test_file_that_is_truncated_between_two_slices_is_reported_as_changed(tmp_path: Path) -> None:
     table = pa.table({"unit": range(2**18), "x": pa.nulls(2**18)})
     feather.write_feather(table, path := tmp_path / "a.arrow", "uncompressed")
-    batches = arrow._read_file(find_outcome_files(path)[0], compile_layout(encode_plan(PLAN), frozenset()))
-    next(batches)
+    [segment] = arrow.list_segments(
+        find_outcome_files(path)[0], compile_layout(encode_plan(PLAN), frozenset())
+    )
+    next(batches := segment(Workers()))
     path.write_bytes(b"")
     with pytest.raises(FileChangedError):
         list(batches)

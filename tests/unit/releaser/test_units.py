@@ -226,7 +226,7 @@ def test_files_keep_their_rows_if_directories_supply_every_column(tmp_path: Path
     (tmp_path / "unit=a").mkdir()
     for row_count in (2, 3):
         write_table(tmp_path / f"unit=a/{row_count}.{file_format}", {"other": range(row_count)})
-    assert compute_totals(PLAN, tmp_path).diagnostics.row_count == 5
+    assert compute_totals(PLAN, tmp_path).diagnostics.queries["q"].used_row_count == 5
 
 
 def test_unknown_unit_matching_is_an_error(tmp_path: Path) -> None:

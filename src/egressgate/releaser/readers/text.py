@@ -13,7 +13,7 @@ from egressgate.releaser.causes import Anomaly, Cause
 
 BLOCK_SIZE_BYTES = 4 * 2**20  # With 1 MiB, waiting for the GIL doubled the time on four threads.
 # An empty cell or an absent key takes hardly any text, but about 30 bytes of memory, like any other cell.
-_MAX_BLOCK_CELL_COUNT = 2**19
+_MAX_BLOCK_CELL_COUNT = 2**20
 LINE_ENDING_PATTERN = re.compile(rb"\r\n?|\n")
 _REPAIR_SIZE_BYTES = 2**14
 _CODECS_BY_MAGIC = {
