@@ -16,3 +16,4 @@ stale reply, reply to a revoked key and second receipt, and keeps the double fau
 require that it waits, and completes within the same bound once the third replica returns.
 
 **Cost.** With one shard replica down and another rebooted, deliveries wait until the first returns or is replaced. No format changed.
+The fault matrix no longer has that row, because its nights cannot finish while the fault lasts.

@@ -12,3 +12,6 @@ largest sites until the reply fits 64 MiB, as it omits a site whose replicas hav
 **Test.** `test_long_roster_chains_are_refused_and_hide_no_other_site`.
 
 **Cost.** A new limit, which rosters of 2 kB reach after about 130 successor logs.
+
+With the script's records stored by a shard of 0.3.0, a merge after the upgrade took 8 s and used the other site. As for any deferred site,
+`--exclude-site` is refused while the omitted site's releases cannot be read.

@@ -117,12 +117,6 @@ def _drop_open_connections(hosts: frozenset[str], other_hosts: frozenset[str]) -
     return Fault(losses=(PacketLoss(hosts, other_hosts, admits_new_connections=True),))
 
 
-def _reboot_second_shard_host(fleet: Fleet) -> Fault:
-    second_host = replace(fleet, turn=fleet.turn + 1).choose_shard_host(is_leader=False)
-    fault = fleet.cut_links([fleet.choose_shard_host(is_leader=False)])
-    return replace(fault, rebooted_hosts=frozenset([second_host]))
-
-
 def _slow_shard_host(fleet: Fleet) -> Fault:
     host = fleet.choose_shard_host(is_leader=True)
     return Fault(slow_nodes=tuple(node for node in fleet.nodes if node.host == host), sync_seconds=0.4)
@@ -152,7 +146,6 @@ ROWS: dict[str, Callable[[Fleet], Fault]] = {
     "vendor-connections-closed": lambda fleet: Fault(closing_hosts=fleet.vendor_hosts),
     "slow-lookups": lambda fleet: Fault(closing_hosts=fleet.vendor_hosts, lookup_seconds=5),
     "vendor-reboot": lambda fleet: Fault(rebooted_hosts=fleet.vendor_hosts),
-    "shard-cut-and-reboot": _reboot_second_shard_host,
 }
 AUDITED_ROWS = {"leader-refuses-clients", "leader-unreachable"}  # These also time `egressgate audit`.
 ROWS_AFTER_OUTAGE = {"shard-cut-after-outage"}
