@@ -17,6 +17,8 @@ from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from egressgate.raft.follower import Followership
 from egressgate.raft.leader import Leadership
 from egressgate.raft.messages import (
@@ -143,7 +145,7 @@ class RaftCore:
             case VoteReply():
                 self._handle_vote_reply(sender_id, message, now_seconds)
             case TransferRequest() if is_current_term and sender_id == self.leader_id and not self.is_damaged:
-                self._probe_voters()
+                self._probe_voters(now_seconds)
 
     def handle_timer(self, now_seconds: float) -> None:
         if now_seconds < self.deadline_seconds:
@@ -179,6 +181,7 @@ class RaftCore:
     def probe_leader(self) -> None:
         """Ask the leader for a pre-vote. A leader of any version refuses it at once, and changes nothing."""
         if isinstance(self.role, Followership):
+            self.role.reachable_members.clear()  # The reply does not show that a transfer is still running.
             self._outbox.append((self.role.leader_id, self._create_vote_request(is_pre_vote=True)))
 
     def repeat_pre_vote(self, now_seconds: float) -> None:
@@ -240,12 +243,18 @@ class RaftCore:
     def _is_verification_notice(self, request: AppendRequest) -> bool:
         return request.verified_incarnation == self.replica.incarnation
 
-    def _probe_voters(self) -> None:
-        """A successor starts its election once a quorum has answered a pre-vote, even with refusals."""
-        if isinstance(self.role, Followership):
-            self.role.reachable_members = {self.replica.member_id: self.replica.is_verified}
+    def _probe_voters(self, now_seconds: float) -> None:
+        """A successor starts its election once a quorum has answered a pre-vote, even with refusals.
+
+        The leader's copy has the current term, which distinguishes it from the request of `probe_leader`.
+        """
+        if isinstance(role := self.role, Followership):
+            role.reachable_members = {self.replica.member_id: self.replica.is_verified}
+            role.transfer_end_seconds = now_seconds + self._timing.election_timeout_seconds
             request = self._create_vote_request(is_pre_vote=True)
-            self._outbox.extend((member_id, request) for member_id in self.replica.list_peer_ids())
+            for member_id in self.replica.list_peer_ids():
+                term = self.replica.vote.term if member_id == role.leader_id else request.term
+                self._outbox.append((member_id, replace(request, term=term)))
 
     def _start_pre_vote(self, now_seconds: float) -> None:
         if self.is_damaged:
@@ -288,6 +297,8 @@ class RaftCore:
         is_writing = self._write_in_flight is not None or self._is_disk_probe_due
         if isinstance(role, Leadership) and role.is_transferring and is_writing:
             return
+        if isinstance(role, Leadership) and not role.is_transferring and request.term == role.term:
+            return  # The successor of a cancelled transfer would count even a refusal.
         has_leader = isinstance(role, Leadership) or (
             isinstance(role, Followership) and not role.is_leader_suspected
         )
@@ -347,7 +358,11 @@ class RaftCore:
 
     def _handle_vote_reply(self, voter_id: int, reply: VoteReply, now_seconds: float) -> None:
         replica, role = self.replica, self.role
-        if isinstance(role, Followership) and role.reachable_members:
+        if (
+            isinstance(role, Followership)
+            and role.reachable_members
+            and now_seconds < role.transfer_end_seconds
+        ):
             role.reachable_members[voter_id] = reply.is_verified
             if count_votes(role.reachable_members.values(), replica.member_count).value:
                 self._start_election(now_seconds)

@@ -1,5 +1,7 @@
 """Following one leader: log matching, acknowledgements and the commit index."""
 
+import math
+
 from egressgate.errors import FormatError, VerificationError
 from egressgate.raft.messages import PARTIAL_FRAME_SEQUENCE, AppendReply, AppendRequest
 from egressgate.raft.replica import MemberState
@@ -21,6 +23,7 @@ class Followership:
         self.silence_start_seconds = 0.0  # Its last message, or when a large entry must have arrived.
         # After a `TransferRequest`: whether each member that has replied to this one is verified, by ID.
         self.reachable_members: dict[int, bool] = {}
+        self.transfer_end_seconds = -math.inf  # Later replies start no election.
         self._match_index = 0  # The end of the prefix that is known to equal the leader's.
         self._acknowledged_index = 0
         self._accepted_sequence = 0

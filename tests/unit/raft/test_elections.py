@@ -169,3 +169,44 @@ async def test_leader_stays_if_every_disk_is_equally_slow(member_count: int, syn
     term = group.find_leader().term
     await group.commit_records(*[b"record"] * 5)
     assert group.find_leader().term == term
+
+
+def request_transfer() -> CoreSimulator:
+    """Return a group in which member 1 has just received a `TransferRequest`, and member 2 is silent."""
+    simulator = create_simulator(3)
+    simulator.members[0].leadership.start_transfer()
+    simulator.fire_timer(0)
+    simulator.run_events([0, 1], is_held=lambda packet: isinstance(packet.message, VoteRequest))
+    assert list_requester_ids(simulator) == {1}
+    return simulator
+
+
+@pytest.mark.parametrize("trigger", ["none", "leader probe", "late reply"])
+def test_cancelled_transfer_starts_no_election(trigger: str) -> None:
+    simulator = request_transfer()
+    successor = simulator.members[1]
+    simulator.members[0].leadership.cancel_transfer()
+    if trigger != "none":
+        simulator.packets[:] = [each for each in simulator.packets if each.receiver_id != 0]
+    if trigger == "leader probe":
+        successor.core.probe_leader()
+        simulator._flush_effects(successor)
+    elif trigger == "late reply":
+        successor.now_seconds += 10
+    voter_id = 2 if trigger == "late reply" else 0
+    deliver_packets(simulator, 1, voter_id)
+    deliver_packets(simulator, voter_id, 1)
+    assert successor.core.election_count == 0
+
+
+@pytest.mark.parametrize("sync_seconds", [0.6, 4])
+async def test_slow_leader_without_a_successor_stays_while_a_client_waits(sync_seconds: float) -> None:
+    group = RaftGroup()
+    leader = await group.start_members()
+    group.hosts[2].kill_process()
+    group.hosts[0].drive.wait_for_sync = functools.partial(asyncio.sleep, sync_seconds)
+    with group.nodes[1].monitor_leader():
+        for _ in range(5):
+            await asyncio.sleep(6)
+            await group.commit_records(b"record")
+    assert leader.is_leader and leader.term == 1
