@@ -46,7 +46,11 @@ class _RelayRequest(msgspec.Struct, frozen=True, array_like=True, tag="relay/1")
 
 class _ProgressNotice(msgspec.Struct, frozen=True, array_like=True, tag="relay-progress/1"):
     request_id: int
-    progress: RequestProgress  # Its `send_time` is on the sender's clock.
+    # The first fields of `RequestProgress`. Its `send_time` is on the sender's clock.
+    progress: tuple[float | None, float, str, bool, bool | None]
+    # Version 0.3.0 rejects a longer `progress`, but ignores these fields.
+    heartbeat_seconds: float = 0.0
+    is_lost: bool = False  # The leader has another clock, so it learns only whether the loss time has passed.
 
 
 class _CancelNotice(msgspec.Struct, frozen=True, array_like=True, tag="relay-cancel/1"):
@@ -137,11 +141,13 @@ class RelayClient:
 
     async def _record_progress(self, _follower_id: int, notice: _ProgressNotice) -> bytes:
         if (pending := self._pending.get(notice.request_id)) is not None:
+            loss_time = -math.inf if notice.is_lost else math.inf
+            progress = RequestProgress(*notice.progress, notice.heartbeat_seconds, loss_time)
             send_time = pending.progress.send_time
-            if send_time is None and notice.progress.send_time is not None:
+            if send_time is None and progress.send_time is not None:
                 send_time = asyncio.get_running_loop().time()
-            pending.progress = notice.progress._replace(send_time=send_time)
-            if notice.progress.loss_time < math.inf:
+            pending.progress = progress._replace(send_time=send_time)
+            if notice.is_lost:
                 pending.monitor.wake_caller()
         return b""
 
@@ -186,12 +192,11 @@ class RelayServer:
             monitor=monitor,
         )
         task = asyncio.create_task(client.send_request(message.base_url, request, message.timeout_seconds))
-        self._running[message.request_id], reported_progress = (task, monitor), None
+        self._running[message.request_id], last_notice = (task, monitor), None
         try:
             while not (await asyncio.wait((task,), timeout=MIN_OVERDUE_SECONDS / 2))[0]:
-                if (progress := _read_relayed_progress(monitor)) and progress != reported_progress:
-                    reported_progress = progress
-                    notice = _ProgressNotice(message.request_id, progress)
+                if (notice := _create_notice(message.request_id, monitor)) and notice != last_notice:
+                    last_notice = notice
                     node.notify_member(sender_id, msgspec.msgpack.encode(notice))
         finally:
             self._running.pop(message.request_id, None)
@@ -212,9 +217,8 @@ class RelayServer:
         return b""
 
 
-def _read_relayed_progress(monitor: RequestMonitor) -> RequestProgress | None:
-    """The leader has another clock, so it learns only whether the loss time has passed."""
+def _create_notice(request_id: int, monitor: RequestMonitor) -> _ProgressNotice | None:
     if (progress := monitor.read_progress()) is None:
         return None
     is_lost = progress.loss_time <= asyncio.get_running_loop().time()
-    return progress._replace(loss_time=-math.inf if is_lost else math.inf)
+    return _ProgressNotice(request_id, progress[:5], progress.heartbeat_seconds, is_lost)

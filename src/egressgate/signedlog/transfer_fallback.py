@@ -93,12 +93,16 @@ async def monitor_vendor_path(
     def has_progress() -> bool:
         return get_pending_step() != step
 
+    def is_stalled() -> bool:
+        idle_seconds = asyncio.get_running_loop().time() - replica.outbound.get_progress_end_time()
+        return not has_progress() and idle_seconds > STALL_SECONDS
+
     async def probe_follower(member_id: int, target: str) -> None:
         request = msgspec.msgpack.encode(["reach/1", target])
         with contextlib.suppress(UnavailableError):  # An upgraded follower relays, and refuses this call.
             reply = await node.call_member(member_id, request, CALL_TIMEOUT_SECONDS)
             async with transfer_lock:
-                if reply == _REACHED and not has_progress():
+                if reply == _REACHED and is_stalled():
                     logger.warning("transferring leadership: member %d reaches the %s", member_id, target)
                     await node.transfer_leadership(member_id)
 

@@ -9,6 +9,7 @@
 4. A candidate that failed is tried again after a backoff, and a busy one when it said.
 5. An attempt is timely while it gets heartbeats, so a request waits in a server's queue without a copy.
 6. A second slow server shows an overload. The delay is then long, because a copy only adds to the load.
+7. A transfer that keeps moving gets at most one copy. Copies share a link, and make each other slow or lost.
 
 Safety depends on none of this, because every request is idempotent.
 """
@@ -26,8 +27,10 @@ from egressgate.transport.throttling import ServerBusyError
 from egressgate.transport.timing import (
     HANDSHAKE_TIMEOUT_SECONDS,
     LIVE_SERVER_OVERDUE_SECONDS,
+    MIN_BYTES_PER_SECOND,
     MIN_OVERDUE_SECONDS,
     MIN_REPEAT_SECONDS,
+    MIN_SHARED_BYTES_PER_SECOND,
     draw_backoff_seconds,
 )
 
@@ -50,6 +53,7 @@ class ScheduledAttempt(Generic[Target]):
     is_overdue: bool = False
     has_connected: bool = False
     progress: RequestProgress | None = None
+    counted_transfer_seconds: float = 0.0  # The part of its progress that has postponed further copies.
 
     def get_loss_time(self) -> float:
         if self.progress is None:
@@ -114,6 +118,7 @@ class CallSchedule(Generic[Target]):
         self._deadline = deadline
         self._start_time = self._end_time = math.inf
         self._last_heartbeat_deadline = -math.inf  # Of any attempt.
+        self._progress_end_time = -math.inf  # Until this time, the call's transfers count as moving.
         self._needed_count = needed_count
         self._fan_out = fan_out
         self._first_index = first_index
@@ -133,6 +138,7 @@ class CallSchedule(Generic[Target]):
 
     def start_due_attempts(self, now: float) -> list[ScheduledAttempt[Target]]:
         first_new_index = len(self.running)
+        self._update_progress_end_time(now)
         if self._start_time == math.inf and not (self._history.suspects or self._history.working_relays):
             # Without a failure the rank is the caller's order, so a usual call does not compute it.
             preferred = [*self._candidates[self._first_index :][:1], *self._candidates]
@@ -154,7 +160,7 @@ class CallSchedule(Generic[Target]):
 
     def get_retry_time(self, now: float) -> float:
         """Return the next time after `now` at which an attempt may be lost, or another may start."""
-        times = [state.retry_time for state in self._targets.values()]
+        times = [self._progress_end_time, *(state.retry_time for state in self._targets.values())]
         times += map(self._get_relay_retry_time, self._history.relay_retry_times)
         for attempt in self._list_pending_attempts():
             # Without a loss time, its progress is polled.
@@ -263,6 +269,17 @@ class CallSchedule(Generic[Target]):
         """Suspect the silent candidates, or calls with short timeouts would all end at the same one."""
         self._history.add_suspects(attempt.candidate for attempt in self.running)
 
+    def _update_progress_end_time(self, now: float) -> None:
+        """Add the time that the new bytes would take at `MIN_SHARED_BYTES_PER_SECOND`."""
+        for attempt in self._list_pending_attempts():
+            transfer_seconds = attempt.progress.transfer_seconds if attempt.progress else 0.0
+            if transfer_seconds > max(attempt.counted_transfer_seconds, MIN_OVERDUE_SECONDS):
+                new_bytes = (transfer_seconds - attempt.counted_transfer_seconds) * MIN_BYTES_PER_SECOND
+                attempt.counted_transfer_seconds = transfer_seconds
+                end_time = max(self._progress_end_time, now) + new_bytes / MIN_SHARED_BYTES_PER_SECOND
+                self._progress_end_time = min(end_time, now + LIVE_SERVER_OVERDUE_SECONDS)
+                self._history.progress_end_time = self._progress_end_time
+
     def _select_candidate(self, now: float) -> int | None:
         """Return the index of the best candidate that is needed and may start."""
         needed_count = max(1, self._needed_count)  # The caller's test may reject some answers.
@@ -270,6 +287,9 @@ class CallSchedule(Generic[Target]):
         timely_targets = {each.candidate.target for each in attempts if not each.is_overdue}
         silent_targets = {each.candidate.target for each in attempts if each.is_overdue}
         if len(timely_targets - silent_targets) >= needed_count:
+            return None
+        transfer_count = sum(each.counted_transfer_seconds > 0 for each in attempts)
+        if now < self._progress_end_time and transfer_count >= needed_count < len(attempts):
             return None
         slow_targets = {each.candidate.target for each in attempts if each.is_slow(now)}
         queued_targets = {each.candidate.target for each in self.running if now < each.get_queue_end_time()}

@@ -10,6 +10,8 @@ MIN_REPEAT_SECONDS = 0.6
 LIVE_SERVER_OVERDUE_SECONDS = 3.0
 # A transfer counts as progress at this rate. A slower one earns only its share of the time.
 MIN_BYTES_PER_SECOND = 100e3
+# While a transfer and its copy together have this rate, a further copy would only take a share of their link.
+MIN_SHARED_BYTES_PER_SECOND = 20e3
 # A node waits this long for a sign of life, or for a quorum, and then reports the reason for its delay.
 CALL_TIMEOUT_SECONDS = 5.0
 # The same, for a call whose servers are busy or whose transfer is slow. It covers a burst of the whole fleet.

@@ -129,6 +129,32 @@ async def test_slow_relayed_upload_is_sent_once(site):
     )
 
 
+@simulate_site(plan_toml=WIDE_PLAN_TOML)
+async def test_leader_of_0_3_0_decodes_the_progress_of_a_relayed_upload(site):
+    class ReleasedNotice(msgspec.Struct, array_like=True, tag="relay-progress/1"):
+        request_id: int
+        progress: tuple[float | None, float, str, bool, bool | None]
+
+    cut_outside_paths(site, "gate-0", kind="refuse")
+    site.world.network.slow_links = {(a.name, b.name): 125_000 for a in site.gates for b in site.shards}
+    replica = site.gates[0].program.log._replica
+    replica.node.set_call_handler(handler := mock.AsyncMock(wraps=replica.calls.handle_call))
+    await site.release_window()
+    messages = [call.args[1] for call in handler.call_args_list if b"relay-progress/1" in call.args[1]]
+    assert max(msgspec.msgpack.decode(each, type=ReleasedNotice).progress[1] for each in messages) > 1
+
+
+@simulate_site(plan_toml=WIDE_PLAN_TOML)
+async def test_upload_that_used_to_be_faster_gets_one_copy(site):
+    await site.release_window()
+    site.world.network.slow_links = {(a.name, b.name): 24_000 for a in site.gates for b in site.shards}
+    requests = record_requests(site)
+    await site.release_window(2, wait_seconds=0)
+    await asyncio.sleep(25)
+    assert list_statuses(await site.release_window(2)) == DELIVERED
+    assert sum(request.path == shard.DELIVER.path for *_, request in requests) == 2
+
+
 @simulate_site()
 async def test_follower_stops_an_upload_that_the_leader_has_cancelled(site):
     site.world.network.slow_links["gate-1", "shard-0"] = 10_000

@@ -12,7 +12,7 @@ from egressgate.transport.group_client import GroupClient
 from egressgate.transport.interfaces import PeerIdentity
 from tests.unit.gate.site import SimulatedSite, list_statuses, simulate_site
 from tests.unit.gate.test_mirror_check import restore_without_evidence, start_shard_until_halted, take_backups
-from tests.unit.gate.test_relay import DELIVERED, cut_outside_paths
+from tests.unit.gate.test_relay import DELIVERED, WIDE_PLAN_TOML, cut_outside_paths
 
 
 def imitate_old_follower(site: SimulatedSite, member_id: int, *, reaches_vendor: bool) -> None:
@@ -42,6 +42,14 @@ async def test_old_follower_that_reaches_the_vendor_replaces_an_isolated_leader(
     cut_outside_paths(site, "gate-0", "gate-1")
     assert list_statuses((await release_without_serials(site)).outcomes) == DELIVERED
     assert site.find_leader() is site.gates[2]
+
+
+@simulate_site(plan_toml=WIDE_PLAN_TOML)
+async def test_old_follower_does_not_replace_a_leader_whose_upload_makes_progress(site):
+    imitate_old_follower(site, 1, reaches_vendor=True)
+    site.world.network.slow_links = {(a.name, b.name): 50_000 for a in site.gates for b in site.shards}
+    assert list_statuses((await release_without_serials(site)).outcomes) == DELIVERED
+    assert site.gates[0].program.log._replica.node.term == 1
 
 
 @simulate_site()
