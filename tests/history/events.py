@@ -98,6 +98,8 @@ class Dependencies(Event):
 
     release_groups: list[list[str]]
     audit_groups: list[list[str]]
+    # For each release group, the epochs of the rosters that name it. If this is empty, all rosters do.
+    release_group_epochs: list[list[int]] = []
 
 
 class ScheduledDay(Event):

@@ -141,19 +141,22 @@ class _LogReader:
 
     def list_dependencies(self, roster_notes: list[str], lineage: FinalLineage) -> Dependencies:
         """List the groups of every roster of the site. A mandatory witness is a group by itself."""
-        groups = {tuple(self._config["gate_urls"])}
+        epochs_by_group: dict[tuple[str, ...], list[int]] = {}
         for note in roster_notes:
             roster = parse_statement(note, "roster", Roster, None)
             mirror = parse_statement(roster.enrolment, "enrolment", Enrolment, None).mirror
             assert mirror is not None
-            groups |= {tuple(mirror.urls), tuple(w.url for w in roster.witnesses if not w.is_mandatory)}
+            groups = {tuple(mirror.urls), tuple(w.url for w in roster.witnesses if not w.is_mandatory)}
             groups |= {(witness.url,) for witness in roster.witnesses if witness.is_mandatory}
+            for group in (tuple(self._config["gate_urls"]), *sorted(groups)):
+                epochs_by_group.setdefault(group, []).append(roster.epoch)
         roster = parse_statement(
             msgspec.json.decode(lineage.items[0].entry)["roster"], "roster", Roster, None
         )
         return Dependencies(
             self.site,
-            release_groups=sorted(map(list, groups)),
+            release_groups=list(map(list, epochs_by_group)),
+            release_group_epochs=list(epochs_by_group.values()),
             audit_groups=[self._config["model_log_urls"], [witness.url for witness in roster.witnesses]],
         )
 

@@ -1,6 +1,7 @@
 """While each group that a call needs has a healthy quorum, waits are bounded and audits are complete."""
 
 import itertools
+import math
 from collections.abc import Iterable, Sequence
 
 from tests.history.events import AuditCall, Dependencies, NodeFault, ReleaseCall, ScheduledDay
@@ -19,7 +20,11 @@ def check_stalls(history: SiteHistory, faults: Sequence[NodeFault], max_stall_se
         history.violations.add(Kind.INCOMPLETE, "the stall check needs a Dependencies event")
         return []
     dependencies = history.list_events(Dependencies)[-1]
-    release_outages = [each for urls in dependencies.release_groups for each in list_outages(urls, faults)]
+    release_outages = []
+    for urls, epochs in itertools.zip_longest(dependencies.release_groups, dependencies.release_group_epochs):
+        first_time, last_time = _find_usage_interval(history, epochs) if epochs else (-math.inf, math.inf)
+        outages = [(max(start, first_time), min(end, last_time)) for start, end in list_outages(urls, faults)]
+        release_outages += [(start, end) for start, end in outages if start < end]
     audit_outages = [each for urls in dependencies.audit_groups for each in list_outages(urls, faults)]
     release_outages, audit_outages = sorted(release_outages), sorted(release_outages + audit_outages)
     waits = [
@@ -49,6 +54,21 @@ def check_stalls(history: SiteHistory, faults: Sequence[NodeFault], max_stall_se
         if seconds > max_stall_seconds:
             history.violations.add(Kind.STALLED, f"{subject} at {started_at:.3f} waited for {seconds:.1f} s")
     return [seconds for _, _, seconds in waits if seconds > 0]
+
+
+def _find_usage_interval(history: SiteHistory, epochs: list[int]) -> Interval:
+    """Bound the time for which a site needs a group that only the rosters of `epochs` name.
+
+    It starts after each release of an earlier epoch was requested, and ends once one of a later is delivered.
+    """
+    start_time, end_time = -math.inf, math.inf
+    for key, release in history.releases.items():
+        epoch = history.logs[release.generation].list_required_rosters(release.index + 1)[0].epoch
+        if epoch < min(epochs):
+            start_time = max(start_time, history.requested_at.get(key, -math.inf))
+        elif epoch > max(epochs):
+            end_time = min(end_time, history.delivered_at.get(key, math.inf))
+    return start_time, end_time
 
 
 def list_outages(urls: Sequence[str], faults: Iterable[NodeFault]) -> list[Interval]:

@@ -54,6 +54,7 @@ class Administrator:
         self._timeout_seconds = timeout_seconds
         self._random = random.Random(f"administrator {site}")
         self._lock = asyncio.Lock()
+        self._rotation: asyncio.Task[bool] | None = None
 
     async def run_command(self, *arguments: object) -> bool:
         return await self._fetch_result(*arguments) is not None
@@ -126,9 +127,12 @@ class Administrator:
             await self.run_command("model", "verify", version)
 
     async def _rotate_prepared_key(self) -> bool:
+        """Finish the rotation once, however many callers wait for it."""
         kind, member_id = select_rotated_key(self._site)
         member = () if member_id is None else ("--member", member_id)
-        return await self.run_command("roster", "rotate-key", kind, *member)
+        if self._rotation is None:
+            self._rotation = asyncio.create_task(self.run_command("roster", "rotate-key", kind, *member))
+        return await self._rotation
 
     async def _stop_and_resume(self) -> bool:
         if await self.run_command("policy", "pause"):

@@ -63,15 +63,14 @@ class SiteLoad:
         if kind == "restored":
             await self._run_with_restore(owner)
             return
-        if kind == "moved-site":
-            await asyncio.gather(self._run_clients(), owner.accept_move(self.duration_seconds))
-            return
         jobs = [
             self._run_with_move() if kind == "moved-replica" else self._run_clients(),
             owner.change_site(self.duration_seconds, has_stops=kind not in SCHEDULERS),
         ]
         if kind == "small-budget":
             jobs.append(owner.reduce_run_count())
+        if kind == "moved-site":
+            jobs.append(owner.accept_move(self.duration_seconds))
         await asyncio.gather(*jobs)
 
     def _get_time(self, fraction: float) -> float:

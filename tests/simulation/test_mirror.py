@@ -33,3 +33,11 @@ def test_mutation_is_caught_by_the_check_of_its_promise(
                 if error.check == expected_check:
                     break
     assert expected_check in failed_checks
+
+
+def test_restored_gate_finds_its_successor_behind_one_that_delivered_nothing() -> None:
+    assert run_restore_seed(1016250).counts["successors"] > 0
+
+
+def test_new_leader_rebuilds_a_damaged_table_while_it_loads_the_proof_of_a_halt() -> None:
+    assert run_restore_seed(1002820).counts["restores"] > 0

@@ -41,3 +41,7 @@ def test_random_schedules_catch_a_coarse_mutation(name):
     with MUTATIONS[name](), pytest.raises(ViolationError, match=SAFETY_CHECKS):
         for seed in range(200):
             run_core_seed(seed)
+
+
+def test_five_members_that_need_a_unanimous_vote_do_not_keep_splitting_it() -> None:
+    run_node_seed(2092743)

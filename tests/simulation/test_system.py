@@ -20,6 +20,7 @@ from tests.simulation.runtime.loop import run_simulation, wait_until
 from tests.simulation.system.clients import ClientHistory, OperatorClient, SiteClients
 from tests.simulation.system.deployment import Deployment
 from tests.simulation.system.mutations import MUTATIONS
+from tests.simulation.system.path_schedule import run_path_seed
 from tests.simulation.system.schedule import run_system_seed
 from tests.support.site_log import START_TIME_SECONDS
 
@@ -65,7 +66,12 @@ def test_nothing_leaves_twice_or_over_the_cap_after_whole_site_restores():
     assert f"{SEEDS_PER_TEST} seeds, 0 failed" in output and "successors" in output
 
 
-@pytest.mark.parametrize("first_seed", [0, SEEDS_PER_TEST])
+@pytest.mark.parametrize("seed", [4005525, 4011727, 4053299, 6037041])
+def test_five_replicas_deliver_in_time_and_with_at_most_one_election(seed: int) -> None:
+    assert run_path_seed(seed).counts["faults"] > 0
+
+
+@pytest.mark.parametrize("first_seed", [0, 450])  # The second range has seeds that once stalled.
 def test_release_finishes_with_at_most_one_election_while_it_has_a_path(first_seed):
     end_seed = first_seed + SEEDS_PER_TEST
     output = run_simulator_command("run", first_seed, end_seed, "--simulator", "paths", "--jobs", JOB_COUNT)

@@ -1,7 +1,7 @@
 """Faults of the leader of a gate whose replicas run different versions.
 
 There is one site for each number of upgraded replicas and each version of the leader. During each fault,
-the releasers of both versions must deliver.
+the releasers of both versions must deliver. With `UNAVOIDABLE_FAULT`, they must deliver after its repair.
 """
 
 import contextlib
@@ -24,6 +24,8 @@ from tests.upgrade.mixed_faults import check_audits, format_window
 
 CASES = list(itertools.product((1, 2), VERSIONS))
 FAULT_KINDS = ("kill", "pause", "empty-disk", "vendor-path", "client-path-refused", "client-path-silent")
+# A releaser of 0.2.0 reports no refusal to followers of 0.2.0, so no upgraded program sees its request.
+UNAVOIDABLE_FAULT = ("client-path-refused", "old", (1, "new"))
 RELEASE_TIMEOUT_SECONDS = 15
 
 
@@ -43,17 +45,17 @@ class MixedGate:
             fleet.restart_node(version, name)
             fleet.wait_until_ready(name)
         for age_days, (kind, version) in enumerate(itertools.product(FAULT_KINDS, VERSIONS)):
-            # A releaser of 0.2.0 reports no refusal to followers of 0.2.0, so no upgraded program sees it.
-            if (kind, version, CASES[self._site]) == ("client-path-refused", "old", (1, "new")):
-                continue
             fleet.elect_leader(self._group, self._versions, self._leader_version)
             with self._hold_fault(kind, fleet.cluster.wait_for_leader(self._group)):
-                self._release_window(version, age_days, kind)
+                is_delivered = self._release_window(version, age_days, f"during {kind}")
+            if not is_delivered and (kind, version, CASES[self._site]) == UNAVOIDABLE_FAULT:
+                is_delivered = self._release_window(version, age_days, f"after {kind}")
+            fleet.check(is_delivered, f"{self._group}: the {version} releaser timed out with {kind}")
             for name in self._versions:
                 fleet.wait_until_ready(name)
         check_audits(fleet, self._site, frozenset({"journal-gap"}))
 
-    def _release_window(self, version: Version, age_days: int, kind: str) -> None:
+    def _release_window(self, version: Version, age_days: int, phase: str) -> bool:
         arguments = (
             "outcomes.jsonl",
             "--window",
@@ -67,11 +69,11 @@ class MixedGate:
         if statuses:
             self._recorder.record_release(invoked_at, result)
         summary = (
-            f"{kind} of the {self._leader_version} leader of {list(self._versions.values())}, "
+            f"{phase} of the {self._leader_version} leader of {list(self._versions.values())}, "
             f"{version} releaser: {statuses} after {time.time() - invoked_at:.1f} s"
         )
         print(summary, flush=True)
-        self._fleet.check(statuses == {"delivered"}, summary)
+        return statuses == {"delivered"}
 
     @contextlib.contextmanager
     def _hold_fault(self, kind: str, leader: NodeStatus) -> Iterator[None]:

@@ -11,6 +11,7 @@ import random
 import resource
 import signal
 import time
+import traceback
 from collections.abc import Callable, Mapping
 from contextlib import AsyncExitStack
 from functools import partial
@@ -219,7 +220,17 @@ async def _cancel_tasks(tasks: list[asyncio.Task[None]]) -> None:
 def _log_loop_exception(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
     # The default handler also logs the repr of the task, which includes its exception's text or its result.
     exception, future = context.get("exception"), context.get("future")
-    # uvloop leaves its own future unread if a peer resets a TLS handshake just as this node abandons it.
     is_abandoned = future is not None and not isinstance(future, asyncio.Task)
-    level = logging.INFO if is_abandoned and isinstance(exception, ConnectionError) else logging.ERROR
+    level = logging.INFO if is_abandoned and _is_handshake_reset(exception) else logging.ERROR
     logger.log(level, "%s", context["message"], exc_info=exception)
+
+
+def _is_handshake_reset(exception: BaseException | None) -> bool:
+    """uvloop leaves its own future unread if a peer resets a TLS handshake just as this node abandons it.
+
+    Unlike this program's errors, that one has no message of its own, and has passed through no Python code.
+    """
+    if not isinstance(exception, ConnectionError) or (exception.errno is None and exception.args):
+        return False
+    frames = traceback.walk_tb(exception.__traceback__)
+    return all(frame.f_code.co_filename.startswith("uvloop/") for frame, _ in frames)

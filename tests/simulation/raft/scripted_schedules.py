@@ -1,6 +1,6 @@
 """Short schedules that attack one clause of the restart rule each. All start with member 0 as the leader."""
 
-from egressgate.raft.messages import AppendRequest, VoteReply
+from egressgate.raft.messages import AppendRequest, TransferRequest, VoteReply
 from tests.simulation.raft.core_schedule import heal_group
 from tests.simulation.raft.core_simulator import CoreSimulator, Packet
 
@@ -104,7 +104,7 @@ def replay_verification_notice() -> CoreSimulator:
 
 
 def campaign_twice_in_one_term() -> CoreSimulator:
-    """A leader forgets its term. Duplicates of its votes reach its next incarnation."""
+    """A leader forgets its term. Duplicates of a transfer and of its votes reach its next incarnation."""
     simulator = create_simulator(3)
     backup = simulator.take_backup(1)
     simulator.delivered_packets.clear()
@@ -113,10 +113,13 @@ def campaign_twice_in_one_term() -> CoreSimulator:
     duplicates = [
         packet
         for packet in simulator.delivered_packets
-        if packet.receiver_id == 1 and isinstance(packet.message, VoteReply)
+        if packet.receiver_id == 1 and isinstance(packet.message, AppendRequest | TransferRequest | VoteReply)
     ]
     simulator.restore_backup(1, backup)
-    simulator.start_election(1)
+    for packet in duplicates:
+        simulator.deliver_packet(packet)
+    if not simulator.members[1].core.election_count:  # A successor of 0.3.0 starts it at the transfer.
+        simulator.start_election(1)
     for packet in duplicates:
         simulator.deliver_packet(packet)
     run_partition(simulator, simulator.member_ids)

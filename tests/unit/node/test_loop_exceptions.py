@@ -1,6 +1,8 @@
 """The level at which a node logs an exception that nothing has read."""
 
 import asyncio
+import contextlib
+import errno
 import logging
 
 import pytest
@@ -8,10 +10,19 @@ import pytest
 from egressgate.node.runner import _log_loop_exception
 
 
+def add_traceback(exception: Exception) -> Exception:
+    with contextlib.suppress(Exception):
+        raise exception
+    return exception
+
+
 @pytest.mark.parametrize(
     ("source", "exception", "expected_level"),
     [
         ("future", ConnectionResetError(), logging.INFO),
+        ("future", ConnectionResetError(errno.ECONNRESET, "Connection reset by peer"), logging.INFO),
+        ("future", ConnectionResetError("the server closed the connection"), logging.ERROR),
+        ("future", add_traceback(BrokenPipeError(errno.EPIPE, "Broken pipe")), logging.ERROR),
         ("future", KeyError(), logging.ERROR),
         ("task", ConnectionResetError(), logging.ERROR),
         ("callback", ConnectionResetError(), logging.ERROR),
