@@ -10,12 +10,14 @@
 empty totals until that changes. Those still get statuses, refusals and originals.
 
 A holder who alters the program can omit the header. Demanding recent cosignatures would not stop it: it can claim to be version 0.3.0,
-which a releaser without state must accept. `replica-serials.json` remains the defence against that. A caller of `submit_totals` is covered
-only if the same client fetched the plan or the ledger.
+which a releaser without state must accept. `replica-serials.json` remains the defence against that. A client that has no reply yet, as in a
+direct call of `submit_totals`, also starts with empty totals.
 
 The script takes a queued request as a leak, so it first failed on the empty ones. Only those now wait outside the queue; real totals still
-show there.
+show there. An independent tester (a model) agreed that it passes for a real reason: with a releaser of 0.3.0 it still reports 3 leaks in
+3 runs. For 32,768 values, relays counted at most 28 kB to the old replicas, against 1,057 kB from that releaser.
 
 **Test.** `unit/gate/test_policy_version.py`: `test_leader_gets_no_totals_before_the_witnesses_confirm_its_log`, which inspects the bodies.
+`test_first_request_has_no_totals_for_replicas_from_before_a_replacement` is an expected failure where they omit the header.
 
 **Cost.** One more round trip for a run that starts just after an election. Not measured.

@@ -12,10 +12,11 @@ first receipt bounds the date. An archived one ends at the date of its acknowled
 signed.
 
 The script's set-up waits for two withdrawals with one entry time, which can no longer occur, so it exits with 2. Its replacement sets the
-clock back between the two. That fails with 0.3.0 and passes now, with and without `refill`.
+clock back between the two. That fails with 0.3.0 and passes now, with and without `refill`. An independent tester (a model) agreed
+that it is as strict: only the set-up differs, and 0.3.0 fails both cases and passes the control.
 
 **Test.** `unit/gate/test_withdrawals.py`: `test_refill_keeps_the_range`, also for an entry of 0.3.0. `unit/owner/test_session.py`:
 `test_successor_repeats_a_lost_withdrawal_only_up_to_its_date`.
 
 **Cost.** An archived command has the new field `log_time`, which 0.3.0 ignores. A withdrawal that 0.3.0 logged during an outage still ends
-when that outage did: no record has its true date.
+when that outage did: no record has its true date. `test_undated_withdrawal_does_not_extend_to_the_end_of_an_outage` is an expected failure.

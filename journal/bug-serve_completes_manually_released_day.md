@@ -6,8 +6,8 @@
 
 **Cause.** The scheduler looked for releases only before it read a day.
 
-**Fix.** It also does so in the ledger that it fetches 1 s before the send time. A manual release between that fetch and the day's request
-still mixes, and raises an alert. Closing that gap needs a new condition in the request, which gates of 0.3.0 would not check.
+**Fix.** It also does so in the ledger that it fetches 1 s before the send time. The gate
+[refuses the day](bug-delayed_serve_completes_manual_day.md) if a manual release follows that fetch.
 
 **Test.** `test_day_that_is_partly_released_while_its_totals_wait_is_not_completed`.
 

@@ -15,7 +15,8 @@ withdrawal needed an agreed time, a wrong clock would keep an owner from stoppin
 every logged release, still commits at once.
 
 **Test.** `unit/gate/test_withdrawals.py`: `test_open_range_waits_for_an_agreed_date_but_a_closed_range_does_not`,
-`test_future_window_is_rejected_and_not_shortened`.
+`test_future_window_is_rejected_and_not_shortened`. An independent tester (a model) agreed that the rewritten clock tests are as strict for
+new withdrawals. They no longer covered those that 0.3.0 stored, so the two former tests are back as `test_undated_withdrawal_under_*`.
 
 **Cost.** While the clocks disagree, an open range exits with 75 and names a `--to` that works. It takes one more round of cosignatures (not
 measured), and may advance log time by 1 s. No format changed.

@@ -20,6 +20,8 @@ POLICY_VERSION_HEADER = "egressgate-policy-version"
 RELEASE_PATHS = (GET_PLAN.path, GET_POLICY.path, RELEASE.path)
 # In a reply to those paths: the leader admits nothing, because the witnesses have not confirmed its log.
 UNCHECKED_HEADER = "egressgate-unchecked"
+# In a release request: admit nothing if the window has any release.
+NEW_WINDOW_HEADER = "egressgate-if-new-window"
 _HEADER_PATTERN = re.compile(r"[0-9]{1,18}(,[0-9]{1,18}){4}")
 
 
@@ -56,18 +58,23 @@ class PolicyVersionClient:
         self._version = self._sent_version = version
         self._store_version = store_version
         self._first_stop_count: int | None = None
-        self.is_leader_unchecked = False
+        self.is_leader_unchecked = True  # Until a reply shows otherwise.
+        self.requires_new_window = False
 
     async def send_request(self, base_url: str, request: Request, timeout_seconds: float) -> Response:
         """Each repeat needs a new version, and the caller's deadline bounds them all."""
         if request.path not in (RELEASE.path, SUBMIT_COMMAND.path, STOP.path):
+            if self._version is not None and self._version.is_paused:  # The reply keeps a lost pause.
+                request = _add_headers(request, self._version.build_headers())
             return await self._send_once(base_url, request, timeout_seconds)
+        if self.requires_new_window:
+            request = _add_headers(request, {NEW_WINDOW_HEADER: "1"})
         while True:
             version = self._sent_version = self._version
             stated = version or PolicyVersion(0, 0, 0, 0, 0)
             if request.path == SUBMIT_COMMAND.path:  # A resume must not end a stop that followed its start.
                 stated = stated._replace(stop_count=self._first_stop_count or 0)
-            request = replace(request, headers={**request.headers, **stated.build_headers()})
+            request = _add_headers(request, stated.build_headers())
             response = await self._send_once(base_url, request, timeout_seconds)
             is_outdated = response.status == HTTPStatus.SERVICE_UNAVAILABLE and self._version != version
             # A hedged copy with a newer version may take effect although this one was refused.
@@ -86,10 +93,15 @@ class PolicyVersionClient:
         if is_success and self._first_stop_count is None:
             self._first_stop_count = version.stop_count
         # A restored gate has a lower version. Once it has answered a release, it has repeated any lost stop.
-        is_authoritative = is_success and request.path == RELEASE.path and version.is_paused
+        is_checked = is_success and request.path == RELEASE.path and not self.is_leader_unchecked
+        is_authoritative = is_checked and version.is_paused
         if (known := self._version) is not None and not (is_authoritative and known == previous):
             version = max(version, known)._replace(day=max(version.day, known.day))
         if version != self._version:
             self._version = version
             self._store_version(version)
         return response
+
+
+def _add_headers(request: Request, headers: Mapping[str, str]) -> Request:
+    return replace(request, headers={**request.headers, **headers})

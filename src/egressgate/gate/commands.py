@@ -14,6 +14,7 @@ from egressgate.gate.stop import drop_pause, end_stop, get_held_pause, get_stop,
 from egressgate.gate.withdrawals import exceeds_date, find_command_index, select_withdrawal_time
 from egressgate.ledger.commands import Action, ActivateFormat, Command, Pause, Resume, Withdraw
 from egressgate.ledger.entries import CommandEntry
+from egressgate.ledger.period import convert_to_date
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.ledger.statement import parse_statement
 from egressgate.node.backoff import Backoff
@@ -47,7 +48,9 @@ async def submit_command(
         async with log.open_draft(is_time_required=False) as draft:
             if sequence >= draft.state.next_sequence:
                 time_seconds = await _select_entry_time(log, draft, command.action)
-                check_policy_version(version, draft)
+                # The date decides what a withdrawal covers, and whether it is rejected.
+                is_withdrawal = isinstance(command.action, Withdraw)
+                check_policy_version(version, draft, convert_to_date(time_seconds) if is_withdrawal else None)
                 if isinstance(command.action, Resume):
                     _check_resume(log, version)
                 with refuse_invalid_entry():

@@ -2,7 +2,7 @@
 
 import contextlib
 
-from egressgate.errors import UnavailableError, VerificationError
+from egressgate.errors import NotLeaderError, UnavailableError, VerificationError
 from egressgate.ledger.entries import PeriodEntry
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.signedlog.draft import Draft
@@ -15,6 +15,15 @@ GateLog = SignedLog[SiteLedger]
 def estimate_time(log: GateLog) -> int:
     """Return the agreed time, or else the leader's own. It is for predictions, and never for an entry."""
     return log.estimate_time() or int(log.environment.get_time_seconds())
+
+
+def find_reached_time(log: GateLog) -> int:
+    """Return the time that both quorums reached in the last round; 0 if that failed, or on a follower."""
+    with contextlib.suppress(NotLeaderError):
+        if (result := log.get_last_round()) is not None:
+            roster = result.state.chain.roster
+            return roster.find_reached_time(roster.read_cosignatures(parse_note(result.note)))
+    return 0
 
 
 def is_period_due(log: GateLog) -> bool:
@@ -50,8 +59,6 @@ async def update_command_time(log: GateLog, draft: Draft[SiteLedger]) -> bool:
             await update_time(log, draft)
             return True
     draft.agreed_time_seconds = None
-    if (result := log.get_last_round()) is not None and draft.state.period is not None:
-        roster = result.state.chain.roster
-        reached_seconds = roster.find_reached_time(roster.read_cosignatures(parse_note(result.note)))
+    if (reached_seconds := find_reached_time(log)) and draft.state.period is not None:
         draft.agreed_time_seconds = min(reached_seconds, draft.state.period.end - 1)
     return False

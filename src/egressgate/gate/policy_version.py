@@ -6,7 +6,10 @@ import msgspec
 
 from egressgate.api.policy_version import PolicyVersion
 from egressgate.errors import UnavailableError
-from egressgate.gate.periods import GateLog
+from egressgate.gate.periods import GateLog, find_reached_time
+from egressgate.gate.withdrawals import find_command_index
+from egressgate.ledger.commands import Resume
+from egressgate.ledger.entries import CommandEntry
 from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.signedlog.draft import Draft
@@ -28,8 +31,27 @@ def get_policy_version(log: GateLog) -> PolicyVersion:
         ledger.next_sequence,
         stop_count,
         int(ledger.is_paused or STOP_SETTING in settings),
-        max(ledger.time, log.estimate_time() or 0) // SECONDS_PER_DAY,
+        max(ledger.time, log.estimate_time() or find_reached_time(log)) // SECONDS_PER_DAY,
     )
+
+
+def build_reply_version(log: GateLog, stated: PolicyVersion | None) -> PolicyVersion:
+    """Return the current version, which keeps the pause of `stated` unless a resume has followed that.
+
+    Otherwise any later command would make a releaser forget a stop that a restore has lost.
+    """
+    current = get_policy_version(log)
+    if stated is None or not stated.is_paused or stated.generation != current.generation:
+        return current
+    sequences = range(stated.sequence, current.sequence)
+    if not sequences or any(_is_resume(log, sequence) for sequence in sequences):
+        return current
+    return current._replace(is_paused=1)
+
+
+def _is_resume(log: GateLog, sequence: int) -> bool:
+    leaf, _ = log.store.read_leaf(log.store.generation, find_command_index(log, sequence))
+    return isinstance(msgspec.json.decode(leaf.entry, type=CommandEntry).parse_command().action, Resume)
 
 
 def check_policy_version(

@@ -50,6 +50,8 @@ async def run_release(
     request: ReleaseRequest,
     version: PolicyVersion | None,
     send_heartbeat: Callable[[float], None] | None,
+    *,
+    requires_new_window: bool,
 ) -> ReleaseReply:
     """Take a request through the steps of a release. After step 2, they also run with no client waiting."""
     # 1. The releaser has clipped and summed its rows. The totals exist in memory only.
@@ -62,7 +64,7 @@ async def run_release(
     positions = _find_releases(log, request, request.totals)
     refusals: dict[str, str] = {}
     if new_queries := [query for query in request.totals if query not in positions]:
-        refusals = await sequencer.submit_request(request, new_queries, version)
+        refusals = await sequencer.submit_request(request, new_queries, version, requires_new_window)
         committed = _find_releases(log, request, new_queries)
         log_release(request.window, [position.index for position in committed.values()], refusals)
         positions |= committed

@@ -30,6 +30,7 @@ from egressgate.signedlog.draft import Draft
 
 MAX_QUEUED_REQUEST_COUNT = 256
 MAX_QUEUED_BYTES = 16 * 2**20  # Of totals. It also bounds a record, because a batch is the whole queue.
+_PARTIAL_WINDOW_REFUSAL = "partly-released: another request has released other queries of this window"
 
 
 @dataclass(slots=True, eq=False)
@@ -37,6 +38,7 @@ class _Submission:
     request: ReleaseRequest
     queries: list[str]  # The request's keys that had no release when it arrived.
     version: PolicyVersion | None
+    requires_new_window: bool
     refusals: dict[str, str] = field(default_factory=dict)  # The reason, by query.
     error: EgressGateError | None = None
     is_finished: bool = False
@@ -64,7 +66,11 @@ class Sequencer:
         return len(self._queue)
 
     async def submit_request(
-        self, request: ReleaseRequest, queries: list[str], version: PolicyVersion | None
+        self,
+        request: ReleaseRequest,
+        queries: list[str],
+        version: PolicyVersion | None,
+        requires_new_window: bool,
     ) -> dict[str, str]:
         """Wait until each of `queries` is committed or refused, or time runs out. Return the refusals."""
         loop = asyncio.get_running_loop()
@@ -82,7 +88,7 @@ class Sequencer:
         mirror = self._log.get_mirror()
         if not await self._log.wait_as_leader(lambda: mirror.is_checked, deadline - loop.time()):
             return {}
-        submission = _Submission(request, queries, version)
+        submission = _Submission(request, queries, version, requires_new_window)
         queued_bytes = sum(each.count_bytes() for each in (*self._queue, submission))
         if len(self._queue) >= MAX_QUEUED_REQUEST_COUNT or queued_bytes > MAX_QUEUED_BYTES:
             raise UnavailableError("the gate's release queue is full; nothing was charged")
@@ -137,6 +143,8 @@ class Sequencer:
         charges, refusals = _admit_queries(
             draft, request, [each for each in queries if each not in withdrawn]
         )
+        if submission.requires_new_window and request.window.toordinal() in draft.state.released_queries:
+            charges, refusals = {}, refusals | dict.fromkeys(charges, _PARTIAL_WINDOW_REFUSAL)
         submission.refusals = withdrawn | refusals
         draws = await self._noise_supply.take_noise(draft.state, charges)
         leaves = [

@@ -8,7 +8,12 @@ import msgspec
 from egressgate.api import gate
 from egressgate.api.announcement import ANNOUNCE, CHECK_PATHS
 from egressgate.api.log import CHANGE_ROSTER, Acknowledgement, Empty
-from egressgate.api.policy_version import RELEASE_PATHS, UNCHECKED_HEADER, parse_policy_version
+from egressgate.api.policy_version import (
+    NEW_WINDOW_HEADER,
+    RELEASE_PATHS,
+    UNCHECKED_HEADER,
+    parse_policy_version,
+)
 from egressgate.api.proposals import PROBE_PROPOSAL
 from egressgate.api.serial_reports import REPORT_SERIALS
 from egressgate.api.shard import Proposal
@@ -31,7 +36,7 @@ from egressgate.gate.missed_rosters import MissedRosters
 from egressgate.gate.noise_supply import NoiseSupply
 from egressgate.gate.path_check import PathChecker
 from egressgate.gate.periods import GateLog, estimate_time
-from egressgate.gate.policy_version import get_policy_version
+from egressgate.gate.policy_version import build_reply_version
 from egressgate.gate.proposal_probe import probe_proposal
 from egressgate.gate.reads import ReadEndpoints
 from egressgate.gate.release import run_release
@@ -137,7 +142,8 @@ class GateService:
         # Checked again: the body may have arrived slowly, or through a follower with a stale roster.
         check_client_certificate(self.log, self._missed_rosters.get_roster_notes(), request)
         response = await self._router.handle_request(request)
-        headers = {**response.headers, **get_policy_version(self.log).build_headers()}
+        version = build_reply_version(self.log, parse_policy_version(request.headers))
+        headers = {**response.headers, **version.build_headers()}
         if not self.log.is_checked and request.path in RELEASE_PATHS:
             headers[UNCHECKED_HEADER] = "1"
         return msgspec.structs.replace(response, headers=headers)
@@ -192,7 +198,13 @@ class GateService:
     async def _run_release(self, message: gate.ReleaseRequest, request: Request) -> gate.ReleaseReply:
         version = parse_policy_version(request.headers)
         return await run_release(
-            self.log, self._sequencer, self._deliverer, message, version, request.send_heartbeat
+            self.log,
+            self._sequencer,
+            self._deliverer,
+            message,
+            version,
+            request.send_heartbeat,
+            requires_new_window=NEW_WINDOW_HEADER in request.headers,
         )
 
     async def _get_policy(self, message: Empty, _: Request) -> gate.PolicyReply:

@@ -112,6 +112,10 @@ class ReleaseClient:
             raise RuntimeError("ReleaseClient must be used inside `async with`")
         return self._gate
 
+    def require_new_windows(self) -> None:
+        """Make the gate refuse this connection's further queries for any window that has a release."""
+        self._versions.requires_new_window = True
+
     async def fetch_plan(self, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS) -> bytes:
         """Return the approved plan in its canonical encoding. Raises RefusedError if there is none."""
         reply = await self._get_gate().call_and_report_serials(GET_PLAN, Empty(), timeout_seconds)

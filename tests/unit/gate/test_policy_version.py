@@ -8,12 +8,13 @@ import msgspec
 import pytest
 
 from egressgate.api import gate
-from egressgate.api.log import Empty
+from egressgate.api.log import CHANGE_ROSTER, Empty, RosterChange
 from egressgate.api.policy_version import PolicyVersionClient
 from egressgate.api.stop import STOP
 from egressgate.errors import InputError, RefusedError, UnavailableError
+from egressgate.gate import service
 from egressgate.ledger.chain import Trust
-from egressgate.ledger.commands import Pause, Resume
+from egressgate.ledger.commands import Pause, Resume, Withdraw
 from egressgate.ledger.period import SECONDS_PER_DAY
 from egressgate.releaser.client import ReleaseClient
 from egressgate.releaser.config import ReleaserConfig
@@ -94,6 +95,30 @@ def test_copy_of_a_refused_release_is_not_admitted_later(cause: str) -> None:
 
 
 @simulate_site()
+async def test_copy_of_a_rejected_withdrawal_is_not_logged_on_its_date(site: SimulatedSite) -> None:
+    owner, sequence = create_owner(site), (await site.fetch_ledger()).next_sequence
+    command = await sign_next_command(site, Withdraw(last_window=site.build_request(-1).window))
+    with record_requests(site, gate.SUBMIT_COMMAND.path) as requests:
+        await owner.call(gate.GET_POLICY, Empty(), 10)
+        with pytest.raises(InputError, match="in the future"):
+            await owner.call(gate.SUBMIT_COMMAND, command, 10)
+    site.world.time_offset_seconds += SECONDS_PER_DAY
+    await replay_requests(site, "owner", requests)
+    assert (await site.fetch_ledger()).next_sequence == sequence
+    await owner.call(gate.SUBMIT_COMMAND, command, 10)
+    assert (await site.fetch_ledger()).next_sequence == sequence + 1
+
+
+@simulate_site()
+async def test_withdrawal_is_not_outdated_while_the_clocks_disagree(site: SimulatedSite) -> None:
+    for host in site.witnesses:
+        host.clock_skew_seconds = 3600
+    site.world.time_offset_seconds += 3 * SECONDS_PER_DAY
+    command = await sign_next_command(site, Withdraw(last_window=site.build_request(-3).window))
+    assert (await create_owner(site).call(gate.SUBMIT_COMMAND, command, 30)).index == 4
+
+
+@simulate_site()
 async def test_copy_of_a_stop_does_not_follow_the_resume(site: SimulatedSite) -> None:
     with record_requests(site, STOP.path) as requests:
         await create_owner(site).call(STOP, Empty(), 10)
@@ -125,6 +150,77 @@ async def test_releaser_repeats_a_stop_that_a_restore_has_lost(site: SimulatedSi
     for action in (Pause(), Resume()):
         await site.submit_action(action)
     assert await release_window(site, releaser) == DELIVERED
+
+
+@pytest.mark.parametrize(
+    ("action", "expected"), [(Withdraw(queries=("unused",)), REFUSED), (Resume(), DELIVERED)]
+)
+def test_only_a_resume_ends_a_lost_stop(action: Withdraw | Resume, expected: list[str]) -> None:
+    @simulate_site()
+    async def run_scenario(site: SimulatedSite) -> None:
+        releaser, backups = create_releaser(site), [host.drive.take_backup() for host in site.gates]
+        await stop_releases(site)
+        assert await release_window(site, releaser) == REFUSED
+        await site.restore_gates(backups, is_halt_expected=False)
+        await site.submit_action(action)
+        assert await release_window(site, releaser) == expected
+
+    run_scenario()
+
+
+@simulate_site()
+async def test_earlier_pause_of_a_halted_gate_does_not_replace_a_lost_stop(site: SimulatedSite) -> None:
+    await site.submit_action(Pause())
+    releaser, backups = create_releaser(site), [host.drive.take_backup() for host in site.gates]
+    await site.submit_action(Resume())
+    assert await release_window(site, releaser, 1) == DELIVERED
+    await stop_releases(site)
+    assert await release_window(site, releaser) == REFUSED
+    await site.restore_gates(backups)
+    assert await release_window(site, releaser) == ["pending"] * 2
+    await site.call_gate("owner", gate.RECOVER, Empty())
+    assert await release_window(site, releaser) == REFUSED
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-k02_pause_lost_after_restore.md")
+def test_stop_that_no_releaser_has_seen_survives_a_restore() -> None:
+    @simulate_site()
+    async def run_scenario(site: SimulatedSite) -> None:
+        backups = [host.drive.take_backup() for host in site.gates]
+        await stop_releases(site)
+        await site.restore_gates(backups, is_halt_expected=False)
+        assert await release_window(site, create_releaser(site)) == REFUSED
+
+    run_scenario()
+
+
+_OMITTED_HEADER_FAILURE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-k08_second_releaser_leaks_totals.md"
+)
+
+
+@pytest.mark.parametrize("omits_header", [False, pytest.param(True, marks=_OMITTED_HEADER_FAILURE)])
+def test_first_request_has_no_totals_for_replicas_from_before_a_replacement(
+    omits_header: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    if omits_header:  # As version 0.3.0 or an altered program does.
+        monkeypatch.setattr(service, "RELEASE_PATHS", ())
+
+    @simulate_site()
+    async def run_scenario(site: SimulatedSite) -> None:
+        backups, plan = [host.drive.take_backup() for host in site.gates], (await site.fetch_ledger()).plan
+        *replicas, last = site.keys.ledger.chain.roster.replicas
+        roster = site.keys.sign_roster(replicas=(*replicas, msgspec.structs.replace(last, serial=1)))
+        await site.call_gate("owner", CHANGE_ROSTER, RosterChange(roster=roster))
+        await site.restore_gates(backups)
+        request = site.build_request()
+        with record_requests(site, gate.RELEASE.path) as requests:
+            await create_releaser(site).submit_totals(
+                plan, request.totals, request.window, timeout_seconds=10
+            )
+        assert not any(any(msgspec.msgpack.decode(each.body)["totals"].values()) for each in requests)
+
+    run_scenario()
 
 
 @simulate_site()

@@ -12,6 +12,7 @@ from egressgate.errors import InputError, UnavailableError
 from egressgate.gate import commands
 from egressgate.ledger.commands import Pause, Resume, Withdraw
 from egressgate.ledger.period import SECONDS_PER_DAY
+from tests.simulation.runtime.loop import wait_until
 from tests.support.site_log import START_DATE
 from tests.unit.gate.site import SimulatedSite, list_statuses, simulate_site
 
@@ -96,10 +97,15 @@ async def test_future_window_is_rejected_and_not_shortened(site: SimulatedSite) 
     assert (await site.fetch_ledger()).size == size
 
 
+def disable_withdrawal_times(monkeypatch: pytest.MonkeyPatch) -> None:
+    """Repeat the previous entry's time, as version 0.3.0 does without an agreed time."""
+    monkeypatch.setattr(commands, "select_withdrawal_time", lambda _log, draft, *_: draft.state.time)
+
+
 @pytest.mark.parametrize("is_undated", [False, True], ids=["dated", "logged-by-0.3.0"])
 def test_refill_keeps_the_range(is_undated: bool, monkeypatch: pytest.MonkeyPatch) -> None:
     if is_undated:
-        monkeypatch.setattr(commands, "select_withdrawal_time", lambda _log, draft, *_: draft.state.time)
+        disable_withdrawal_times(monkeypatch)
 
     @simulate_site()
     async def run_scenario(site: SimulatedSite) -> None:
@@ -113,4 +119,60 @@ def test_refill_keeps_the_range(is_undated: bool, monkeypatch: pytest.MonkeyPatc
         assert list_statuses(await site.release_window(0)) == REFUSED
         assert list_statuses(await site.release_window(-1)) == DELIVERED
 
+    run_scenario()
+
+
+def test_undated_withdrawal_under_wrong_witness_clocks_covers_its_real_date(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    @simulate_site()
+    async def run_scenario(site: SimulatedSite) -> None:
+        for host in site.witnesses:
+            host.clock_skew_seconds = 3600
+        site.world.time_offset_seconds += 3 * SECONDS_PER_DAY
+        await site.submit_action(Withdraw())
+        for host in site.witnesses:
+            host.clock_skew_seconds = 0
+        site.world.time_offset_seconds += 2 * SECONDS_PER_DAY
+        assert list_statuses(await site.release_window(-3)) == REFUSED
+        assert list_statuses(await site.release_window(-4)) == DELIVERED
+
+    disable_withdrawal_times(monkeypatch)
+    run_scenario()
+
+
+def test_undated_withdrawal_under_fast_site_clocks_covers_no_later_window(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    @simulate_site()
+    async def run_scenario(site: SimulatedSite) -> None:
+        for host in site.gates:
+            host.clock_skew_seconds = 365 * SECONDS_PER_DAY
+        await site.submit_action(Withdraw())
+        for host in site.gates:
+            host.clock_skew_seconds = 0
+        assert list_statuses(await site.release_window(0)) == REFUSED
+        site.world.time_offset_seconds += SECONDS_PER_DAY
+        assert list_statuses(await site.release_window(-1)) == DELIVERED
+
+    disable_withdrawal_times(monkeypatch)
+    run_scenario()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-recovery_widens_withdrawal.md")
+def test_undated_withdrawal_does_not_extend_to_the_end_of_an_outage(monkeypatch: pytest.MonkeyPatch) -> None:
+    @simulate_site()
+    async def run_scenario(site: SimulatedSite) -> None:
+        for host in site.witnesses:
+            host.kill_process()
+        site.world.time_offset_seconds += SECONDS_PER_DAY
+        with pytest.raises(UnavailableError):
+            await site.submit_action(Withdraw())
+        site.world.time_offset_seconds += 3 * SECONDS_PER_DAY
+        for host in site.witnesses:
+            host.start_process()
+        await wait_until(lambda: site.get_mirror_size() == 5)
+        assert list_statuses(await site.release_window(-3)) == DELIVERED
+
+    disable_withdrawal_times(monkeypatch)
     run_scenario()

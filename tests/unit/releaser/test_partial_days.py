@@ -87,3 +87,16 @@ def test_day_that_is_partly_released_while_its_totals_wait_is_not_completed(tmp_
 
     directory = publish_day(tmp_path, 1).directory
     run_scenario(scenario)
+
+
+def test_day_that_is_partly_released_while_its_request_is_delayed_is_not_completed(tmp_path: Path) -> None:
+    async def scenario(site: ClientSite) -> None:
+        async with run_scheduler(site, tmp_path) as scheduler:
+            await asyncio.sleep(SEND_TIME_SECONDS - 0.5 - site.get_time_seconds())  # After the last check.
+            await site.create_client().release(directory, WINDOW, query_names=["tasks"])
+            await list_released_ages(site, 1)
+        assert (len(site.release_times), scheduler.metrics.partial_windows) == (2, {WINDOW})
+        assert not (await site.fetch_ledger()).is_released(WINDOW, "update")
+
+    directory = publish_day(tmp_path, 1).directory
+    run_scenario(scenario)

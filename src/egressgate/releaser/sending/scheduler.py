@@ -379,6 +379,7 @@ class Scheduler:
             logger.error("window %s: %s", window, warning)
 
     async def _submit_day(self, client: ReleaseClient, day: _PreparedDay) -> None:
+        client.require_new_windows()  # A manual release can follow the last check of the ledger.
         # The gate delivers whatever it logged, with or without a client.
         report = await client.submit_totals(
             day.encoded_plan,
