@@ -18,3 +18,7 @@ fail.
 
 **Cost.** A checksum over 8 bytes for each row of plain text. 2 million CSV rows took 0.57 to 0.61 s of CPU time, against 0.51 to 0.56 s, on
 a busy machine and together with other changes to the readers.
+
+**Changed test.** An independent tester (a model) agreed that `test_repeated_export_counts_the_distinct_units_of_all_its_parts` is as
+strict: 20 repeated parts of 9 units are now refused, and a new case keeps parts of 2 units accepted. A correct day whose parts all have
+equal twins is now refused from 3 units a part, not 10, and one more row would let it leave.

@@ -19,3 +19,7 @@ only moves the limit. `egressgate_parts` removes the ambiguity, and the late fil
 expected to fail.
 
 **Cost.** A new mode, owner or link during reading, or after the refresh, costs an attempt. Each waiting day is listed once more.
+
+**Changed test.** An independent tester (a model) agreed that `test_new_hard_link_or_mode_is_no_change` had to go, because a status cannot
+tell those changes from a rewrite. Its replacement is stricter about totals, and the scheduler's `mode` cases keep the send time. A new mode
+or link during reading is no longer tolerated.

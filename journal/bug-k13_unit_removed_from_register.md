@@ -13,3 +13,6 @@ command of the owner the register is compared once more, and the send waits for 
 **Test.** `test_new_register_applies_and_moves_the_send_time_only_with_a_command_of_the_owner`.
 
 **Cost.** A second reading if the register changed. Without a command, a change after the refresh does not apply.
+
+**Changed test.** An independent tester (a model) agreed that the former test expected this bug. Its replacement still checks that the
+register alone never moves the send time.

@@ -11,3 +11,6 @@
 **Test.** `test_completed_day_without_files_is_an_empty_table`.
 
 **Cost.** None known; not measured.
+
+**Changed test.** An independent tester (a model) agreed that the case of `test_locations.py` that now has a `README` instead of a marker
+checks the same refusal as strictly.

@@ -11,3 +11,6 @@
 **Test.** `test_withdrawn_day_whose_part_is_deleted_is_no_error`.
 
 **Cost.** One request to the gate for each unreleased due day, before reading.
+
+**Changed test.** An independent tester (a model) agreed that `test_withdrawn_day_is_not_offered_and_is_no_error` is stricter, since it
+allows one request with totals instead of two.

@@ -192,6 +192,23 @@ def test_file_that_a_manual_release_lacks_is_reported(
     run_scenario(scenario)
 
 
+def test_file_that_only_the_scheduler_read_is_reported_once_after_a_manual_release(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, caplog: pytest.LogCaptureFixture
+) -> None:
+    async def scenario(site: ClientSite) -> None:
+        client = site.create_client()
+        client.config = replace(client.config, schedule=ScheduleConfig(directory=tmp_path))
+        async with run_scheduler(site, tmp_path, manual_days_file=get_manual_days_file(client.config.tls)):
+            await sleep_until_offset(site, -8)
+            await client.release(day_directory / "a.csv", START_DATE - datetime.timedelta(days=1))
+            await list_released_ages(site, 3)
+
+    monkeypatch.chdir(tmp_path)
+    CHANGES["added"](day_directory := publish_unlisted_day(tmp_path))
+    run_scenario(scenario)
+    assert caplog.text.count("changed after it was sent") == 1
+
+
 @pytest.mark.parametrize("offset_seconds", [-15, -8, -3])
 def test_withdrawn_day_whose_part_is_deleted_is_no_error(tmp_path: Path, offset_seconds: int) -> None:
     async def scenario(site: ClientSite) -> None:

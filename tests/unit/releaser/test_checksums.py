@@ -57,6 +57,22 @@ def test_missing_file_of_a_list_of_checksums_is_refused(tmp_path: Path, name: st
         compute_values(PLAN, tmp_path)
 
 
+@pytest.mark.parametrize("prefix", ["day/", "./staging/out/", "/export/", ".\\"])
+def test_list_that_was_written_in_another_directory_is_verified(tmp_path: Path, prefix: str) -> None:
+    (directory := tmp_path / "day").mkdir()
+    for name in (names := ("x=1/a.csv", "x=2/a.csv")):
+        (path := directory / name).parent.mkdir()
+        path.write_bytes(DATA)
+    (directory / "SHA256SUMS").write_text("".join(f"{SHA256}  {prefix}{name}\n" for name in names))
+    assert compute_values(PLAN, directory) == {"rows": [800]}
+    path.write_bytes(DATA[:512])
+    with pytest.raises(InputError, match=r"x=2/a\.csv: the file does not match"):
+        compute_values(PLAN, directory)
+    path.unlink()
+    with pytest.raises(InputError, match=r"x=2/a\.csv: .* it is missing"):
+        compute_values(PLAN, directory)
+
+
 @pytest.mark.xfail(strict=True, reason="without a checksum, it has the bytes of a shorter, complete file")
 def test_text_file_that_is_cut_between_rows_is_refused(tmp_path: Path) -> None:
     (tmp_path / "a.csv").write_bytes(DATA[:512])

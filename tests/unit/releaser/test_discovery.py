@@ -232,14 +232,21 @@ def test_link_to_a_directory_overrides_the_partitions_that_it_names(tmp_path: Pa
     assert find_outcome_files(link)[0].partition_values == {"region": "north", "verdict": "accepted"}
 
 
-@pytest.mark.parametrize(("column", "unit_count"), [("attempt", 100), ("attempt", 99), ("Verdict", 100)])
-def test_large_equal_files_are_copies_unless_the_plan_reads_their_partition(
-    tmp_path: Path, column: str, unit_count: int
+@pytest.mark.parametrize(
+    ("column", "unit_count", "is_refused"),
+    [
+        *((column, 100, True) for column in ("attempt", "dag_run_id", "RunId", "exported_at")),
+        *((column, 100, False) for column in ("check", "hour", "job_type", "workload", "Retry")),
+        ("attempt", 99, False),
+    ],
+)
+def test_large_equal_files_are_copies_only_under_an_unread_partition_that_names_a_run(
+    tmp_path: Path, column: str, unit_count: int, is_refused: bool
 ) -> None:
-    plan = build_plan(*PLAN.queries, Query(name="first", kind="count", where={"verdict": (1,)}, clip_norm=1))
+    plan = build_plan(*PLAN.queries, Query(name="first", kind="count", where={"retry": (1,)}, clip_norm=1))
     text = "unit\n" + "".join(f"{index}\n" for index in range(unit_count))
     write_files(tmp_path, f"{column}=1/a.csv", f"{column}=2/a.csv", text=text)
-    if (column, unit_count) == ("attempt", 100):
+    if is_refused:
         with pytest.raises(InputError, match="same content"):
             compute_totals(plan, tmp_path, ["rows"], is_unattended=True)
     else:

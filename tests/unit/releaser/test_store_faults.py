@@ -103,6 +103,43 @@ def test_invalid_key_of_one_day_does_not_fail_the_root_directory(root: Path) -> 
             find_outcome_files(template.format("bucket/day"))
 
 
+@pytest.mark.parametrize("is_table", [False, True])
+def test_invalid_key_under_metadata_does_not_decide_the_table_check(root: Path, is_table: bool) -> None:
+    def list_invalid_key(request: StoreRequest) -> StoreResponse | None:
+        body = f"<ListBucketResult>{describe_object('metadata//a.json', DATA)}</ListBucketResult>"
+        is_listed = request.query.get("prefix") == "metadata/" and "start-after" not in request.query
+        return StoreResponse(200, body.encode()) if is_listed else None
+
+    (root / "bucket/day").rename(root / "bucket/data")
+    (root / "bucket/metadata").mkdir()
+    (root / "bucket/metadata" / ("v1.metadata.json" if is_table else "b.json")).write_bytes(DATA)
+    with serve_object_store(root, list_invalid_key) as template:
+        if is_table:
+            with pytest.raises(InputError, match="Iceberg"):
+                find_outcome_files(template.format("bucket/data"))
+        else:
+            assert len(find_outcome_files(template.format("bucket/data"))) == 1
+
+
+def test_signal_handler_writes_while_the_request_loop_starts(root: Path) -> None:
+    script = """
+import datetime, signal, sys
+from egressgate.releaser import OutcomeWriter
+writer = OutcomeWriter(sys.argv[1], datetime.date(2027, 2, 10))
+def interrupt_start(frame, *_):
+    if frame.f_globals["__name__"] == "uvloop":
+        sys.setprofile(None)
+        signal.raise_signal(signal.SIGTERM)
+signal.signal(signal.SIGTERM, lambda *_: writer.write_rows([{"unit": "b"}]))
+sys.setprofile(interrupt_start)
+writer.write_rows([{"unit": "a"}])
+"""
+    with serve_object_store(root) as template:
+        command = [sys.executable, "-c", script, template.format("bucket")]
+        subprocess.run(command, check=True, timeout=TIMEOUT_SECONDS)
+    assert compute_totals(PLAN, root / f"bucket/{WINDOW}").diagnostics.row_count == 2
+
+
 @mock.patch.dict(
     store_urls._BACKOFF, dict.fromkeys(("init_backoff", "max_backoff"), datetime.timedelta(milliseconds=1))
 )

@@ -59,6 +59,8 @@ class PastDayMonitor:
                 versions = await asyncio.to_thread(self._directories.list_versions, window)
                 records = [days.get_file_versions() for days in (self._sent_days, manual_days)]
                 known_versions = [record[window] for record in records if window in record]
+                if window not in self._sent_days.get_changed_windows():
+                    known_versions = known_versions[-1:]  # A manual release supersedes an unsent reading.
                 if known_versions and not versions.without_change_times.difference(*known_versions):
                     continue  # Deleting a sent day's files is normal.
                 if known_versions:

@@ -75,20 +75,33 @@ def _read_digest_list(
     digit_count = 2 * hashlib.new(algorithm, usedforsecurity=False).digest_size
     if source.size_bytes > _MAX_DIGEST_LIST_SIZE_BYTES:
         raise InputError(f"{source.path} is larger than the limit of {_MAX_DIGEST_LIST_SIZE_BYTES} bytes")
+    digests = []
     for line in map(str.strip, store.read_file(source).decode("utf-8-sig", "replace").splitlines()):
         match = _DIGEST_LINE.fullmatch(line) or _TAGGED_DIGEST_LINE.fullmatch(line)
-        if match is None or len(match["digest"]) != digit_count:
-            continue
-        name = match["name"] or "-"
-        entry = entries.get(path := posixpath.normpath(posixpath.join(directory, name)))
+        if match is not None and len(match["digest"]) == digit_count:
+            digests.append((posixpath.normpath((match["name"] or "-").replace("\\", "/")), match["digest"]))
+    prefix = _find_name_prefix([name for name, _ in digests], directory, entries) if list_algorithm else ""
+    for name, digest in digests:
+        entry = entries.get(path := posixpath.normpath(posixpath.join(directory, name.removeprefix(prefix))))
         if entry is None and posixpath.basename(name) in ("-", default_name):
             entry = entries.get(f"{directory}/{default_name}")  # The tool ran in another directory.
         if entry is not None:
-            yield Checksum(store, entry, source, algorithm, match["digest"])
+            yield Checksum(store, entry, source, algorithm, digest)
         elif list_algorithm and _is_missing_part(path, directory, entries):
             raise InputError(
                 f"{path}: {source_name} lists this file, but it is missing; add it, or edit that list"
             )
+
+
+def _find_name_prefix(names: list[str], directory: str, entries: Mapping[str, FileEntry]) -> str:
+    """Return the start of all `names` that stands for `directory`, if their tool ran in another directory."""
+    prefix = ""
+    for component in posixpath.commonprefix(names).split("/"):
+        paths = (posixpath.normpath(posixpath.join(directory, name.removeprefix(prefix))) for name in names)
+        if any(path in entries for path in paths) or (prefix and f"{directory}/".endswith(f"/{prefix}")):
+            return prefix
+        prefix += f"{component}/"
+    return ""
 
 
 def _is_missing_part(path: str, directory: str, entries: Mapping[str, FileEntry]) -> bool:

@@ -18,7 +18,7 @@ Result = TypeVar("Result")
 MIN_NETWORK_LATENCY_SECONDS = 250e-6
 _MAX_CONSECUTIVE_WAIT_COUNT = 8
 _THREAD_COUNT = 64
-_LOOP_LOCK = threading.Lock()
+_LOOP_LOCK = threading.RLock()  # A signal handler can start a request while its thread holds this.
 
 
 def start_request(coroutine: Coroutine[object, object, Result]) -> Future[Result]:

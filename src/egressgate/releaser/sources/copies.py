@@ -22,6 +22,12 @@ from egressgate.releaser.sources.prefetch import Prefetcher
 _SAMPLE_SIZE_BYTES, _BLOCK_SIZE_BYTES = 4096, 2**18
 # Separate calls of OutcomeWriter can write the same few rows. It gives each such part a random name.
 _GENERATED_NAME_PATTERN = re.compile(r"[0-9a-f]{32}\.(egrows|egtable|jsonl|parquet)")
+# A partition that identifies a run of the exporter, such as attempt=2, dag_run_id=7 or exported_at=TIME.
+_RUN_PARTITION_PATTERN = re.compile(
+    r"(.*[ _-])?(attempt|try|retry|run|rerun|job|execution|export|load|snapshot)"
+    r"(ed)?[ _-]?(id|uuid|no|num|number|at|date|time|timestamp|ts)?",
+    re.IGNORECASE,
+)
 _MAX_COINCIDENT_ROW_COUNT = 9
 _MIN_REPEATED_PART_UNIT_COUNT, _MIN_REPEATED_EXPORT_UNIT_COUNT = 10, 100
 _MIN_WHOLE_DAY_PART_UNIT_COUNT = 3
@@ -45,8 +51,8 @@ def find_equal_files(
     refuse the day nor leave one of the files out. Equal files of many units are an export that was repeated,
     and raise InputError, also if the export has many small parts. `read_unit_hashes` may stop at a limit.
 
-    Files are no copies if they differ in a partition of `column_names`, which the plan reads. Another
-    partition, such as attempt=2, may or may not be a column of the table, so it excuses only few units.
+    Files are no copies if they differ in a partition. One that names a run of the exporter, and is not among
+    the `column_names` that the plan reads, excuses only few units.
     """
 
     def get_key(file: OutcomeFile) -> Hashable:
@@ -101,7 +107,9 @@ def check_reordered_files(
 
 def _select_partitions(file: OutcomeFile, column_names: Collection[str]) -> Hashable:
     return frozenset(
-        item for item in file.partition_values.items() if normalize_label(item[0]) in column_names
+        (name, value)
+        for name, value in file.partition_values.items()
+        if normalize_label(name) in column_names or not _RUN_PARTITION_PATTERN.fullmatch(name)
     )
 
 

@@ -53,10 +53,12 @@ async def fetch_first_page(client: Client, calls: ClientCalls, hedger: Hedger, p
     return await _ListingCursor(client, calls, hedger, prefix).fetch_page()
 
 
-async def list_objects(client: Client, calls: ClientCalls, hedger: Hedger, prefix: str) -> "list[ObjectMeta]":
+async def list_objects(
+    client: Client, calls: ClientCalls, hedger: Hedger, prefix: str, start_after: str | None = None
+) -> "list[ObjectMeta]":
     # A server that ignores the offset repeats objects. The size tells NAME from a directory marker NAME/.
     objects: dict[tuple[str, bool], ObjectMeta] = {}
-    cursor, key_count = _ListingCursor(client, calls, hedger, prefix), 0
+    cursor, key_count = _ListingCursor(client, calls, hedger, prefix, start_after), 0
     while True:
         page = await cursor.fetch_page()
         objects |= {(each["path"], each["size"] == 0): each for each in page}

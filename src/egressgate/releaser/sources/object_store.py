@@ -9,6 +9,7 @@ from functools import partial
 from typing import TYPE_CHECKING, TypeVar
 
 import obstore
+import uvloop  # noqa: F401  # Otherwise a signal handler can find it half imported by the first request.
 from obstore.exceptions import AlreadyExistsError, BaseError, InvalidPathError, PreconditionError
 from obstore.store import MemoryStore
 
@@ -85,7 +86,14 @@ class ObjectStore:
         request = self._run_hedged_call(
             self._listings, lambda: obstore.list_with_delimiter_async(self._clients.listings, key)
         )
-        return sorted(each["path"].rpartition("/")[2] for each in self._run_request(request)["objects"])
+        try:
+            objects = self._run_request(request)["objects"]
+        except _InvalidKeyError:  # Omit the names before "0", which include the invalid "", "." and "..".
+            objects = self._run_request(
+                list_objects(self._clients.listings, self._calls, self._listings, key, f"{key}/0")
+            )
+        paths = (each["path"].rpartition("/") for each in objects)
+        return sorted(name for parent, _, name in paths if parent == key)
 
     def read_file(self, entry: FileEntry, start: int = 0, end: int | None = None) -> bytes:
         if span := range(entry.size_bytes)[start:end]:
