@@ -14,5 +14,7 @@ finds excluded releases. A budget with the pending guarantee is compared with th
 
 **Test.** The last three tests of `tests/unit/audit/test_page.py`, in Chromium, and in `test_report_facts.py`,
 `test_paused_site_has_no_date_on_which_its_budget_runs_out` and `test_other_change_of_a_pending_budget_is_no_second_weakening`.
+One assertion was changed from `not merged yet` to `not merged`. An independent tester (a model) found it weaker: it hid
+[a regression](bug-search_omits_unknown_use_caveat.md). It now covers both.
 
 **Cost.** A plan's `status` has the new value `cancelled`.

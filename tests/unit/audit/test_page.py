@@ -247,8 +247,13 @@ def test_status_finds_exactly_its_releases_as_a_filter_and_as_a_search(page: Pag
 
     site.stopped_urls = {MODEL_URL}
     page.open_report(site, site.run_audit())
-    assert page.search_releases("not merged") == "1-1 of 1"
-    assert "6 whose use is unknown are not listed" in page.read_text("totals")
+    for text, expected in (
+        ("not merged", "1-1 of 1"),
+        ("not merged yet", "No releases"),
+        ("withdrawn, not merged yet", "No releases"),
+    ):
+        assert page.search_releases(text) == expected
+        assert "6 whose use is unknown are not listed" in page.read_text("totals"), text
 
 
 def test_filters_combine_with_the_search_and_survive_back(

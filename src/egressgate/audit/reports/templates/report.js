@@ -25,7 +25,7 @@ function createStatusTerm(status) {
     const [count, caveat] = {
       "not delivered": [countStatus(matches, "no receipt"), "may have arrived without a receipt"],
       "not merged": [countStatus(releases, "use unknown"), "whose use is unknown are not listed"],
-    }[status] ?? [0];
+    }[status.match(/not \w+/)?.[0]] ?? [0];
     return `status ${status}` + (count ? ` (${formatCount(count)} ${caveat})` : "");
   };
   return { describe, test: (each) => each.statuses.includes(status) };
