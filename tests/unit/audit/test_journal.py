@@ -217,3 +217,50 @@ def test_replica_that_gate_urls_omits_keeps_its_violation_and_counts_as_unread(s
     site.config = msgspec.structs.replace(site.config, gate_urls=urls)
     report = site.run_audit()
     assert list_checks(report.violations + report.warnings) == ["journal-unavailable", "unjustified-send"]
+
+
+@pytest.mark.parametrize("member_id", [0, 1])
+def test_true_violation_survives_an_upgrade_while_a_replica_is_down(site, member_id):
+    UNJUSTIFIED_SENDS["other tree"](site)
+    store_legacy_violation(site, site.journals[0][-1].url, "its tree of size 7 is not in the log")
+    for site.stopped_urls in ({GATE_URLS[member_id]}, {GATE_URLS[member_id]}, set()):
+        report = site.run_audit()
+        assert ([each.check for each in report.violations], report.journalled_request_count) == (
+            ["unjustified-send"],
+            3,
+        )
+
+
+def test_false_violation_is_removed_by_the_first_audit_of_every_journal(site):
+    url = WITNESS_URLS[0] + "/add-checkpoint"
+    site.journal_request(url, b"x", tree_size=7, root=bytes(32))
+    store_legacy_violation(site, url, "its tree of size 7 is not in the log")
+    site.journals[0].pop()
+    site.stopped_urls = {GATE_URLS[0]}
+    assert site.run_audit().state == "violation"
+    site.stopped_urls = set()
+    assert site.run_audit().state == "ok"
+
+
+def test_checkpoint_outside_the_log_is_undecided_while_a_replica_is_down(site):
+    UNJUSTIFIED_SENDS["other tree"](site)
+    site.stopped_urls = {GATE_URLS[1]}
+    for report in (site.run_audit(), site.run_audit()):
+        assert (report.state, list_checks(report.warnings)) == (
+            "lagging",
+            ["journal-unavailable", "undecided-send"],
+        )
+    site.stopped_urls = set()
+    assert list_checks(site.run_audit().violations) == ["unjustified-send"]
+
+
+@pytest.mark.parametrize(
+    ("url", "state"), [("https://new.example", "ok"), ("https://b.example", "violation")]
+)
+def test_read_under_a_later_epoch_is_undecided_until_the_log_has_that_epoch(site, url, state):
+    body = msgspec.msgpack.encode(LogQuery(origin=site.origin))
+    site.journal_request("https://new.example/v1/report", body, epoch=1)
+    for report in (site.run_audit(), site.run_audit()):
+        assert (report.state, list_checks(report.warnings)) == ("lagging", ["undecided-send"])
+    move_last_witness(site, url)
+    assert site.run_audit().state == state

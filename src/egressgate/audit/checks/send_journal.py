@@ -272,7 +272,9 @@ class SendChecker:
         return False
 
     def _defer_for_chain(self, record: SendRecord, reason: str) -> bool:
-        if self._is_chain_final and (self._is_log_complete or not record.url.endswith(_RECOVERY_PATHS)):
+        # A log that has lost only an unwitnessed roster does not halt, so only the record's epoch shows that.
+        has_roster = self._is_log_complete and (record.epoch or 0) < len(self._chain.notes)
+        if self._is_chain_final and (has_roster or not record.url.endswith(_RECOVERY_PATHS)):
             raise VerificationError("journal", reason)
         self.needs_newer_chain = True
         return False

@@ -76,6 +76,11 @@ _ADVICE = {
         "Restart that replica, which `egressgate site doctor` names, and audit again.",
         has_raw_detail=True,
     ),
+    "undecided-send": Advice(
+        "The log does not justify a request of the gate yet. A restore from a backup may explain it.",
+        "Start every gate replica, run `egressgate gate recover`, and audit again. If this persists, treat "
+        "it as a violation.",
+    ),
     "stop-unknown": Advice(
         "The gate did not say whether releases are stopped.",
         "Run `egressgate policy show`, or audit again.",

@@ -61,7 +61,13 @@ class JournalReader:
             self._decode_state(stored.get(member_id)) for member_id in range(len(chain.roster.replicas))
         ]
         is_log_complete = self._site.is_confirmed
-        failures = await self._read_journals(states, chain, timeout_seconds)
+        failures, has_undecided_send = await self._read_journals(states, chain, timeout_seconds)
+        if has_undecided_send:
+            detail = (
+                "the log does not justify a journalled request that a restore may explain; start every "
+                "replica, and finish any interrupted `egressgate gate recover`"
+            )
+            assessment.lags.append(Finding("undecided-send", detail))
         traffic = Traffic(
             sent_ranges=merge_ranges([each for state in states for each in state.sent_ranges]),
             # A restored journal shows no gap if no audit had read the records that it lost.
@@ -129,8 +135,12 @@ class JournalReader:
 
     async def _read_journals(
         self, states: Sequence[JournalState], chain: RosterChain, timeout_seconds: float
-    ) -> dict[int, str]:
-        """Advance `states`. Return, by member ID, why a journal was not read to its end."""
+    ) -> tuple[dict[int, str], bool]:
+        """Advance `states`. Return, by member ID, why a journal was not read to its end.
+
+        Also return whether a record that conflicts with the log could not be decided.
+        """
+        unchecked = [(state, list(state.violations)) for state in states if state.epoch_count == 0]
         checker = SendChecker(self._site.history, self._store, chain, is_chain_final=False)
         for state in states:
             if self._site.is_confirmed:
@@ -153,7 +163,12 @@ class JournalReader:
                 )
                 for state in states:
                     checker.retry_deferred(state)
-        return failures
+        if failures or checker.needs_newer_chain:
+            # Only an audit that decides every record can refute a violation that version 0.3.0 stored.
+            for state, violations in unchecked:
+                if removed := [each for each in violations if each not in state.violations]:
+                    state.violations, state.epoch_count = removed + state.violations, 0
+        return failures, checker.needs_newer_chain
 
     async def _read_pages(
         self, states: Sequence[JournalState], checker: SendChecker, timeout_seconds: float
