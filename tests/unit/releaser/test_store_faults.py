@@ -140,6 +140,21 @@ writer.write_rows([{"unit": "a"}])
     assert compute_totals(PLAN, root / f"bucket/{WINDOW}").diagnostics.row_count == 2
 
 
+def test_exit_handler_completes_a_day_with_a_replaced_part(root: Path) -> None:
+    script = """
+import atexit, datetime, sys
+from egressgate.releaser import OutcomeWriter
+writer = OutcomeWriter(sys.argv[1], datetime.date(2027, 2, 10))
+for unit in "ab":
+    writer.write_rows([{"unit": unit}], name="part")
+atexit.register(writer.mark_complete)
+"""
+    with serve_object_store(root) as template:
+        command = [sys.executable, "-c", script, template.format("bucket")]
+        subprocess.run(command, check=True, timeout=TIMEOUT_SECONDS)
+    assert (root / f"bucket/{WINDOW}/_SUCCESS").exists()
+
+
 @mock.patch.dict(
     store_urls._BACKOFF, dict.fromkeys(("init_backoff", "max_backoff"), datetime.timedelta(milliseconds=1))
 )

@@ -31,6 +31,8 @@ def start_request(coroutine: Coroutine[object, object, Result]) -> Future[Result
 
 def map_requests(function: Callable[[Item], Result], items: Sequence[Item], is_local: bool) -> list[Result]:
     """Call `function` on threads. If `is_local`, stay on this thread for as long as the calls do not wait."""
+    if not threading.main_thread().is_alive():  # From then on, a ThreadPoolExecutor refuses work.
+        return list(map(function, items))
     results: list[Result] = []
     wait_count = 0
     for item in items if is_local else ():
