@@ -31,7 +31,7 @@ class _ArchiveFile(msgspec.Struct, frozen=True, kw_only=True):
     format: int = _FORMAT
 
 
-class _PlanFile(_ArchiveFile, frozen=True):
+class _PlanProposalFile(_ArchiveFile, frozen=True):
     proposal: ProposalRequest | None = None
 
 
@@ -39,7 +39,7 @@ class _PageFile(_ArchiveFile, frozen=True):
     proposals: dict[int, ArchivedServiceProposal] = {}  # By slot.
 
 
-Contents = TypeVar("Contents", _PlanFile, _PageFile)
+Contents = TypeVar("Contents", _PlanProposalFile, _PageFile)
 
 
 class ProposalArchive:
@@ -49,10 +49,10 @@ class ProposalArchive:
         self._directory = config.registry_directory / "proposals" if config else None
 
     def read_plan(self) -> ProposalRequest | None:
-        return self._read_file(_PLAN_FILE_NAME, _PlanFile).proposal
+        return self._read_file(_PLAN_FILE_NAME, _PlanProposalFile).proposal
 
     def write_plan(self, proposal: ProposalRequest) -> None:
-        self._write_file(_PLAN_FILE_NAME, _PlanFile(proposal))
+        self._write_file(_PLAN_FILE_NAME, _PlanProposalFile(proposal))
 
     def read_page(self, index: int) -> dict[int, ArchivedServiceProposal]:
         return self._read_file(_PAGE_FILE_NAME.format(index), _PageFile).proposals
@@ -76,6 +76,6 @@ class ProposalArchive:
         except (msgspec.DecodeError, UnicodeDecodeError) as error:
             raise InputError(f"{path} is invalid: {error}; delete it, and propose again") from error
 
-    def _write_file(self, name: str, contents: _PlanFile | _PageFile) -> None:
+    def _write_file(self, name: str, contents: _PlanProposalFile | _PageFile) -> None:
         if self._directory is not None:
             write_file(self._directory / name, msgspec.json.encode(contents))

@@ -29,7 +29,7 @@ def read_conflict_size(response: Response) -> int | None:
     return None
 
 
-class _Submission(NamedTuple):
+class _WitnessSubmission(NamedTuple):
     state: LogState
     note: Note
     size: int  # Of `note`, which may be a prefix of `state`.
@@ -47,7 +47,7 @@ class WitnessClient:
         self._claimed_sizes: dict[int, dict[str, int]] = collections.defaultdict(dict)
         self._locks: dict[tuple[str, int | None], asyncio.Lock] = collections.defaultdict(asyncio.Lock)
         self._attempted_sizes: dict[str, int] = {}  # By witness key.
-        self._newest_request: _Submission | None = None
+        self._newest_request: _WitnessSubmission | None = None
 
     def get_claimed_sizes(self) -> dict[str, int]:
         """Return, by witness key, the size beyond this generation's own with which each refused it."""
@@ -63,7 +63,9 @@ class WitnessClient:
         rosters = state.list_active_rosters()
         note = replica_note
         timestamps = verify_signatures(note, rosters[-1].list_replica_keys())
-        self._newest_request = request = _Submission(state, self._select_note(state, replica_note), size)
+        self._newest_request = request = _WitnessSubmission(
+            state, self._select_note(state, replica_note), size
+        )
 
         def has_quorum() -> bool:
             return all(roster.has_witness_quorum(timestamps) for roster in rosters)
@@ -97,7 +99,7 @@ class WitnessClient:
         return note
 
     async def _request_cosignature(
-        self, request: _Submission, witness: Witness, attempt: WitnessAttempt
+        self, request: _WitnessSubmission, witness: Witness, attempt: WitnessAttempt
     ) -> bytes:
         """A slow witness skips to the newest checkpoint. A repeat does not wait for the first attempt."""
         if attempt.needs_new_connection:
@@ -106,7 +108,7 @@ class WitnessClient:
             self._require_newest(request)
             return await self._add_checkpoint(witness, attempt, request)
 
-    def _require_newest(self, request: _Submission) -> None:
+    def _require_newest(self, request: _WitnessSubmission) -> None:
         if request is not self._newest_request:
             raise UnreachableError("a newer checkpoint replaced this one")
 
@@ -121,7 +123,9 @@ class WitnessClient:
         stored_note = parse_note(stored.note)
         return stored_note if state.outgoing_epoch is None else stored_note.add_signatures(note.signatures)
 
-    async def _add_checkpoint(self, witness: Witness, attempt: WitnessAttempt, request: _Submission) -> bytes:
+    async def _add_checkpoint(
+        self, witness: Witness, attempt: WitnessAttempt, request: _WitnessSubmission
+    ) -> bytes:
         state, note, size = request
         generation = state.chain.roster.generation
         size_key = (witness.key, generation)
