@@ -126,7 +126,7 @@ class SendRecord(msgspec.Struct, frozen=True, array_like=True):
     # A delivery also has these. Its body is the msgpack encoding of `Delivery(roster_notes=chain[:epoch + 1],
     # generation=generation, start=start, leaves=log[start:tree_size], checkpoint=checkpoint)`.
     start: int | None = None
-    epoch: int | None = None
+    epoch: int | None = None  # A read has it too, because `gate recover` uses rosters that the log lacks.
     checkpoint: bytes | None = None
     # The same body may be sent to `url` this many times, within an hour of `time`, with no further record.
     max_send_count: int = 1

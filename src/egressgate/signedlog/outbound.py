@@ -199,8 +199,9 @@ class Outbound:
     ) -> witness.LogReport:
         """Ask for the generation of `roster`, by default the log's own."""
         roster = roster or self._get_chain().roster
+        client = self._create_client(attempt.via, generation=roster.generation, epoch=roster.epoch)
         return await call_endpoint(
-            attempt.bind_client(self._create_client(attempt.via, generation=roster.generation)),
+            attempt.bind_client(client),
             attempt.target,
             witness.REPORT_LOG,
             witness.LogQuery(origin=roster.origin),
@@ -298,7 +299,6 @@ class Outbound:
             tree_size=checkpoint.size,
             root=checkpoint.root,
             start=start,
-            epoch=chain.roster.epoch,
             checkpoint=note,
         )
 
@@ -317,6 +317,7 @@ class Outbound:
         self, chain: RosterChain, mirror: Mirror | None = None, **description: Any
     ) -> ShardClient:
         mirror = mirror or get_mirror(chain)
+        description["epoch"] = chain.roster.epoch
         return ShardClient(
             self._create_client(None, **description),
             mirror.urls,

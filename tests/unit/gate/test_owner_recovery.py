@@ -211,3 +211,19 @@ def test_wrong_owner_clock_does_not_change_the_inherited_spend(tmp_path: Path, o
         assert ledger.lifetime_cap.earlier_rho == 2 * ledger.period.rho_cap
 
     run_scenario()
+
+
+@simulate_owner
+async def test_reads_under_an_archived_roster_are_journalled_with_its_epoch(site, session):
+    await site.release_window()
+    chain, witnesses = session.archive.read_chain(), start_new_witnesses(site)
+    roster = build_next_roster(chain, witnesses=witnesses)
+    session.archive.extend_chain((*chain.notes, roster.sign_note(site.keys.owner_key)))
+    kill_hosts(site.shards)
+    with pytest.raises(UnavailableError):
+        await recover_site(site, session.limit_time(10))
+    page = await site.call_member(
+        site.find_leader(), "auditor", gate.READ_JOURNAL, gate.JournalRequest(offset=0)
+    )
+    urls = {record.url for record in page.records if record.epoch == roster.epoch}
+    assert urls >= {witnesses[0].url + "/v1/report", site.shards[0].url + "/v1/mirror-head"}
