@@ -82,7 +82,8 @@ therefore need a duplicated leadership transfer, which skips it.
 data, and the gate then sends the leaves again. Here the member was restored 39 ms into the request, and recovered 0.4 ms before the reply arrived, so the check saw no loss
 at either end. It now also counts a restore during the request.
 
-## Open: a slow release with one usable relay
+## A slow release with one usable relay
 
 In `paths` seed 6037041, all witnesses and one shard replica refuse the leader of five replicas, and another shard replica is dead. The leader is cut off from two
-followers, and a third has a slow disk. The release takes 12.0 s, against a bound of 10.5 s. The calls were not traced.
+followers, and a third has a slow disk. The release takes 12.0 s, against a bound of 10.5 s. The relay was not the cause:
+[each commit waited for that disk](bug-slow_follower_delays_partitioned_leader.md).

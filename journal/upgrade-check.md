@@ -94,7 +94,7 @@ without a probe never lets a slow upload finish.
 | 0.2.0, with a follower of 0.2.0 | 1.6 | 2.1 to 2.6 |
 | 0.2.0, with none | 5.3 to 11.1 | 2.3 to 2.6 |
 
-In the last row nobody answers the probe, so the leader rotates after its own 5 s, which double. Answering would make upgraded gates elect. The check omits
+In the last row nobody answers the probe, so the leader rotates after its own 5 s, which double. Answering would make upgraded gates elect. The check requires a delivery only after the repair in
 one case: a refused releaser of 0.2.0 beside two followers of 0.2.0. No upgraded program sees that request, and 0.2.0 alone fails it too.
 
 ## The repeat at the last commit

@@ -15,6 +15,7 @@ from egressgate.errors import ConflictError
 from egressgate.ledger.commands import Pause
 from egressgate.signedlog.send_journal import JOURNAL_FILE_NAME
 from tests.simulation.outcome import ViolationError
+from tests.simulation.path_faults import Fault, ReleaseTopology, list_path_faults
 from tests.simulation.runtime.host import World
 from tests.simulation.runtime.loop import run_simulation, wait_until
 from tests.simulation.system.clients import ClientHistory, OperatorClient, SiteClients
@@ -66,9 +67,14 @@ def test_nothing_leaves_twice_or_over_the_cap_after_whole_site_restores():
     assert f"{SEEDS_PER_TEST} seeds, 0 failed" in output and "successors" in output
 
 
-@pytest.mark.parametrize("seed", [4005525, 4011727, 4053299, 6037041])
-def test_five_replicas_deliver_in_time_and_with_at_most_one_election(seed: int) -> None:
-    assert run_path_seed(seed).counts["faults"] > 0
+@pytest.mark.parametrize("seed", [1, 3, 6037041])
+def test_partitioned_leader_of_five_does_not_wait_for_a_slow_follower(seed: int, monkeypatch) -> None:
+    def list_faults(topology: ReleaseTopology, _generator: object, leader: str) -> list[Fault]:
+        _, slow_name, *unreachable_names = (name for name in topology.gates if name != leader)
+        return [*list_path_faults("drop", [leader], unreachable_names), Fault("slow-disk", slow_name)]
+
+    monkeypatch.setattr(ReleaseTopology, "draw_faults", list_faults)
+    assert run_path_seed(seed).counts["elections"] == 1
 
 
 @pytest.mark.parametrize("first_seed", [0, 450])  # The second range has seeds that once stalled.

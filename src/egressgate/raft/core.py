@@ -295,7 +295,11 @@ class RaftCore:
         role = self.role
         # Its vote would wait for a pending write, so no candidate may count on it.
         is_writing = self._write_in_flight is not None or self._is_disk_probe_due
-        if isinstance(role, Leadership) and role.is_transferring and is_writing:
+        if (
+            isinstance(role, Leadership)
+            and role.is_transferring
+            and (is_writing or role.is_own_sync_behind())
+        ):
             return
         if isinstance(role, Leadership) and not role.is_transferring and request.term == role.term:
             return  # The successor of a cancelled transfer would count even a refusal.

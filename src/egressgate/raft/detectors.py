@@ -1,4 +1,4 @@
-"""Replaces a leader that hangs or syncs slowly, sooner than the election timeout would.
+"""Replaces a leader that hangs or waits for a slow disk, sooner than the election timeout would.
 
 The core replaces a leader that is dead or cut off from its peers. Nothing else causes an election: requests
 are routed around any other broken path. The detector only starts a pre-vote or a transfer, so safety does not
@@ -59,8 +59,10 @@ class LeaderFaultDetector:
             if isinstance(role, Followership) and await self._is_leader_hung(driver, role):
                 logger.warning("leader %d does not answer while a client waits for it", role.leader_id)
                 driver.suspect_leader(role.leader_id)
-            elif isinstance(role, Leadership) and await self._is_own_sync_slow(driver):
-                logger.warning("transferring leadership: this member syncs far slower than its followers")
+            elif isinstance(role, Leadership) and await self._is_own_sync_slow(driver, role):
+                logger.warning(
+                    "transferring leadership: this member or its quorum syncs far slower than others"
+                )
                 await self._transfer_leadership()
             else:
                 continue
@@ -88,11 +90,11 @@ class LeaderFaultDetector:
             or await self._changes.confirm_stall(has_progress, self._timing.heartbeat_seconds)
         )
 
-    async def _is_own_sync_slow(self, driver: RaftDriver) -> bool:
-        role, durable_index = driver.core.role, driver.replica.log.durable_index
+    async def _is_own_sync_slow(self, driver: RaftDriver, role: Leadership) -> bool:
+        applicable_index = role.get_applicable_index()
         follower_seconds = asyncio.get_running_loop().time() - driver.write_start_seconds
         min_lag_seconds = self._timing.heartbeat_seconds + self._timing.stagger_seconds
         return await self._changes.confirm_stall(
-            lambda: driver.core.role is not role or driver.replica.log.durable_index > durable_index,
+            lambda: driver.core.role is not role or role.get_applicable_index() > applicable_index,
             max(min_lag_seconds, self._timing.max_sync_lag_ratio * follower_seconds),
         )

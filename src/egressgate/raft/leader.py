@@ -119,9 +119,20 @@ class Leadership:
     def is_follower_silent(self, member_id: int) -> bool:
         return self._members[member_id].unanswered_heartbeat_count > 1
 
+    def get_applicable_index(self) -> int:
+        """Return the index after which this term's entries wait for a sync of this member or its quorum."""
+        replica = self._replica
+        if not self._own.is_verified:  # Its commits may wait for an absent member instead.
+            return replica.log.durable_index
+        return min(replica.log.durable_index, max(replica.commit_index, self.first_index - 1))
+
     def is_own_sync_behind(self) -> bool:
-        """Return whether a majority may do without this member. A silent one may still reach the others."""
-        ahead_ids = self.list_current_followers(self._replica.log.durable_index + 1)
+        """Return whether a majority may do without this member and the syncs that its quorum waits for.
+
+        A silent follower may still reach the others.
+        """
+        synced_ids = self.list_current_followers(self.get_applicable_index() + 1)
+        ahead_ids = [member_id for member_id in synced_ids if self._members[member_id].is_verified]
         return bool(ahead_ids) and self._replica.member_count // 2 < sum(
             member_id in ahead_ids or self.is_follower_silent(member_id) for member_id, _ in self._followers
         )

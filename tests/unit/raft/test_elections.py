@@ -210,3 +210,19 @@ async def test_slow_leader_without_a_successor_stays_while_a_client_waits(sync_s
             await asyncio.sleep(6)
             await group.commit_records(b"record")
     assert leader.is_leader and leader.term == 1
+
+
+@pytest.mark.parametrize("is_down", [False, True])
+async def test_leader_whose_quorum_needs_a_slow_follower_is_replaced_only_by_a_faster_quorum(
+    is_down: bool,
+) -> None:
+    group = RaftGroup(5)
+    await group.start_members()
+    group.network.block_links(group.names[:1], group.names[3:])
+    for host in group.hosts[3:] if is_down else ():
+        host.kill_process()
+    group.hosts[2].drive.wait_for_sync = functools.partial(asyncio.sleep, 4)
+    load = asyncio.create_task(propose_forever(group))
+    await asyncio.sleep(30 if is_down else 3)
+    load.cancel()
+    assert group.find_leader().term == (1 if is_down else 2)
