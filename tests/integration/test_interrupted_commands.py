@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from egressgate.admin import renewal, roster_changes
 from egressgate.admin.roster_changes import RosterEditor
 from egressgate.aggregator.config import OperatorConfig
+from egressgate.cluster.local import DEFAULT_PLAN
 from egressgate.errors import RefusedError, UnavailableError
 from egressgate.owner.client import Owner
 from egressgate.owner.signer import SignatureNeededError, read_unsigned_statement, write_detached_signature
@@ -21,6 +22,7 @@ from egressgate.provision.layout import Address, NodeSettings, VendorLayout
 from egressgate.provision.organisation import Organisation
 from egressgate.provision.vendor import add_shard, initialize_vendor
 from egressgate.transport.config import load_config, load_signing_key, write_config
+from tests.support.machines import provision_machines
 from tests.support.site_log import derive_key
 
 
@@ -193,3 +195,27 @@ def test_shard_is_added_once_after_a_kill_at_every_step(operator_file):
 def test_runtime_directory_stays_absolute_beside_the_organisation(operator_file, tmp_path):
     text = (operator_file.parent / "witness-0" / "node.toml").read_text()
     assert f'runtime_directory = "{tmp_path}/run/' in text
+
+
+def test_cancelled_replacement_of_a_running_member_does_not_block_another(tmp_path):
+    with provision_machines(tmp_path, [DEFAULT_PLAN]) as cluster:
+        cluster.restart_nodes()
+        editor = RosterEditor(cluster.get_config("owner"))
+        editor.replace_replica(0, is_prepare_only=True)
+        editor.cancel_change()
+        cluster.kill_nodes("site-0000-gate-1")
+        assert editor.replace_replica(1).roster.epoch == 1
+
+
+def test_directory_from_before_a_key_rotation_prepares_a_replacement_that_is_ready(cluster, editor, tmp_path):
+    key_directory = editor.organisation.get_key_directory(editor.get_member(0))
+    shutil.copytree(key_directory, tmp_path / "keys")
+    editor.rotate_key("replica", 0)
+    cluster.wait_until_ready()
+    shutil.rmtree(key_directory)
+    shutil.copytree(tmp_path / "keys", key_directory)
+    cluster.kill_nodes("site-0000-gate-1")
+    editor.replace_replica(1, is_prepare_only=True)
+    cluster.start_nodes(["site-0000-gate-1"])
+    cluster.wait_until_ready(60)
+    assert editor.replace_replica(1).roster.epoch == 2

@@ -3,7 +3,9 @@
 import contextlib
 import itertools
 import shutil
+import socket
 from pathlib import Path
+from typing import Any
 
 from msgspec.structs import replace
 
@@ -15,18 +17,30 @@ from egressgate.owner.session import LogSession
 from egressgate.provision.layout import DATA_DIRECTORY_NAME, NodeLayout
 from egressgate.provision.organisation import Organisation, get_replica_config_type
 from egressgate.storage.files import sync_directory, write_file
-from egressgate.transport.config import load_config, load_signing_key, write_config
+from egressgate.transport.certificates import read_identity
+from egressgate.transport.config import TlsConfig, load_config, load_signing_key, write_config
+from egressgate.transport.timing import PEER_TIMEOUT_SECONDS
+from egressgate.transport.tls import create_client_context, parse_identity
 
 
-def require_signing_majority(organisation: Organisation, node: NodeLayout, roster: Roster) -> None:
-    """Raise unless the other members keep enough keys of `roster` to cosign the replacement of `node`."""
+def require_signing_majority(
+    organisation: Organisation, node: NodeLayout, roster: Roster, tls: TlsConfig | None = None
+) -> None:
+    """Raise unless the other members keep enough keys of `roster` to cosign the replacement of `node`.
+
+    With the client's `tls`, a member whose directory was replaced counts if its former copy still runs.
+    """
     replaced_ids = []
     for member, replica in zip(organisation.layout.list_replicas(), roster.replicas, strict=True):
-        keys = {
-            load_signing_key(path).verifier.encode()
-            for path in organisation.get_key_directory(member).glob("*.key")
-        }
-        if member != node and keys and replica.key not in keys:
+        path = organisation.get_tls_config(member.directory_name).certificate_file
+        identity = read_identity(path) if member != node and path.exists() else None
+        key_files = organisation.get_key_directory(member).glob("*.key")
+        is_replaced = (
+            identity is not None
+            and identity.serial > replica.serial
+            and replica.key not in {load_signing_key(each).verifier.encode() for each in key_files}
+        )
+        if is_replaced and (tls is None or _fetch_serial(member, tls) != replica.serial):
             replaced_ids.append(member.member_id)
     if len(roster.replicas) - len(replaced_ids) - 1 < roster.replica_majority:
         raise RefusedError(
@@ -35,6 +49,20 @@ def require_signing_majority(organisation: Organisation, node: NodeLayout, roste
             f"{organisation.get_config_file(node).parent} on a machine that you trust, finish "
             f"`roster replace-replica {replaced_ids[0]}`, and then run this command again"
         )
+
+
+def _fetch_serial(member: NodeLayout, tls: TlsConfig) -> int | None:
+    """Return the certificate serial of the server at the address of `member`, or None if none answers."""
+    host, context = member.address.host, create_client_context(tls, check_hostname=False)
+    with (
+        contextlib.suppress(OSError),
+        socket.create_connection((host, member.address.port), PEER_TIMEOUT_SECONDS) as connection,
+        context.wrap_socket(connection, server_hostname=host) as stream,
+    ):
+        certificate: Any = stream.getpeercert()
+        identity = parse_identity(itertools.chain(*certificate["subject"]))
+        return identity.serial if identity and identity.name == member.name else None
+    return None
 
 
 def write_replacement(

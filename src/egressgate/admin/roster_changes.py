@@ -94,8 +94,10 @@ class RosterEditor:
             config, signer = load_config(config_file, OperatorConfig), self.organisation.signer
             archive = Archive(signer.archive_directory, config.model_log)
             self._client = LogClient(config.tls, config.model_log_urls, signer, archive, timeout_seconds)
+            self._tls = config.tls
         else:
-            self._client = Owner(config_file, timeout_seconds)
+            self._client = owner = Owner(config_file, timeout_seconds)
+            self._tls = owner.config.tls
             self.organisation = Organisation(directory, load_site_record(directory).layout)
         self._pending_file = self.organisation.log_directory / "pending-change.json"
         self._timeout_seconds = timeout_seconds
@@ -123,7 +125,7 @@ class RosterEditor:
         node, result_file = self.get_member(member_id), self._get_unreported_file(member_id)
 
         def prepare_replacement(chain: RosterChain, _: TreeHead | None) -> Roster:
-            require_signing_majority(self.organisation, node, chain.roster)
+            require_signing_majority(self.organisation, node, chain.roster, self._tls)
             replicas = list(chain.roster.replicas)
             serial = replicas[member_id].serial
             replicas[member_id] = write_replacement(self.organisation, node, len(chain.notes), serial)

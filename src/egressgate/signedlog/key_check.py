@@ -33,6 +33,12 @@ class KeyCheck:
         vkeys = [*(roster.log_key for roster in rosters), rosters[-1].replicas[self._node.member_id].key]
         return next((vkey for vkey in vkeys if self._keyring.find_key(vkey) is None), None)
 
+    def has_missed_rotation(self) -> bool:
+        """A prepared replacement lacks its member's key too, but holds the key of no earlier roster."""
+        vkey, rosters = self.find_missing_key(), self._store.state.chain.rosters
+        own_keys = {roster.replicas[self._node.member_id].key for roster in rosters}
+        return vkey is not None and (vkey not in own_keys or any(map(self._keyring.find_key, own_keys)))
+
     async def transfer_if_key_is_missing(self) -> None:
         if (vkey := self.find_missing_key()) is None:
             return

@@ -1,15 +1,19 @@
 """The private keys of one replica, found by the public keys that a roster names."""
 
+import logging
 from collections.abc import Callable, Sequence
 
 from egressgate.errors import InputError
 from egressgate.tlog.keys import KeyType, SigningKey, VerifierKey, parse_verifier_key
+
+logger = logging.getLogger(__name__)
 
 
 class Keyring:
     def __init__(self, load_keys: Callable[[], Sequence[SigningKey]]) -> None:
         self.refused_keys: set[VerifierKey] = set()
         self._load_keys = load_keys
+        self._logged_error: str | None = None
         self._keys: dict[VerifierKey, SigningKey] = {key.verifier: key for key in load_keys()}
         if not any(verifier.key_type == KeyType.COSIGNATURE for verifier in self._keys):
             raise InputError("key_directory holds no cosignature key")
@@ -18,13 +22,23 @@ class Keyring:
         """Return the private half of `vkey`. A successor log's key is its predecessor's, renamed."""
         verifier = parse_verifier_key(vkey)
         if verifier not in self._keys:
-            for key in self._load_keys():
+            for key in self._reload_keys():
                 if (key.verifier.key_type, key.verifier.public_key) == (
                     verifier.key_type,
                     verifier.public_key,
                 ):
                     self._keys[verifier] = key.rename_key(verifier.name)
         return self._keys.get(verifier)
+
+    def _reload_keys(self) -> Sequence[SigningKey]:
+        """Return no keys while a file is unreadable, as it is during a copy. Those in use stay loaded."""
+        try:
+            return self._load_keys()
+        except InputError as error:
+            if str(error) != self._logged_error:
+                logger.warning("no new key is loaded from key_directory: %s", error)
+            self._logged_error = str(error)
+            return ()
 
     def select_request_key(self, vkey: str) -> SigningKey:
         """Return the key `vkey`, or the newest cosignature key that the shard has not refused.

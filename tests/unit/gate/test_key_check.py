@@ -1,8 +1,12 @@
 """A replica that missed a key rotation."""
 
 import asyncio
+from pathlib import Path
 
 from egressgate.api.log import CHANGE_ROSTER, RosterChange
+from egressgate.signedlog.keyring import Keyring
+from egressgate.tlog.keys import KeyType
+from egressgate.transport.config import load_signing_keys
 from tests.support.site_log import derive_key
 from tests.unit.gate.site import SimulatedSite, list_statuses, simulate_site
 from tests.unit.gate.test_mirror_check import replace_replica_keys
@@ -42,3 +46,13 @@ async def test_key_that_no_replica_has_causes_no_election(site: SimulatedSite) -
     (error,) = await asyncio.gather(rotate_log_key(site), return_exceptions=True)
     assert "lacks the log key" in str(error)
     assert site.gates[0].program.log._replica.node.term == 1
+
+
+def test_incomplete_key_file_counts_as_missing_until_it_is_complete(tmp_path: Path, caplog) -> None:
+    (tmp_path / "replica-0.key").write_text(derive_key("replica", KeyType.COSIGNATURE).encode())
+    keyring, key = Keyring(lambda: load_signing_keys(tmp_path)), derive_key("log")
+    (tmp_path / "log-1.key").touch()
+    assert [keyring.find_key(key.verifier.encode()) for _ in range(2)] == [None, None]
+    assert caplog.text.count("log-1.key does not contain a signing key") == 1
+    (tmp_path / "log-1.key").write_text(key.encode())
+    assert keyring.find_key(key.verifier.encode()) is not None
