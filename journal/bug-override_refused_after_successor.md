@@ -11,3 +11,5 @@
 **Test.** `test_successor_without_a_witness_quorum_takes_an_override` in `tests/integration/test_deployment_changes.py`.
 
 **Cost.** None.
+
+**Review.** An independent tester (a model) agreed that the changed script is as strict: it adds only that option, and keeps its faults, timeouts and verdict.

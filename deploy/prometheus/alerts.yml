@@ -109,12 +109,12 @@ groups:
         annotations:
           summary: "The group changed its term more than 5 times in 15 minutes."
       - alert: EgressgateCheckpointNotWitnessed
-        expr: egressgate_log_size offset 15m > egressgate_log_witnessed_size
+        expr: egressgate_log_size offset 15m > egressgate_log_witnessed_size and min_over_time((egressgate_log_size - egressgate_log_witnessed_size)[15m:1m]) > 0
         labels: {severity: critical}
         annotations:
           summary: "Entries logged 15 minutes ago still have no witness quorum."
       - alert: EgressgateDeliveryDelayed
-        expr: egressgate_log_witnessed_size offset 1h > egressgate_log_delivered_size
+        expr: egressgate_log_witnessed_size offset 1h > egressgate_log_delivered_size and min_over_time((egressgate_log_witnessed_size - egressgate_log_delivered_size)[1h:1m]) > 0
         labels: {severity: warning}
         annotations:
           summary: "Entries witnessed an hour ago have not reached the aggregator."

@@ -35,6 +35,16 @@ tests:
       - expr: count by (alertname, instance) (ALERTS)
         eval_time: 18m
         exp_samples: [{labels: '{alertname="EgressgateCheckpointNotWitnessed",instance="stalled"}', value: 1}]
+  - name: the smaller sizes of a successor log do not alert
+    interval: 1m
+    input_series:
+      - {series: 'egressgate_log_size{instance="0"}', values: "100x70 5x20"}
+      - {series: 'egressgate_log_witnessed_size{instance="0"}', values: "100x70 5x20"}
+      - {series: 'egressgate_log_delivered_size{instance="0"}', values: "100x70 5x20"}
+    promql_expr_test:
+      - expr: ALERTS
+        eval_time: 75m
+        exp_samples: []
   - name: a model log without a version and a gate without a period do not alert
     interval: 1h
     input_series:

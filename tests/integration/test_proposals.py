@@ -476,3 +476,25 @@ def test_target_that_only_the_gate_cannot_reach_changes_nothing(tmp_path: Path) 
         assert cluster.run_as("owner", "roster", "show")["epoch"] == 0
         cluster.run_release(1)
         assert cluster.run_as("auditor", "audit")["warnings"] == []
+
+
+def test_former_shard_learns_of_the_move_from_a_successor(tmp_path: Path) -> None:
+    with provision_machines(tmp_path, [DEFAULT_PLAN]) as cluster:
+        cluster.restart_nodes()
+        cluster.run_release()
+        chain = read_chain(cluster)
+        key = load_signing_key(load_config(cluster.get_config("auditor"), AuditorConfig).key_file)
+        new_names = add_shard(cluster)
+        sha256 = propose_services(cluster, "--site", SITE, "--shard", "shard-1")[SITE]
+        cluster.kill_nodes(*cluster.list_members("shard-0"))
+        cluster.run_as("owner", "roster", "accept-proposal", sha256)
+        cluster.kill_nodes(*new_names)
+        cluster.run_as("owner", "policy", "pause")  # It is witnessed, and no shard has it.
+        cluster.erase_disks(*(gate_names := cluster.list_members(f"{SITE}-gate")))
+        cluster.start_nodes([*gate_names, *new_names])
+        assert cluster.run_as("owner", "gate", "recover", "--skip-former-shard")["successor"]
+
+        cluster.start_nodes(cluster.list_members("shard-0"))
+        wait_until(lambda: not is_mirror_served(cluster, chain, key))
+        assert cluster.run_as("operator", "model", "merge", "--label", "first")["release_count"] == 2
+        assert cluster.run_as("auditor", "audit")["violations"] == []

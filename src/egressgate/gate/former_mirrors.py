@@ -48,9 +48,9 @@ async def _notify_mirror(log: GateLog, chain: RosterChain, epoch: int) -> bool:
     """Return False if the shard that the site left at `epoch` needs another attempt."""
     setting = _NOTIFIED_SETTING.format(epoch)
     try:
-        # Only the newest generation has an index. Undelivered entries of an ended one never leave.
-        if setting not in log.store.settings and (index := log.store.find_roster_index(epoch)) is not None:
-            await _deliver_roster(log, chain, epoch, index)
+        if setting not in log.store.settings:
+            # A successor's genesis entry holds the rosters of the ended generations.
+            await _deliver_roster(log, chain, epoch, log.store.find_roster_index(epoch) or 0)
             if log.store.settings:  # The first setting is committed once every replica can decode one.
                 await log.commit_setting(setting, b"")
     except NotLeaderError:
@@ -69,6 +69,9 @@ async def _deliver_roster(log: GateLog, chain: RosterChain, epoch: int, index: i
     if store.generation != generation:
         return
     send_leaves = functools.partial(_send_leaves, log, mirror, generation, index)
+    if index == 0:  # `former_chain` does not name this generation.
+        await send_leaves(chain)
+        return
     try:
         await send_leaves(former_chain)
     except AuthorizationError:  # This replica's key may be newer than the move.
@@ -82,7 +85,9 @@ async def _send_leaves(log: GateLog, mirror: Mirror, generation: int, index: int
     store, link = log.store, log.get_mirror()
     try:
         size = (await link.read_former_head(mirror, chain)).size
-        while 0 < size <= index and (checkpoints := store.list_checkpoints(generation, after_size=size)):
+        while (0 < size <= index or size == index == 0) and (
+            checkpoints := store.list_checkpoints(generation, after_size=size)
+        ):
             leaves = store.read_leaves(generation, size, checkpoints[0].size, MAX_BATCH_BYTES)
             head = await link.send_former_leaves(mirror, chain, size, leaves, checkpoints[0])
             if head.size <= size:

@@ -5,16 +5,22 @@ from egressgate.api.log import Acknowledgement, Bootstrap
 from egressgate.errors import ConflictError, RefusedError, UnavailableError
 from egressgate.gate.periods import GateLog
 from egressgate.gate.withdrawals import read_withdrawals
+from egressgate.ledger.canonical import MAX_COUNT
 from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
 from egressgate.ledger.commands import Command
 from egressgate.ledger.entries import CommandEntry
 from egressgate.ledger.log_state import build_genesis_leaf
-from egressgate.ledger.roster import TreeHead
+from egressgate.ledger.roster import UNKNOWN_ROOT, TreeHead
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.ledger.statement import parse_statement
 from egressgate.signedlog.draft import Draft
 from egressgate.signedlog.log import refuse_invalid_entry
-from egressgate.signedlog.rollback_check import MIRROR_SOURCE, Rollback, describe_difference
+from egressgate.signedlog.rollback_check import (
+    MIRROR_SOURCE,
+    Rollback,
+    describe_difference,
+    find_claimed_size,
+)
 from egressgate.tlog.merkle import EMPTY_ROOT
 from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
 
@@ -126,4 +132,6 @@ def _select_last_witnessed(log: GateLog, chain: RosterChain, rollback: Rollback)
             if report.source == MIRROR_SOURCE and describe_difference(report, log.store) is not None:
                 return head
             heads.append(head)
-    return max(heads, key=lambda head: (head.size, head.root))
+    head = max(heads, key=lambda head: (head.size, head.root))
+    claimed_size = min(find_claimed_size(rollback.reports), MAX_COUNT) if is_current else 0
+    return TreeHead(claimed_size, UNKNOWN_ROOT) if claimed_size > head.size else head

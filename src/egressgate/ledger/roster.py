@@ -34,6 +34,10 @@ class Witness(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     is_standard: bool = False  # Implements C2SP tlog-witness only, without the egressgate endpoints.
 
 
+# The root of a successor's `last_witnessed` if only standard witnesses hold it. They report just a size.
+UNKNOWN_ROOT = "0" * 64
+
+
 class TreeHead(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     size: Count
     root: Digest

@@ -133,9 +133,8 @@ def find_rollback(store: LogStore[Any], reports: list[Report]) -> Rollback | Non
         for report in reports
         if (difference := describe_difference(report, store)) is not None
     ]
-    claimed_sizes = [report.claimed_size for report in reports if report.claimed_size > state.size]
-    has_mandatory_claim = any(report.is_mandatory and report.claimed_size > state.size for report in reports)
-    if len(claimed_sizes) >= MIN_CLAIM_COUNT or has_mandatory_claim:
+    if find_claimed_size(reports) > state.size:
+        claimed_sizes = [report.claimed_size for report in reports if report.claimed_size > state.size]
         findings.append(
             f"{len(claimed_sizes)} standard witnesses report a size of {min(claimed_sizes)} or more, "
             f"while this log has {state.size} entries"
@@ -147,6 +146,13 @@ def find_rollback(store: LogStore[Any], reports: list[Report]) -> Rollback | Non
         f"{describe_recovery(state.chain)}"
     )
     return Rollback(reason, reports, any(_blocks_delivery(report, store) for report in reports))
+
+
+def find_claimed_size(reports: list[Report]) -> int:
+    """Return the largest size that a mandatory standard witness, or `MIN_CLAIM_COUNT` others, reach."""
+    sizes = sorted((report.claimed_size for report in reports), reverse=True)
+    mandatory_sizes = [report.claimed_size for report in reports if report.is_mandatory]
+    return max(sizes[MIN_CLAIM_COUNT - 1 :] + mandatory_sizes, default=0)
 
 
 def describe_recovery(chain: RosterChain) -> str:

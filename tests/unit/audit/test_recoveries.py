@@ -1,6 +1,7 @@
 """Successor logs and overrides: flagged, checked, and counted in the lifetime loss."""
 
 import pytest
+from msgspec.structs import replace
 
 from egressgate.audit import ReleaseFilter
 from egressgate.cli.audit_text import format_report
@@ -103,3 +104,17 @@ def test_receipt_of_a_refilled_shard_does_not_postdate_a_delivery(site, has_orig
     site.gate[0].receipts = gate_receipts
     for site.stopped_urls in (set(), set(GATE_URLS)):
         assert site.run_audit().releases[3].delivered_at.timestamp() == expected
+
+
+@pytest.mark.parametrize(
+    ("is_standard", "size", "checks"),
+    [(True, 10, []), (True, 9, ["last-witnessed"]), (False, 10, ["last-witnessed"])],
+)
+def test_successor_names_a_size_without_a_root_only_under_standard_witnesses(site, is_standard, size, checks):
+    first, *others = site.log.ledger.chain.roster.witnesses
+    site.log.append_roster(witnesses=(replace(first, is_standard=is_standard), *others))
+    site.log.append_handover()
+    site.publish_checkpoint()
+    site.run_audit()
+    site.start_successor(TreeHead(size, "0" * 64))
+    assert list_checks(site.run_audit().violations) == checks

@@ -348,3 +348,24 @@ async def test_delivery_that_is_about_to_resume_does_not_run_on_a_discarded_stat
     await wait_until(lambda: not leader.is_running or leader.program.is_ready())
     assert leader.is_running
     assert log._replica.node.collect_metrics()["raft_rebuilds_total"] == 1
+
+
+@simulate_site()
+async def test_successor_names_the_size_that_standard_witnesses_claim(site):
+    witnesses = tuple(replace(each, is_standard=True) for each in site.keys.ledger.chain.roster.witnesses)
+    roster = site.keys.sign_roster(witnesses=witnesses)
+    for host in site.witnesses:
+        message = AddRoster(roster_notes=(*site.keys.ledger.roster_notes, roster))
+        await call_endpoint(site.world.create_client("operator"), host.url, ADD_ROSTER, message, 5)
+    await site.call_gate("owner", CHANGE_ROSTER, RosterChange(roster=roster))
+    await site.release_window(1)
+    backups = [host.drive.take_backup() for host in site.gates]
+    for host in site.shards:
+        host.kill_process()
+    assert list_statuses(await site.release_window()) == ["logged"] * 2
+    witnessed_size = site.find_leader().program.log.get_last_witnessed().size
+    await site.restore_gates(backups)
+    for host in site.shards:
+        host.start_process()
+    reply = await site.call_gate("owner", gate.RECOVER, Empty())
+    assert (reply.last_witnessed.size, reply.last_witnessed.root) == (witnessed_size, "0" * 64)

@@ -9,7 +9,7 @@ from egressgate.audit.checks.log_copy import Copy, LogCopy, LogHistory, SiteCopy
 from egressgate.audit.checks.receipts import ReceiptIndex
 from egressgate.audit.findings import Assessment, Finding
 from egressgate.ledger.period import Period, compute_period_bounds, convert_to_date
-from egressgate.ledger.roster import Roster, TreeHead
+from egressgate.ledger.roster import UNKNOWN_ROOT, Roster, TreeHead
 from egressgate.privacy.accounting import compute_epsilon, compute_rho_cap
 
 
@@ -150,7 +150,7 @@ def list_lost_generations(history: SiteHistory) -> list[int]:
     return [
         generation
         for generation, head in find_final_heads(history).items()
-        if history.get_size(generation) < head.size or not _has_head(history, generation, head)
+        if history.get_size(generation) < head.size or not _has_final_head(history, generation, head)
     ]
 
 
@@ -162,7 +162,7 @@ def assess_recoveries(history: LogHistory[Copy]) -> Assessment:
         lost = f"; its last {head.size - size} entries are lost" if size < head.size else ""
         detail = f"the owner ended generation {generation} of the {history.name} log at size {head.size}"
         assessment.warnings.append(Finding("successor-log", detail + lost))
-        if size > head.size or (size == head.size and not _has_head(history, generation, head)):
+        if size > head.size or (size == head.size and not _has_final_head(history, generation, head)):
             detail = f"generation {generation} did not end at its witnessed checkpoint of size {size}"
             assessment.violations.append(Finding("last-witnessed", detail))
     for generation, log in history.copies.items():
@@ -200,6 +200,13 @@ def _list_overrides(log: LogCopy[State]) -> list[tuple[int, Roster, TreeHead]]:
         for epoch, index in sorted(first_indexes.items())
         if index > 0 and (head := rosters[epoch].last_witnessed) is not None
     ]
+
+
+def _has_final_head(history: LogHistory[Copy], generation: int, head: TreeHead) -> bool:
+    if head.size and head.root == UNKNOWN_ROOT:
+        rosters = history.copies[generation].state.list_active_rosters()
+        return any(witness.is_standard for roster in rosters for witness in roster.witnesses)
+    return _has_head(history, generation, head)
 
 
 def _has_head(history: LogHistory[Copy], generation: int, head: TreeHead) -> bool:
