@@ -199,3 +199,9 @@ def test_invalid_options_create_nothing(tmp_path, arguments):
     result = run_cli("cluster", "up", "--dir", tmp_path / "run", *arguments, "--json", expected_exit_code=2)
     assert result.json["error"]["code"] == "bad-input"
     assert not (tmp_path / "run").exists()
+
+
+def test_concurrent_starts_leave_every_node_running(directory):
+    with ThreadPoolExecutor(2) as pool:
+        list(pool.map(lambda _: run_cli("cluster", "up", "--dir", directory, "--sites", 1), range(2)))
+    assert all(node["pid"] for node in read_status(RunningCluster(directory)).values())

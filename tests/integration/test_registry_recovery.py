@@ -12,7 +12,7 @@ from egressgate.aggregator.config import OperatorConfig
 from egressgate.aggregator.registry import load_enrolments
 from egressgate.cluster.clock import get_shared_clock_file
 from egressgate.owner.files import write_json_file
-from egressgate.provision.enrolment import EnrolmentRequest
+from egressgate.provision.enrolment import EnrolmentRequest, verify_response
 from egressgate.provision.layout import SiteLayout
 from egressgate.provision.site import initialize_site, join_site
 from egressgate.provision.vendor import add_shard, enrol_site, enrol_sites, load_vendor_record
@@ -141,3 +141,10 @@ def test_site_on_a_new_shard_sees_the_earlier_proposal(cluster, tmp_path):
         join_site(site_directory, response, vendor_key, BUDGET, LOAD_PLAN, clock_file)
         serve_nodes("gate", site_directory.glob("gate-*/node.toml"))
         assert digest in str(cluster.run_as("owner", "policy", "review-proposal", site="late"))
+
+
+def test_enrolment_avoids_an_unused_shard_that_does_not_reply(cluster):
+    add_shard(cluster.operator_config, allocate_addresses(3))
+    response, _ = enrol_site(cluster.operator_config, REQUEST, None, timeout_seconds=30)
+    vendor_key = load_config(cluster.operator_config, OperatorConfig).vendor_key
+    assert verify_response(response, vendor_key)[1].mirror.shard == "shard-0"

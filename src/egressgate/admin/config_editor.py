@@ -23,13 +23,13 @@ class ConfigEditor:
             self._documents[path] = text, tomlkit.parse(text)
         return self._documents[path][1]
 
+    def list_changed_files(self) -> list[Path]:
+        return [path for path, (text, document) in self._documents.items() if document.as_string() != text]
+
     def write_changes(self) -> list[Path]:
         """Write the documents that were changed, and return their paths."""
-        changed_files = []
-        for path, (original_text, document) in self._documents.items():
-            if (text := document.as_string()) != original_text:
-                write_file(path, text.encode(), is_secret=True)
-                changed_files.append(path)
+        for path in (changed_files := self.list_changed_files()):
+            write_file(path, self._documents[path][1].as_string().encode(), is_secret=True)
         return changed_files
 
 

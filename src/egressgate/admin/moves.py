@@ -1,7 +1,8 @@
 """Moves a node to another address. It keeps its name, its signing keys and its data."""
 
+from collections.abc import Callable
 from pathlib import Path
-from typing import Any
+from typing import Any, Literal
 from urllib.parse import urlsplit
 
 import msgspec
@@ -17,7 +18,7 @@ from egressgate.errors import NotFoundError, RefusedError
 from egressgate.gate.config import GateConfig
 from egressgate.modellog.config import ModelLogConfig
 from egressgate.owner.config import OwnerConfig
-from egressgate.owner.files import hold_lock, write_json_file
+from egressgate.owner.files import hold_lock, read_json_file, write_json_file
 from egressgate.provision import site
 from egressgate.provision.layout import (
     Address,
@@ -51,6 +52,16 @@ class MoveResult(msgspec.Struct, frozen=True, kw_only=True):
     needs_balancer_reload: bool
     needs_roster_update: bool  # The roster of the organisation's own log has the old address, unforwarded.
     direct_sites: list[str]  # They keep the old address.
+    needs_certificate: bool  # Another authority issued the node's certificate, which is unchanged.
+
+
+class _UnfinishedMove(msgspec.Struct, frozen=True, kw_only=True):
+    """What a repeated call can no longer derive from the files that an interrupted one changed."""
+
+    format: Literal[1] = 1
+    old_address: Address
+    changed_files: tuple[str, ...] = ()  # Relative to the organisation's directory.
+    retirement_code: str | None = None
 
 
 def move_node(
@@ -60,10 +71,12 @@ def move_node(
     retirement_code: str | None,
     *,
     allows_direct_sites: bool = False,
+    finish_move: Callable[[], None] = lambda: None,
 ) -> MoveResult:
     """Change the files of the organisation whose `owner.toml` or `operator.toml` is `config_file`.
 
-    `retirement_code` is None only if the disk of the node's old machine is destroyed.
+    `retirement_code` is None only if the disk of the node's old machine is destroyed. `finish_move` is the
+    caller's last step, which runs under the lock and is repeated after an interruption.
     """
     chain = RosterEditor(config_file).read_archived_chain()
     mirror = chain.enrolment.mirror
@@ -84,32 +97,56 @@ def move_node(
                 f"and keep its old address; forward {old.address.format_socket(0)} to "
                 f"{address.format_socket(0)} with DNS or a TCP proxy, and pass --allow-direct-sites"
             )
-        check_retirement(old, old_tls, retirement_code)
+        is_built_in = certificates.is_issued_by(organisation.authority, old_tls.certificate_file)
+        move_file = organisation.log_directory / f"unfinished-move-{old.directory_name}.json"
+        move = (
+            read_json_file(move_file, _UnfinishedMove)
+            if move_file.exists()
+            else _UnfinishedMove(old_address=old.address)
+        )
+        if retirement_code is None or (retirement_code, address) != (move.retirement_code, old.address):
+            check_retirement(old, old_tls, retirement_code)
 
         # 2. Write the configurations, and then the layout. After a crash, the same call repeats the edits.
         editor = ConfigEditor()
-        _edit_own_config(editor, organisation, old, new)
+        _edit_own_config(editor, organisation, old, new, is_built_in=is_built_in)
         _edit_node_configs(editor, organisation, old, new)
         if isinstance(layout, VendorLayout):
             operator = editor.open_document(config_file, OperatorConfig)
             _edit_client_config(operator, old, new)
             if not direct_sites:
                 replace_items(operator.get("other_witness_urls", []), {old.address.url: new.url})
-            changed_files = write_vendor_layout(config_file, layout, editor)
         else:
-            changed_files = _write_site_layout(config_file, layout, editor, old, new)
+            _edit_site_clients(config_file, editor, old, new)
+        names = (str(path.relative_to(organisation.directory)) for path in editor.list_changed_files())
+        move = replace(move, changed_files=(*move.changed_files, *names), retirement_code=retirement_code)
+        write_json_file(move_file, move)
+        changed_files = [organisation.directory / name for name in move.changed_files]
+        if isinstance(layout, VendorLayout):
+            changed_files += write_vendor_layout(config_file, layout, editor)
+        else:
+            editor.write_changes()
+            _write_site_layout(organisation.directory, layout, new)
 
         # 3. The new TLS key is last, because it invalidates `retirement_code`.
-        _issue_certificate(organisation, new, old_tls, keeps_old_hosts=bool(direct_sites))
+        if is_built_in:
+            _issue_certificate(organisation, new, old_tls, keeps_old_hosts=bool(direct_sites))
+        finish_move()
+        move_file.unlink()
     return MoveResult(
         node=new.name,
-        old_address=old.address.format_socket(0),
+        old_address=move.old_address.format_socket(0),
         address=address.format_socket(0),
         directory=organisation.directory / new.directory_name,
-        changed_files=[path for path in changed_files if path != organisation.get_config_file(new)],
+        changed_files=[
+            path for path in dict.fromkeys(changed_files) if path != organisation.get_config_file(new)
+        ],
         needs_balancer_reload=new.public_url is not None,
-        needs_roster_update=address != old.address and old.address.url in roster_urls and not direct_sites,
+        needs_roster_update=address != move.old_address
+        and move.old_address.url in roster_urls
+        and not direct_sites,
         direct_sites=direct_sites,
+        needs_certificate=not is_built_in,
     )
 
 
@@ -138,7 +175,7 @@ def _replace_address(
 
 
 def _edit_own_config(
-    editor: ConfigEditor, organisation: Organisation, old: NodeLayout, new: NodeLayout
+    editor: ConfigEditor, organisation: Organisation, old: NodeLayout, new: NodeLayout, *, is_built_in: bool
 ) -> None:
     """Change the host and the port of each listening address, where they came from the old address."""
     document = editor.open_document(organisation.get_config_file(new), _CONFIG_TYPES[new.role])
@@ -153,8 +190,9 @@ def _edit_own_config(
             host = new.address.host if host == old.address.host.lower() != shared_host else host
             port = new.address.port + port_offset if port == old.address.port + port_offset else port
             document[key] = format_address(host, port)
-    document["tls"]["certificate_file"] = f"tls/{certificates.CERTIFICATE_FILE_NAME}"
-    document["tls"]["key_file"] = f"tls/{certificates.KEY_FILE_NAME}"
+    if is_built_in:
+        document["tls"]["certificate_file"] = f"tls/{certificates.CERTIFICATE_FILE_NAME}"
+        document["tls"]["key_file"] = f"tls/{certificates.KEY_FILE_NAME}"
 
 
 def _edit_node_configs(
@@ -187,9 +225,7 @@ def _edit_direct_hosts(document: dict[str, Any], old: NodeLayout, new: NodeLayou
         add_item(outbound, "direct_hosts", str(urlsplit(new.url).hostname))
 
 
-def _write_site_layout(
-    config_file: Path, layout: SiteLayout, editor: ConfigEditor, old: NodeLayout, new: NodeLayout
-) -> list[Path]:
+def _edit_site_clients(config_file: Path, editor: ConfigEditor, old: NodeLayout, new: NodeLayout) -> None:
     directory = config_file.parent
     for path, config_type in (
         (config_file, OwnerConfig),
@@ -198,12 +234,13 @@ def _write_site_layout(
     ):
         if path.exists():
             _edit_client_config(editor.open_document(path, config_type), old, new)
-    changed_files = editor.write_changes()
+
+
+def _write_site_layout(directory: Path, layout: SiteLayout, new: NodeLayout) -> None:
     record = replace(site.load_site_record(directory), layout=layout)
     if record.witness is not None and new.role == "witness":
         record = replace(record, witness=replace(record.witness, url=new.url))
     write_json_file(directory / site.SITE_FILE_NAME, record)
-    return changed_files
 
 
 def _issue_certificate(

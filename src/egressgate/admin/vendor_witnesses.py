@@ -55,21 +55,25 @@ def add_witness_group(config_file: Path, addresses: Sequence[Address]) -> tuple[
 def replace_witness(config_file: Path, name: str, address: Address) -> MoveResult:
     """Give the lost witness `name` a new key, certificate and address. It keeps its name and public URL."""
     directory = config_file.parent
-    _find_witness(load_vendor_record(directory).layout, name)
-    result = move_node(config_file, name, address, None, allows_direct_sites=True)
-    with hold_lock(directory / "lock"):
+    group_index, _ = _find_witness(load_vendor_record(directory).layout, name)
+
+    def replace_key() -> None:
         record = load_vendor_record(directory)
-        group_index, node = _find_witness(record.layout, name)
-        if (data_directory := result.directory / DATA_DIRECTORY_NAME).exists():  # It is bound to the old key.
+        _, node = _find_witness(record.layout, name)
+        if (
+            data_directory := directory / node.directory_name / DATA_DIRECTORY_NAME
+        ).exists():  # It is bound to the old key.
             data_directory.rename(directory / f"{name}-replaced-data-{secrets.token_hex(4)}")
         vendor = Organisation(directory, record.layout)
         vendor.get_witness_key_file(node).unlink(missing_ok=True)
-        successor = vendor.create_witness(node, is_mandatory=False)
+        successor = vendor.create_witness_key(node, is_mandatory=False)
         groups = tuple(
             tuple(successor if witness.url == node.url else witness for witness in group)
             for group in record.witness_groups
         )
         write_vendor_record(directory, replace(record, witness_groups=groups))
+
+    result = move_node(config_file, name, address, None, allows_direct_sites=True, finish_move=replace_key)
     return replace(result, needs_roster_update=group_index == 0, direct_sites=[])
 
 

@@ -33,6 +33,7 @@ class RegistryRepair(msgspec.Struct, frozen=True, kw_only=True):
     # A version lists them, and neither the registry nor a mirror has their enrolment.
     unrecovered_sites: list[str] = []
     shards_without_proposal: list[str] = []  # They are unused, and did not reply.
+    unreachable_shards: list[str] = []  # They are unused, and get no new site by default.
     next_slot: int = 0  # Above every slot that the registry or the services know.
 
 
@@ -82,10 +83,9 @@ async def rebuild_registry(
             get_enrolment_path(config.registry_directory, enrolment.site), notes[enrolment.origin].encode()
         )
 
-    shards_without_proposal = []
+    pairs = list(zip(config.shards, inventories, strict=True))
+    unreachable_shards = [shard.shard for shard, item in pairs if item is _NO_REPLY]
     if (proposal := find_newest_proposal(inventories, ProposalArchive(config).read_plan())) is not None:
-        pairs = list(zip(config.shards, inventories, strict=True))
-        shards_without_proposal = [shard.shard for shard, item in pairs if item is _NO_REPLY]
         shards = [shard for shard, item in pairs if item is not _NO_REPLY and item.proposal != proposal]
         await publish_proposal(session, shards, proposal)
     slots = [*(enrolment.slot or 0 for enrolment in candidates), *(usage.slot for usage in usages)]
@@ -94,7 +94,8 @@ async def rebuild_registry(
         moved_sites=sorted(enrolment.site for enrolment in moved),
         rejected_sites=sorted({enrolment.site for enrolment in candidates} - selected.keys()),
         unrecovered_sites=sorted({usage.site for usage in usages} - selected.keys()),
-        shards_without_proposal=shards_without_proposal,
+        shards_without_proposal=unreachable_shards if proposal is not None else [],
+        unreachable_shards=unreachable_shards,
         next_slot=max(slots, default=-1) + 1,
     )
 

@@ -68,6 +68,9 @@ def move_node(
 def describe_steps(result: moves.MoveResult, *, keeps_data: bool = True) -> str:
     data = ", and any data/ of the old machine," if keeps_data else ""
     steps = [f"Copy {result.directory}{data} to the new machine. Start the node."]
+    if result.needs_certificate:
+        host = Address.parse_text(result.address).host
+        steps.insert(0, f"Give the node a new TLS key, and a certificate for {host} from your own authority.")
     if result.needs_balancer_reload:
         steps.append(RELOAD_STEP)
     if result.direct_sites:

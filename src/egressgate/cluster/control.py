@@ -50,6 +50,7 @@ class Cluster:
         self.topology = load_topology(self.directory)
         self.nodes = self.topology.select_by_host(host)
         self._processes = ProcessTable(self.directory)
+        self._restart_lock_file = self.directory / f"restart-{host or 'all'}.lock"
 
     def get_status(self) -> list[NodeStatus]:
         leaders = probe.find_leaders(self._select_active_nodes(self.nodes))
@@ -75,14 +76,16 @@ class Cluster:
 
     def restart_nodes(self, timeout_seconds: float = DEFAULT_START_TIMEOUT_SECONDS) -> None:
         """Stop what runs, start every node, and wait until all are ready and every group has a leader."""
-        with hold_lock(self.directory / "lock"):
-            self._stop_processes()
-            self._launch_nodes(self.nodes)
-        try:
-            self.wait_until_ready(timeout_seconds)
-        except InputError:
-            self.stop_nodes()
-            raise
+        # The outer lock excludes only another restart, so nodes can still be stopped during the wait.
+        with hold_lock(self._restart_lock_file, timeout_seconds):
+            with hold_lock(self.directory / "lock"):
+                self._stop_processes()
+                self._launch_nodes(self.nodes)
+            try:
+                self.wait_until_ready(timeout_seconds)
+            except InputError:
+                self.stop_nodes()
+                raise
 
     def start_nodes(
         self, names: Collection[str], timeout_seconds: float = DEFAULT_START_TIMEOUT_SECONDS

@@ -227,6 +227,9 @@ class Organisation:
     def create_witness(self, node: NodeLayout, *, is_mandatory: bool) -> Witness:
         """Create a witness's key and certificate, and return its roster entry."""
         self.issue_node_certificate(node)
+        return self.create_witness_key(node, is_mandatory=is_mandatory)
+
+    def create_witness_key(self, node: NodeLayout, *, is_mandatory: bool) -> Witness:
         key_file = self.get_witness_key_file(node)
         key = create_key_file(key_file, f"{self.layout.name}/{node.directory_name}", KeyType.COSIGNATURE)
         return Witness(key, node.url, self.layout.name, is_mandatory)

@@ -181,7 +181,7 @@ def enrol_site(
             timeout_seconds,
         )
 
-    return enrol_sites(config_file, [request], shard, reserve_slot)[0], repair
+    return enrol_sites(config_file, [request], shard, reserve_slot, repair.unreachable_shards)[0], repair
 
 
 def repair_registry(
@@ -225,6 +225,7 @@ def enrol_sites(
     requests: Sequence[EnrolmentRequest],
     shard: str | None = None,
     reserve_slot: ReserveSlot = lambda _, min_slot: min_slot,
+    unreachable_shards: Sequence[str] = (),
 ) -> list[str]:
     """Add each site to the registry and return its signed response. A repeated request gets the same one.
 
@@ -238,7 +239,7 @@ def enrol_sites(
     with hold_lock(config_file.parent / "lock"):
         registry = _Registry(config, record.layout, shard)
         for request in requests:
-            enrolment = registry.assign_enrolment(request, reserve_slot)
+            enrolment = registry.assign_enrolment(request, reserve_slot, unreachable_shards)
             note = enrolment.sign_note(key)
             write_file(get_enrolment_path(config.registry_directory, request.site), note.encode())
             response = EnrolmentResponse(
@@ -253,7 +254,7 @@ def enrol_sites(
 
 
 class _Registry:
-    """Assigns slots in order, and each new site to the shard with the fewest sites."""
+    """Assigns slots in order, and each new site to the reachable shard with the fewest sites."""
 
     def __init__(self, config: OperatorConfig, layout: VendorLayout, shard: str | None) -> None:
         enrolments = load_enrolments(config.registry_directory, config.vendor_key)
@@ -269,7 +270,9 @@ class _Registry:
         if not self._mirrors:
             raise NotFoundError(f"the vendor has no shard named {shard}")
 
-    def assign_enrolment(self, request: EnrolmentRequest, reserve_slot: ReserveSlot) -> Enrolment:
+    def assign_enrolment(
+        self, request: EnrolmentRequest, reserve_slot: ReserveSlot, unreachable_shards: Sequence[str]
+    ) -> Enrolment:
         if (enrolment := self._enrolments.get(request.site)) is not None:
             if enrolment.owner_key != request.owner_key:
                 raise ConflictError(f"site {request.site} is already enrolled with another owner key")
@@ -279,7 +282,9 @@ class _Registry:
         origin = _generate_origin(self._vendor_name, request.site)
         if (slot := reserve_slot(origin, self._next_slot)) >= MAX_SLOT_COUNT:
             raise InputError(f"all {MAX_SLOT_COUNT} slots are assigned")
-        mirror = min(self._mirrors, key=lambda mirror: self._site_counts[mirror.shard])
+        mirror = min(
+            self._mirrors, key=lambda each: (each.shard in unreachable_shards, self._site_counts[each.shard])
+        )
         self._enrolments[request.site] = enrolment = Enrolment(
             site=request.site,
             origin=origin,

@@ -1,6 +1,7 @@
 """The files that a public URL and a move produce. No node runs."""
 
 import random
+import shutil
 from pathlib import Path
 
 import pytest
@@ -9,7 +10,9 @@ from msgspec.structs import replace
 from egressgate.admin import moves, renewal
 from egressgate.admin.public_url import set_public_url
 from egressgate.admin.retirement import NodeFilesConfig, retire_node
+from egressgate.admin.vendor_witnesses import replace_witness
 from egressgate.aggregator.config import OperatorConfig
+from egressgate.cli.node import describe_steps
 from egressgate.cluster.local import DEFAULT_PLAN
 from egressgate.cluster.provisioning import SiteDefinition, provision_cluster
 from egressgate.errors import InputError, RefusedError
@@ -21,6 +24,8 @@ from egressgate.provision.vendor import add_shard, load_vendor_record
 from egressgate.shard.config import ShardConfig
 from egressgate.transport import certificates
 from egressgate.transport.config import load_config
+from egressgate.transport.interfaces import PeerIdentity
+from tests.integration.test_interrupted_commands import iterate_kills
 from tests.support.machines import allocate_addresses
 
 PUBLIC_URL = "https://gate.vendor.example"
@@ -193,3 +198,35 @@ def test_interrupted_moves_can_be_repeated_and_leave_every_file_consistent(
             assert config == replace(config, **vendor.build_node_fields(node, members))
             assert certificates.read_host_names(config.tls.certificate_file) == [node.address.host]
             assert config.listen in (vendor.directory / "balancer/upstreams.conf").read_text()
+
+
+@pytest.mark.parametrize("is_replacement", [False, True])
+def test_move_that_is_repeated_after_a_kill_reports_every_step(tmp_path: Path, is_replacement: bool) -> None:
+    directory = provision_directories(tmp_path, PUBLIC_URL)[0].parent
+    code, (address,) = retire_in_directory(directory / "operator.toml", "shard-0-0"), allocate_addresses(15)
+    shutil.copytree(directory, tmp_path / "backup")
+
+    def run_move() -> moves.MoveResult:
+        if is_replacement:
+            return replace_witness(directory / "operator.toml", "witness-0", address)
+        return moves.move_node(directory / "operator.toml", "shard-0-0", address, code)
+
+    def restore_directory() -> None:
+        shutil.rmtree(directory)
+        shutil.copytree(tmp_path / "backup", directory)
+
+    expected = run_move()
+    restore_directory()
+    for _ in iterate_kills(run_move):
+        assert run_move() == expected
+        restore_directory()
+
+
+def test_move_keeps_the_tls_files_of_another_authority(tmp_path: Path) -> None:
+    _, config_file = provision_directories(tmp_path, None)
+    directory, identity = config_file.parent / "gate-1/tls", PeerIdentity("gate", "acme-gate-1")
+    certificates.issue_tls_files(certificates.create_authority("other"), directory, identity, ["127.0.0.22"])
+    files = read_files(directory)
+    result = moves.move_node(config_file, "gate-1", allocate_addresses(25)[0], None)
+    assert read_files(directory) == files
+    assert "certificate for 127.0.0.25" in describe_steps(result)
