@@ -109,7 +109,10 @@ class OperatorEndpoints:
         snapshots, sites = await self._confirm_sites(request.origins), []
         for origin in request.origins:
             mirrors = (snapshots.get(origin) or self._store.get_snapshot(origin)).list_site_mirrors()
-            status = await build_window_status(self._replica, mirrors, request.window)
+            if origin in snapshots:
+                status = await build_window_status(self._replica, mirrors, request.window)
+            else:  # This replica's branch may be dropped, so only the evidence is reported.
+                status = vendor.WindowStatus(state="missing")
             conflicts = [conflict for mirror in mirrors for conflict in self._list_conflicts(mirror.origin)]
             sites.append(replace(status, conflicts=conflicts[-MAX_CONFLICT_COUNT:]))
         return vendor.WindowStatuses(sites=sites)

@@ -1,13 +1,15 @@
 """What one site stores must not make a frame between replicas, or a reply to the operator, too large."""
 
 import asyncio
+import contextlib
 from unittest import mock
 
 import pytest
 
 from egressgate.api import vendor as vendor_api
-from egressgate.errors import VerificationError
+from egressgate.errors import UnavailableError, VerificationError
 from egressgate.shard import operator_endpoints, site_endpoints
+from egressgate.shard.quorum import DivergedError
 from egressgate.shard.snapshot import MAX_EVIDENCE_BYTES
 from egressgate.shard.store import MAX_CONFLICT_COUNT
 from egressgate.tlog.note import NoteSignature, parse_note
@@ -15,7 +17,7 @@ from egressgate.transport.interfaces import PeerIdentity
 from egressgate.transport.rpc import call_endpoint
 from tests.support.site_log import START_DATE
 from tests.unit.aggregator.vendor import simulate_vendor
-from tests.unit.shard.test_endpoints import fork_log
+from tests.unit.shard.test_endpoints import append_update, fork_log
 
 
 async def call_as_operator(vendor, endpoint, message):
@@ -65,3 +67,30 @@ async def test_long_roster_chains_are_refused_and_hide_no_other_site(vendor):
         pytest.raises(VerificationError, match="roster-size"),
     ):
         await vendor.deliver_log(site)
+
+
+@simulate_vendor(site_count=2)
+async def test_status_shows_no_unconfirmed_branch_and_hides_no_other_site(vendor):
+    origins = [site.ledger.chain.enrolment.origin for site in vendor.sites]
+    for site in vendor.sites:
+        append_update(site)
+        await vendor.deliver_log(site)
+    replica = vendor.shards[0][0].program.replica
+    results = [DivergedError("conflicting branches"), await replica.confirm_state(origins[1])]
+    request = vendor_api.StatusRequest(origins=origins, window=START_DATE)
+    with mock.patch.object(replica, "confirm_state", mock.AsyncMock(side_effect=results)):
+        diverged, other = (await call_as_operator(vendor, vendor_api.READ_WINDOW_STATUS, request)).sites
+    assert (diverged.state, diverged.delivered_count, other.state) == ("missing", 0, "delivered")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a reply cannot mark one site as unavailable")
+@simulate_vendor()
+async def test_read_of_a_diverged_site_has_its_log_or_fails(vendor):
+    await vendor.deliver_log(site := vendor.sites[0])
+    request = vendor_api.SitesRequest(origins=[site.ledger.chain.enrolment.origin])
+    replica, error = vendor.shards[0][0].program.replica, DivergedError("conflicting branches")
+    with (
+        mock.patch.object(replica, "confirm_state", side_effect=error),
+        contextlib.suppress(UnavailableError),
+    ):
+        assert (await call_as_operator(vendor, vendor_api.READ_MIRRORED_LOGS, request)).logs
