@@ -1,7 +1,9 @@
 """An Arrow file is read in slices, and its writer can change it at any time."""
 
 import random
+import struct
 from collections.abc import Callable
+from decimal import Decimal
 from pathlib import Path
 from typing import Any
 from unittest import mock
@@ -13,6 +15,8 @@ from pyarrow import feather
 from egressgate.errors import FileChangedError, InputError
 from egressgate.privacy.plan import Plan, Query, encode_plan
 from egressgate.releaser.readers import arrow
+from egressgate.releaser.readers.arrow_schema import MESSAGE_HEADER, SCHEMA_FIELDS
+from egressgate.releaser.readers.flatbuffers import FlatBufferTable
 from egressgate.releaser.readers.workers import Workers
 from egressgate.releaser.sources.files import find_outcome_files
 from egressgate.releaser.sums.layout import compile_layout
@@ -173,3 +177,51 @@ def test_view_of_a_null_text_is_not_used(tmp_path: Path) -> None:
     units = pa.Array.from_buffers(pa.string_view(), 2, [validity, views, data])
     feather.write_feather(pa.table({"unit": units, "x": [[1, 2]] * 2}), tmp_path / "a.arrow")
     assert compute_totals(PLAN, tmp_path).diagnostics.queries["v"].unit_count == 1
+
+
+def encode_big_endian_stream(column: pa.Array, buffer_widths: list[int]) -> bytes:
+    """`buffer_widths` has the size of a number in each buffer, with those of any dictionary last."""
+    with pa.ipc.new_stream(sink := pa.BufferOutputStream(), pa.schema({"unit": column.type})) as writer:
+        writer.write_batch(pa.record_batch({"unit": column}))
+    schema_message, *messages = pa.ipc.MessageReader.open_stream(sink.getvalue())
+    metadata = bytearray(schema_message.metadata)
+    # Append a vtable for the Schema table, and after it the value of its endianness field.
+    table, end = FlatBufferTable(bytes(metadata)).read_table(MESSAGE_HEADER), len(metadata)
+    start = table._offset
+    metadata += struct.pack("<4Hq", 8, 8, end + 8 - start, table.find_field(SCHEMA_FIELDS) - start, 1)
+    struct.pack_into("<i", metadata, start, start - end)
+    content = b"".join(message.serialize() for message in messages)
+    buffers = column.buffers() + (column.dictionary.buffers() if hasattr(column, "dictionary") else [])
+    for data, width in zip(map(bytes, filter(None, buffers)), buffer_widths, strict=True):
+        numbers = (data[offset : offset + width] for offset in range(0, len(data), width))
+        content = content.replace(data, b"".join(number[::-1] for number in numbers))
+    return struct.pack("<ii", -1, len(metadata)) + metadata + content + struct.pack("<ii", -1, 0)
+
+
+@pytest.mark.parametrize(
+    ("column", "buffer_widths"),
+    [
+        (pa.array(KEYS, pa.large_string()), [8, 1]),
+        (pa.array(KEYS, pa.dictionary(pa.int16(), pa.string())), [2, 4, 1]),
+        (pa.array([[0.5, 3], None, [7]] * 9, pa.list_(pa.float32())), [1, 4, 4]),
+        (pa.array([[5, 3], [7]] * 9, pa.list_view(pa.int64())), [4, 4, 8]),
+        (pa.array([{"a": Decimal("-7.50"), "b": True, "c": b"ab"}] * 20), [16, 1, 4, 1]),
+        (pa.array([bytes(range(16))], pa.uuid()), [1]),
+    ],
+    ids=["text", "dictionary", "list", "list view", "struct", "uuid"],
+)
+def test_big_endian_stream_has_the_rows_that_pyarrow_reads(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, column: pa.Array, buffer_widths: list[int]
+) -> None:
+    monkeypatch.setattr("egressgate.releaser.readers.base.BATCH_VALUE_COUNT", 11)
+    (path := tmp_path / "a.arrows").write_bytes(encode_big_endian_stream(column, buffer_widths))
+    assert pa.ipc.open_stream(path).read_all()["unit"].to_pylist() == column.to_pylist()
+    layout = compile_layout(encode_plan(build_plan(Query(name="q", kind="count", clip_norm=1))), frozenset())
+    batches = arrow._read_file(find_outcome_files(path)[0], layout)
+    assert pa.Table.from_batches(batches)["unit"].to_pylist() == column.to_pylist()
+
+
+def test_big_endian_text_view_is_refused_by_name(tmp_path: Path) -> None:
+    (tmp_path / "a.arrows").write_bytes(encode_big_endian_stream(pa.array(KEYS, pa.string_view()), [1, 1]))
+    with pytest.raises(InputError, match="big-endian values of type string_view"):
+        compute_totals(build_plan(Query(name="q", kind="count", clip_norm=1)), tmp_path)

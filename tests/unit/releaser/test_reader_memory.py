@@ -4,6 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from unittest import mock
 
+import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -19,8 +20,10 @@ from egressgate.releaser.readers.workers import Workers
 from egressgate.releaser.sources.files import find_outcome_files
 from egressgate.releaser.sources.local_store import LocalStore
 from egressgate.releaser.sums.accumulator import Accumulator
+from egressgate.releaser.sums.batches import encode_batch
 from egressgate.releaser.sums.keys import encode_labels
 from egressgate.releaser.sums.layout import compile_layout
+from egressgate.releaser.sums.resources import BASE_SIZE_BYTES, divide_memory, estimate_overhead
 from egressgate.releaser.totals import compute_totals
 from tests.unit.releaser.outcomes import build_plan, build_vector_plan, compute_values, write_table
 
@@ -94,10 +97,11 @@ def test_distinct_labels_of_one_unit_do_not_enlarge_or_divide_later_batches(
 
 
 @pytest.fixture(params=[False, True], ids=["local", "prefetched"])
-def choose_latency(request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyPatch) -> None:
+def choose_latency(request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyPatch) -> bool:
     monkeypatch.setattr(LocalStore, "has_latency", lambda *_: request.param)
     if request.param:
         monkeypatch.setattr("egressgate.releaser.sources.outcome_file.MAX_SMALL_FILE_SIZE_BYTES", 0)
+    return bool(request.param)
 
 
 @pytest.mark.usefixtures("choose_latency")
@@ -115,24 +119,31 @@ def test_parquet_cell_that_exceeds_the_memory_limit_is_refused_by_name(
     assert compute_values(build_vector_plan(1), tmp_path) == {"q": [1]}
 
 
-@pytest.mark.usefixtures("choose_latency")
 @pytest.mark.parametrize("version", ["1.0", "2.0"])
 @pytest.mark.parametrize("page_row_count", [2**10, 2**18])
+@pytest.mark.parametrize("compression", ["none", "snappy"])
 def test_segment_states_the_memory_of_its_pages(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, page_row_count: int, version: str
+    tmp_path: Path,
+    monkeypatch: pytest.MonkeyPatch,
+    page_row_count: int,
+    version: str,
+    compression: str,
+    choose_latency: bool,
 ) -> None:
     monkeypatch.setattr(f"{READERS}.parquet_pages._MAX_UNSCANNED_GROUP_SIZE_BYTES", 2**20)
     options = {
         "use_dictionary": False,
-        "compression": "none",
+        "compression": compression,
         "data_page_size": 2**30,
         "data_page_version": version,
     }
+    units = np.random.default_rng(1).integers(2**63, size=2**18)  # Compression does not reduce their size.
     pq.write_table(
-        pa.table({"unit": range(2**18)}), tmp_path / "a.parquet", max_rows_per_page=page_row_count, **options
+        pa.table({"unit": units}), tmp_path / "a.parquet", max_rows_per_page=page_row_count, **options
     )
     [segment] = list_plan_segments(COUNT_PLAN, tmp_path)
-    assert segment.page_memory_bytes == pytest.approx(2 * 8 * page_row_count, rel=0.01)
+    copy_count = 1 if compression == "none" and not choose_latency else 2
+    assert segment.page_memory_bytes == pytest.approx(copy_count * 8 * page_row_count, rel=0.01)
 
 
 def test_producer_that_takes_every_slot_runs_alone() -> None:
@@ -162,3 +173,40 @@ def test_parquet_cell_that_exceeds_the_memory_limit_skips_only_its_row(
     monkeypatch.setattr(f"{READERS}.base.BASE_SIZE_BYTES", 1016 * 2**20)
     path = write_table(tmp_path / "a.parquet", {"unit": [1, 2], "x": ["a", "y" * 2**21]})
     assert compute_totals(LABEL_PLAN, path, is_unattended=True).diagnostics.queries["q"].used_row_count == 1
+
+
+_MEMORY_FAILURE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/outcome-files.md#memory")
+
+
+@_MEMORY_FAILURE
+def test_listing_of_300_000_files_and_the_sums_fit_the_limit() -> None:
+    overhead_bytes = estimate_overhead(300_000, [], page_memory_bytes=0, thread_count=1)
+    assert BASE_SIZE_BYTES + overhead_bytes + divide_memory(512, 1, overhead_bytes).sums_bytes <= 512 * 2**20
+
+
+@pytest.mark.parametrize("label_size_bytes", [2**12, pytest.param(2**16, marks=_MEMORY_FAILURE)])
+def test_unit_labels_that_exceed_the_limit_need_another_pass(label_size_bytes: int) -> None:
+    layout = compile_layout(encode_plan(COUNT_PLAN), frozenset())
+    labels = [str(index).rjust(label_size_bytes, "y") for index in range(2**22 // label_size_bytes)]
+    accumulator = Accumulator(layout, shard_count=1, memory_limit_bytes=2**20)
+    accumulator.add_batch(encode_batch({"unit": pa.array(labels)}, layout))
+    assert accumulator.finish_pass()
+
+
+@_MEMORY_FAILURE
+def test_arrow_segment_states_the_memory_of_its_dictionary(tmp_path: Path) -> None:
+    path = write_table(tmp_path / "a.arrow", {"unit": pa.array(["y" * 2**21]).dictionary_encode()})
+    [segment] = list_plan_segments(COUNT_PLAN, path)
+    assert segment.page_memory_bytes >= 2**21
+
+
+@pytest.mark.parametrize("null_count", [0, pytest.param(2**11, marks=_MEMORY_FAILURE)])
+def test_segment_states_the_memory_of_a_huge_vector_beside_null_vectors(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, null_count: int
+) -> None:
+    monkeypatch.setattr(f"{READERS}.parquet_pages._MAX_UNSCANNED_GROUP_SIZE_BYTES", 2**20)
+    vector = pa.ListArray.from_arrays([0, 2**21], pa.repeat(0, 2**21))
+    cells = pa.concat_arrays([vector, pa.nulls(null_count, vector.type)])
+    path = write_table(tmp_path / "a.parquet", {"unit": range(len(cells)), "x": cells})
+    [segment] = list_plan_segments(build_vector_plan(2**10), path)
+    assert segment.page_memory_bytes >= vector.nbytes

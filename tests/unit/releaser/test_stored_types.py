@@ -51,6 +51,20 @@ def test_range_index_of_pandas_is_a_column_only_of_the_table_that_it_describes(
             compute_totals(COUNT_PLAN, tmp_path)
 
 
+@pytest.mark.parametrize("file_format", ["parquet", "arrow"])
+@pytest.mark.parametrize("row_counts", [(1, 2), (3, 3)])
+def test_partition_takes_precedence_over_a_range_index_of_its_name(
+    tmp_path: Path, file_format: str, row_counts: tuple[int, int]
+) -> None:
+    index = {"kind": "range", "name": "unit", "start": 0, "stop": 3, "step": 1}
+    metadata = {"pandas": json.dumps({"index_columns": [index]})}
+    (tmp_path / "Unit=7").mkdir()
+    for part, row_count in enumerate(row_counts):
+        table = pa.table({"x": [part] * row_count}, metadata=metadata)
+        write_table(tmp_path / f"Unit=7/{part}.{file_format}", table)
+    assert compute_values(COUNT_PLAN, tmp_path) == {"q": [1]}
+
+
 def test_dictionaries_may_outgrow_their_index_type_in_one_row_group(tmp_path: Path) -> None:
     units, data_type = list(map(str, range(200))), pa.dictionary(pa.int8(), pa.string())
     write_table(tmp_path / "a.parquet", {"unit": pa.chunked_array([units[:100], units[100:]], data_type)})

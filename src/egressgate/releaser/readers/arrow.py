@@ -72,11 +72,11 @@ def _read_file(file: OutcomeFile, layout: Layout) -> Iterator[pa.RecordBatch | A
 
 def read_batches(content: FileRange, file: OutcomeFile, layout: Layout) -> Iterator[pa.RecordBatch | Anomaly]:
     """Yield validated batches whose column names are normalized, and an anomaly for each oversized row."""
-    schema, field_tables, messages = read_messages(content)
+    schema, field_tables, is_big_endian, messages = read_messages(content)
     if isinstance(content.source, pa.PythonFile):
         messages = (_download_body(message, layout) for message in messages)
-    fields = list(map(describe_field, schema.types, field_tables))
-    index_columns = find_index_columns((schema.metadata or {}).get(METADATA_KEY), schema.names, layout)
+    fields = list(map(partial(describe_field, is_big_endian), schema.types, field_tables))
+    index_columns = find_index_columns((schema.metadata or {}).get(METADATA_KEY), schema.names, file, layout)
     names = [normalize_label(name) for name in schema.names]
     used_fields = (field for name, field in zip(names, fields, strict=True) if name in layout.column_names)
     first_row = 0

@@ -6,7 +6,7 @@ kills the process (journal/bug-k16_truncated_arrow_file_sigbus.md).
 
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
-from functools import cached_property
+from functools import cached_property, partial
 from typing import NamedTuple
 
 import pyarrow as pa
@@ -36,6 +36,7 @@ _OFFSET_TYPES = {data_type.id: offset_type for data_type, offset_type in TEXT_OF
     pa.map_(pa.int8(), pa.null()).id: pa.int32(),
     pa.large_list(pa.null()).id: pa.int64(),
 }
+_VIEW_OFFSET_TYPES = {pa.ListViewType: pa.int32(), pa.LargeListViewType: pa.int64()}
 _SKIP_SIZE_BYTES = 2**20
 _VALUE_SIZE_BYTES = 8  # Any number may become a float64.
 _COUNT_MESSAGE = "a record batch does not have the arrays that the schema states"
@@ -47,13 +48,14 @@ class Field(NamedTuple):
     data_type: pa.DataType
     dictionary_id: int | None
     children: list["Field"]
+    is_big_endian: bool
 
     @property
     def storage_type(self) -> pa.DataType:
         return getattr(self.data_type, "storage_type", self.data_type)
 
     def get_value_field(self) -> "Field":
-        return Field(self.storage_type.value_type, None, self.children)
+        return self._replace(data_type=self.storage_type.value_type, dictionary_id=None)
 
     def list_dictionary_fields(self) -> Iterator["Field"]:
         if self.dictionary_id is not None:
@@ -62,9 +64,9 @@ class Field(NamedTuple):
             yield from child.list_dictionary_fields()
 
 
-def describe_field(data_type: pa.DataType, table: FlatBufferTable) -> Field:
+def describe_field(is_big_endian: bool, data_type: pa.DataType, table: FlatBufferTable) -> Field:
     """`table` is the field in the schema's metadata, which alone has its dictionary's ID."""
-    field = value_field = Field(data_type, None, [])
+    field = value_field = Field(data_type, None, [], is_big_endian)
     if table.find_field(FIELD_DICTIONARY):
         field = field._replace(
             dictionary_id=table.read_table(FIELD_DICTIONARY).read_integer(_ENCODING_ID, "<q")
@@ -72,7 +74,8 @@ def describe_field(data_type: pa.DataType, table: FlatBufferTable) -> Field:
         value_field = field.get_value_field()
     value_type = value_field.storage_type
     child_types = (value_type.field(index).type for index in range(value_type.num_fields))
-    return field._replace(children=list(map(describe_field, child_types, table.read_tables(FIELD_CHILDREN))))
+    children = map(partial(describe_field, is_big_endian), child_types, table.read_tables(FIELD_CHILDREN))
+    return field._replace(children=list(children))
 
 
 class _BufferReader:
@@ -201,7 +204,7 @@ class ColumnReader:
     @property
     def _is_view(self) -> bool:
         data_type = self.field.storage_type
-        return data_type.has_variadic_buffers or isinstance(data_type, pa.ListViewType | pa.LargeListViewType)
+        return data_type.has_variadic_buffers or type(data_type) in _VIEW_OFFSET_TYPES
 
     @cached_property
     def _buffers(self) -> list[_BufferReader]:
@@ -217,9 +220,13 @@ class ColumnReader:
         """Any row may refer to any of the values, so all are read."""
         self._check_size()
         data_type, children = self.field.storage_type, [child.read_all_rows() for child in self.children]
+        item_type = _VIEW_OFFSET_TYPES.get(type(data_type), data_type)
         buffers = [
             self._read_validity(0, self.length),
-            *(buffer.read_range(0, buffer.size_bytes) for buffer in self._buffers[1:]),
+            *(
+                self._convert_byte_order(each.read_range(0, each.size_bytes), item_type)
+                for each in self._buffers[1:]
+            ),
         ]
         data_type = replace_value_type(data_type, children[0].type) if children else data_type
         views = pa.Array.from_buffers(data_type, self.length, buffers, children=children)
@@ -249,9 +256,8 @@ class ColumnReader:
         elif pa.types.is_boolean(data_type):
             buffers.append(_read_bits(self._buffers[1], start, end))
         elif data_type.num_buffers > 1:
-            buffers.append(
-                self._buffers[1].read_range(start * data_type.byte_width, end * data_type.byte_width)
-            )
+            values = self._buffers[1].read_range(start * data_type.byte_width, end * data_type.byte_width)
+            buffers.append(self._convert_byte_order(values, data_type))
         if self.field.dictionary_id is not None:
             indexes = pa.Array.from_buffers(data_type.index_type, end - start, buffers)
             return pa.DictionaryArray.from_arrays(
@@ -276,12 +282,25 @@ class ColumnReader:
         if start == end:
             return pa.py_buffer(bytes(width))  # An empty array need not have an offset.
         buffer = self._buffers[1].read_range(start * width, (end + 1) * width)
+        buffer = self._convert_byte_order(buffer, offset_type)
         if not origin:
             return buffer
         import pyarrow.compute as pc  # It takes 30 ms to import, and small batches do not need it.
 
         offsets = pa.Array.from_buffers(offset_type, end + 1 - start, [None, buffer])
         return pc.subtract(offsets, pa.scalar(origin, offset_type)).buffers()[1]
+
+    def _convert_byte_order(self, buffer: pa.Buffer, item_type: pa.DataType) -> pa.Buffer:
+        """Return the items of `buffer` as little-endian."""
+        if not self.field.is_big_endian or type(item_type) is pa.FixedSizeBinaryType:  # Decimals subclass it.
+            return buffer
+        if item_type.has_variadic_buffers or pa.types.is_interval(item_type):  # An item has several numbers.
+            raise InputError(f"big-endian values of type {item_type} cannot be read; write them as Parquet")
+        import pyarrow.compute as pc
+
+        width = item_type.byte_width
+        items = pa.Array.from_buffers(pa.binary(width), buffer.size // width, [None, buffer])
+        return pc.binary_reverse(items.cast(pa.large_binary())).buffers()[2]
 
 
 def _read_bits(buffer: _BufferReader, start: int, end: int) -> pa.Buffer:

@@ -62,8 +62,8 @@ def read_exactly(stream: pa.NativeFile, size_bytes: int) -> pa.Buffer:
     return buffer
 
 
-def read_messages(content: FileRange) -> tuple[pa.Schema, list[FlatBufferTable], Iterator[IpcMessage]]:
-    """Return the schema, its Field tables and the other messages."""
+def read_messages(content: FileRange) -> tuple[pa.Schema, list[FlatBufferTable], bool, Iterator[IpcMessage]]:
+    """Return the schema, its Field tables, whether the buffers are big-endian, and the other messages."""
     if content.read_bytes(0, len(FILE_MAGIC)) == FILE_MAGIC:
         footer_end = content.size_bytes - _TRAILER.size
         size_bytes, magic = _TRAILER.unpack(content.read_bytes(footer_end, _TRAILER.size))
@@ -79,9 +79,8 @@ def read_messages(content: FileRange) -> tuple[pa.Schema, list[FlatBufferTable],
             FlatBufferTable(metadata).read_table(MESSAGE_HEADER),
         )
         messages = _iterate_stream(content, offset)
-    if schema_table.read_integer(_SCHEMA_ENDIANNESS, "<h"):
-        raise InputError("the Arrow data is big-endian; write it as little-endian, or as Parquet")
-    return schema, schema_table.read_tables(SCHEMA_FIELDS), messages
+    is_big_endian = bool(schema_table.read_integer(_SCHEMA_ENDIANNESS, "<h"))
+    return schema, schema_table.read_tables(SCHEMA_FIELDS), is_big_endian, messages
 
 
 def _iterate_blocks(content: FileRange, footer: FlatBufferTable) -> Iterator[IpcMessage]:

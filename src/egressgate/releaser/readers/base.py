@@ -77,14 +77,15 @@ def check_decoded_size(description: str, size_bytes: int, layout: Layout) -> Non
 
 
 def find_index_columns(
-    pandas_metadata: bytes | None, file_column_names: Sequence[str], layout: Layout
+    pandas_metadata: bytes | None, file_column_names: Sequence[str], file: OutcomeFile, layout: Layout
 ) -> dict[str, range]:
-    """Return the plan's columns that the file has only as a range, by normalized name."""
+    """Return the plan's columns that neither a column nor a partition supplies, by normalized name."""
     ranges = ((normalize_label(name), values) for name, values in find_range_indexes(pandas_metadata).items())
+    stored_names = (*file_column_names, *file.partition_values)
     return {
         name: values
         for name, values in ranges
-        if name in layout.column_names and name not in map(normalize_label, file_column_names)
+        if name in layout.column_names and name not in map(normalize_label, stored_names)
     }
 
 

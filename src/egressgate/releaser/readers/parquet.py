@@ -112,7 +112,7 @@ def list_segments(file: OutcomeFile, layout: Layout) -> list[RowGroupSegment]:
 
 
 def _describe_file(schema: pa.Schema, footer: Footer, file: OutcomeFile, layout: Layout) -> _FileSchema:
-    index_columns = find_index_columns(footer.key_values.get(METADATA_KEY), schema.names, layout)
+    index_columns = find_index_columns(footer.key_values.get(METADATA_KEY), schema.names, file, layout)
     indexes = find_column_indexes([*schema.names, *index_columns], file, layout)
     fields = {name: schema[index] for name, index in indexes.items() if name not in index_columns}
     label_fields = (fields[column.name] for column in layout.label_columns if column.name in fields)
@@ -152,7 +152,9 @@ def read_small_file(file: OutcomeFile, layout: Layout, anomalies: list[Anomaly])
         if (index := table.schema.get_field_index(name)) >= 0:
             table = table.set_column(index, name, restore_type(table[index].combine_chunks(), stored_type))
     if table.num_columns < len(layout.column_names):
-        index_columns = find_index_columns(footer.key_values.get(METADATA_KEY), table.column_names, layout)
+        index_columns = find_index_columns(
+            footer.key_values.get(METADATA_KEY), table.column_names, file, layout
+        )
         check_index_columns(index_columns, footer.row_count)
         for name, column in build_index_columns(index_columns, 0, footer.row_count).items():
             table = table.append_column(name, column)

@@ -23,8 +23,8 @@ _NO_STRUCTS, _ONE_STRUCT = b"\x0c", b"\x1c"  # The headers of such lists.
 # Field ids and numbers are those of parquet.thrift.
 _FILE_ROW_COUNT, _FILE_ROW_GROUPS, _FILE_KEY_VALUES, _KEY, _VALUE = 3, 4, 5, 1, 2
 _GROUP_COLUMNS, _GROUP_ROW_COUNT, _CHUNK_METADATA = 1, 3, 3
-_TYPE, _VALUE_COUNT, _SIZE, _STORED_SIZE, _DATA_OFFSET, _DICTIONARY_OFFSET = 1, 5, 6, 7, 9, 11
-_BYTE_ARRAY = 6
+_TYPE, _CODEC, _VALUE_COUNT, _SIZE, _STORED_SIZE, _DATA_OFFSET, _DICTIONARY_OFFSET = 1, 4, 5, 6, 7, 9, 11
+_BYTE_ARRAY, _UNCOMPRESSED = 6, 0
 
 
 class ColumnChunk(NamedTuple):
@@ -34,6 +34,7 @@ class ColumnChunk(NamedTuple):
     size_bytes: int  # Without compression.
     stored: range
     data_offset: int  # Of the first page that is not a dictionary.
+    is_compressed: bool
 
 
 class RowGroup(NamedTuple):
@@ -117,5 +118,6 @@ def parse_row_group(data: bytes, leaves: Sequence[tuple[int, str]]) -> RowGroup:
         start = min(get_field(chunk, _DICTIONARY_OFFSET, int, 0) or data_offset, data_offset)
         stored = range(start, start + get_field(chunk, _STORED_SIZE, int))
         counts = get_field(chunk, _VALUE_COUNT, int), get_field(chunk, _SIZE, int)
-        chunks.append(ColumnChunk(name, chunk.get(_TYPE) == _BYTE_ARRAY, *counts, stored, data_offset))
+        is_text, is_compressed = chunk.get(_TYPE) == _BYTE_ARRAY, chunk.get(_CODEC) != _UNCOMPRESSED
+        chunks.append(ColumnChunk(name, is_text, *counts, stored, data_offset, is_compressed))
     return RowGroup(get_field(fields, _GROUP_ROW_COUNT, int), chunks)

@@ -104,7 +104,7 @@ class Forecaster:
     def forecast_memory(self, group: RowGroup) -> Forecast:
         if is_small(group.chunks):
             return Forecast()
-        memory_bytes, total_excess_count, text_sizes = 0, 0, []
+        memory_bytes, copy_size_bytes, total_excess_count, text_sizes = 0, 0, 0, []
         for chunk in sorted(group.chunks, key=lambda chunk: -chunk.size_bytes):
             lengths = (
                 column.max_length for column in self._layout.value_columns if column.name == chunk.name
@@ -118,6 +118,10 @@ class Forecaster:
                 continue
             pages, is_sample = self._list_pages(chunk)
             memory_bytes += _estimate_page_memory(chunk, pages, width, excess_count)
+            if is_sample and not chunk.is_compressed:  # Prefetched pages are copied, one at a time.
+                copy_size_bytes = max(
+                    [copy_size_bytes, *(min(page.size_bytes, chunk.size_bytes) for page in pages)]
+                )
             data_pages = [page for page in pages if not page.is_dictionary]
             if chunk.is_text and chunk.value_count == group.row_count:
                 sizes: Sequence[Page | ColumnChunk] = [chunk] if is_sample else data_pages
@@ -125,7 +129,9 @@ class Forecaster:
                 byte_offsets = list(accumulate((each.size_bytes for each in sizes), initial=0))
                 text_sizes.append(TextSizes(row_offsets, byte_offsets))
         return Forecast(
-            memory_bytes, BATCH_VALUE_COUNT * group.row_count // max(1, total_excess_count), text_sizes
+            memory_bytes + copy_size_bytes,
+            BATCH_VALUE_COUNT * group.row_count // max(1, total_excess_count),
+            text_sizes,
         )
 
     def _list_pages(self, chunk: ColumnChunk) -> tuple[list[Page], bool]:
@@ -150,7 +156,7 @@ def _estimate_page_memory(chunk: ColumnChunk, pages: list[Page], width: int, exc
         )
         return (
             size_bytes * (1 + page.is_dictionary)
-            + min(len(page.stored), len(chunk.stored))
+            + min(len(page.stored), len(chunk.stored)) * chunk.is_compressed
             + text_size_bytes * _BYTES_PER_TEXT_BYTE
             + min(page.value_count, excess_count) * _BYTES_PER_ELEMENT
         )
