@@ -28,7 +28,8 @@ class Cause(Enum):
         "a unit is a null marker such as NA, NULL or \\N; write a null as an empty CSV cell or a typed null"
     )
     ROUNDED_UNIT = (
-        "a unit is a floating-point number that may have lost digits; save units as text or integers"
+        "a unit is a floating-point number that may have lost digits; save units as text or integers, "
+        'or set unit_matching to "exact" in releaser.toml if they are exact decimals with a fraction of zeros'
     )
     NESTED_UNIT = (
         "the only row of a file has several values as its unit, so it may be a whole table; write one JSON "

@@ -192,6 +192,31 @@ def test_time_is_one_unit_in_the_spelling_of_each_exporter(
     assert count_units(tmp_path, unit_matching=unit_matching) == 3
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-timestamp_unit_splits_between_formats.md"
+)
+@pytest.mark.parametrize(
+    ("column", "name", "content"),
+    [
+        (pa.array([0.7], pa.float32()), "b.csv", "unit\n0.7\n"),
+        (pa.array([datetime.timedelta(hours=1)]), "b.csv", "unit\n0 days 01:00:00\n"),
+        (pa.array([b"\xffA"]), "b.csv", "unit\nb'\\xffA'\n"),
+        (
+            pa.array([{"t": TIMESTAMP.replace(microsecond=250_000)}]),
+            "b.jsonl",
+            '{"unit":{"t":"2027-02-10 01:02:03.25"}}\n',
+        ),
+    ],
+    ids=["fractional float32", "duration of pandas", "bytes of pandas", "nested timestamp of DuckDB"],
+)
+def test_typed_unit_equals_the_text_of_its_exporter(
+    tmp_path: Path, column: pa.Array, name: str, content: str
+) -> None:
+    write_table(tmp_path / "a.parquet", {"unit": column})
+    (tmp_path / name).write_text(content)
+    assert count_units(tmp_path, unit_matching="normalized") == 1
+
+
 def test_conversion_to_utc_agrees_with_datetime() -> None:
     generator, start = random.Random(1), datetime.datetime(1899, 1, 1, tzinfo=datetime.UTC)
     times = [start + datetime.timedelta(day, generator.randrange(86_400)) for day in range(40_000)]
@@ -212,6 +237,22 @@ def test_integer_with_a_fraction_is_rounded_only_if_a_float_can_have_its_text() 
     assert None not in read_keys(floats, "exact")
     integers = [b"1234567890123456789", b"1234567890123456800", b"9007199254740991", b"9" * 309, b"9" * 400]
     assert read_keys([integer + b".00" for integer in integers], "normalized") == integers
+
+
+def write_exact_decimals(path: Path) -> Path:
+    return write_table(path, {"unit": [Decimal(f"{10**16 + index}.00") for index in range(4)]})
+
+
+def test_refusal_of_an_exact_decimal_names_the_setting_that_accepts_it(tmp_path: Path) -> None:
+    path = write_exact_decimals(tmp_path / "a.csv")
+    with pytest.raises(InputError, match='unit_matching to "exact"'):
+        count_units(path)
+    assert count_units(path, unit_matching="exact") == 4
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-exact_decimal_unit_is_skipped.md")
+def test_exact_decimal_in_a_text_file_counts_without_a_setting(tmp_path: Path) -> None:
+    assert count_units(write_exact_decimals(tmp_path / "a.csv"), is_unattended=True) == 4
 
 
 @pytest.mark.parametrize("file_format", ["parquet", "arrow", "egrows"])
