@@ -48,11 +48,10 @@ def read_checksummed_range(descriptor: int, offset: int, size_bytes: int) -> byt
     while (start := offset + len(content)) < (end := min(offset + size_bytes, file_size_bytes)):
         part_size_bytes = min(end - start, mmap.PAGESIZE - start % mmap.PAGESIZE)
         if (part := _read_unless_unreadable(descriptor, start, part_size_bytes)) is None:
-            samples = (0, file_size_bytes // 2, file_size_bytes - 1)
-            if file_size_bytes > mmap.PAGESIZE and not any(
-                _read_unless_unreadable(descriptor, each, 1) for each in samples
-            ):
-                raise OSError(errno.EIO, os.strerror(errno.EIO))
+            _require_readable_device(descriptor, file_size_bytes)
+            # A fault of the device may have ended since the first read.
+            part = _read_unless_unreadable(descriptor, start, part_size_bytes)
+        if part is None:
             logger.warning("the disk cannot read %d bytes at offset %d of a file", part_size_bytes, start)
         content += (part or b"").ljust(part_size_bytes, b"\0")
     return bytes(content)
@@ -64,6 +63,14 @@ def read_checksummed_file(path: Path) -> bytes:
         return b""
     with path.open("rb") as file:
         return read_checksummed_range(file.fileno(), 0, os.fstat(file.fileno()).st_size)
+
+
+def _require_readable_device(descriptor: int, file_size_bytes: int) -> None:
+    if file_size_bytes > mmap.PAGESIZE:
+        os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)  # A cached page is always readable.
+        offsets = (0, file_size_bytes // 2, file_size_bytes - 1)
+        if not any(_read_unless_unreadable(descriptor, offset, 1) for offset in offsets):
+            raise OSError(errno.EIO, os.strerror(errno.EIO))
 
 
 def _read_unless_unreadable(descriptor: int, offset: int, size_bytes: int) -> bytes | None:

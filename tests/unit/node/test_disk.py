@@ -104,6 +104,25 @@ def test_unreadable_device_is_not_reported_as_damage(disk, monkeypatch):
     file.close()
 
 
+def test_cached_page_does_not_hide_an_unreadable_device(disk, monkeypatch):
+    file = disk.open_file("log")
+    file.append(b"a" * 3 * mmap.PAGESIZE)
+    inject_unreadable_pages(monkeypatch, uncached_indexes := {0, 1})
+    monkeypatch.setattr(os, "posix_fadvise", lambda *_: uncached_indexes.add(2))
+    with pytest.raises(OSError, match="Input/output error"):
+        file.read(0, 1)
+    file.close()
+
+
+def test_device_fault_that_ends_before_the_samples_are_read_gives_no_zeros(disk, monkeypatch):
+    file = disk.open_file("log")
+    file.append(b"a" * 3 * mmap.PAGESIZE)
+    inject_unreadable_pages(monkeypatch, page_indexes := {0, 1, 2})
+    monkeypatch.setattr(os, "posix_fadvise", lambda *_: page_indexes.clear())
+    assert file.read(0, 1) == b"a"
+    file.close()
+
+
 def test_corrupt_database_can_be_deleted_and_recreated(disk, tmp_path):
     (tmp_path / "node/data/index").write_bytes(b"corrupt" * 1000)
     with pytest.raises(sqlite3.DatabaseError):
