@@ -205,6 +205,27 @@ def test_backlog_of_a_witness_outage_is_witnessed_in_steps(event: str, monkeypat
     run_scenario(scenario, WIDE_PLAN_TOML)
 
 
+def test_roster_change_during_a_step_does_not_stop_the_leader() -> None:
+    async def scenario(site: SimulatedSite, _paths: list[Path]) -> None:
+        leader = site.find_leader()
+        for host in site.witnesses[:2]:
+            host.kill_process()
+        for age_days in range(10):
+            await site.release_window(age_days)
+        site.witnesses[2].process.pause()
+        site.witnesses[0].start_process()
+        await asyncio.sleep(1)
+        site.retired_keys = site.keys.replica_keys.copy()
+        change = asyncio.create_task(replace_replica_keys(site, 1))
+        await wait_until(lambda: leader.program.log.store.state.outgoing_epoch is not None)
+        site.witnesses[2].process.resume()
+        await change
+        assert site.find_leader() is leader
+        await measure_release_seconds(site, 10)
+
+    run_scenario(scenario, WIDE_PLAN_TOML)
+
+
 def test_indivisible_range_names_the_limit_and_passes_once_it_is_raised() -> None:
     async def scenario(site: SimulatedSite, paths: list[Path]) -> None:
         leader = site.find_leader()

@@ -176,6 +176,8 @@ class Publisher(Generic[State]):
         size = store.find_range_end(store.head.witnessed_size, MAX_RANGE_BYTES)
         while size < self._witnesses.get_largest_size():
             size = store.find_range_end(size, 0)
+        if size >= state.size:  # The store may have grown since `state`, even by a roster.
+            return state.size
         # After an override, the witnesses of the earlier entries' roster are gone.
         is_signable = chain.rosters[store.find_epoch(size)] in state.list_active_rosters()
         return size if is_signable else state.size
