@@ -17,3 +17,6 @@ require that it waits, and completes within the same bound once the third replic
 
 **Cost.** With one shard replica down and another rebooted, deliveries wait until the first returns or is replaced. No format changed.
 The fault matrix no longer has that row, because its nights cannot finish while the fault lasts.
+
+**Review.** An independent tester (a model) agreed that the `shard` simulator is again as strict as before unverified members counted,
+and that the changed delivery tests keep their faults and time bounds.

@@ -17,3 +17,6 @@ backwards, to either such an election, whose first entry names the unverified vo
 
 **Cost.** After a reboot of most replicas, and at a new site, releases stay `pending` instead of `logged` until the shard has answered once. One more
 record follows each such election, which 0.3.0 accepts.
+
+**Review.** An independent tester (a model) agreed that `test_mirror_check.py` is as strict as before. `test_lost_witnesses.py` keeps
+its checks and now also requires `pending`, but commands fork its log, so only the unit tests still withhold a second payload.

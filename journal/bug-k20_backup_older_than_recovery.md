@@ -13,3 +13,6 @@ still stops, and the message now says which directory to move.
 `test_branch_that_no_majority_contradicts_is_not_discarded`.
 
 **Cost.** A copy of that replica's log stays in its data directory.
+
+**Review.** An independent tester (a model) agreed that the two tests cover the replaced test's cases and require more, and that the
+load driver no longer discards backups.
