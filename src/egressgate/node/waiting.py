@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Callable, Iterator
+from collections.abc import AsyncIterator, Callable, Iterator
 
 from egressgate.transport.calls import Spawn as Spawn
 from egressgate.transport.stall import StallTimer
@@ -60,6 +60,27 @@ class ChangeSignal:
                 return False
             timer.record_wakeup(wakeup_time, now := max(loop.time(), wakeup_time))
         return True
+
+
+@contextlib.asynccontextmanager
+async def open_timeout_scope(timeout_seconds: float) -> AsyncIterator[Callable[[], None]]:
+    """Yield a function whose first call starts the timeout. Its expiry ends the block without an error."""
+    timeout, may_start = asyncio.timeout(None), True
+
+    def start_timeout() -> None:
+        nonlocal may_start
+        if may_start:
+            may_start = False
+            timeout.reschedule(asyncio.get_running_loop().time() + timeout_seconds)
+
+    try:
+        async with timeout:
+            yield start_timeout
+    except TimeoutError:
+        if not timeout.expired():
+            raise
+    finally:
+        may_start = False
 
 
 @contextlib.contextmanager

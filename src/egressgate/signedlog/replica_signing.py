@@ -9,6 +9,7 @@ from egressgate.errors import UnavailableError
 from egressgate.ledger.log_state import LogState
 from egressgate.ledger.period import SECONDS_PER_DAY
 from egressgate.node.environment import Environment
+from egressgate.node.waiting import open_timeout_scope
 from egressgate.raft.node import RaftNode
 from egressgate.signedlog.keyring import Keyring
 from egressgate.signedlog.store import LogStore
@@ -24,7 +25,7 @@ from egressgate.tlog.note import (
 )
 from egressgate.transport.call_history import CallHistory, Candidate
 from egressgate.transport.calls import Attempt, run_call
-from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
+from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, DATE_STRAGGLER_SECONDS
 
 
 class CosignRequest(msgspec.Struct, frozen=True, array_like=True, tag="cosign/1"):
@@ -88,6 +89,8 @@ class ReplicaSigner:
                 signatures = select_signatures(parse_signature_lines(reply), keys)
                 timestamps.update(verify_signatures(Note(text, signatures), keys))
                 note = note.add_signatures(signatures)
+                if has_majority() and not is_complete() and rosters[-1].find_replica_time(timestamps):
+                    start_timeout()
 
         # A follower that has synced the entry can sign at once. Among those, the last signers were fastest.
         current_ids, needed_count = self._node.list_current_followers(), rosters[-1].replica_majority - 1
@@ -97,19 +100,20 @@ class ReplicaSigner:
             key=lambda member_id: (member_id not in current_ids, member_id not in self._last_signer_ids),
         )
         asks_all = is_broadcast or not needed_count <= len(self._last_signer_ids) <= len(current_ids)
-        answers = await run_call(
-            history,
-            [Candidate(member_id) for member_id in follower_ids],
-            request_cosignature,
-            CALL_TIMEOUT_SECONDS,
-            needed_count=needed_count,
-            is_enough=lambda _: is_complete(),
-            fan_out="all" if asks_all else "needed",
-            fails_fast=True,
-        )
-        self._last_signer_ids = list(answers.replies)
-        if not has_majority():
-            raise UnavailableError(f"no replica majority cosigned: {answers.describe_errors()}")
+        async with open_timeout_scope(DATE_STRAGGLER_SECONDS) as start_timeout:
+            answers = await run_call(
+                history,
+                [Candidate(member_id) for member_id in follower_ids],
+                request_cosignature,
+                CALL_TIMEOUT_SECONDS,
+                needed_count=needed_count,
+                is_enough=lambda _: is_complete(),
+                fan_out="all" if asks_all else "needed",
+                fails_fast=True,
+            )
+            self._last_signer_ids = list(answers.replies)
+            if not has_majority():
+                raise UnavailableError(f"no replica majority cosigned: {answers.describe_errors()}")
         return note
 
     async def handle_cosign_request(self, leader_id: int, request: CosignRequest) -> bytes:

@@ -8,7 +8,7 @@ from egressgate.errors import UnavailableError, UnreachableError, VerificationEr
 from egressgate.ledger.log_state import LogState
 from egressgate.ledger.period import SECONDS_PER_DAY
 from egressgate.ledger.roster import Witness
-from egressgate.node.waiting import Spawn
+from egressgate.node.waiting import Spawn, open_timeout_scope
 from egressgate.signedlog.outbound import Outbound, WitnessAttempt
 from egressgate.signedlog.store import LogStore
 from egressgate.tlog.keys import parse_verifier_key
@@ -17,6 +17,7 @@ from egressgate.tlog.note import Note, parse_note, parse_signature_lines, select
 from egressgate.tlog.witness_protocol import SIZE_CONTENT_TYPE, parse_size_conflict
 from egressgate.transport.error_body import decode_error
 from egressgate.transport.interfaces import Response
+from egressgate.transport.timing import DATE_STRAGGLER_SECONDS
 
 # One attempt to learn that the roster is missing, one to learn the size, and one spare for a lost reply.
 _MAX_ATTEMPT_COUNT = 4
@@ -90,12 +91,15 @@ class WitnessClient:
                 except VerificationError as error:  # Such as a proxy's block page.
                     raise UnreachableError(f"its reply is no valid cosignature: {error}") from error
                 note = note.add_signatures(lines)
+                if has_quorum() and not is_complete() and rosters[-1].find_agreed_time(timestamps):
+                    start_timeout()
 
-        answers = await self._outbound.call_witnesses(
-            state.list_active_rosters(), request_cosignature, is_complete, self._spawn, operation="cosign"
-        )
-        if not has_quorum():
-            raise UnavailableError(f"no witness quorum cosigned: {answers.describe_errors()}")
+        async with open_timeout_scope(DATE_STRAGGLER_SECONDS) as start_timeout:
+            answers = await self._outbound.call_witnesses(
+                state.list_active_rosters(), request_cosignature, is_complete, self._spawn, operation="cosign"
+            )
+            if not has_quorum():
+                raise UnavailableError(f"no witness quorum cosigned: {answers.describe_errors()}")
         return note
 
     async def _request_cosignature(

@@ -26,6 +26,8 @@ POLL_INTERVAL_SECONDS = 0.1
 STRAGGLER_SECONDS = 0.5
 # The same for a new leader that may have lost entries. It is shorter, because releases wait for it.
 ROLLBACK_STRAGGLER_SECONDS = 0.1
+# A quorum whose clocks are on both sides of midnight waits this long for a further signer, which may hang.
+DATE_STRAGGLER_SECONDS = 1.5
 
 # A retry follows a failure after this delay, which doubles with each further failure.
 MIN_BACKOFF_SECONDS = 0.02

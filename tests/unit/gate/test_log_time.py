@@ -1,5 +1,7 @@
 """The time of an entry, while clocks are wrong or the witnesses are unreachable."""
 
+import asyncio
+
 import pytest
 from msgspec.structs import replace
 
@@ -11,7 +13,7 @@ from egressgate.ledger.commands import Pause, Resume
 from egressgate.ledger.period import SECONDS_PER_DAY
 from egressgate.owner.policy import build_approval
 from tests.simulation.runtime.loop import wait_until
-from tests.unit.gate.site import SimulatedSite, simulate_site
+from tests.unit.gate.site import SimulatedSite, list_statuses, simulate_site
 
 
 @simulate_site()
@@ -49,6 +51,23 @@ def test_slow_witness_clocks_at_the_start_of_a_period(slow_count: int) -> None:
         await site.submit_action(Resume(), timeout_seconds=10)
         # Only a quorum opens the period, but a command does not wait for that.
         assert ((await site.fetch_ledger()).period.start == end_seconds) == (slow_count == 1)
+
+    run_scenario()
+
+
+@pytest.mark.parametrize("role", ["witness", "follower"])
+def test_hung_signer_and_a_slow_clock_do_not_stall_a_release_after_midnight(role: str) -> None:
+    @simulate_site()
+    async def run_scenario(site: SimulatedSite) -> None:
+        followers = [host for host in site.gates if host is not site.find_leader()]
+        hung_host, slow_host = site.witnesses[:2] if role == "witness" else followers
+        site.world.time_offset_seconds += -site.world.get_time_seconds() % SECONDS_PER_DAY + 5
+        slow_host.clock_skew_seconds = -240
+        hung_host.process.pause()
+        async with asyncio.timeout(4):
+            assert list_statuses(await site.release_window(wait_seconds=4)) == ["delivered"] * 2
+        hung_host.process.resume()
+        await asyncio.sleep(1)
 
     run_scenario()
 
