@@ -16,4 +16,5 @@ so a quota needs a number from the vendor. A rebuild of derived state also repla
 
 **Test.** `test_many_commands_are_replayed_in_steps_and_only_if_witnessed`, `test_shard_limits_unsigned_queries_by_their_site`, `test_cpu_time_is_charged_even_after_a_wait_and_for_a_failure`.
 
-**Cost.** A costly record is replayed by the peers after the first replica, and is repeated until they have it. One site's backlog gets a quarter of a core. Two reads of the CPU clock for each step of a handler. Throughput was not measured.
+**Cost.** A costly record is replayed by the peers after the first replica, and is repeated until they have it. One site's backlog gets a quarter of a core. Two reads of the CPU clock for each step of a handler.
+In single runs on a busy machine, five years of one site took 4.8 s to deliver, against 2.6 s with 0.3.0. With four commands a day they took 12.3 s against 4.9 s, and an emptied replica copied them in 9.0 s against 2.8 s.

@@ -13,5 +13,6 @@ so only 64 wait unpaid. A site could exhaust the share of the vendor's `/v1/long
 
 **Test.** `test_invalid_witness_lines_are_verified_once_for_the_whole_chain` and `test_cpu_time_of_checkpoints_and_refused_rosters_is_charged_before_further_work`.
 `test_replayed_checkpoints_wait_and_new_ones_do_not` expected 200 for replays that wait. They are now evaluated after their wait, when the tree has grown, so it expects the protocol's 409 with that size.
+An independent tester (a model) agreed that this is right, and that the workload and the time limit are unchanged. The new assertion compared only bodies, so the tester added the statuses: 200 for the first replay, and 409 for every refusal.
 
 **Cost.** A new checkpoint's consistency proof is verified twice. Throughput was not measured.

@@ -426,6 +426,17 @@ def test_owner_sees_proposals_in_policy_audits_and_events_until_they_are_accepte
             assert f"roster accept-proposal {sha256}" in text
         assert list_acceptances(cluster, "plan") == ["pending"]
 
+        # A backup's copy must not replace a proposal that was published again since.
+        propose_services(cluster, "--site", SITE, "--shard", "shard-0")
+        propose_services(cluster, "--site", SITE, "--shard", "shard-1")
+        archive_file = cluster.directory / "vendor/registry/proposals/services-0.json"
+        backup = archive_file.read_bytes()
+        propose_services(cluster, "--site", SITE, "--shard", "shard-0")
+        archive_file.write_bytes(backup)
+        assert list_acceptances(cluster) != ["pending"]
+        assert propose_services(cluster) == {}
+        assert propose_services(cluster, "--site", SITE, "--shard", "shard-1") == {SITE: sha256}
+
         # No mirror holds a proposal, so the operator's commands restore them.
         for names, command in (
             (cluster.list_members("model-log"), ("model", "recover")),

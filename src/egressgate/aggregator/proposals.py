@@ -6,6 +6,7 @@ import datetime
 import itertools
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Literal
+from urllib.parse import urlsplit
 
 import msgspec
 
@@ -24,7 +25,7 @@ from egressgate.errors import NotFoundError, UnavailableError, UpgradeNeededErro
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.roster import Enrolment, Mirror
-from egressgate.ledger.service_proposal import describe_roster_changes
+from egressgate.ledger.service_proposal import ServiceProposal, describe_roster_changes
 from egressgate.transport.group_client import GroupClient
 
 AcceptanceState = Literal["accepted", "pending", "not-proposed", "unknown"]
@@ -58,19 +59,22 @@ async def fetch_site_chains(session: Session, enrolments: Mapping[int, Enrolment
 async def fetch_service_proposals(
     session: Session, slots: Iterable[int]
 ) -> dict[int, ArchivedServiceProposal]:
-    """Return, by slot, the proposals on the pages of `slots`. Any that the model log has lost is restored."""
+    """Return, by slot, the proposals on the pages of `slots`. A slot without one gets its archived copy."""
     records: dict[int, ArchivedServiceProposal] = {}
     for index in sorted({slot // proposals.PAGE_SLOT_COUNT for slot in slots}):
-        records |= await _reconcile_page(session, index)
+        records |= await _reconcile_page(session, index, is_recovery=False)
     return records
 
 
 async def restore_service_proposals(session: Session) -> None:
     for index in ProposalArchive(session.config).list_page_indexes():
-        await _reconcile_page(session, index)
+        await _reconcile_page(session, index, is_recovery=True)
 
 
-async def _reconcile_page(session: Session, index: int) -> dict[int, ArchivedServiceProposal]:
+async def _reconcile_page(
+    session: Session, index: int, *, is_recovery: bool
+) -> dict[int, ArchivedServiceProposal]:
+    """Overwrite a replaced note only if `is_recovery`: it may have been proposed again after a backup."""
     group, request = (
         GroupClient(session.http, session.model_log_urls),
         proposals.ProposalPageRequest(index=index),
@@ -83,7 +87,8 @@ async def _reconcile_page(session: Session, index: int) -> dict[int, ArchivedSer
     lost_notes = {
         slot: record.note
         for slot, record in records.items()
-        if slot not in notes or compute_digest(notes[slot].encode()) in record.replaced_digests
+        if slot not in notes
+        or (is_recovery and compute_digest(notes[slot].encode()) in record.replaced_digests)
     }
     if lost_notes:
         page = proposals.ProposalPage(index=index, proposals=lost_notes)
@@ -138,6 +143,13 @@ def judge_services(record: ArchivedServiceProposal | None, chain: RosterChain | 
     if chain is None:
         return "unknown"
     with contextlib.suppress(VerificationError):  # The owner has since added witnesses of the vendor.
-        if not describe_roster_changes(record.parse_proposal(), chain):
-            return "accepted" if record.changes_roster or record.site_has_model_log_urls else "unknown"
+        if not describe_roster_changes(proposal := record.parse_proposal(), chain):
+            is_known = record.changes_roster or record.site_has_model_log_urls or _uses_public_url(proposal)
+            return "accepted" if is_known else "unknown"
     return "pending"
+
+
+def _uses_public_url(proposal: ServiceProposal) -> bool:
+    """A site gets the URLs under one public URL together, so its shard's URLs imply the model log's."""
+    urls = (*proposal.model_log_urls, *proposal.parse_mirror().urls)
+    return all(urlsplit(url).path for url in urls) and len({url.rpartition("/")[0] for url in urls}) == 1

@@ -35,7 +35,13 @@ from egressgate.transport.signed import Credentials, sign_request
 from tests.simulation.runtime.host import Host
 from tests.simulation.runtime.loop import wait_until
 from tests.support.site_log import SHARD_KEY, WITNESS_KEYS, SiteLogBuilder, derive_key
-from tests.unit.aggregator.vendor import SimulatedVendor, build_delivery, change_enrolment, simulate_vendor
+from tests.unit.aggregator.vendor import (
+    SimulatedVendor,
+    build_delivery,
+    change_enrolment,
+    run_scenario,
+    simulate_vendor,
+)
 
 UNKNOWN_KEY = derive_key("unknown", KeyType.COSIGNATURE)
 FLOOD_SECONDS = 2.0
@@ -273,3 +279,20 @@ async def test_shard_limits_unsigned_queries_by_their_site(vendor: SimulatedVend
 
     statuses = [await query_status(vendor.sites[0]) for _ in range(300)]
     assert (statuses[0], statuses[-1], await query_status(vendor.sites[1])) == (200, 503, 200)
+
+
+@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="a site has no quota of a shard's disk")
+def test_valid_log_of_one_site_leaves_disk_space_for_another() -> None:
+    run_scenario(deliver_after_oversized_log)
+
+
+async def deliver_after_oversized_log(vendor: SimulatedVendor) -> None:
+    (site, other_site), capacity_bytes, start = vendor.sites, 2**16, 0
+    with contextlib.suppress(EgressGateError):
+        while sum(len(leaf.entry) for leaf in site.leaves) < capacity_bytes:
+            for _ in range(20):
+                site.append_command(Pause())
+            start = (await vendor.deliver_log(site, start)).size
+    for host in vendor.shards[0]:
+        host.drive.is_full = sum(len(file.content) for file in host.drive.files.values()) > capacity_bytes
+    assert (await vendor.deliver_log(other_site)).size == len(other_site.leaves)

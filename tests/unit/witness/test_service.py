@@ -38,7 +38,9 @@ def test_replayed_checkpoints_wait_and_new_ones_do_not() -> None:
         assert (await fleet.submit_checkpoint(0, log.build_submission(3, 7))).status == 200
         assert loop.time() - start_time < 0.01 and not replays[-1].done()  # The clock is virtual.
         # A replay that has waited is answered from the larger tree.
-        assert {each.body for each in await asyncio.gather(*replays) if each.status != 200} == {b"7\n"}
+        responses = await asyncio.gather(*replays)
+        assert responses[0].status == 200
+        assert {(each.status, each.body) for each in responses if each.status != 200} == {(409, b"7\n")}
 
     run_simulation(run())
 

@@ -1,0 +1,15 @@
+# An accepted proposal of 0.3.0 is `unknown` (open without a public URL)
+
+**Found by** a model that fixed `unaccepted_proposal_shown_accepted`. An independent tester (a model) reproduced it.
+
+**How it showed.** A vendor of 0.3.0 proposed a move, and the owner accepted it. The upgraded `fleet proposals` said `unknown`, also after another `vendor propose`.
+
+**Cause.** No log records a site's URLs of the model log, and 0.3.0 recorded neither the vendor's first ones nor whether a proposal changed the roster.
+
+**Fix.** A site gets all URLs under a public URL together, so a roster with the shard's shows that the site has the model log's. That case is now `accepted`.
+With direct addresses, two histories leave the same proposal, roster chain and layout: the owner accepted this proposal, or accepted an earlier one, after which a model log replica moved.
+`accepted` for the second would let the vendor retire an address that an auditor uses, so both stay `unknown` until the site accepts another change of its roster.
+
+**Test.** `test_accepted_move_without_a_record`, whose case with direct addresses is expected to fail.
+
+**Cost.** None.
