@@ -10,6 +10,7 @@ successor's releases.
 **Fix.** A witness reports an ended generation with its stored cosignature.
 
 **Test.** `tests/unit/witness/test_service.py`, in the test of a successor log.
+`test_renewed_cosignatures_of_an_ended_log_cannot_hide_its_successor` is expected to fail.
 
 **Cost.** None. A quorum of witnesses of 0.3.0 still renews those cosignatures, and so does a standard witness until its operator removes the ended
 log.

@@ -12,5 +12,6 @@ contracts with 1% rejections. Version 0.3.0 released both.
 marks copies only if it names a run of the exporter.
 
 **Test.** `test_large_equal_files_are_copies_only_under_an_unread_partition_that_names_a_run`.
+`test_second_export_under_a_partition_that_names_no_run_is_refused` is expected to fail.
 
 **Cost.** A copy under a partition of any other name, such as `v=2`, is summed twice, as in 0.3.0.

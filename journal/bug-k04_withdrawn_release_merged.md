@@ -11,5 +11,6 @@ would never merge it. Asking its own witnesses would let a site choose the URLs 
 If the model log is restored too, or the owner has 0.3.0, no node of the vendor knows of the withdrawal; the site stays in `unchecked_sites` for that reason.
 
 **Test.** `test_withdrawal_binds_if_neither_the_mirror_nor_a_vendor_witness_has_it` in `tests/unit/aggregator/test_withdrawal_positions.py`.
+`test_unregistered_withdrawal_binds_if_only_own_witnesses_have_it` is expected to fail.
 
 **Cost.** One more request to the model log in each merge. Not measured.

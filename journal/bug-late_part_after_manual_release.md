@@ -12,5 +12,6 @@ operator repairs a file and then releases. A release from another host leaves no
 still missed there.
 
 **Test.** `test_file_that_a_manual_release_lacks_is_reported`.
+Its case without a record is expected to fail.
 
 **Cost.** One synced file after such a release; not measured.

@@ -13,5 +13,6 @@ that would also drop a valid one, before any version has read it. Until the next
 that withdrawal then relies on the mirror and the witnesses alone, as in 0.3.0.
 
 **Test.** `test_withdrawal_on_a_forked_roster_chain_neither_defers_the_site_nor_hides_a_later_one` in `tests/unit/aggregator/test_withdrawal_positions.py`.
+`test_former_owner_key_cannot_replace_a_registered_withdrawal` is expected to fail.
 
 **Cost.** One stored digest for each roster of a site that has withdrawn, and one report item for each site with a new withdrawal. Speed: not measured.

@@ -11,5 +11,6 @@
 The recovery still cannot tell whether a quorum of standard witnesses has answered, and does not ask those that only a lost roster names.
 
 **Test.** `test_successor_names_the_size_that_standard_witnesses_claim` in `tests/unit/gate/test_recovery.py`, and `test_successor_names_a_size_without_a_root_only_under_standard_witnesses` in `tests/unit/audit/test_recoveries.py`.
+`test_successor_needs_a_quorum_of_standard_witnesses` is expected to fail.
 
 **Cost.** An auditor of 0.3.0 that holds exactly that size still reports the violation.

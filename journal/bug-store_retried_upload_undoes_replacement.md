@@ -11,6 +11,7 @@ ETag of S3 follows the content, so the writes A, B, A would admit a delayed B ag
 its last frame, which readers of 0.3.0 accept. A name that exists as `.jsonl` or `.parquet` has no room for one, and keeps that case.
 
 **Test.** `test_delayed_copy_of_an_upload_does_not_undo_a_replacement`.
+`test_delayed_upload_does_not_undo_a_replacement_in_a_format_without_a_nonce` is expected to fail.
 
 **Cost.** Replacing a part needs a store with If-Match on uploads. The check for equal files no longer matches a replaced part with a
 separate write of the same rows.

@@ -13,5 +13,6 @@ pages is caught only through the marker.
 
 **Test.** `test_full_page_without_a_continuation_token_is_accepted_only_if_no_key_follows` and
 `test_listing_that_lacks_the_marker_is_refused`.
+`test_short_listing_that_is_truncated_after_an_empty_marker_is_refused` is expected to fail.
 
 **Cost.** One concurrent HEAD request, and one more round trip if the key count is a multiple of 1,000.

@@ -148,3 +148,14 @@ def test_enrolment_avoids_an_unused_shard_that_does_not_reply(cluster):
     response, _ = enrol_site(cluster.operator_config, REQUEST, None, timeout_seconds=30)
     vendor_key = load_config(cluster.operator_config, OperatorConfig).vendor_key
     assert verify_response(response, vendor_key)[1].mirror.shard == "shard-0"
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-enrolment_reuses_slot_after_restore.md"
+)
+def test_first_backup_assigns_no_slot_twice_while_all_services_are_down(cluster, registry_directory):
+    cluster.stop_nodes()
+    (cluster.directory / "vendor" / "services-not-started").touch()
+    (registry_directory / "site-0001.enrolment").unlink()
+    run_enrolment(cluster, REQUEST, "--timeout", 30, expected_exit_code=None)
+    assert read_slots(cluster).get("late") != 1

@@ -113,7 +113,10 @@ def simulate_deployment(scenario):
         with contextlib.ExitStack() as cleanup:
             await scenario(deployment, SiteClients(deployment, deployment.sites[0], ClientHistory(), cleanup))
 
-    return lambda: run_simulation(run_scenario())
+    def run_test() -> None:
+        run_simulation(run_scenario())
+
+    return run_test
 
 
 async def wait_until_ready(deployment: Deployment) -> None:

@@ -230,3 +230,15 @@ def test_conclusive_verdict_never_misses_what_a_quorum_cosigned() -> None:
         assert holder_urls or not verdict.is_conclusive
         conclusive_count += verdict.is_conclusive
     assert conclusive_count > 1000
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-k04_withdrawn_release_merged.md")
+@simulate_vendor()
+async def test_unregistered_withdrawal_binds_if_only_own_witnesses_have_it(vendor: SimulatedVendor) -> None:
+    site = vendor.sites[0]
+    add_own_witnesses(site, 4, threshold=5)
+    site.append_roster(witnesses=site.ledger.chain.roster.witnesses[4:], witness_threshold=3)
+    site.append_handover()
+    await vendor.deliver_updates()
+    site.append_command(Withdraw())  # The mirror is restored to before this entry.
+    assert (await merge_releases(vendor.session, "week")).release_count == 2  # Those of the other site.

@@ -156,3 +156,21 @@ async def test_only_a_witnessed_withdrawal_of_an_enrolled_site_is_registered(ven
         with pytest.raises(error_type):
             await register_proof(vendor, invalid_proof)
     assert (await merge_releases(vendor.session, "week")).release_count == 4
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-rotated_owner_key_defers_site_permanently.md"
+)
+@simulate_vendor()
+async def test_former_owner_key_cannot_replace_a_registered_withdrawal(vendor: SimulatedVendor) -> None:
+    site = vendor.sites[0]
+    fork = copy.copy(site)
+    start_successor(fork)
+    fork.append_command(Withdraw())
+    site.append_roster()
+    site.append_handover()
+    await vendor.deliver_updates()
+    site.append_command(Withdraw())  # Neither the mirror nor a witness of the vendor has it.
+    for log in (site, fork):
+        await register_proof(vendor, prove_last_entry(log))
+    assert "site-0000" in (await merge_releases(vendor.session, "first")).deferred_sites

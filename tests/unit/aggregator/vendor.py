@@ -260,4 +260,11 @@ def run_scenario(
 
 def simulate_vendor(**options):
     """Turn `async def test(vendor)` into a test that runs on a started vendor, in virtual time."""
-    return lambda scenario: lambda: run_scenario(scenario, **options)
+
+    def decorate_scenario(scenario):
+        def run_test() -> None:
+            run_scenario(scenario, **options)
+
+        return run_test
+
+    return decorate_scenario

@@ -183,6 +183,9 @@ def simulate_site(**options) -> Callable[[Callable[[SimulatedSite], Awaitable[No
             async with asyncio.timeout(3600):
                 await scenario(site)
 
-        return lambda: run_simulation(run_scenario())
+        def run_test() -> None:  # A pytest mark would take a lambda for its argument.
+            run_simulation(run_scenario())
+
+        return run_test
 
     return decorate

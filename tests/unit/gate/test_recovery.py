@@ -350,14 +350,18 @@ async def test_delivery_that_is_about_to_resume_does_not_run_on_a_discarded_stat
     assert log._replica.node.collect_metrics()["raft_rebuilds_total"] == 1
 
 
-@simulate_site()
-async def test_successor_names_the_size_that_standard_witnesses_claim(site):
+async def mark_all_witnesses_as_standard(site) -> None:
     witnesses = tuple(replace(each, is_standard=True) for each in site.keys.ledger.chain.roster.witnesses)
     roster = site.keys.sign_roster(witnesses=witnesses)
     for host in site.witnesses:
         message = AddRoster(roster_notes=(*site.keys.ledger.roster_notes, roster))
         await call_endpoint(site.world.create_client("operator"), host.url, ADD_ROSTER, message, 5)
     await site.call_gate("owner", CHANGE_ROSTER, RosterChange(roster=roster))
+
+
+@simulate_site()
+async def test_successor_names_the_size_that_standard_witnesses_claim(site):
+    await mark_all_witnesses_as_standard(site)
     await site.release_window(1)
     backups = [host.drive.take_backup() for host in site.gates]
     for host in site.shards:
@@ -369,3 +373,23 @@ async def test_successor_names_the_size_that_standard_witnesses_claim(site):
         host.start_process()
     reply = await site.call_gate("owner", gate.RECOVER, Empty())
     assert (reply.last_witnessed.size, reply.last_witnessed.root) == (witnessed_size, "0" * 64)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bug-standard_witness_successor_is_violation.md"
+)
+@simulate_site()
+async def test_successor_needs_a_quorum_of_standard_witnesses(site):
+    await mark_all_witnesses_as_standard(site)
+    await site.release_window(1)
+    backups = [host.drive.take_backup() for host in site.gates]
+    for host in site.shards:
+        host.kill_process()
+    await site.release_window()
+    for host in site.witnesses[2:]:
+        host.kill_process()
+    await site.restore_gates(backups)
+    for host in site.shards:
+        host.start_process()
+    with pytest.raises(UnavailableError):
+        await site.call_gate("owner", gate.RECOVER, Empty())

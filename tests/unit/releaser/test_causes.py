@@ -232,3 +232,12 @@ def test_day_without_a_readable_value_is_not_spent_on_noise(tmp_path: Path) -> N
 def test_row_whose_unit_and_other_cells_are_all_column_names_holds_no_day_back(tmp_path: Path) -> None:
     (tmp_path / "a.csv").write_bytes(build_csv("x,unit,note"))
     assert compute_totals(PLAN, tmp_path, is_unattended=True).diagnostics.queries["q"].used_row_count == 2
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bug-k14_header_like_row_holds_day.md"
+)
+def test_second_header_with_another_unit_column_and_a_numeric_name_is_refused(tmp_path: Path) -> None:
+    (tmp_path / "a.csv").write_text("unit,x,note\na,1,\nx,2027,note\n5,7,\n")
+    with pytest.raises(InputError):
+        compute_totals(PLAN, tmp_path, is_unattended=True)

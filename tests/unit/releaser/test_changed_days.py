@@ -165,7 +165,20 @@ def test_new_change_time_causes_another_reading_before_the_send_time(
 
 
 @pytest.mark.parametrize(
-    ("age_days", "has_schedule", "is_late"), [(0, False, True), (1, True, True), (1, True, False)]
+    ("age_days", "has_schedule", "is_late"),
+    [
+        (0, False, True),
+        (1, True, True),
+        (1, True, False),
+        pytest.param(
+            1,
+            False,
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="journal/bug-late_part_after_manual_release.md"
+            ),
+        ),
+    ],
 )
 def test_file_that_a_manual_release_lacks_is_reported(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, age_days: int, has_schedule: bool, is_late: bool
@@ -180,7 +193,7 @@ def test_file_that_a_manual_release_lacks_is_reported(
             await list_released_ages(site, 0)
             CHANGES["replaced"](day_directory)
             await client.release(day_directory, window)
-            if not has_schedule:
+            if age_days == 0:
                 await list_released_ages(site, 1)
             if is_late:
                 CHANGES["added"](day_directory)

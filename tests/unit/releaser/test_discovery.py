@@ -286,3 +286,13 @@ def test_second_export_with_other_part_boundaries_is_refused(tmp_path: Path) -> 
         write_table(tmp_path / name, {"unit": units})
     with pytest.raises(InputError):
         compute_totals(PLAN, tmp_path)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bug-equal_partitions_hold_day.md"
+)
+def test_second_export_under_a_partition_that_names_no_run_is_refused(tmp_path: Path) -> None:
+    text = "unit\n" + "".join(f"{index}\n" for index in range(100))
+    write_files(tmp_path, "v=1/a.csv", "v=2/a.csv", text=text)
+    with pytest.raises(InputError):
+        compute_totals(PLAN, tmp_path)

@@ -288,3 +288,13 @@ def test_upload_is_repeated_after_a_connection_reset(root: Path) -> None:
         writer.write_rows([], "a")
         writer.mark_complete()
     assert {path.name for path in (root / writer.directory).iterdir()} == {"a.egrows", "_SUCCESS"}
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bug-truncated_listing_releases_part_of_day.md"
+)
+def test_short_listing_that_is_truncated_after_an_empty_marker_is_refused(root: Path) -> None:
+    (root / "bucket/day/_SUCCESS").touch()
+    (root / "bucket/day/b.csv").write_bytes(DATA)
+    with pytest.raises(InputError):
+        count_rows(root, replace_listing({"day/_SUCCESS": b"", "day/a.csv": DATA}))

@@ -172,3 +172,26 @@ def test_delayed_copy_of_an_upload_does_not_undo_a_replacement(tmp_path: Path) -
         for request in [each for each in requests if each.method == "PUT"]:
             answer_request(tmp_path / request.path, request)
             assert compute_values(PLAN, url) == {"q": [1, 1]}
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-store_retried_upload_undoes_replacement.md"
+)
+@pytest.mark.parametrize("suffix", [".jsonl", ".parquet"])
+def test_delayed_upload_does_not_undo_a_replacement_in_a_format_without_a_nonce(
+    tmp_path: Path, suffix: str
+) -> None:
+    (day_directory := tmp_path / "bucket/days" / str(WINDOW)).mkdir(parents=True)
+    (day_directory / f"batch{suffix}").write_bytes(b"replaced")
+    requests: list[StoreRequest] = []
+    with serve_object_store(tmp_path, requests.append) as template:
+        writer = OutcomeWriter(url := template.format("bucket/days"), WINDOW)
+        for value in (1, 2, 1):
+            rows = [{"unit": "a", "x": [value, value]}]
+            if suffix == ".jsonl":
+                writer.write_rows(rows, name="batch")
+            else:
+                writer.write_table(pa.Table.from_pylist(rows), name="batch")
+        _, delayed, _ = [each for each in requests if each.method == "PUT" and each.path.endswith(suffix)]
+        answer_request(tmp_path / delayed.path, delayed)
+        assert compute_values(PLAN, url) == {"q": [1, 1]}

@@ -66,7 +66,10 @@ class ScriptedShard:
 
 
 def simulate(scenario: Callable[[], Coroutine[Any, Any, None]]) -> Callable[[], None]:
-    return lambda: run_simulation(scenario())
+    def run_test() -> None:
+        run_simulation(scenario())
+
+    return run_test
 
 
 @simulate
