@@ -3,6 +3,8 @@
 One entry for each design decision: the problem, the options with their numbers, and what failed. Entries describe the code as it was
 when they were written; `docs/` describes it as it is.
 
+Each bug that was found in or after 0.3.0 has its own `bug-NAME.md`: how it showed, its cause, the fix or the attempts, its test and its cost.
+
 ## Privacy and the releaser
 
 - [accountant](accountant.md): zCDP with the Canonne-Kamath-Steinke conversion
@@ -45,7 +47,7 @@ when they were written; `docs/` describes it as it is.
 - [lost-connections](lost-connections.md): Lost connections and slow servers
 - [overload](overload.md): A server that is never silent
 - [reboots](reboots.md): Nights during a vendor's reboot
-- [rebooted-shard-replica](rebooted-shard-replica.md): A rebooted shard replica counts for deliveries
+- [rebooted-shard-replica](rebooted-shard-replica.md): A rebooted shard replica counts for deliveries (reversed)
 - [fair-share](fair-share.md): Authorise first, then give each site a share
 
 ## Keys and deployment
@@ -108,4 +110,5 @@ when they were written; `docs/` describes it as it is.
 - [two-round-trips](two-round-trips.md): A release takes two round trips to the vendor
 - [customer-night](customer-night.md): The night that customers have
 - [earlier-figures](earlier-figures.md): The figures of 0.1.0 and 0.2.0, with their methods and targets
+- [cost-of-fixes](cost-of-fixes.md): What the fixes of 0.4.0 cost a fleet's night
 - [wide-payloads](wide-payloads.md): The path of a wide payload

@@ -171,10 +171,10 @@ With 19,838 sites, a replica used about 2 ms for each site, and accepted almost 
 
 ## With loss detection and heartbeats
 
-`5be9b8b` ran 18 rows and the drain on Python 3.15, with one night for each arrival of a fault. [Performance](../docs/performance.md#the-fault-matrix) has the table.
-The history checker found no violation, and the stall of 19.7 s did not return. An earlier run of five rows at `bb2dbbe`, with two nights each, was stopped before its history check.
+A development version between 0.3.0 and 0.4.0 ran 18 rows and the drain on Python 3.15, with one night for each arrival of a fault.
+The history checker found no violation, and the stall of 19.7 s did not return. An earlier run of five rows, with two nights each, was stopped before its history check.
 
-| Row, before the night and at its peak | Target | `bb2dbbe` | `5be9b8b` |
+| Row, before the night and at its peak | Target | The earlier run | The later run |
 | --- | --- | --- | --- |
 | A vendor machine is cut off | +0.3 | +0.37, +0.21 | +0.35, **+0.77** |
 | Forgotten connections to the vendor | +1 | +0.69, +0.59 | +0.88, +0.70 |
@@ -189,5 +189,5 @@ slow call. The follower then connects to the witnesses and to the shard in turn,
 
 **During a reboot the gates' machines are bound by CPU.** The gates used 99 s of CPU time in the night of the whole vendor's reboot, against about 20 s in a usual one.
 
-**34,008 scripted sites,** at `74679b1` on Python 3.15, took 8.9, 9.2 and 8.0 s, and all finished. The shards processed 1.01 to 1.03 deliveries for each site, and nothing was refused.
+**34,008 scripted sites,** with such a version on Python 3.15, took 8.9, 9.2 and 8.0 s, and all finished. The shards processed 1.01 to 1.03 deliveries for each site, and nothing was refused.
 A replica took 1.05 to 1.45 ms for each site, which is 4.5 to 6.2 s of its core, and the shard machine that we sampled was 1 to 3% idle at the peak. The target of 6 s is **missed**.

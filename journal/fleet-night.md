@@ -295,6 +295,8 @@ without waiting for the announcement's reply; and deflate level 1 with unbuffere
 
 ## Winning back the regression
 
+The builds of this section are development versions between 0.3.0 and 0.4.0. Two of their changes are not in 0.4.0: OpenDP 0.17, and the shared request for the plan.
+
 At full size, 0.3.0 first had a p99 of 1.03 s against 0.97 s through the API, 0.77 against 0.58 under `releaser serve`, and 1.37 against 1.14 with
 faults. Consecutive runs of one build differed by 25% on the shared machine, so the builds below ran at once on four cores, with 42 to 44 sites in all
 and a common start time. Copies of one build then differ by up to 2 ms for a site. Smaller gains are estimates from a tracing profiler.
@@ -318,7 +320,7 @@ A release that waited 0.2 s for the vendor was sent to both followers, forwarded
 
 | Option | Outcome |
 | --- | --- |
-| The follower holds a copy for 0.4 s if the leader has the original, and only probes (`0f5c675`) | Removed. If the path failed after the leader's acknowledgement, the release took 0.57 s longer, against a target of 0.3 s |
+| The follower holds a copy for 0.4 s if the leader has the original, and only probes | Removed. If the path failed after the leader's acknowledgement, the release took 0.57 s longer, against a target of 0.3 s |
 | The leader sends heartbeats on a timer | Not built. Each wakes two processes, and a leader without a quorum would go on sending them |
 | **The leader sends a heartbeat at a commit** | Kept. It is awake then, and the commit proves its quorum. A copy follows only if one step takes over 0.3 s |
 
@@ -338,10 +340,10 @@ of about 1 ms each: deflate, the noise reservation, the call schedule, heartbeat
 | In the releaser, no garbage collection, Arrow's system allocator and larger chunks, together | Within the noise | |
 | One small Parquet file is read like a run of small files | Under 0.7 ms | Within the noise |
 
-`perf` gave these times for a site's night through the API, in ms, with both builds running at once on a busy machine. `84da025` precedes OpenDP 0.17
+`perf` gave these times for a site's night through the API, in ms, with both builds running at once on a busy machine. The new one precedes OpenDP 0.17
 and the deferred schedule.
 
-| Where | 0.2.0 | `84da025` |
+| Where | 0.2.0 | The new build |
 | --- | --- | --- |
 | The leader's interpreter | 16.1 | 19.9 |
 | The leader's other threads, which mostly draw noise | 18.6 | 19.5 |
@@ -355,10 +357,10 @@ and the deferred schedule.
 
 Cells are the median p99 in seconds over three alternating runs, with 0.2.0 second.
 
-| Commit | API | First night | `releaser serve` | With faults |
+| Build | API | First night | `releaser serve` | With faults |
 | --- | --- | --- | --- | --- |
-| `5604500` | 1.01, 0.95 | 1.23, 1.20 | 0.71, 0.68 | 1.32, 1.27 |
-| `f181f60` | 1.07, 1.07 | 1.21, 1.28 | 0.68, 0.80 | 1.32, 1.32 |
+| Before the change to early heartbeats | 1.01, 0.95 | 1.23, 1.20 | 0.71, 0.68 | 1.32, 1.27 |
+| A later one | 1.07, 1.07 | 1.21, 1.28 | 0.68, 0.80 | 1.32, 1.32 |
 
 The second row flatters the new code: two runs of 0.2.0 waited 24 and 42 s for the host's CPUs, and the others under 8 s. Under `releaser serve`, leaders still
 took 7.0 s of CPU time against 5.9, and releasers 2.7 against 1.7. So the night is between a tie and 6% slower.

@@ -60,6 +60,6 @@ dishonest or older model log can only withhold one, and then the watch asks dire
 
 ## 4,250 sites
 
-One run of `8055a83` on a quiet machine, with three rounds of 20 s, had 1.49 to 1.61 requests a minute for each site, and all 4,250 verdicts were proven. It extrapolates to
+One run of a development version between 0.3.0 and 0.4.0 on a quiet machine, with three rounds of 20 s, had 1.49 to 1.61 requests a minute for each site, and all 4,250 verdicts were proven. It extrapolates to
 3.7 to 3.9 cores for 34,000 sites, so **the target is missed** by more than the runs with 1,000 sites showed. A request took 4.3 ms, against about 3 ms there. The two commits were not
 compared on one machine, so a regression is not excluded. At 65,536 sites the model log's leader would take 1.0 to 1.1 cores, and the witnesses of a single group 1.2 each.

@@ -2,6 +2,7 @@
 
 **Problem.** Two rows of the [fault matrix](fault-matrix.md) missed by seconds: every vendor machine reboots, and one reboots while another is down.
 We logged every outbound request of real processes, with 25 to 30 sites on `benchmarks/emulated_hosts`, 80 ms from the vendor. All hosts shared four cores.
+The figures precede [the rule that a receipt needs a verified majority](bug-k01_two_branches_get_receipts.md), under which the second fault delays deliveries until it ends.
 
 ## The slowest site's timeline
 
@@ -28,7 +29,7 @@ alternating runs, and the others are single runs. Later commits include unrelate
 | The witness's and the shard's changes | 0.78 | 0.67 | 0.76 | 1.50 | 0.85 |
 | Probes of idle connections, and silent servers last | 0.40 | 0.80 | 0.48 | 1.41 | 0.33 |
 | Lost hosts last, and reopening beside repeats | 0.22 | 0.72 | 0.42 | 1.12 | 0.35 |
-| `700da5f`, with the delay for relays | 0.33-0.42 | 0.46-0.76 | 0.36-0.47 | 0.78-0.83 | 0.19-0.31 |
+| With the delay for relays | 0.33-0.42 | 0.46-0.76 | 0.36-0.47 | 0.78-0.83 | 0.19-0.31 |
 
 ## Wrong guesses, and what they uncovered
 
@@ -43,7 +44,7 @@ alternating runs, and the others are single runs. Later commits include unrelate
 
 ## What still misses
 
-With 340 sites on separate machines, at `bb2dbbe` and so without the delay for relays, the last receipt came 2.2 s after all nodes listened, against a target of 1.5 s.
+With 340 sites on separate machines, with a development version without the delay for relays, the last receipt came 2.2 s after all nodes listened, against a target of 1.5 s.
 With one machine down it came after 2.0 s. A reboot that ended before the night added 0.5 s and 0.8 s to the p99. The gates used 120 CPU-seconds in the first case, and 20 in a usual night.
 
 A reboot at the peak cannot meet +0.5 s while another machine is down: two of four witnesses are no quorum, and the reboot itself takes about 3 s. In the remaining profile

@@ -305,9 +305,9 @@ so neither `node retire` nor a copy of `data/` was tested. The object store was 
 
 **New in the run.** Three of the vendor's nodes are retired, refuse to start, and move with their data behind a forwarded address. Each restored
 site releases a key that is not withdrawn while one shard is down, which forces successors. Keys are rationed by the clock, so they last until the end.
-A machine's fault counts for a moved node at both its old and its new machine. Both runs had 104 sites, 420 s, the same 25 faults of machines, and the limit of 5 s.
+A machine's fault counts for a moved node at both its old and its new machine. Both runs had development versions between 0.3.0 and 0.4.0, 104 sites, 420 s, the same 25 faults of machines, and the limit of 5 s.
 
-| | `ca2d48b` | `21c5b7e` |
+| | The first run | The second run |
 | --- | --- | --- |
 | Faults | 238 | 236 |
 | Releases; successor logs | 119,515; 6 | 119,749; 6 |
@@ -321,7 +321,7 @@ A machine's fault counts for a moved node at both its old and its new machine. B
 No canary is on a node's disk. The power losses dropped most of the nodes' logs; the rest hold no error but the refusals of foreign disks and retired copies.
 
 **A defect of the product: a replica that was cut off between two pages of its journal held an audit for 5 s.** Only the first page had the rule for
-stragglers. A forgotten connection to another replica had widened the gap between the pages. `fb0da7e` reads the journals in rounds.
+stragglers. A forgotten connection to another replica had widened the gap between the pages. The second run's auditor reads the journals in rounds.
 `test_audit_steps.py` injects a fault at each request of an audit; before the fix, only the last of 22 stalled.
 
 **A defect of the injector spoiled the first run.** Its Python was built without `sem_clockwait`, so a clock jump of one day fired every `threading.Timer`

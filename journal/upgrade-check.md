@@ -97,9 +97,9 @@ without a probe never lets a slow upload finish.
 In the last row nobody answers the probe, so the leader rotates after its own 5 s, which double. Answering would make upgraded gates elect. The check requires a delivery only after the repair in
 one case: a refused releaser of 0.2.0 beside two followers of 0.2.0. No upgraded program sees that request, and 0.2.0 alone fails it too.
 
-## The repeat at the last commit
+## A later repeat
 
-At 21c5b7e, after the changes to calls, heartbeats and elections, all five checks passed against 0.2.0.
+With a development version between 0.3.0 and 0.4.0, after the changes to calls, heartbeats and elections, all five checks passed against 0.2.0.
 
 | Check | Commands | Result |
 | --- | --- | --- |

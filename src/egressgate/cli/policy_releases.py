@@ -103,7 +103,8 @@ def withdraw_releases(
     """Exclude logged releases from every model version that has not merged them yet.
 
     Matching windows up to today (UTC) that are not logged yet are refused from now on.
-    It returns once the aggregator has the command, so every merge that starts later obeys it.
+    It returns once the shard has the command. With auditor.toml, it also registers the command
+    with the model log, so that it binds running merges and survives a restore of the shard.
     It cannot be undone, and refunds no budget. `egressgate audit` shows the proof of each exclusion.
     """
     selection = Withdraw(
