@@ -131,13 +131,9 @@ def test_successor_of_a_log_that_diverged_across_periods_counts_each_of_them(
         shutil.copytree(tmp_path / name, directory)
     cluster.set_clock(START_TIME + datetime.timedelta(days=90))
     cluster.start_nodes([*witnesses, *gates])
-    wait_until(
-        lambda: (
-            cluster.run_release(-90, "--timeout", 2, expected_exit_code=75)
-            .get("releases", [{}])[0]
-            .get("index")
-        )
-    )
+    for command in ("pause", "resume"):  # Unlike releases, commands do not wait for the mirror.
+        run_policy(cluster, command)
+    assert run_policy(cluster, "show")["period"]["start"].startswith("2030-04-01")
     cluster.start_nodes(shards)
     wait_until(lambda: run_policy(cluster, "show")["halt_reason"])
     assert cluster.run_as("owner", "gate", "recover")["successor"] is not None

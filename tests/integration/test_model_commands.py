@@ -137,12 +137,8 @@ def test_proposal_waits_for_the_owner_and_fleet_status_shows_the_result(cluster,
     digest = cluster.run_as("operator", "plan", "propose", plan_file)["plan_sha256"]
     assert cluster.run_as("operator", "fleet", "status", "--window", TODAY)["counts"] == {"delivered": 2}
     cluster.run_as("owner", "policy", "approve-plan", "--proposal", digest)
-    wait_until(
-        lambda: (
-            cluster.run_as("operator", "fleet", "status", "--window", TODAY)["counts"]
-            == {"partial": 1, "delivered": 1}
-        )
-    )
+    wait_until(lambda: cluster.run_as("operator", "fleet", "proposals")["sites"][0]["plan"] == "accepted")
+    assert cluster.run_as("operator", "fleet", "status", "--window", TODAY)["counts"] == {"delivered": 2}
     cluster.kill_nodes(*cluster.list_members("shard-1"))
     status = cluster.run_as("operator", "fleet", "status", "--timeout", 3, expected_exit_code=75)
     assert status["sites"][1]["state"] == "unknown"
