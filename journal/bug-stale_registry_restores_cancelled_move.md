@@ -10,5 +10,6 @@
 `model recover` with an outdated registry still restores the move: it cannot tell that case from a model log that was restored from a backup, and sites of 0.3.0 would reject a proposal with a serial.
 
 **Test.** `test_owner_sees_proposals_in_policy_audits_and_events_until_they_are_accepted`.
+`test_recovery_with_an_outdated_registry_restores_no_cancelled_move` is expected to fail.
 
 **Cost.** A model log that was restored from a backup serves its older proposals until `model recover` runs.

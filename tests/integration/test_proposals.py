@@ -509,3 +509,23 @@ def test_former_shard_learns_of_the_move_from_a_successor(tmp_path: Path) -> Non
         wait_until(lambda: not is_mirror_served(cluster, chain, key))
         assert cluster.run_as("operator", "model", "merge", "--label", "first")["release_count"] == 2
         assert cluster.run_as("auditor", "audit")["violations"] == []
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bug-stale_registry_restores_cancelled_move.md"
+)
+def test_recovery_with_an_outdated_registry_restores_no_cancelled_move(tmp_path: Path) -> None:
+    with provision_machines(tmp_path, [DEFAULT_PLAN]) as cluster:
+        cluster.restart_nodes()
+        cluster.run_release()
+        add_shard(cluster)
+        for name in ("shard-0", "shard-1"):
+            propose_services(cluster, "--site", SITE, "--shard", name)
+        archive_file = cluster.directory / "vendor/registry/proposals/services-0.json"
+        backup = archive_file.read_bytes()
+        propose_services(cluster, "--site", SITE, "--shard", "shard-0")
+        archive_file.write_bytes(backup)
+        assert list_proposals(cluster) == {}
+        cluster.run_as("operator", "model", "recover")
+        if list_proposals(cluster):  # A failed command raises AssertionError.
+            pytest.fail("the owner is offered the cancelled move")

@@ -176,3 +176,16 @@ def test_undated_withdrawal_does_not_extend_to_the_end_of_an_outage(monkeypatch:
 
     disable_withdrawal_times(monkeypatch)
     run_scenario()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-hung_signer_delays_release_after_midnight.md"
+)
+@simulate_site()
+async def test_slow_clock_beside_a_stopped_replica_does_not_decide_the_date(site: SimulatedSite) -> None:
+    site.world.time_offset_seconds += -site.world.get_time_seconds() % SECONDS_PER_DAY + 60
+    site.find_leader().clock_skew_seconds = -240
+    next(host for host in site.gates if host is not site.find_leader()).kill_process()
+    await site.submit_action(Withdraw())
+    site.world.time_offset_seconds += 3600
+    assert list_statuses(await site.release_window(-1)) == REFUSED
