@@ -11,8 +11,11 @@ from typer.testing import CliRunner
 
 from egressgate.cli.policy import app as policy_app
 from egressgate.errors import ConflictError
+from egressgate.ledger.chain import Trust, TrustAnchor
 from egressgate.owner.client import Owner
-from egressgate.releaser.sending.pause_record import read_pause
+from egressgate.releaser.config import ReleaserConfig
+from egressgate.releaser.sending.pause_record import get_pause_file, read_pause
+from egressgate.transport.config import load_config
 from tests.support.cluster import run_cli
 
 NEW_PLAN = """
@@ -176,10 +179,12 @@ def test_repeated_release_returns_the_original_of_a_query_that_the_plan_dropped(
 
 
 def test_releaser_stores_a_pause_until_it_sees_the_resume(cluster):
-    path = cluster.get_config("releaser").parent / "releaser/tls/pause.json"
     cluster.run_as("owner", "policy", "pause")
     cluster.run_release(expected_exit_code=3)
-    assert read_pause(path).is_paused
+    config = load_config(cluster.get_config("releaser"), ReleaserConfig)
+    anchor = load_config(config.trust_file, Trust).site
+    assert read_pause(path := get_pause_file(config.tls, anchor)).is_paused
+    assert read_pause(get_pause_file(config.tls, TrustAnchor("other-site", anchor.owner_key))) is None
     cluster.run_as("owner", "policy", "resume")
     cluster.run_release()
     assert not path.exists()
@@ -191,6 +196,7 @@ def test_withdrawal_reports_merges_as_unknown_without_the_model_log(cluster):
     cluster.kill_nodes(*cluster.list_members("model-log"))
     result = run_cli("policy", "withdraw", "--all", "--timeout", 5, "--config", cluster.get_config("owner"))
     assert "already merged is unknown" in result.stdout and "None of them" not in result.stdout
+    assert "Run this command again" in result.stdout
 
 
 def test_close_is_unfinished_and_writes_no_bundle_while_a_receipt_is_outstanding(cluster, tmp_path):

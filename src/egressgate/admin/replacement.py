@@ -17,7 +17,7 @@ from egressgate.owner.session import LogSession
 from egressgate.provision.layout import DATA_DIRECTORY_NAME, NodeLayout
 from egressgate.provision.organisation import Organisation, get_replica_config_type
 from egressgate.storage.files import sync_directory, write_file
-from egressgate.transport.certificates import read_identity
+from egressgate.transport.certificates import load_certificates, read_identity
 from egressgate.transport.config import TlsConfig, load_config, load_signing_key, write_config
 from egressgate.transport.timing import PEER_TIMEOUT_SECONDS
 from egressgate.transport.tls import create_client_context, parse_identity
@@ -63,6 +63,11 @@ def _fetch_serial(member: NodeLayout, tls: TlsConfig) -> int | None:
         identity = parse_identity(itertools.chain(*certificate["subject"]))
         return identity.serial if identity and identity.name == member.name else None
     return None
+
+
+def is_authority_external(organisation: Organisation, tls: TlsConfig) -> bool:
+    """Return whether the client with `tls` would refuse a certificate of the built-in authority."""
+    return organisation.authority.certificate not in load_certificates(tls.ca_file)
 
 
 def write_replacement(

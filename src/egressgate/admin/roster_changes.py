@@ -14,7 +14,12 @@ from typing import Literal
 import msgspec
 from msgspec.structs import replace
 
-from egressgate.admin.replacement import check_reported_serials, require_signing_majority, write_replacement
+from egressgate.admin.replacement import (
+    check_reported_serials,
+    is_authority_external,
+    require_signing_majority,
+    write_replacement,
+)
 from egressgate.aggregator.config import OperatorConfig
 from egressgate.api.log import Empty
 from egressgate.api.model_log import READ_MODEL_HEAD, ModelHeadRequest
@@ -70,6 +75,7 @@ class RosterResult(msgspec.Struct, frozen=True, kw_only=True):
     index: int | None  # Of the log entry; None if the change was only prepared.
     is_resumed: bool  # An earlier call prepared this roster and its keys.
     is_check_only: bool = False  # `replace_replica` only repeated the check of an earlier replacement.
+    needs_certificate: bool = False  # The new replica needs a certificate of another authority.
 
 
 class _PendingChange(msgspec.Struct, frozen=True, kw_only=True):
@@ -123,12 +129,16 @@ class RosterEditor:
         form a majority. The next call for `member_id` then replaces nothing, and only repeats that check.
         """
         node, result_file = self.get_member(member_id), self._get_unreported_file(member_id)
+        needs_certificate = is_authority_external(self.organisation, self._tls)
 
         def prepare_replacement(chain: RosterChain, _: TreeHead | None) -> Roster:
             require_signing_majority(self.organisation, node, chain.roster, self._tls)
             replicas = list(chain.roster.replicas)
             serial = replicas[member_id].serial
             replicas[member_id] = write_replacement(self.organisation, node, len(chain.notes), serial)
+            if needs_certificate:
+                ca_file = self.organisation.get_tls_config(node.directory_name).ca_file
+                write_file(ca_file, self._tls.ca_file.read_bytes(), is_secret=True)
             return build_next_roster(chain, replicas=tuple(replicas))
 
         if result_file.exists():
@@ -138,6 +148,7 @@ class RosterEditor:
                 former_roster = self.read_archived_chain().rosters[: pending.roster.epoch][-1]
                 require_signing_majority(self.organisation, node, former_roster)
             result = self._change_roster(f"replace-replica {member_id}", prepare_replacement, is_prepare_only)
+            result = replace(result, needs_certificate=needs_certificate)
             if is_prepare_only:
                 return result
             write_json_file(result_file, _UnreportedReplacement(result=replace(result, is_resumed=True)))

@@ -4,7 +4,6 @@ Results go to stdout and everything else to stderr. All of it is plain text, wit
 so that a name from a file or another party cannot drive the terminal.
 """
 
-import contextlib
 import json
 import os
 import re
@@ -17,7 +16,6 @@ from typing import Annotated, Any, TextIO
 import msgspec
 import typer
 
-from egressgate.errors import UnavailableError
 from egressgate.transport.timing import DEFAULT_TIMEOUT_SECONDS
 
 MAX_TIMEOUT_SECONDS = 7 * 86_400
@@ -59,6 +57,7 @@ class OutputState:
     """Lets `run_cli` print exactly one JSON object when a command fails after it printed its result."""
 
     has_json_result: bool = False
+    has_stdout_error: bool = False
 
 
 output_state = OutputState()
@@ -102,8 +101,7 @@ def print_text(text: str) -> None:
 
 
 def print_progress(text: str) -> None:
-    with contextlib.suppress(UnavailableError):
-        _print_line(escape_lines(text), sys.stderr)
+    _print_line(escape_lines(text), sys.stderr)
 
 
 def _print_line(text: str, stream: TextIO) -> None:
@@ -112,7 +110,9 @@ def _print_line(text: str, stream: TextIO) -> None:
     except OSError as error:
         # Later writes, and the interpreter's last flush, would fail again and change the exit code.
         os.dup2(os.open(os.devnull, os.O_WRONLY), stream.fileno())
-        raise UnavailableError(f"the command ran, but cannot write its result: {error.strerror}") from None
+        if stream is sys.stdout:
+            output_state.has_stdout_error = True
+            print_progress(f"error: the command ran, but cannot write its result: {error.strerror}")
 
 
 def print_json(result: object) -> None:

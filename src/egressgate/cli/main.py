@@ -19,7 +19,7 @@ from egressgate.cli.common import (
     print_progress,
     print_text,
 )
-from egressgate.errors import EgressGateError, InputError, VerificationError
+from egressgate.errors import EgressGateError, InputError, UnavailableError, VerificationError
 from egressgate.node.imports import import_frozen_module
 from egressgate.transport.redaction import redact_credentials
 
@@ -57,7 +57,12 @@ def run_cli() -> None:
 
 def run_command(arguments: Sequence[str]) -> int:
     """Run one command line and return its exit code."""
-    output_state.has_json_result = False
+    output_state.has_json_result = output_state.has_stdout_error = False
+    exit_code = _run_and_report_errors(arguments)
+    return exit_code or (UnavailableError.exit_code if output_state.has_stdout_error else 0)
+
+
+def _run_and_report_errors(arguments: Sequence[str]) -> int:
     try:
         return _report_signal(arguments, _dispatch_command(arguments))
     except SystemExit as cause:

@@ -43,7 +43,10 @@ def format_effect(effect: WithdrawalEffect, last_window: datetime.date | None) -
     if effect.unknown_reason is not None:
         subject = "others" if merged else "any"
         lines.append(f"Whether {subject} are already merged is unknown: {effect.unknown_reason}.")
-        lines.append("Run `egressgate audit` to find out.")
+        lines.append(
+            "Run this command again to find out, and to bind merges that are already running. "
+            f"On a later day, give --to {last_window} in place of any --all, to keep the range."
+        )
     elif not merged:
         lines.append("None of them is merged.")
     return "\n".join(lines)

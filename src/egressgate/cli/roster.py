@@ -16,6 +16,7 @@ from egressgate.cli.common import (
     create_app,
     format_example,
     format_table,
+    print_progress,
     print_result,
 )
 from egressgate.cli.node_options import parse_owner_key
@@ -90,7 +91,14 @@ def replace_replica(
         )
         print_result(result, text, is_json)
         return
-    directory = config.parent / editor.get_member(member_id).directory_name
+    node = editor.get_member(member_id)
+    directory = config.parent / node.directory_name
+    if result.needs_certificate:
+        print_progress(
+            f"Before you start {node.name}, replace the key and the certificate in {directory / 'tls'} with "
+            f"ones from your own authority: OU={node.role}, CN={node.name}, "
+            f"serialNumber={result.roster.replicas[member_id].serial}, for host {node.address.host}."
+        )
     serials_file = editor.organisation.serials_file
     instruction = (
         f" Start the new replica from {directory}, and copy {serials_file} to that client's machine."

@@ -11,7 +11,7 @@ import msgspec
 from egressgate.api import gate
 from egressgate.api.log import Empty
 from egressgate.api.withdrawals import LIST_WITHDRAWALS
-from egressgate.errors import NotFoundError
+from egressgate.errors import NotFoundError, UnavailableError
 from egressgate.ledger import commands
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.commands import Action, SetBudget
@@ -93,11 +93,16 @@ async def _request_refill(
     )
     try:
         return await session.call_endpoint(gate.RECOVER_FROM_CHAIN, request)
-    except NotFoundError:  # The gate is older than 0.4.0.
+    except NotFoundError:  # The leader, or a follower that was asked, is older than 0.4.0.
         endpoint = gate.RECOVER_WITHOUT_FORMER_SHARD if skips_former_shard else gate.RECOVER
-        return gate.ChainRecoveryReply(
-            recovery=await session.call_endpoint(endpoint, Empty()), times_seconds=[]
-        )
+    try:
+        recovery = await session.call_endpoint(endpoint, Empty())
+    except UnavailableError as error:
+        raise UnavailableError(
+            "a replica is older than 0.4.0, so the owner's archived rosters and --skip-lost-witnesses have "
+            f"no effect; upgrade every replica if the recovery needs them: {error}"
+        ) from error
+    return gate.ChainRecoveryReply(recovery=recovery, times_seconds=[])
 
 
 async def _start_successor(session: LogSession, reply: gate.RecoveryReply, time_seconds: int) -> None:

@@ -36,7 +36,7 @@ from egressgate.privacy.plan import decode_plan
 from egressgate.releaser.config import ReleaserConfig
 from egressgate.releaser.reports import DryRunReport, Release, ReleaseReport
 from egressgate.releaser.sending.estimates import advance_ledger, estimate_charges
-from egressgate.releaser.sending.pause_record import PAUSE_FILE_NAME, read_pause, store_pause
+from egressgate.releaser.sending.pause_record import get_pause_file, read_pause, store_pause
 from egressgate.releaser.sending.sent_days import get_manual_days_file, record_manual_release
 from egressgate.releaser.sending.verification import verify_reply
 from egressgate.releaser.sources.client_calls import ClientCalls
@@ -91,7 +91,7 @@ class ReleaseClient:
             http = await self._resources.enter_async_context(
                 create_internal_client(self.config.tls, ["gate"])
             )
-            path = self.config.tls.ca_file.with_name(PAUSE_FILE_NAME)
+            path = get_pause_file(self.config.tls, self._anchor)
             self._gate = self._create_gate(
                 PolicyVersionClient(http, read_pause(path), functools.partial(store_pause, path))
             )

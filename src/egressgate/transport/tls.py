@@ -119,10 +119,13 @@ def _create_mutual_context(protocol: int, config: TlsConfig) -> ssl.SSLContext:
     context = _create_context(protocol)
     with _report_load_error(ca_file=config.ca_file):
         context.load_verify_locations(config.ca_file)
-    with suppress(OSError):
-        if (staged_file := get_staged_file(config)).is_file():
-            context.load_cert_chain(staged_file, config.key_file, password="")
-            return context
+    # If both match the key, `certificate_file` is the staged certificate or a renewal of it.
+    staged_file = get_staged_file(config)
+    for certificate_file in (config.certificate_file, staged_file):
+        with suppress(OSError):
+            if staged_file.is_file():
+                context.load_cert_chain(certificate_file, config.key_file, password="")
+                return context
     with _report_load_error(certificate_file=config.certificate_file, key_file=config.key_file):
         # An empty password makes an encrypted key an error instead of a terminal prompt.
         context.load_cert_chain(config.certificate_file, config.key_file, password="")

@@ -264,3 +264,10 @@ def test_read_under_a_later_epoch_is_undecided_until_the_log_has_that_epoch(site
         assert (report.state, list_checks(report.warnings)) == ("lagging", ["undecided-send"])
     move_last_witness(site, url)
     assert site.run_audit().state == state
+
+
+@pytest.mark.xfail(strict=True, reason="only a journal gap is evidence that the gate has lost entries")
+def test_unwitnessed_checkpoint_that_was_lost_beside_intact_journals_is_no_violation(site):
+    site.journal_request(WITNESS_URLS[0] + "/add-checkpoint", b"x", tree_size=10, root=bytes(32))
+    site.log_night()
+    assert site.run_audit().violations == []

@@ -21,6 +21,7 @@ from egressgate.shard.service import ShardService
 from egressgate.tlog.keys import KeyType
 from egressgate.transport.group_client import GroupClient
 from egressgate.transport.interfaces import PeerIdentity
+from egressgate.transport.rpc import Endpoint
 from tests.simulation.runtime.disk import EMPTY_BACKUP
 from tests.simulation.runtime.host import Host
 from tests.support.site_log import START_TIME_SECONDS, VENDOR_KEY, derive_key
@@ -227,3 +228,18 @@ async def test_reads_under_an_archived_roster_are_journalled_with_its_epoch(site
     )
     urls = {record.url for record in page.records if record.epoch == roster.epoch}
     assert urls >= {witnesses[0].url + "/v1/report", site.shards[0].url + "/v1/mirror-head"}
+
+
+@simulate_owner
+async def test_failed_recovery_names_a_replica_without_the_endpoint(site, session):
+    kill_hosts(site.shards)
+    with (
+        pytest.MonkeyPatch.context() as patch,
+        pytest.raises(UnavailableError, match="upgrade every replica"),
+    ):
+        patch.setattr(
+            gate,
+            "RECOVER_FROM_CHAIN",
+            Endpoint("/v1/unknown", gate.ChainRecoveryRequest, gate.ChainRecoveryReply),
+        )
+        await recover_site(site, session.limit_time(60))

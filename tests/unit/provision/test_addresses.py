@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from egressgate.admin import moves, renewal
 from egressgate.admin.public_url import set_public_url
 from egressgate.admin.retirement import NodeFilesConfig, retire_node
+from egressgate.admin.roster_changes import RosterEditor
 from egressgate.admin.vendor_witnesses import replace_witness
 from egressgate.aggregator.config import OperatorConfig
 from egressgate.cli.node import describe_steps
@@ -230,3 +231,14 @@ def test_move_keeps_the_tls_files_of_another_authority(tmp_path: Path) -> None:
     result = moves.move_node(config_file, "gate-1", allocate_addresses(25)[0], None)
     assert read_files(directory) == files
     assert "certificate for 127.0.0.25" in describe_steps(result)
+
+
+@pytest.mark.parametrize("is_external", [False, True])
+def test_replacement_trusts_the_authority_of_the_owner(tmp_path: Path, is_external: bool) -> None:
+    _, config_file = provision_directories(tmp_path, None)
+    directory, identity = config_file.parent / "owner/tls", PeerIdentity("owner", "owner")
+    if is_external:
+        certificates.issue_tls_files(certificates.create_authority("other"), directory, identity)
+    result = RosterEditor(config_file, 2).replace_replica(1, is_prepare_only=True)
+    assert (config_file.parent / "gate-1/tls/ca.pem").read_bytes() == (directory / "ca.pem").read_bytes()
+    assert result.needs_certificate == is_external

@@ -1,3 +1,6 @@
+import contextlib
+import ssl
+
 import pytest
 
 from egressgate.errors import InputError
@@ -6,10 +9,16 @@ from egressgate.transport.certificates import (
     issue_tls_files,
     load_authority,
     read_identity,
+    renew_certificate,
     write_authority,
 )
 from egressgate.transport.interfaces import PeerIdentity
-from egressgate.transport.tls import create_server_context, parse_identity
+from egressgate.transport.tls import (
+    create_client_context,
+    create_server_context,
+    get_staged_file,
+    parse_identity,
+)
 
 
 def test_stored_authority_issues_a_usable_certificate(tmp_path):
@@ -35,3 +44,19 @@ def test_ambiguous_or_incomplete_subject_has_no_identity():
     assert parse_identity([*subject, ("organizationalUnitName", "owner")]) is None
     assert parse_identity(subject[:2]) is None
     assert parse_identity([*subject[:2], ("serialNumber", "-2")]) is None
+
+
+def test_staged_certificate_does_not_override_its_renewal(tmp_path):
+    config = issue_tls_files(
+        authority := create_authority("site"), tmp_path, PeerIdentity("gate", "gate-0"), ["gate"]
+    )
+    get_staged_file(config).write_bytes(config.certificate_file.read_bytes())
+    renew_certificate(authority, config.certificate_file)
+    requests, replies = ssl.MemoryBIO(), ssl.MemoryBIO()
+    client = create_client_context(config, check_hostname=False).wrap_bio(replies, requests)
+    server_context = create_server_context(config, require_client_certificate=True)
+    for endpoint in (client, server_context.wrap_bio(requests, replies, server_side=True), client):
+        with contextlib.suppress(ssl.SSLWantReadError):
+            endpoint.do_handshake()
+    expected = ssl.PEM_cert_to_DER_cert(config.certificate_file.read_text())
+    assert client.getpeercert(binary_form=True) == expected

@@ -1,5 +1,6 @@
 """Keeps a pause that the releaser has seen. A restored gate may lack it, and so may every witness."""
 
+import hashlib
 import logging
 from pathlib import Path
 from typing import Literal
@@ -8,9 +9,9 @@ import msgspec
 
 from egressgate.api.policy_version import PolicyVersion
 from egressgate.errors import InputError
+from egressgate.ledger.chain import TrustAnchor
 from egressgate.storage.files import write_file
-
-PAUSE_FILE_NAME = "pause.json"
+from egressgate.transport.config import TlsConfig
 
 logger = logging.getLogger(__name__)
 
@@ -18,6 +19,12 @@ logger = logging.getLogger(__name__)
 class _PauseFile(msgspec.Struct, frozen=True, kw_only=True):
     format: Literal[1] = 1
     version: PolicyVersion
+
+
+def get_pause_file(tls: TlsConfig, anchor: TrustAnchor) -> Path:
+    """The name identifies the site, because several sites' `ca_file` can be in one directory."""
+    digest = hashlib.sha256(f"{anchor.origin}\n{anchor.owner_key}".encode()).hexdigest()
+    return tls.ca_file.with_name(f"pause-{digest[:16]}.json")
 
 
 def read_pause(path: Path) -> PolicyVersion | None:
