@@ -99,7 +99,7 @@ def compute_file_totals(
     layout = compile_layout(encoded_plan, frozenset(query_names), options)
     causes = CauseCounter(options.is_unattended)
     register = None if options.unit_register is None else load_register(options.unit_register, layout, causes)
-    verify_checksums(files.checksums)
+    verify_checksums(files.checksums, cancellation)
     segments = list_segments(files, layout)
     is_prefetching = any(segment.prefetched_ranges for segment in segments)
     if thread_count is None:

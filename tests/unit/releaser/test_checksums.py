@@ -1,15 +1,25 @@
 """A file is verified against the checksum files beside it."""
 
+import gzip
 import hashlib
 import json
 import struct
+import threading
+import time
 import zlib
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
-from egressgate.errors import InputError
-from egressgate.privacy.plan import Query
+from egressgate.errors import InputError, UnavailableError
+from egressgate.privacy.plan import Query, encode_plan
+from egressgate.releaser.sources.checksums import list_checksums, verify_checksums
+from egressgate.releaser.sources.files import find_outcome_files
+from egressgate.releaser.sources.local_store import LOCAL_STORE
+from egressgate.releaser.sources.store import FileEntry
+from egressgate.releaser.totals import compute_file_totals
+from tests.support.object_store import StoreRequest, serve_object_store
 from tests.unit.releaser.outcomes import build_plan, compute_values
 
 PLAN = build_plan(Query(name="rows", kind="count", clip_norm=1000))
@@ -71,6 +81,61 @@ def test_list_that_was_written_in_another_directory_is_verified(tmp_path: Path, 
     path.unlink()
     with pytest.raises(InputError, match=r"x=2/a\.csv: .* it is missing"):
         compute_values(PLAN, directory)
+
+
+@pytest.mark.parametrize("prefix", ["staging/", "/export/", "../out/"])
+def test_list_from_another_directory_needs_no_exact_name(tmp_path: Path, prefix: str) -> None:
+    (tmp_path / "_SUCCESS").touch()
+    (tmp_path / "SHA256SUMS").write_text(f"{SHA256}  {prefix}a.csv\n")
+    with pytest.raises(InputError, match=r"a\.csv: .* it is missing"):
+        compute_values(PLAN, tmp_path)
+    (tmp_path / "a.csv.gz").write_bytes(gzip.compress(DATA))
+    assert compute_values(PLAN, tmp_path) == {"rows": [400]}
+
+
+def test_list_of_many_compressed_files_takes_no_quadratic_time(tmp_path: Path) -> None:
+    names = [f"{index}.csv" for index in range(30_000)]
+    (tmp_path / "MD5SUMS").write_text("".join(f"{MD5}  {name}\n" for name in names))
+    entries = {(path := f"{tmp_path}/{name}.gz"): FileEntry(path, 1, "1") for name in names}
+    start_seconds = time.thread_time()
+    assert list_checksums(LOCAL_STORE, entries, LOCAL_STORE.list_files(str(tmp_path))) == []
+    assert time.thread_time() - start_seconds < 10
+
+
+@pytest.mark.parametrize("name", ["day/a.csv.md5", "day/.a.csv.crc"])
+def test_blocks_of_one_object_are_requested_concurrently(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, name: str
+) -> None:
+    def delay_first_block(request: StoreRequest) -> None:
+        if request.path == "bucket/day/a.csv" and request.byte_slice.stop == len(DATA):
+            is_last_block_requested.set()
+        elif request.path == "bucket/day/a.csv" and request.byte_slice.start == 0:
+            wait_results.append(is_last_block_requested.wait(10))
+
+    monkeypatch.setattr("egressgate.releaser.sources.checksums._BLOCK_SIZE_BYTES", 512)
+    is_last_block_requested, wait_results = threading.Event(), list[bool]()
+    (path := tmp_path / "bucket/day/a.csv").parent.mkdir(parents=True)
+    path.write_bytes(DATA)
+    (tmp_path / "bucket" / name).write_bytes(CHECKSUM_FILES[name])
+    with serve_object_store(tmp_path, delay_first_block) as template:
+        verify_checksums(find_outcome_files(template.format("bucket/day")).checksums)
+        assert set(wait_results) == {True}
+        path.write_bytes(DATA[:600] + b"c" + DATA[601:])
+        with pytest.raises(InputError, match="does not match"):
+            verify_checksums(find_outcome_files(template.format("bucket/day")).checksums)
+
+
+def test_cancelled_reading_verifies_no_further_block(tmp_path: Path) -> None:
+    (tmp_path / "a.csv").write_bytes(DATA)
+    (tmp_path / "a.csv.md5").write_text(MD5)
+    files, cancellation = find_outcome_files(tmp_path), threading.Event()
+    cancellation.set()
+    with (
+        mock.patch.object(LOCAL_STORE, "read_file", wraps=LOCAL_STORE.read_file) as read_file,
+        pytest.raises(UnavailableError, match="cancelled"),
+    ):
+        compute_file_totals(encode_plan(PLAN), files, cancellation=cancellation)
+    read_file.assert_not_called()
 
 
 @pytest.mark.xfail(strict=True, reason="without a checksum, it has the bytes of a shorter, complete file")

@@ -280,6 +280,14 @@ def test_small_parts_are_refused_only_if_every_file_has_a_copy(tmp_path: Path) -
     assert compute_totals(PLAN, tmp_path, is_unattended=True).diagnostics.causes == {"equal_files": 34}
 
 
+@pytest.mark.xfail(strict=True, raises=InputError, reason="its files have the bytes of a repeated export")
+def test_correct_day_whose_parts_all_have_an_equal_part_is_read(tmp_path: Path) -> None:
+    for index in range(34):
+        text = "unit,passed\n" + "".join(f"{prefix}{index},true\n" for prefix in "abc")
+        write_files(tmp_path, f"dates-{index}.csv", f"parties-{index}.csv", text=text)
+    assert compute_totals(PLAN, tmp_path, is_unattended=True).diagnostics.row_count == 204
+
+
 @pytest.mark.xfail(strict=True, reason="a second export in other parts looks like a table with repeated rows")
 def test_second_export_with_other_part_boundaries_is_refused(tmp_path: Path) -> None:
     for name, units in (("a.csv", range(200)), ("b0.csv", range(100)), ("b1.csv", range(100, 200))):

@@ -238,6 +238,29 @@ def test_only_the_url_adds_an_authority(
         https_server.shutdown()
 
 
+@pytest.mark.parametrize("is_damaged", [False, True])
+@pytest.mark.usefixtures("server")
+def test_system_bundle_is_trusted_without_openssl_paths(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_damaged: bool
+) -> None:
+    tls, context = Organisation(tmp_path / "store").issue_server(), ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(tls.certificate_file, tls.key_file)
+    invalid_text = "-----BEGIN CERTIFICATE-----\nAAAA\n-----END CERTIFICATE-----\n" if is_damaged else ""
+    (bundle_path := tmp_path / "bundle.pem").write_text(invalid_text + tls.ca_file.read_text())
+    paths = mock.Mock(openssl_cafile=tmp_path / "absent", openssl_capath=tmp_path / "absent")
+    monkeypatch.setattr(ssl, "get_default_verify_paths", lambda: paths)
+    monkeypatch.setattr(store_urls, "_SYSTEM_BUNDLE_PATHS", (bundle_path,))
+    with ThreadingHTTPServer(
+        ("127.0.0.1", 0), partial(SimpleHTTPRequestHandler, directory=tmp_path)
+    ) as https_server:
+        https_server.socket = context.wrap_socket(https_server.socket, server_side=True)
+        threading.Thread(target=https_server.serve_forever, args=(0.01,), daemon=True).start()
+        query = f"endpoint_override=127.0.0.1:{https_server.server_port}&retry_limit_seconds=5"
+        store, path = resolve_location(f"s3://bucket/a?{query}")
+        assert store.find_file(path) is None
+        https_server.shutdown()
+
+
 def test_expiry_of_temporary_keys_reaches_the_client(server: Server, tmp_path: Path) -> None:
     del os.environ["AWS_ACCESS_KEY_ID"], os.environ["AWS_SECRET_ACCESS_KEY"]
     expiry_time = datetime.now(UTC) + timedelta(minutes=9)

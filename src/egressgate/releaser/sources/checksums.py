@@ -3,12 +3,17 @@
 import hashlib
 import posixpath
 import re
+import threading
 import zlib
-from collections.abc import Iterator, Mapping, Sequence
+from bisect import bisect_left
+from collections import deque
+from collections.abc import Generator, Iterator, Mapping, Sequence
+from concurrent.futures import Future
+from contextlib import closing
 from typing import NamedTuple
 
-from egressgate.errors import InputError
-from egressgate.releaser.sources.concurrency import map_requests
+from egressgate.errors import InputError, UnavailableError
+from egressgate.releaser.sources.concurrency import map_requests, start_request
 from egressgate.releaser.sources.file_names import is_ignored_path, is_known_suffix, split_file_name
 from egressgate.releaser.sources.store import FileEntry, Store, convert_file_errors
 
@@ -20,6 +25,7 @@ _TAGGED_DIGEST_LINE = re.compile(r"[\w-]+ ?\((?P<name>.+)\) ?= (?P<digest>[0-9a-
 # Hadoop's .NAME.crc is this magic, a chunk size, and the CRC-32 of each chunk, all of 4 big-endian bytes.
 _HADOOP_MAGIC = b"crc\0"
 _BLOCK_SIZE_BYTES = 2**20
+_READ_AHEAD_BLOCK_COUNT = 32  # The files share them in proportion to their sizes.
 _MAX_DIGEST_LIST_SIZE_BYTES = 2**28
 
 
@@ -31,11 +37,40 @@ class Checksum(NamedTuple):
     digest: str = ""
 
 
+class _BlockReader(NamedTuple):
+    store: Store
+    read_ahead_count: int = 0
+    cancellation: threading.Event | None = None
+
+    def read_blocks(
+        self, entry: FileEntry, block_size_bytes: int, first_offset: int = 0
+    ) -> Generator[bytes | memoryview, None, None]:
+        offsets = range(first_offset, entry.size_bytes, block_size_bytes)
+        requests: deque[Future[memoryview]] = deque()
+        try:
+            for index, offset in enumerate(offsets):
+                if self.cancellation is not None and self.cancellation.is_set():
+                    raise UnavailableError("reading was cancelled")
+                if self.store.is_local:  # The kernel reads ahead.
+                    yield self.store.read_file(entry, offset, offset + block_size_bytes)
+                    continue
+                for start in offsets[index + len(requests) : index + 1 + self.read_ahead_count]:
+                    end = min(start + block_size_bytes, entry.size_bytes)
+                    requests.append(start_request(self.store.fetch_range(entry, start, end)))
+                yield requests.popleft().result()
+        finally:
+            for request in requests:
+                request.cancel()
+
+    def compute_digest(self, entry: FileEntry, algorithm: str) -> str:
+        digest = hashlib.new(algorithm, usedforsecurity=False)
+        for block in self.read_blocks(entry, _BLOCK_SIZE_BYTES):
+            digest.update(block)
+        return digest.hexdigest()
+
+
 def compute_file_digest(store: Store, entry: FileEntry, algorithm: str) -> str:
-    digest = hashlib.new(algorithm, usedforsecurity=False)
-    for start in range(0, entry.size_bytes, _BLOCK_SIZE_BYTES):
-        digest.update(store.read_file(entry, start, start + _BLOCK_SIZE_BYTES))
-    return digest.hexdigest()
+    return _BlockReader(store).compute_digest(entry, algorithm)
 
 
 def list_checksums(
@@ -44,7 +79,7 @@ def list_checksums(
     """Return what the checksum files among `other_entries` state about `outcome_entries`."""
 
     def read_checksums(source: FileEntry) -> list[Checksum]:
-        return list(_read_digest_list(store, source, outcome_entries))
+        return list(_read_digest_list(store, source, outcome_entries, sorted_paths))
 
     checksums, digest_lists = [], []
     for source in other_entries:
@@ -55,18 +90,25 @@ def list_checksums(
             entry := outcome_entries.get(f"{directory}/{name[1:-4]}")
         ):
             checksums.append(Checksum(store, entry, source, "crc"))
+    sorted_paths = sorted(outcome_entries) if digest_lists else []
     return checksums + [
         each for found in map_requests(read_checksums, digest_lists, store.is_local) for each in found
     ]
 
 
-def verify_checksums(checksums: Sequence[Checksum]) -> None:
-    """Raise InputError if a file differs from one of its checksums."""
-    map_requests(_verify_checksum, checksums, all(each.store.is_local for each in checksums))
+def verify_checksums(checksums: Sequence[Checksum], cancellation: threading.Event | None = None) -> None:
+    """Raise InputError if a file differs from a checksum, and UnavailableError once `cancellation` is set."""
+    total_size_bytes = max(1, sum(each.entry.size_bytes for each in checksums))
+
+    def verify_file(checksum: Checksum) -> None:
+        read_ahead_count = _READ_AHEAD_BLOCK_COUNT * checksum.entry.size_bytes // total_size_bytes
+        _verify_checksum(checksum, _BlockReader(checksum.store, read_ahead_count, cancellation))
+
+    map_requests(verify_file, checksums, all(each.store.is_local for each in checksums))
 
 
 def _read_digest_list(
-    store: Store, source: FileEntry, entries: Mapping[str, FileEntry]
+    store: Store, source: FileEntry, entries: Mapping[str, FileEntry], sorted_paths: list[str]
 ) -> Iterator[Checksum]:
     """Skip a line in another format, or about a file that holds no outcomes."""
     directory, source_name = posixpath.split(source.path)
@@ -80,44 +122,58 @@ def _read_digest_list(
         match = _DIGEST_LINE.fullmatch(line) or _TAGGED_DIGEST_LINE.fullmatch(line)
         if match is not None and len(match["digest"]) == digit_count:
             digests.append((posixpath.normpath((match["name"] or "-").replace("\\", "/")), match["digest"]))
-    prefix = _find_name_prefix([name for name, _ in digests], directory, entries) if list_algorithm else ""
+    names = [name for name, _ in digests]
+    prefix = _find_name_prefix(names, directory, entries, sorted_paths) if list_algorithm else ""
     for name, digest in digests:
         entry = entries.get(path := posixpath.normpath(posixpath.join(directory, name.removeprefix(prefix))))
         if entry is None and posixpath.basename(name) in ("-", default_name):
             entry = entries.get(f"{directory}/{default_name}")  # The tool ran in another directory.
         if entry is not None:
             yield Checksum(store, entry, source, algorithm, digest)
-        elif list_algorithm and _is_missing_part(path, directory, entries):
+        elif list_algorithm and _is_missing_part(path, directory, sorted_paths):
             raise InputError(
                 f"{path}: {source_name} lists this file, but it is missing; add it, or edit that list"
             )
 
 
-def _find_name_prefix(names: list[str], directory: str, entries: Mapping[str, FileEntry]) -> str:
+def _find_name_prefix(
+    names: list[str], directory: str, entries: Mapping[str, FileEntry], sorted_paths: list[str]
+) -> str:
     """Return the start of all `names` that stands for `directory`, if their tool ran in another directory."""
-    prefix = ""
-    for component in posixpath.commonprefix(names).split("/"):
+    prefix, common_prefix = "", posixpath.commonprefix(names)
+    for component in common_prefix.split("/"):
         paths = (posixpath.normpath(posixpath.join(directory, name.removeprefix(prefix))) for name in names)
-        if any(path in entries for path in paths) or (prefix and f"{directory}/".endswith(f"/{prefix}")):
+        has_match = any(path in entries or _has_stem(sorted_paths, path) for path in paths)
+        if has_match or (prefix and f"{directory}/".endswith(f"/{prefix}")):
             return prefix
         prefix += f"{component}/"
-    return ""
+    # If `entries` is empty, the listed files are missing, in whichever directory the tool ran.
+    return "" if entries else common_prefix[: common_prefix.rfind("/") + 1]
 
 
-def _is_missing_part(path: str, directory: str, entries: Mapping[str, FileEntry]) -> bool:
-    """A file that was compressed or converted after the list was written is not missing."""
-    stem, suffix, _ = split_file_name(path)
+def _is_missing_part(path: str, directory: str, sorted_paths: list[str]) -> bool:
+    suffix = split_file_name(path)[1]
     is_part = path.startswith(f"{directory}/") and is_known_suffix(suffix) and not is_ignored_path(path)
-    return is_part and not any(each.startswith(f"{stem}.") for each in entries)
+    return is_part and not _has_stem(sorted_paths, path)
 
 
-def _verify_checksum(checksum: Checksum) -> None:
-    store, entry, source, algorithm, digest = checksum
+def _has_stem(sorted_paths: list[str], path: str) -> bool:
+    """A file that was compressed or converted after the list was written keeps the stem of `path`."""
+    return _has_prefix(sorted_paths, f"{split_file_name(path)[0]}.")
+
+
+def _has_prefix(sorted_paths: list[str], prefix: str) -> bool:
+    index = bisect_left(sorted_paths, prefix)
+    return index < len(sorted_paths) and sorted_paths[index].startswith(prefix)
+
+
+def _verify_checksum(checksum: Checksum, reader: _BlockReader) -> None:
+    _, entry, source, algorithm, digest = checksum
     with convert_file_errors(entry.path):
         if algorithm == "crc":
-            is_intact = _matches_hadoop_checksums(store, entry, source)
+            is_intact = _matches_hadoop_checksums(reader, entry, source)
         else:
-            is_intact = compute_file_digest(store, entry, algorithm) == digest.lower()
+            is_intact = reader.compute_digest(entry, algorithm) == digest.lower()
     if not is_intact:
         raise InputError(
             f"{entry.path}: the file does not match its {algorithm} checksum in {source.path}; "
@@ -125,19 +181,24 @@ def _verify_checksum(checksum: Checksum) -> None:
         )
 
 
-def _matches_hadoop_checksums(store: Store, entry: FileEntry, source: FileEntry) -> bool:
+def _matches_hadoop_checksums(reader: _BlockReader, entry: FileEntry, source: FileEntry) -> bool:
     """A `source` in another format states nothing, so any file matches it."""
-    header = store.read_file(source, end=8)
+    header = reader.store.read_file(source, end=8)
     chunk_size_bytes = int.from_bytes(header[4:])
     if header[:4] != _HADOOP_MAGIC or not 0 < chunk_size_bytes <= _BLOCK_SIZE_BYTES:
         return True
-    block_size_bytes, offset = _BLOCK_SIZE_BYTES // chunk_size_bytes * chunk_size_bytes, len(header)
-    for start in range(0, entry.size_bytes, block_size_bytes):
-        block = store.read_file(entry, start, start + block_size_bytes)
-        checksums = b"".join(
-            zlib.crc32(block[index : index + chunk_size_bytes]).to_bytes(4)
-            for index in range(0, len(block), chunk_size_bytes)
-        )
-        if store.read_file(source, offset, offset := offset + len(checksums)) != checksums:
-            return False
-    return offset == source.size_bytes
+    if source.size_bytes != len(header) + 4 * len(range(0, entry.size_bytes, chunk_size_bytes)):
+        return False
+    chunk_count = _BLOCK_SIZE_BYTES // chunk_size_bytes
+    with (
+        closing(reader.read_blocks(entry, chunk_count * chunk_size_bytes)) as blocks,
+        closing(reader.read_blocks(source, 4 * chunk_count, len(header))) as checksum_blocks,
+    ):
+        for block, expected_checksums in zip(blocks, checksum_blocks, strict=True):
+            checksums = b"".join(
+                zlib.crc32(block[index : index + chunk_size_bytes]).to_bytes(4)
+                for index in range(0, len(block), chunk_size_bytes)
+            )
+            if checksums != expected_checksums:
+                return False
+    return True
