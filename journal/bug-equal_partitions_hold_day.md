@@ -15,3 +15,6 @@ marks copies only if it names a run of the exporter.
 `test_second_export_under_a_partition_that_names_no_run_is_refused` is expected to fail.
 
 **Cost.** A copy under a partition of any other name, such as `v=2`, is summed twice, as in 0.3.0.
+
+**Changed test.** An independent tester (a model) agreed that this test is as strict as the one that it replaces: it keeps the refusal at
+100 units under `attempt=`, and the cases of 99 units and of a partition that the plan reads.

@@ -14,5 +14,6 @@ is named by itself. Without a checksum there is no fix: the cut file has exactly
 `test_text_file_that_is_cut_between_rows_is_refused` is expected to fail.
 
 **Cost.** A covered file is read once more. A CSV file of 100 MB took 0.70 to 0.72 s of CPU time with a `.crc` file, and 0.63 to 0.64 s with
-SHA-256, against 0.48 to 0.54 s. A file that is repaired by hand is refused until its checksum is removed. In a store, each file is
-verified in serial requests: with 25 ms for each, a release of a 100 MB Parquet file with a `.crc` file took 6.4 s, against 0.7 s (one run each).
+SHA-256, against 0.48 to 0.54 s. A file that is repaired by hand is refused until its checksum is removed. In a store, each file was at first
+[verified in serial requests](bug-checksums_move_send_time.md): with 25 ms for each, a release of a 100 MB Parquet file with a `.crc` file took 6.4 s,
+against 0.7 s (one run each).

@@ -1,0 +1,14 @@
+# A checksum list from another directory needed one exact name
+
+**Found by.** An independent tester (a model).
+
+**How it showed.** After `sha256sum staging/*`, `gzip` and a rename, both commands refused an intact day that 0.3.0 released. With absolute
+names in the list and every listed file missing, both released a total of 0.
+
+**Cause.** The list's directory was inferred only from a name that matched a file exactly.
+
+**Fix.** A matching stem is enough. In a day without outcome files, the names' common directory stands for that of the list.
+
+**Test.** `test_list_from_another_directory_needs_no_exact_name`.
+
+**Cost.** A day without outcome files is refused if its list names outcome files in any directory.
