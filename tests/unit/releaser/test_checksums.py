@@ -29,6 +29,7 @@ CHECKSUM_FILES = {
     "day/a.csv.md5": MD5.upper().encode(),
     "day/a.csv.sha256": f"{SHA256}  /export/a.csv\n".encode(),
     "SHA256SUMS": f"\ufeff{SHA256} *./day/a.csv\r\n{'0' * 64}  README\r\n".encode(),
+    "day/checksums/MD5SUMS": f"{MD5}  a.csv\n".encode(),
     "day/md5sums.txt": f"# Comment\nMD5 (a.csv) = {MD5}\n".encode(),
     "day/.a.csv.crc": struct.pack(
         ">4s4I", b"crc", 512, *(zlib.crc32(DATA[start:][:512]) for start in (0, 512, 1024))
@@ -42,6 +43,7 @@ def test_file_that_differs_from_its_checksum_is_refused(
 ) -> None:
     monkeypatch.setattr("egressgate.releaser.sources.checksums._BLOCK_SIZE_BYTES", 1000)
     (path := tmp_path / "day/a.csv").parent.mkdir()
+    (tmp_path / name).parent.mkdir(exist_ok=True)
     (tmp_path / name).write_bytes(CHECKSUM_FILES[name])
     path.write_bytes(DATA)
     assert compute_values(PLAN, tmp_path) == {"rows": [400]}

@@ -123,6 +123,10 @@ def _read_digest_list(
         if match is not None and len(match["digest"]) == digit_count:
             digests.append((posixpath.normpath((match["name"] or "-").replace("\\", "/")), match["digest"]))
     names = [name for name, _ in digests]
+    parent = posixpath.dirname(directory)
+    has_outcome_files = _has_prefix(sorted_paths, f"{directory}/")
+    if not has_outcome_files and any(_has_stem(sorted_paths, f"{parent}/{name}") for name in names):
+        directory = parent  # As after `sha256sum *.csv > checksums/SHA256SUMS`.
     prefix = _find_name_prefix(names, directory, entries, sorted_paths) if list_algorithm else ""
     for name, digest in digests:
         entry = entries.get(path := posixpath.normpath(posixpath.join(directory, name.removeprefix(prefix))))
