@@ -20,3 +20,5 @@ record follows each such election, which 0.3.0 accepts.
 
 **Review.** An independent tester (a model) agreed that `test_mirror_check.py` is as strict as before. `test_lost_witnesses.py` keeps
 its checks and now also requires `pending`, but commands fork its log, so only the unit tests still withhold a second payload.
+Another agreed that `test_successor_of_a_log_that_diverged_across_periods_counts_each_of_them` is as strict: commands now fork its log, it
+asserts that the second period opened, and its checks of the fork and of both periods' caps are unchanged. That period no longer holds a spend.

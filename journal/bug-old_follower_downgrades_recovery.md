@@ -11,6 +11,7 @@ neither the option nor the archived rosters.
 **Fix.** Partial: the error now names the old replica as a cause, and says to upgrade every replica. The fallback remains, because a
 rejection does not show whether the leader sent it.
 
-**Test.** `test_failed_recovery_names_a_replica_without_the_endpoint`.
+**Test.** `test_failed_recovery_names_a_replica_without_the_endpoint`, and the expected failure
+`test_follower_without_the_endpoint_does_not_drop_the_option_to_skip_witnesses`.
 
 **Cost.** None.

@@ -11,3 +11,6 @@
 **Test.** `test_plan_change_keeps_the_state_and_base_versions_of_todays_run`.
 
 **Cost.** The command reads one more leaf of each site, and makes a further request if commands follow the run.
+
+**Review.** An independent tester (a model) agreed that `test_proposal_waits_for_the_owner_and_fleet_status_shows_the_result` is as strict as
+before. It had required this bug's `partial`. It now waits until the vendor sees the approval, and then requires exact counts.

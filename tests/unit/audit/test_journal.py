@@ -1,5 +1,6 @@
 """Reconciliation of the send journals with the log."""
 
+import copy
 from contextlib import closing
 
 import msgspec
@@ -271,3 +272,19 @@ def test_unwitnessed_checkpoint_that_was_lost_beside_intact_journals_is_no_viola
     site.journal_request(WITNESS_URLS[0] + "/add-checkpoint", b"x", tree_size=10, root=bytes(32))
     site.log_night()
     assert site.run_audit().violations == []
+
+
+@pytest.mark.parametrize(("is_sent_again", "state"), [(False, "ok"), (True, "violation")])
+def test_checkpoint_stays_approved_after_a_restore_loses_its_roster(site, is_sent_again, state):
+    backup, url = copy.deepcopy(site.log), "https://new.example"
+    *others, last = site.log.ledger.chain.roster.witnesses
+    site.log.append_roster(witnesses=(*others, msgspec.structs.replace(last, url=url)))
+    site.journal_request(f"{url}/add-checkpoint", b"x", tree_size=9, root=site.log.tree.compute_root(9))
+    assert site.run_audit().state == "ok"
+    site.log = backup
+    site.journals[0].pop()
+    assert site.run_audit().state == "ok"
+    if is_sent_again:
+        site.journal_request(f"{url}/add-checkpoint", b"y", tree_size=7, root=site.log.tree.compute_root(7))
+    site.log_night()
+    assert site.run_audit().state == state

@@ -54,6 +54,8 @@ class JournalState(msgspec.Struct, kw_only=True):
     counted_sequence: int = 0
     counted_time: int = 0
     unjournalled_end: Position = (0, 0)  # Of the last delivery that has a receipt and no record.
+    # Those of `deferred` whose witness a committed roster approved. A restore may lose that roster.
+    approved_checkpoints: list[SendRecord] = []
 
     def record_gap(self) -> None:
         self.gap_count += 1
@@ -162,8 +164,9 @@ class SendChecker:
 
     def retry_deferred(self, state: JournalState) -> None:
         deferred, state.deferred = state.deferred, []
+        approved, state.approved_checkpoints = state.approved_checkpoints, []
         for record in deferred:
-            self._apply_record(state, record)
+            self._apply_record(state, record, was_approved=record in approved)
 
     def _may_be_false(self, violation: Finding) -> bool:
         """Return whether versions up to 0.3.0 stored such a violation against honest gates too."""
@@ -174,10 +177,11 @@ class SendChecker:
             return path in _RECOVERY_PATHS or match["url"].endswith(f"/{path}")
         return path == witness.ADD_CHECKPOINT_PATH and match["reason"].startswith("its tree of size")
 
-    def _apply_record(self, state: JournalState, record: SendRecord) -> None:
+    def _apply_record(self, state: JournalState, record: SendRecord, *, was_approved: bool = False) -> None:
+        path = witness.ADD_CHECKPOINT_PATH if was_approved else self._paths_by_url.get(record.url)
         subject = f"record {record.sequence}, {record.size_bytes} bytes to {record.url[:300]}: "
         try:
-            is_decided = self._verify_record(record)
+            is_decided = self._verify_record(record, path)
         except _LostTreeError:
             state.record_gap()
             return
@@ -193,11 +197,13 @@ class SendChecker:
             state.sent_ranges = merge_ranges([*state.sent_ranges, sent_range])
         if not is_decided and all(_get_claim(record) != _get_claim(other) for other in state.deferred):
             state.deferred.append(record)
+            if path == witness.ADD_CHECKPOINT_PATH:
+                state.approved_checkpoints.append(record)
 
-    def _verify_record(self, record: SendRecord) -> bool:
+    def _verify_record(self, record: SendRecord, path: str | None) -> bool:
         """Return True if the log justifies `record`, and False if that cannot be decided yet."""
         # 1. The destination is an endpoint of an approved witness or shard.
-        if (path := self._paths_by_url.get(record.url)) is None:
+        if path is None:
             return self._defer_for_chain(record, _UNAPPROVED_REASON)
         # 2. Compression added no bytes.
         if record.wire_size_bytes is not None and record.wire_size_bytes > record.size_bytes:
