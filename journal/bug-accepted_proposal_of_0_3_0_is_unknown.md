@@ -9,6 +9,7 @@
 **Fix.** A site gets all URLs under a public URL together, so a roster with the shard's shows that the site has the model log's. That case is now `accepted`.
 With direct addresses, two histories leave the same proposal, roster chain and layout: the owner accepted this proposal, or accepted an earlier one, after which a model log replica moved.
 `accepted` for the second would let the vendor retire an address that an auditor uses, so both stay `unknown` until the site accepts another change of its roster.
+So does a new proposal that changes nothing, if an earlier release created the vendor.
 
 **Test.** `test_accepted_move_without_a_record`, whose case with direct addresses is expected to fail.
 

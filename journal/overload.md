@@ -119,8 +119,8 @@ that one sample. A slow batch now counts only if the one before it was as slow. 
 requests, or after a wait of 1.5 s, and not by the estimate: a night of 340 sites on one saturated machine should have no refusal. The tables of results
 precede these two changes.
 
-**Not solved.** With four witnesses on one core, 29% of the sites were unfinished after 60 s under an early version of the queue, and 50% under
-0.2.0 with clients that had no timeouts. Rechecks alone took most of that core. The case was not run again.
+**Saturated witnesses.** With four witnesses on one core, 29% of the sites were unfinished after 60 s under an early version of the queue, and 50% under
+0.2.0 with clients that had no timeouts. Rechecks alone took most of that core. A [later run](bug-saturated_witnesses_never_drain.md) found a collapse, which is fixed.
 
 ## Return times after a wrong estimate
 

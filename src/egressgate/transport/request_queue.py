@@ -24,6 +24,10 @@ SMALLEST_CLASS_BYTES = 32 * 2**10
 # uvloop accepts one connection in each iteration. A batch lets up to this many go first; otherwise they would
 # wait in the kernel's accept queue, where nothing answers them.
 MAX_ACCEPTS_PER_BATCH = 64
+# Each new connection brings a request. Unless a batch starts more than those, the queue grows until its
+# requests time out, and their retries open further connections. It applies to the smallest class only,
+# because that many large requests would delay the heartbeats.
+MIN_REQUESTS_PER_ACCEPT = 2
 
 
 class QueuedRequest(Protocol):
@@ -33,9 +37,10 @@ class QueuedRequest(Protocol):
 class _SizeClass:
     """The waiting requests whose bodies have similar sizes."""
 
-    def __init__(self, min_batch_size: int) -> None:
+    def __init__(self, *, is_smallest: bool) -> None:
         self.requests: OrderedDict[QueuedRequest, None] = OrderedDict()  # Oldest first.
-        self._min_batch_size = min_batch_size
+        self._min_batch_size = MIN_BATCH_SIZE if is_smallest else 1
+        self._min_requests_per_accept = MIN_REQUESTS_PER_ACCEPT if is_smallest else 0
         self._batch_size = 0  # Of the last batch; 0 if it emptied the queue.
 
     def start_batch(self, elapsed_seconds: float, accept_count: int) -> None:
@@ -45,6 +50,7 @@ class _SizeClass:
             size = min(
                 size, math.ceil((self._batch_size + accept_count) * MAX_BATCH_SECONDS / elapsed_seconds)
             )
+        size = max(size, self._min_requests_per_accept * accept_count)
         for _ in range(min(size, len(self.requests))):
             self.requests.popitem(last=False)[0].start_handler()
         self._batch_size = size if self.requests else 0
@@ -67,7 +73,7 @@ class RequestQueue:
     def add_request(self, request: QueuedRequest, size_bytes: int) -> int:
         """Return the backlog before `request`, counted in requests of the smallest class."""
         if (index := (size_bytes // SMALLEST_CLASS_BYTES).bit_length()) not in self._classes:
-            self._classes[index] = _SizeClass(1 if index else MIN_BATCH_SIZE)
+            self._classes[index] = _SizeClass(is_smallest=index == 0)
         requests = self._classes[index].requests
         requests[request] = None
         if not self._is_scheduled:

@@ -90,19 +90,29 @@ def test_body_does_not_wait_for_the_queue_of_another_size(queued_bytes: int, lat
     assert [client.size_bytes for client in server.started].index(late_bytes) < 20
 
 
-def test_batch_yields_to_a_bounded_number_of_new_connections() -> None:
+def count_accepts_during_burst(sizes_bytes: list[int], handshake_seconds: float) -> int:
     server, accept_count = ModelServer(0.001), 0
 
     def accept_connection() -> None:
         nonlocal accept_count
         if hasattr(server, "queue"):
             accept_count += 1
+            server.now += handshake_seconds
             server.queue.record_accept()
         server.call_soon(accept_connection)
 
     server.call_soon(accept_connection)
-    server.serve_burst([BACKLOG_BYTES] * 10)
+    server.serve_burst(sizes_bytes)
+    return accept_count
+
+
+def test_batch_yields_to_a_bounded_number_of_new_connections() -> None:
+    accept_count = count_accepts_during_burst([BACKLOG_BYTES] * 10, 0)
     assert 10 * MAX_ACCEPTS_PER_BATCH <= accept_count < 20 * MAX_ACCEPTS_PER_BATCH
+
+
+def test_requests_are_started_faster_than_slow_handshakes_add_them() -> None:
+    assert count_accepts_during_burst([NIGHT_BYTES] * 1000, 0.01) < 1000
 
 
 def create_router(requests: list[Request], is_released: asyncio.Event) -> Router:
