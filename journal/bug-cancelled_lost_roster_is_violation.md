@@ -11,6 +11,8 @@ restored chain.
 **Fix.** The state keeps which deferred checkpoints had an approved destination. Their trees are still checked, and later requests to that
 destination are violations. If the first audit could not read the committed chain, nothing is approved, and the violation remains.
 
+**Still open.** That last case. `test_lost_roster_that_no_audit_could_read_is_no_violation` is expected to fail.
+
 **Test.** `test_checkpoint_stays_approved_after_a_restore_loses_its_roster`.
 
 **Cost.** One more field in the auditor's journal state.

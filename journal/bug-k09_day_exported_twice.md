@@ -12,6 +12,8 @@ same number of copies. Smaller ones [are often equal by chance](neighbouring-exp
 boundaries, or reordered in a binary or compressed format, is still summed twice. Rows have no identity, so its table is that of a correct
 day on which each task ran twice.
 
+**Still open.** Copies below those sizes, too. `test_reordered_second_export_of_99_units_is_refused` is expected to fail.
+
 **Test.** `test_large_export_with_the_same_lines_in_another_order_is_refused` and
 `test_small_parts_are_refused_only_if_every_file_has_a_copy`. `test_second_export_with_other_part_boundaries_is_refused` is expected to
 fail.

@@ -10,6 +10,8 @@
 such as `SHA256SUMS` has must exist. A checksum file in an unknown format states nothing, and is still ignored, as is one beside a file that
 is named by itself. Without a checksum there is no fix: the cut file has exactly the bytes of a correct export of 100 rows.
 
+**Still open.** A checksum beside a file that is named by itself. `test_file_that_is_named_by_itself_is_verified` is expected to fail.
+
 **Test.** `test_file_that_differs_from_its_checksum_is_refused` and `test_missing_file_of_a_list_of_checksums_is_refused`.
 `test_text_file_that_is_cut_between_rows_is_refused` is expected to fail.
 

@@ -10,6 +10,9 @@ its own gate and exited with 3. With 0.3.0 it is delivered.
 **Fix.** The file's name holds a digest of the site's trust anchor. `replica-serials.json`, in the same directory, still names no site, as
 in 0.3.0.
 
+**Still open.** After one site replaces a replica, the other site's releaser refuses its own replica with that member ID.
+`test_replacement_revokes_no_replica_of_another_site_in_the_same_directory` is expected to fail.
+
 **Test.** `test_releaser_stores_a_pause_until_it_sees_the_resume`.
 
 **Cost.** None. No released version wrote the former name.

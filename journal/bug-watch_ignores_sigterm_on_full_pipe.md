@@ -9,6 +9,8 @@
 **Fix.** The watch writes whole lines only while stdout has room, keeps the rest of one batch, and stores the cursor after it. Later events come from
 the logs. A writer thread was rejected, because it would read copies that the audit is extending.
 
+**Still open.** The lost verdict below. `test_verdict_that_ends_while_the_pipe_is_full_is_an_event` is expected to fail.
+
 **Test.** `tests/unit/audit/test_events.py`: `test_full_pipe_neither_blocks_the_watch_nor_loses_events`.
 
 **Cost.** A verdict that comes and goes while the pipe is full has no event. Metrics and stderr show it.

@@ -296,3 +296,17 @@ async def deliver_after_oversized_log(vendor: SimulatedVendor) -> None:
     for host in vendor.shards[0]:
         host.drive.is_full = sum(len(file.content) for file in host.drive.files.values()) > capacity_bytes
     assert (await vendor.deliver_log(other_site)).size == len(other_site.leaves)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bug-rotated_key_reads_model_log.md"
+)
+@simulate_vendor()
+async def test_model_log_refuses_a_rotated_key_before_the_next_merge(vendor: SimulatedVendor) -> None:
+    site = vendor.sites[0]
+    old_notes = site.ledger.roster_notes
+    site.append_roster(auditor_keys=(derive_key("replacement").verifier.encode(),))
+    site.append_handover()
+    await vendor.deliver_log(site)
+    with pytest.raises(AuthorizationError):
+        await vendor.read_lineage(site, site.auditor_key, old_notes)

@@ -141,3 +141,29 @@ def test_full_pipe_neither_blocks_the_watch_nor_loses_events(
         asyncio.run(stream.drain_batch())
         assert stream.write_new_events(auditor.records, auditor.build_summary())
         assert len([json.loads(line) for line in reader.read().splitlines()]) == 10
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-watch_ignores_sigterm_on_full_pipe.md"
+)
+def test_verdict_that_ends_while_the_pipe_is_full_is_an_event(
+    site: FakeSite, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    read_descriptor, write_descriptor = os.pipe2(os.O_NONBLOCK)
+    with (
+        os.fdopen(read_descriptor, "rb", buffering=0) as reader,
+        os.fdopen(write_descriptor, "w") as writer,
+        site.open_auditor() as auditor,
+        monkeypatch.context() as patch,
+    ):
+        patch.setattr(sys, "stdout", writer)
+        stream = events.EventStream(events.STANDARD_OUTPUT, site.config.state_directory)
+        os.write(write_descriptor, bytes(2**22))
+        for urls in (set(), {MODEL_URL}, set()):
+            site.stopped_urls = urls
+            asyncio.run(auditor.cross_check(TIMEOUT_SECONDS))
+            stream.write_new_events(auditor.records, auditor.build_summary())
+        reader.read()
+        asyncio.run(stream.drain_batch())
+        stream.write_new_events(auditor.records, auditor.build_summary())
+        assert "incomplete" in [json.loads(line).get("verdict") for line in reader.read().splitlines()]

@@ -9,6 +9,7 @@ import pytest
 from egressgate.api.shard import MirrorRequest
 from egressgate.api.witness import AddRoster, LogQuery
 from egressgate.audit.store import AuditStore
+from egressgate.errors import UnavailableError
 from egressgate.ledger.roster import Witness
 from egressgate.tlog.keys import KeyType
 from tests.support.audit_site import GATE_URLS, SHARD_URL, WITNESS_URLS, list_checks
@@ -288,3 +289,22 @@ def test_checkpoint_stays_approved_after_a_restore_loses_its_roster(site, is_sen
         site.journal_request(f"{url}/add-checkpoint", b"y", tree_size=7, root=site.log.tree.compute_root(7))
     site.log_night()
     assert site.run_audit().state == state
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-cancelled_lost_roster_is_violation.md"
+)
+def test_lost_roster_that_no_audit_could_read_is_no_violation(site):
+    def fail_policy_request(url: str, path: str) -> None:
+        if path == "/v1/policy":
+            raise UnavailableError("no leader")
+
+    backup, url = copy.deepcopy(site.log), "https://new.example"
+    *others, last = site.log.ledger.chain.roster.witnesses
+    site.log.append_roster(witnesses=(*others, msgspec.structs.replace(last, url=url)))
+    site.journal_request(f"{url}/add-checkpoint", b"x", tree_size=9, root=site.log.tree.compute_root(9))
+    site.before_request = fail_policy_request
+    site.run_audit()
+    site.log, site.before_request = backup, lambda url, path: None
+    site.journals[0].pop()
+    assert site.run_audit().violations == []

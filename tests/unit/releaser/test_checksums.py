@@ -145,3 +145,13 @@ def test_text_file_that_is_cut_between_rows_is_refused(tmp_path: Path) -> None:
     (tmp_path / "a.csv").write_bytes(DATA[:512])
     with pytest.raises(InputError):
         compute_values(PLAN, tmp_path)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bug-k10_damaged_file_beside_checksum.md"
+)
+def test_file_that_is_named_by_itself_is_verified(tmp_path: Path) -> None:
+    (tmp_path / "a.csv").write_bytes(DATA[:512])
+    (tmp_path / "a.csv.sha256").write_text(SHA256)
+    with pytest.raises(InputError):
+        compute_values(PLAN, tmp_path / "a.csv")

@@ -304,3 +304,11 @@ def test_second_export_under_a_partition_that_names_no_run_is_refused(tmp_path: 
     write_files(tmp_path, "v=1/a.csv", "v=2/a.csv", text=text)
     with pytest.raises(InputError):
         compute_totals(PLAN, tmp_path)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bug-k09_day_exported_twice.md")
+def test_reordered_second_export_of_99_units_is_refused(tmp_path: Path) -> None:
+    write_table(tmp_path / "a.csv", {"unit": range(99)})
+    write_table(tmp_path / "b.csv", {"unit": range(99)[::-1]})
+    with pytest.raises(InputError):
+        compute_totals(PLAN, tmp_path)

@@ -298,3 +298,17 @@ def test_short_listing_that_is_truncated_after_an_empty_marker_is_refused(root: 
     (root / "bucket/day/b.csv").write_bytes(DATA)
     with pytest.raises(InputError):
         count_rows(root, replace_listing({"day/_SUCCESS": b"", "day/a.csv": DATA}))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bug-cut_reply_skips_table_check.md"
+)
+@pytest.mark.parametrize("name", ["_delta_log/0.json", "manifest/manifest-list-0", "_versions/1.manifest"])
+def test_directory_inside_an_unrecognised_table_is_refused(root: Path, name: str) -> None:
+    def deny_delta_log(request: StoreRequest) -> StoreResponse | None:
+        return StoreResponse(403, b"AccessDenied") if request.query.get("prefix") == "_delta_log/" else None
+
+    (path := root / "bucket" / name).parent.mkdir()
+    path.write_text("{}")
+    with pytest.raises(InputError):
+        count_rows(root, deny_delta_log)

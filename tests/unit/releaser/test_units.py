@@ -198,6 +198,7 @@ def test_time_is_one_unit_in_the_spelling_of_each_exporter(
 @pytest.mark.parametrize(
     ("column", "name", "content"),
     [
+        (pa.array([Decimal("7.000")]), "b.csv", "unit;note\n7,000;a\n"),
         (pa.array([0.7], pa.float32()), "b.csv", "unit\n0.7\n"),
         (pa.array([datetime.timedelta(hours=1)]), "b.csv", "unit\n0 days 01:00:00\n"),
         (pa.array([b"\xffA"]), "b.csv", "unit\nb'\\xffA'\n"),
@@ -207,7 +208,13 @@ def test_time_is_one_unit_in_the_spelling_of_each_exporter(
             '{"unit":{"t":"2027-02-10 01:02:03.25"}}\n',
         ),
     ],
-    ids=["fractional float32", "duration of pandas", "bytes of pandas", "nested timestamp of DuckDB"],
+    ids=[
+        "undeclared decimal comma",
+        "fractional float32",
+        "duration of pandas",
+        "bytes of pandas",
+        "nested timestamp of DuckDB",
+    ],
 )
 def test_typed_unit_equals_the_text_of_its_exporter(
     tmp_path: Path, column: pa.Array, name: str, content: str

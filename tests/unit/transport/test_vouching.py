@@ -28,6 +28,7 @@ from egressgate.errors import (
     VerificationError,
 )
 from egressgate.ledger.chain import RosterNotes, verify_chain
+from egressgate.transport.config import TlsConfig
 from egressgate.transport.error_body import encode_error
 from egressgate.transport.interfaces import HttpClient, PeerIdentity, Request, Response
 from egressgate.transport.rpc import Endpoint, call_endpoint
@@ -275,3 +276,16 @@ def test_read_only_directory_warns_and_serials_still_apply(
     assert "Read-only file system" in caplog.text
     assert not serials.is_current(OLD_IDENTITY)
     assert not ReplicaSerials(tmp_path / "serials.json").is_current(OLD_IDENTITY)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=UnavailableError, reason="journal/bug-pause_record_stops_other_site.md"
+)
+def test_replacement_revokes_no_replica_of_another_site_in_the_same_directory(tmp_path: Path) -> None:
+    def load_serials(site: str) -> ReplicaSerials:
+        path = tmp_path / f"{site}.pem"
+        tls = TlsConfig(ca_file=path, certificate_file=path, key_file=path)
+        return ReplicaSerials(replica_serials.get_serials_file(tls))
+
+    load_serials("site").add_roster(verify_chain(CHAINS[1]).roster)
+    load_serials("other").check_server(PeerIdentity("gate", "other-gate-0", 0))
