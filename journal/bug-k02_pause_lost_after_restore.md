@@ -15,5 +15,5 @@ with the same state, and the second must not need the owner. `gate recover` cove
 **Test.** `unit/gate/test_policy_version.py`: `test_releaser_repeats_a_stop_that_a_restore_has_lost`. `integration/test_owner_controls.py`:
 `test_releaser_stores_a_pause_until_it_sees_the_resume`. `test_stop_that_no_releaser_has_seen_survives_a_restore` is an expected failure.
 
-**Cost.** A new file, `tls/pause.json`, which needs a writable directory. A releaser can now stop its own site's releases, which it could
+**Cost.** A new file, `tls/pause-*.json`, which needs a writable directory. A releaser can now stop its own site's releases, which it could
 already withhold.
