@@ -7,7 +7,7 @@
 **Cause.** Only a wrong checksum counted as damage.
 
 **Fix.** An unreadable page reads as zeros, so the existing checksums and repairs apply to logs, indexes, votes, a witness's state, the send journal
-and the identity file. A write that fails with `EIO` is repeated for whole pages, because the kernel must read a page to change a part of it. A failed
+and the identity file. A repair that fails with `EIO` is repeated for whole pages, because the kernel must read a page to change a part of it. A failed
 read of SQLite causes a rebuild. If a file's first, middle and last pages are all unreadable, the node still stops: otherwise a passing fault of the
 device would truncate the log.
 

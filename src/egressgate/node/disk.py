@@ -37,7 +37,8 @@ class LocalFile:
         return read_checksummed_range(self._descriptor, offset, size_bytes)
 
     def append(self, data: bytes) -> None:
-        self.overwrite(self.get_size_bytes(), data)
+        # Unlike a repair, it must not replace an unreadable page, which holds acknowledged data.
+        self._write_range(self.get_size_bytes(), data)
 
     def overwrite(self, offset: int, data: bytes) -> None:
         try:

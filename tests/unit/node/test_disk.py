@@ -95,6 +95,19 @@ def test_unreadable_page_reads_as_zeros_and_can_be_repaired(disk, monkeypatch):
     file.close()
 
 
+def test_append_to_an_unreadable_page_fails_and_keeps_its_content(disk, monkeypatch):
+    file, content = disk.open_file("log"), b"a" * (mmap.PAGESIZE + 1)
+    file.append(content)
+    inject_unreadable_pages(monkeypatch, page_indexes := {1})
+    # The fault ends once a read has given up.
+    monkeypatch.setattr("egressgate.storage.files.logger.warning", lambda *_: page_indexes.clear())
+    with pytest.raises(OSError, match="Input/output error"):
+        file.append(b"b")
+    monkeypatch.undo()
+    assert file.read(0, 2 * mmap.PAGESIZE) == content
+    file.close()
+
+
 def test_unreadable_device_is_not_reported_as_damage(disk, monkeypatch):
     file = disk.open_file("log")
     file.append(b"a" * 3 * mmap.PAGESIZE)
