@@ -47,7 +47,7 @@ async def find_abandoned_index(replica: MemberState, calls: CallChannel) -> int 
     low_index, high_index = 0, log.last.log_index + 1
     index, reports = log.last.log_index, list[_EntryReport]()
     while low_index < index:
-        replies = await _fetch_reports(replica, calls, index)
+        replies = await fetch_reports(calls, replica.list_peer_ids(), index)
         holder_count = 1 + sum(log.contains_prefix(index, each.digest) for each in replies)
         if replica.member_count - holder_count >= majority:
             high_index, reports = index, replies
@@ -63,7 +63,7 @@ async def find_abandoned_index(replica: MemberState, calls: CallChannel) -> int 
     return None
 
 
-async def _fetch_reports(replica: MemberState, calls: CallChannel, index: int) -> list[_EntryReport]:
+async def fetch_reports(calls: CallChannel, member_ids: list[int], index: int) -> list[_EntryReport]:
     request = REPAIR_REQUEST.pack(index, REPORT_DIGEST)
 
     async def request_report(attempt: Attempt[int]) -> bytes:
@@ -71,7 +71,7 @@ async def _fetch_reports(replica: MemberState, calls: CallChannel, index: int) -
             attempt.target, CallKind.REPAIR, request, attempt.timeout_seconds, None
         )
 
-    peers = [Candidate(member_id) for member_id in replica.list_peer_ids()]
+    peers = [Candidate(member_id) for member_id in member_ids]
     answers = await run_call(
         CallHistory(random.Random(index)),
         peers,

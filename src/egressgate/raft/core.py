@@ -293,6 +293,8 @@ class RaftCore:
             # A leader that asks for a pre-vote has restarted or stepped down.
             self.handle_disconnect(sender_id, now_seconds)
         role = self.role
+        if isinstance(role, Leadership) and not role.handle_pre_vote(sender_id, request.term):
+            return
         # Its vote would wait for a pending write, so no candidate may count on it.
         is_writing = self._write_in_flight is not None or self._is_disk_probe_due
         if (
@@ -301,8 +303,6 @@ class RaftCore:
             and (is_writing or role.is_own_sync_behind())
         ):
             return
-        if isinstance(role, Leadership) and not role.is_transferring and request.term == role.term:
-            return  # The successor of a cancelled transfer would count even a refusal.
         has_leader = isinstance(role, Leadership) or (
             isinstance(role, Followership) and not role.is_leader_suspected
         )

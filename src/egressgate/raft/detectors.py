@@ -94,7 +94,16 @@ class LeaderFaultDetector:
         applicable_index = role.get_applicable_index()
         follower_seconds = asyncio.get_running_loop().time() - driver.write_start_seconds
         min_lag_seconds = self._timing.heartbeat_seconds + self._timing.stagger_seconds
-        return await self._changes.confirm_stall(
-            lambda: driver.core.role is not role or role.get_applicable_index() > applicable_index,
-            max(min_lag_seconds, self._timing.max_sync_lag_ratio * follower_seconds),
-        )
+        lag_seconds = max(min_lag_seconds, self._timing.max_sync_lag_ratio * follower_seconds)
+
+        def has_progress() -> bool:
+            return driver.core.role is not role or role.get_applicable_index() > applicable_index
+
+        if not await self._changes.confirm_stall(has_progress, lag_seconds):
+            return False
+        if driver.replica.commit_index > driver.replica.log.durable_index:
+            return True
+        # The silent followers may be down, and a successor of version 0.3.0 starts its election regardless.
+        successor_ids = role.list_current_followers(applicable_index + 1)
+        responsive_ids = [member_id for member_id in successor_ids if not role.is_follower_silent(member_id)]
+        return bool(responsive_ids) and await driver.are_upgraded(responsive_ids) and not has_progress()

@@ -47,6 +47,7 @@ class Progress:
     naming_index: int | None = None  # The record of this term that names the unverified incarnation.
     is_verification_granted: bool = False
     transfer_request_count: int = 0
+    transfer_reply_sequence: int = 0  # A reply with this sequence follows its last `TransferRequest`.
 
     def can_send_entries(self) -> bool:
         return (
@@ -146,6 +147,17 @@ class Leadership:
     def cancel_transfer(self) -> None:
         self.is_transferring = self._is_transfer_request_due = False
 
+    def handle_pre_vote(self, member_id: int, term: int) -> bool:
+        """Return whether to reply. The successor of a cancelled transfer would count even a refusal.
+
+        That includes a reply to a `probe_leader` that crossed the `TransferRequest`.
+        """
+        progress = self._members[member_id]
+        if term == self.term:
+            progress.transfer_reply_sequence = 0
+            return self.is_transferring
+        return self.is_transferring or progress.replied_sequence >= progress.transfer_reply_sequence
+
     def handle_heartbeat_timer(self) -> bool:
         """Schedule heartbeats. Return whether this member should remain the leader."""
         sequences = self._heartbeat_sequences
@@ -223,6 +235,7 @@ class Leadership:
         if self._is_transfer_request_due and (successor_id := self._choose_successor()) is not None:
             messages.append((successor_id, TransferRequest(self._replica.incarnation, self.term)))
             self._members[successor_id].transfer_request_count += 1
+            self._members[successor_id].transfer_reply_sequence = self._sequence + 1
             # The next heartbeat asks another successor, so this one gets a whole interval.
             self._is_transfer_request_due, self.is_heartbeat_replaced = False, True
         return messages

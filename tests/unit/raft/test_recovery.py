@@ -345,3 +345,21 @@ async def test_branch_that_no_majority_contradicts_is_not_discarded() -> None:
         host.start_process()
     await wait_until(lambda: not group.hosts[2].is_running)
     assert b"after the loss" in group.hosts[2].drive.files[ENTRY_FILE_NAME].content
+
+
+async def test_unchecked_conflict_with_a_former_leader_stops_no_member() -> None:
+    group = RaftGroup(5)
+    backups = await lose_all_disks(group, is_emptied=True)
+    for _ in range(4):
+        await group.call_on(leader := await group.wait_for_leader(), leader.transfer_leadership())
+    group.hosts[4].kill_process()
+    group.hosts[0].restore_backup(backups[0])
+    group.hosts[0].start_process()
+    await asyncio.sleep(5)
+    for host, backup in zip(group.hosts[1:], backups[1:], strict=True):
+        host.restore_backup(backup)
+    await asyncio.sleep(20)
+    for host in group.hosts[1:]:
+        host.start_process()
+    await asyncio.sleep(10)
+    assert all(host.is_running and host.program.is_verified for host in group.hosts)
