@@ -14,3 +14,7 @@ because any change to the protocol changes what a seed draws. So their original 
 0.3.0 failed 38 of 180 runs, and the fixed version none.
 
 **Cost.** About one more sync in an election of five replicas.
+
+The four pinned seeds had been replaced by a test of [one seed's faults](bug-slow_follower_delays_partitioned_leader.md). An independent tester (a model) agreed that
+
+it is stricter for that seed, but it covers none of the other three, so the pinned seeds now run beside it.

@@ -20,3 +20,5 @@ The fault matrix no longer has that row, because its nights cannot finish while 
 
 **Review.** An independent tester (a model) agreed that the `shard` simulator is again as strict as before unverified members counted,
 and that the changed delivery tests keep their faults and time bounds.
+
+An independent tester (a model) agreed that the shard simulator again rejects stale replies, replies to revoked keys and a receipt for a second branch.

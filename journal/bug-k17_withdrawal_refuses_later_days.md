@@ -12,3 +12,5 @@ it had since 372d5d4.
 **Test.** `unit/gate/test_withdrawals.py`: `test_open_range_waits_for_an_agreed_date_but_a_closed_range_does_not`.
 
 **Cost.** As in that entry.
+
+An independent tester (a model) agreed that the system simulator again excuses no refusal of a later window.

@@ -14,3 +14,5 @@ after the repair: a refused releaser of 0.2.0 beside two followers of 0.2.0, who
 
 **Cost.** One election for each such fault. With the changes to calls in the same commit, a gate that is cut off from the vendor waits 0.7 to 1.2 s
 more, against 0.3 s before ([fault matrix](fault-matrix.md)).
+
+An independent tester (a model) agreed that `mixed-gates` is stricter than before it was loosened, when it skipped the excused case. It passes against 0.3.0 too.

@@ -16,3 +16,5 @@ still stops, and the message now says which directory to move.
 
 **Review.** An independent tester (a model) agreed that the two tests cover the replaced test's cases and require more, and that the
 load driver no longer discards backups.
+
+An independent tester (a model) agreed that the load check again keeps backups from before a group's loss.

@@ -67,6 +67,11 @@ def test_nothing_leaves_twice_or_over_the_cap_after_whole_site_restores():
     assert f"{SEEDS_PER_TEST} seeds, 0 failed" in output and "successors" in output
 
 
+@pytest.mark.parametrize("seed", [4005525, 4011727, 4053299, 6037041])
+def test_five_replicas_deliver_in_time_and_with_at_most_one_election(seed: int) -> None:
+    assert run_path_seed(seed).counts["faults"] > 0
+
+
 @pytest.mark.parametrize("seed", [1, 3, 6037041])
 def test_partitioned_leader_of_five_does_not_wait_for_a_slow_follower(seed: int, monkeypatch) -> None:
     def list_faults(topology: ReleaseTopology, _generator: object, leader: str) -> list[Fault]:
