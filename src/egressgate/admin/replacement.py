@@ -17,7 +17,7 @@ from egressgate.owner.session import LogSession
 from egressgate.provision.layout import DATA_DIRECTORY_NAME, NodeLayout
 from egressgate.provision.organisation import Organisation, get_replica_config_type
 from egressgate.storage.files import sync_directory, write_file
-from egressgate.transport.certificates import load_certificates, read_identity
+from egressgate.transport.certificates import is_issued_by, load_certificates, read_identity
 from egressgate.transport.config import TlsConfig, load_config, load_signing_key, write_config
 from egressgate.transport.timing import PEER_TIMEOUT_SECONDS
 from egressgate.transport.tls import create_client_context, parse_identity
@@ -66,8 +66,9 @@ def _fetch_serial(member: NodeLayout, tls: TlsConfig) -> int | None:
 
 
 def is_authority_external(organisation: Organisation, tls: TlsConfig) -> bool:
-    """Return whether the client with `tls` would refuse a certificate of the built-in authority."""
-    return organisation.authority.certificate not in load_certificates(tls.ca_file)
+    """Return whether the client with `tls` distrusts the built-in authority, or has another issuer."""
+    is_trusted = organisation.authority.certificate in load_certificates(tls.ca_file)
+    return not (is_trusted and is_issued_by(organisation.authority, tls.certificate_file))
 
 
 def write_replacement(

@@ -233,12 +233,16 @@ def test_move_keeps_the_tls_files_of_another_authority(tmp_path: Path) -> None:
     assert "certificate for 127.0.0.25" in describe_steps(result)
 
 
-@pytest.mark.parametrize("is_external", [False, True])
-def test_replacement_trusts_the_authority_of_the_owner(tmp_path: Path, is_external: bool) -> None:
+@pytest.mark.parametrize(("is_external", "trusts_built_in"), [(False, True), (True, False), (True, True)])
+def test_replacement_trusts_the_authority_of_the_owner(
+    tmp_path: Path, is_external: bool, trusts_built_in: bool
+) -> None:
     _, config_file = provision_directories(tmp_path, None)
     directory, identity = config_file.parent / "owner/tls", PeerIdentity("owner", "owner")
     if is_external:
+        retained_pem = (directory / "ca.pem").read_bytes() if trusts_built_in else b""
         certificates.issue_tls_files(certificates.create_authority("other"), directory, identity)
+        (directory / "ca.pem").write_bytes(retained_pem + (directory / "ca.pem").read_bytes())
     result = RosterEditor(config_file, 2).replace_replica(1, is_prepare_only=True)
     assert (config_file.parent / "gate-1/tls/ca.pem").read_bytes() == (directory / "ca.pem").read_bytes()
     assert result.needs_certificate == is_external

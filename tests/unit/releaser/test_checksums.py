@@ -30,6 +30,8 @@ CHECKSUM_FILES = {
     "day/a.csv.sha256": f"{SHA256}  /export/a.csv\n".encode(),
     "SHA256SUMS": f"\ufeff{SHA256} *./day/a.csv\r\n{'0' * 64}  README\r\n".encode(),
     "day/checksums/MD5SUMS": f"{MD5}  a.csv\n".encode(),
+    "day/checksums/SHA256SUMS": f"{SHA256}  day/a.csv\n".encode(),
+    "day/checksums/md5sums.txt": f"{MD5}  /export/a.csv\n".encode(),
     "day/md5sums.txt": f"# Comment\nMD5 (a.csv) = {MD5}\n".encode(),
     "day/.a.csv.crc": struct.pack(
         ">4s4I", b"crc", 512, *(zlib.crc32(DATA[start:][:512]) for start in (0, 512, 1024))
@@ -93,6 +95,38 @@ def test_list_from_another_directory_needs_no_exact_name(tmp_path: Path, prefix:
         compute_values(PLAN, tmp_path)
     (tmp_path / "a.csv.gz").write_bytes(gzip.compress(DATA))
     assert compute_values(PLAN, tmp_path) == {"rows": [400]}
+
+
+@pytest.mark.parametrize(
+    "other_name",
+    [
+        "a.1.csv",
+        pytest.param(
+            "a.tsv",
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=pytest.fail.Exception,
+                reason="journal/bug-listed_missing_part_is_released.md",
+            ),
+        ),
+    ],
+)
+def test_listed_file_does_not_replace_a_missing_one(tmp_path: Path, other_name: str) -> None:
+    (tmp_path / other_name).write_bytes(DATA)
+    (tmp_path / "MD5SUMS").write_text(f"{'0' * 32}  a.csv\n{MD5}  {other_name}\n")
+    with pytest.raises(InputError, match=r"a\.csv: .* it is missing"):
+        compute_values(PLAN, tmp_path)
+    (tmp_path / "a.converted.csv").write_bytes(b"unit\ncd\n")
+    assert compute_values(PLAN, tmp_path) == {"rows": [401]}
+
+
+def test_partition_that_has_only_its_list_is_refused(tmp_path: Path) -> None:
+    for name in ("x=1", "x=2"):
+        (tmp_path / name).mkdir()
+        (tmp_path / name / "MD5SUMS").write_text(f"{MD5}  /export/{name}/a.csv\n")
+    (tmp_path / "x=1/a.csv").write_bytes(DATA)
+    with pytest.raises(InputError, match=r"x=2/a\.csv: .* it is missing"):
+        compute_values(PLAN, tmp_path)
 
 
 def test_list_of_many_compressed_files_takes_no_quadratic_time(tmp_path: Path) -> None:

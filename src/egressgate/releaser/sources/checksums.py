@@ -123,21 +123,44 @@ def _read_digest_list(
         if match is not None and len(match["digest"]) == digit_count:
             digests.append((posixpath.normpath((match["name"] or "-").replace("\\", "/")), match["digest"]))
     names = [name for name, _ in digests]
-    parent = posixpath.dirname(directory)
-    has_outcome_files = _has_prefix(sorted_paths, f"{directory}/")
-    if not has_outcome_files and any(_has_stem(sorted_paths, f"{parent}/{name}") for name in names):
-        directory = parent  # As after `sha256sum *.csv > checksums/SHA256SUMS`.
-    prefix = _find_name_prefix(names, directory, entries, sorted_paths) if list_algorithm else ""
-    for name, digest in digests:
-        entry = entries.get(path := posixpath.normpath(posixpath.join(directory, name.removeprefix(prefix))))
+    prefix = ""
+    if list_algorithm:
+        directory, prefix = _locate_names(names, directory, entries, sorted_paths)
+    elif not _has_prefix(sorted_paths, f"{directory}/"):
+        parent = posixpath.dirname(directory)
+        if any(_has_stem(sorted_paths, f"{parent}/{name}") for name in names):
+            directory = parent  # As after `sha256sum a.csv > checksums/a.csv.sha256`.
+    paths = list(_resolve_names(names, directory, prefix))
+    listed_stems = {split_file_name(path)[0] for path in paths}
+    for path, (name, digest) in zip(paths, digests, strict=True):
+        entry = entries.get(path)
         if entry is None and posixpath.basename(name) in ("-", default_name):
             entry = entries.get(f"{directory}/{default_name}")  # The tool ran in another directory.
         if entry is not None:
             yield Checksum(store, entry, source, algorithm, digest)
-        elif list_algorithm and _is_missing_part(path, directory, sorted_paths):
+        elif list_algorithm and _is_missing_part(path, directory, sorted_paths, listed_stems):
             raise InputError(
                 f"{path}: {source_name} lists this file, but it is missing; add it, or edit that list"
             )
+
+
+def _resolve_names(names: list[str], directory: str, prefix: str) -> Iterator[str]:
+    return (posixpath.normpath(posixpath.join(directory, name.removeprefix(prefix))) for name in names)
+
+
+def _locate_names(
+    names: list[str], directory: str, entries: Mapping[str, FileEntry], sorted_paths: list[str]
+) -> tuple[str, str]:
+    """Return the directory that a list in `directory` describes, and the prefix of `names` for it."""
+    if not _has_prefix(sorted_paths, f"{directory}/"):
+        parent, directory_name = posixpath.split(directory)
+        prefix = f"{posixpath.dirname(posixpath.commonprefix(names))}/"
+        if f"/{prefix}".endswith(f"/{directory_name}/"):  # All files of `directory` itself are missing.
+            return directory, prefix
+        prefix = _find_name_prefix(names, parent, entries, sorted_paths)
+        if any(_has_stem(sorted_paths, path) for path in _resolve_names(names, parent, prefix)):
+            return parent, prefix  # As after `sha256sum *.csv > checksums/SHA256SUMS`.
+    return directory, _find_name_prefix(names, directory, entries, sorted_paths)
 
 
 def _find_name_prefix(
@@ -146,7 +169,7 @@ def _find_name_prefix(
     """Return the start of all `names` that stands for `directory`, if their tool ran in another directory."""
     prefix, common_prefix = "", posixpath.commonprefix(names)
     for component in common_prefix.split("/"):
-        paths = (posixpath.normpath(posixpath.join(directory, name.removeprefix(prefix))) for name in names)
+        paths = _resolve_names(names, directory, prefix)
         has_match = any(path in entries or _has_stem(sorted_paths, path) for path in paths)
         if has_match or (prefix and f"{directory}/".endswith(f"/{prefix}")):
             return prefix
@@ -155,10 +178,13 @@ def _find_name_prefix(
     return "" if entries else common_prefix[: common_prefix.rfind("/") + 1]
 
 
-def _is_missing_part(path: str, directory: str, sorted_paths: list[str]) -> bool:
-    suffix = split_file_name(path)[1]
+def _is_missing_part(path: str, directory: str, sorted_paths: list[str], listed_stems: set[str]) -> bool:
+    """A file with another of `listed_stems`, such as a.1.csv, is not a conversion of a.csv."""
+    stem, suffix, _ = split_file_name(path)
     is_part = path.startswith(f"{directory}/") and is_known_suffix(suffix) and not is_ignored_path(path)
-    return is_part and not _has_stem(sorted_paths, path)
+    start, end = (bisect_left(sorted_paths, stem + each) for each in "./")  # Consecutive code points.
+    present_stems = (split_file_name(each)[0] for each in sorted_paths[start:end])
+    return is_part and all(each != stem and each in listed_stems for each in present_stems)
 
 
 def _has_stem(sorted_paths: list[str], path: str) -> bool:

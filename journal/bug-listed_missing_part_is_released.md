@@ -1,0 +1,18 @@
+# A missing file of a checksum list went unnoticed
+
+**Found by.** An independent tester (a model).
+
+**How it showed.** `SHA256SUMS` listed `outcomes.jsonl` and `outcomes.1.jsonl`, and the first was missing. Both commands released 50 of 100
+units. So they did when a partition had only its list, with absolute names from another directory.
+
+**Cause.** Any name that started with `outcomes.` counted as a conversion of the missing file. A list without any match was attributed to its
+own directory only if the whole day had no outcome file.
+
+**Fix.** A file whose own, different stem is listed is no conversion. A list in a directory without outcome files describes that directory if
+the names' common directory has the same base name.
+
+**Open.** A missing `a.csv` still passes beside a listed `a.tsv`, because a list can be written between a conversion and the removal of its input.
+
+**Test.** `test_listed_file_does_not_replace_a_missing_one` and `test_partition_that_has_only_its_list_is_refused`.
+
+**Cost.** One set of stems for each list. Speed was not measured.
