@@ -111,4 +111,5 @@ Each bug that was found in or after 0.3.0 has its own `bug-NAME.md`: how it show
 - [customer-night](customer-night.md): The night that customers have
 - [earlier-figures](earlier-figures.md): The figures of 0.1.0 and 0.2.0, with their methods and targets
 - [cost-of-fixes](cost-of-fixes.md): What the fixes of 0.4.0 cost a fleet's night
+- [open-leads](open-leads.md): Leads that nobody has reproduced
 - [wide-payloads](wide-payloads.md): The path of a wide payload
