@@ -14,6 +14,7 @@ from typing import Literal
 import msgspec
 from msgspec.structs import replace
 
+from egressgate.admin.long_chains import require_long_chain_support
 from egressgate.admin.replacement import (
     check_reported_serials,
     is_authority_external,
@@ -106,6 +107,7 @@ class RosterEditor:
             self._tls = owner.config.tls
             self.organisation = Organisation(directory, load_site_record(directory).layout)
         self._pending_file = self.organisation.log_directory / "pending-change.json"
+        self._config_file = config_file
         self._timeout_seconds = timeout_seconds
 
     def get_chain(self) -> RosterChain:
@@ -308,6 +310,8 @@ class RosterEditor:
         if roster in chain.rosters:  # The key that signed it may be deleted by now.
             note = chain.notes[roster.epoch]
         else:
+            if not self._is_model_log:
+                await require_long_chain_support(self._config_file, chain, roster)
             (note,) = session.signer.sign_statements([roster], chain.rosters[: roster.epoch][-1].owner_key)
         try:
             acknowledgement = await session.submit_roster(note)

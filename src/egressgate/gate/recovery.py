@@ -90,6 +90,7 @@ async def start_successor(log: GateLog, bootstrap: Bootstrap) -> Acknowledgement
             raise ConflictError(
                 "the successor does not name the newest roster and the last witnessed checkpoint"
             )
+        await log.admit_chain(bootstrap.roster_notes, roster)
         # A log that has lost the roster of a move knows only the former shard, which may be removed.
         if not rollback.blocks_delivery and chain.roster.mirror == log.store.state.chain.roster.mirror:
             await _wait_for_delivery(log)

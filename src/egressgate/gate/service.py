@@ -8,6 +8,7 @@ import msgspec
 from egressgate.api import gate
 from egressgate.api.announcement import ANNOUNCE, CHECK_PATHS
 from egressgate.api.log import CHANGE_ROSTER, Acknowledgement, Empty
+from egressgate.api.long_chains import EXTEND_LONG_CHAIN, LONG_CHAIN_FEATURE
 from egressgate.api.policy_version import (
     NEW_WINDOW_HEADER,
     RELEASE_PATHS,
@@ -57,6 +58,7 @@ _WRITE_ENDPOINTS = (
     gate.SUBMIT_COMMAND,
     STOP,
     CHANGE_ROSTER,
+    EXTEND_LONG_CHAIN,
     gate.RECOVER_FROM_CHAIN,
     gate.RECOVER,
     gate.RECOVER_WITHOUT_FORMER_SHARD,
@@ -72,7 +74,8 @@ class GateService:
         peers: PeerNetwork,
         draw_noise: DrawNoise,
     ) -> None:
-        self.log = log = GateLog(settings, SiteLedger, environment, peers, [STOP_FEATURE, FORMAT_2_FEATURE])
+        feature_names = [STOP_FEATURE, FORMAT_2_FEATURE, LONG_CHAIN_FEATURE]
+        self.log = log = GateLog(settings, SiteLedger, environment, peers, feature_names)
         self._bootstrap = settings.bootstrap
         self._noise_supply = noise_supply = NoiseSupply(log, draw_noise)
         self._sequencer = Sequencer(log, noise_supply)
@@ -101,6 +104,11 @@ class GateService:
         )
         router.add_endpoint(GET_STOP, lambda *_: read_stop_state(log), ("auditor", "owner"))
         router.add_endpoint(CHANGE_ROSTER, lambda message, _: log.change_roster(message.roster), owner)
+        router.add_endpoint(
+            EXTEND_LONG_CHAIN,
+            lambda message, _: log.change_roster(message.roster, allows_long_chain=True),
+            owner,
+        )
         router.add_endpoint(gate.GET_PROPOSAL, self._get_proposal, owner)
         router.add_endpoint(PROBE_PROPOSAL, lambda message, _: probe_proposal(log, message), owner)
         router.add_endpoint(

@@ -12,7 +12,7 @@ from egressgate.ledger.roster import Enrolment, Mirror, Roster
 from egressgate.ledger.statement import parse_statement
 from egressgate.tlog.keys import VerifierKey, parse_verifier_key
 
-MAX_EPOCH_COUNT = 256
+MAX_EPOCH_COUNT = 1024
 CHAIN_CACHE_BYTES = 128 * 2**20  # A witness or shard holds one chain for each of its sites.
 
 RosterNotes = tuple[str, ...]  # Signed `Roster` statements, from epoch 0.

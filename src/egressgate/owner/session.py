@@ -8,15 +8,19 @@ import msgspec
 
 from egressgate.api import gate
 from egressgate.api.log import CHANGE_ROSTER, Acknowledgement, Empty, RosterChange
+from egressgate.api.long_chains import EXTEND_LONG_CHAIN, MAX_SHORT_EPOCH_COUNT
 from egressgate.errors import (
     AuthorizationError,
     InputError,
+    NotFoundError,
     RefusedError,
     UnavailableError,
+    UpgradeNeededError,
     VerificationError,
 )
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.commands import Action, Close, Command, Pause, PlanProposal, Resume
+from egressgate.ledger.roster import Roster
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.ledger.statement import parse_statement
 from egressgate.owner.acknowledgement import verify_acknowledgement
@@ -47,7 +51,16 @@ class LogSession:
 
     async def submit_roster(self, roster_note: str) -> Acknowledgement:
         """Log the next link of the chain, and return once the old and the new quorum have signed it."""
-        acknowledgement = await self.call_endpoint(CHANGE_ROSTER, RosterChange(roster=roster_note))
+        change, epoch = RosterChange(roster=roster_note), parse_statement(roster_note, Roster).body.epoch
+        if epoch < MAX_SHORT_EPOCH_COUNT or self.archive.read_chain().enrolment.is_model_log:
+            acknowledgement = await self.call_endpoint(CHANGE_ROSTER, change)
+        else:
+            try:
+                acknowledgement = await self.call_endpoint(EXTEND_LONG_CHAIN, change)
+            except NotFoundError:
+                raise UpgradeNeededError(
+                    f"upgrade needed: roster epoch {epoch} needs version 0.4.0 or later on every replica"
+                ) from None
         verify_acknowledgement(acknowledgement, self.archive, roster_note)
         return acknowledgement
 

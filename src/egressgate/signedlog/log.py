@@ -6,10 +6,12 @@ import functools
 from collections.abc import AsyncIterator, Callable, Collection, Coroutine, Iterator, Sequence
 from typing import Any, Generic
 
+import msgspec
 from msgspec.structs import replace
 
 from egressgate.api.gate import JournalReply
-from egressgate.api.log import Acknowledgement
+from egressgate.api.log import MAX_ROSTER_CHAIN_BYTES, Acknowledgement
+from egressgate.api.long_chains import LONG_CHAIN_FEATURE, MAX_SHORT_EPOCH_COUNT
 from egressgate.errors import (
     AuthorizationError,
     ConflictError,
@@ -23,6 +25,7 @@ from egressgate.errors import (
     UnavailableError,
     VerificationError,
 )
+from egressgate.ledger.chain import MAX_EPOCH_COUNT, RosterNotes
 from egressgate.ledger.log_state import Leaf, RosterEntry, build_genesis_leaf
 from egressgate.ledger.roster import Roster, TreeHead
 from egressgate.ledger.statement import parse_statement
@@ -47,6 +50,8 @@ from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
 
 # Nothing is admitted while this much awaits the witnesses, which keeps each delivery within its size limit.
 _MAX_UNWITNESSED_BYTES = 16 * 2**20
+_MAX_CHAIN_BYTES = MAX_ROSTER_CHAIN_BYTES - 4096  # The request that carries a chain has other fields too.
+_ORDINARY_CHAIN_FRACTION = 15 / 16  # The rest of a chain's capacity is reserved for successors and overrides.
 
 
 class SignedLog(Generic[State]):
@@ -290,7 +295,7 @@ class SignedLog(Generic[State]):
             roster_notes=store.state.roster_notes[: checkpoint.epoch + 1],
         )
 
-    async def change_roster(self, roster_note: str) -> Acknowledgement:
+    async def change_roster(self, roster_note: str, *, allows_long_chain: bool = False) -> Acknowledgement:
         """Append the next link of the roster chain, unless it is logged already, and await its handover."""
         await self.confirm_leadership()
         roster = parse_statement(roster_note, Roster).body
@@ -300,6 +305,12 @@ class SignedLog(Generic[State]):
                 raise ConflictError(
                     f"the next roster has epoch {len(state.roster_notes)}, not {roster.epoch}"
                 )
+            if roster.epoch >= MAX_SHORT_EPOCH_COUNT and not allows_long_chain:
+                raise RefusedError(
+                    f"the roster chain has {roster.epoch} links; only a site's chain can exceed "
+                    f"{MAX_SHORT_EPOCH_COUNT}, with a command of version 0.4.0 or later"
+                )
+            await self.admit_chain((*state.roster_notes, roster_note), roster)
             if roster.last_witnessed is not None or self._needs_witness_urls(roster):
                 await self._commit_without_witnesses(roster_note, roster.last_witnessed)
             else:
@@ -315,6 +326,19 @@ class SignedLog(Generic[State]):
         ):
             raise UnavailableError(self.delay_reason or "the handover is not witnessed yet")
         return await self.acknowledge_leaf(index)
+
+    async def admit_chain(self, roster_notes: RosterNotes, roster: Roster) -> None:
+        """Raise unless every replica and every request can hold `roster_notes`, which ends with `roster`."""
+        fraction = _ORDINARY_CHAIN_FRACTION if roster.last_witnessed is None else 1
+        max_count, max_bytes = int(fraction * MAX_EPOCH_COUNT), int(fraction * _MAX_CHAIN_BYTES)
+        size_bytes = len(msgspec.msgpack.encode(roster_notes))
+        if len(roster_notes) > max_count or size_bytes > max_bytes:
+            raise RefusedError(
+                f"the roster chain is full: it would have {len(roster_notes)} links and {size_bytes} bytes, "
+                f"and the limits for this change are {max_count} and {max_bytes}"
+            )
+        if len(self.store.state.roster_notes) <= MAX_SHORT_EPOCH_COUNT < len(roster_notes):
+            await self.features.require_feature(LONG_CHAIN_FEATURE)
 
     def _needs_witness_urls(self, roster: Roster) -> bool:
         """Whether `roster` changes only witnesses' URLs, without which the rollback check may never pass."""

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from egressgate.api import witness as messages
 from egressgate.api.log import Empty
+from egressgate.api.long_chains import PROBE_LONG_CHAINS, confirm_long_chains
 from egressgate.errors import AuthorizationError, FormatError, InputError, NotFoundError, VerificationError
 from egressgate.ledger.chain import RosterChain
 from egressgate.node.environment import Environment
@@ -57,6 +58,7 @@ class WitnessService:
         router.add_endpoint(messages.READ_KNOWN_CHECKPOINTS, self._read_known_checkpoints, None)
         router.add_endpoint(messages.READ_KNOWN_CHECKPOINTS_BATCH, self._read_known_batch, None)
         router.add_endpoint(messages.FIND_LONGER_LOGS, self._find_longer_logs, None)
+        router.add_endpoint(PROBE_LONG_CHAINS, confirm_long_chains, None)
         router.add_signed(messages.REPORT_LOG, self._report_log, key.verifier.name, key)
 
     async def run(self) -> None:

@@ -1,15 +1,11 @@
 """A site that has changed its roster many times."""
 
-import pytest
-
-from egressgate.errors import VerificationError
 from egressgate.ledger.chain import verify_chain
 from egressgate.ledger.revocation import compute_minimum_serials, encode_revocation
 from egressgate.owner.recovery import build_next_roster
 from tests.support.site_log import SiteLogBuilder
 
 
-@pytest.mark.xfail(strict=True, raises=VerificationError, reason="a chain has at most 256 links")
 def test_certificate_can_be_revoked_after_255_roster_changes():
     log = SiteLogBuilder()
     chain = log.ledger.chain

@@ -1,0 +1,22 @@
+"""Negotiates a site's roster chain of more links than version 0.3.0 verifies.
+
+The owner first probes the vendor's services, and the gate requires `LONG_CHAIN_FEATURE` of its replicas.
+"""
+
+from egressgate.api.log import CHANGE_ROSTER, Acknowledgement, Empty, RosterChange
+from egressgate.transport.interfaces import Request
+from egressgate.transport.rpc import Endpoint
+
+MAX_SHORT_EPOCH_COUNT = 256
+LONG_CHAIN_FEATURE = "long-roster-chain"
+
+# Open, on each witness, shard replica and model log replica. Versions up to 0.3.0 answer 404.
+PROBE_LONG_CHAINS = Endpoint("/v1/long-chains", Empty, Empty)
+# Role owner, on a gate. Like `CHANGE_ROSTER`, which refuses a link beyond `MAX_SHORT_EPOCH_COUNT`.
+EXTEND_LONG_CHAIN = Endpoint(
+    "/v2/change-roster", RosterChange, Acknowledgement, CHANGE_ROSTER.max_request_bytes
+)
+
+
+async def confirm_long_chains(_message: Empty, _request: Request) -> Empty:
+    return Empty()
