@@ -14,7 +14,7 @@ LONG_CHAIN_FEATURE = "long-roster-chain"
 PROBE_LONG_CHAINS = Endpoint("/v1/long-chains", Empty, Empty)
 # Role owner, on a gate. Like `CHANGE_ROSTER`, which refuses a link beyond `MAX_SHORT_EPOCH_COUNT`.
 EXTEND_LONG_CHAIN = Endpoint(
-    "/v2/change-roster", RosterChange, Acknowledgement, CHANGE_ROSTER.max_request_bytes
+    "/v1/extend-long-chain", RosterChange, Acknowledgement, CHANGE_ROSTER.max_request_bytes
 )
 
 
