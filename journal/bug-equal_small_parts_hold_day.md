@@ -5,12 +5,18 @@
 **How it showed.** Two checks each wrote one file for each batch of 3 contracts, without a column for the check, and all 102 contracts passed
 both. `releaser serve` held the day back. With one cell changed, or on 0.3.0, it left.
 
-**Cause.** [The fix for repeated exports](bug-k09_day_exported_twice.md) refuses such a day from 3 units a part. Version 0.3.0 does from 10.
+**Cause.** [The fix for repeated exports](bug-k09_day_exported_twice.md) refused such a day from 3 units a part. Version 0.3.0 does from 10.
 
-**Fix.** None. The files have exactly the bytes of a repeated export, so no rule on their content can release one and refuse the other. Undoing
-that fix would only move the limit to 10 units, and would release doubled totals, which cannot be corrected. An exporter avoids the refusal
-with a column or a partition that differs between the files.
+**Fix.** The files have exactly the bytes of a repeated export, so no rule on their content can release one and refuse the other. Their names can.
+Parts of 3 to 9 units now count only if equal files, and no others, have one path but for the label of a run: `run0` and `run1`, `retry/`, or the
+UUID that Spark and pyarrow give all parts of one write. Any other day is treated as in 0.3.0: it leaves, with the alert `equal_files`.
 
-**Test.** `test_correct_day_whose_parts_all_have_an_equal_part_is_read` is expected to fail.
+**Still open.** A correct day that has both the bytes and the names of a repeated export is held back. That includes equal files of 100 units
+under a real but unread `attempt=` or `job_id=`, which is the very directory of [a retried job](bug-identical_export_in_partition_is_summed.md).
+Holding it back is the lesser harm: the operator is told, and can rename the files, whereas a doubled release cannot be corrected.
 
-**Cost.** For such an exporter, one unit can decide whether the day leaves.
+**Test.** `test_correct_day_whose_parts_all_have_an_equal_part_is_read`. Its case with the names of runs is expected to fail.
+`test_small_parts_are_refused_only_if_every_file_has_a_copy` had the names `a0` and `b0`, which are those of the correct day, and now has five
+kinds of names of runs.
+
+**Cost.** A repeated export in parts of 3 to 9 units under unrelated names is summed twice, with an alert, as in 0.3.0.

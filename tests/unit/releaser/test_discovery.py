@@ -5,6 +5,7 @@ import itertools
 import json
 import os
 import random
+import uuid
 from pathlib import Path
 
 import pyarrow as pa
@@ -271,21 +272,47 @@ def test_large_export_with_the_same_lines_in_another_order_is_refused(
         assert compute_totals(PLAN, tmp_path).diagnostics.row_count == 400
 
 
-def test_small_parts_are_refused_only_if_every_file_has_a_copy(tmp_path: Path) -> None:
+@pytest.mark.parametrize(
+    "templates",
+    [
+        ("run0-part{}.csv", "run1-part{}.csv"),
+        ("{}.csv", "retry/{}.csv"),
+        ("attempt=a/{}.csv", "attempt=b/{}.csv"),
+        [f"part-{{:05}}-{uuid.UUID(int=run_index)}.csv" for run_index in range(2)],
+        [f"{uuid.UUID(int=run_index).hex}-{{}}.csv" for run_index in range(2)],
+    ],
+)
+def test_small_parts_are_refused_only_if_every_file_has_a_copy(tmp_path: Path, templates: list[str]) -> None:
     for index in range(34):
-        write_files(tmp_path, f"a{index}.csv", f"b{index}.csv", text=f"unit\na{index}\nb{index}\nc{index}\n")
+        names = (template.format(index) for template in templates)
+        write_files(tmp_path, *names, text=f"unit\na{index}\nb{index}\nc{index}\n")
     with pytest.raises(InputError, match="same content"):
         compute_totals(PLAN, tmp_path, is_unattended=True)
     write_files(tmp_path, "c.csv")
-    assert compute_totals(PLAN, tmp_path, is_unattended=True).diagnostics.causes == {"equal_files": 34}
+    diagnostics = compute_totals(PLAN, tmp_path, is_unattended=True).diagnostics
+    assert diagnostics.causes == ({} if "=" in templates[0] else {"equal_files": 34})
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="its files have the bytes of a repeated export")
-def test_correct_day_whose_parts_all_have_an_equal_part_is_read(tmp_path: Path) -> None:
+@pytest.mark.parametrize(
+    "templates",
+    [
+        ("dates-{}.csv", "parties-{}.csv"),
+        ("check1/{}.csv", "check2/{}.csv"),
+        ("a{:031}.csv", "b{:031}.csv"),
+        pytest.param(
+            ("run1-{}.csv", "run2-{}.csv"),
+            marks=pytest.mark.xfail(
+                strict=True, raises=InputError, reason="it has the names and the bytes of a repeated export"
+            ),
+        ),
+    ],
+)
+def test_correct_day_whose_parts_all_have_an_equal_part_is_read(tmp_path: Path, templates: list[str]) -> None:
     for index in range(34):
         text = "unit,passed\n" + "".join(f"{prefix}{index},true\n" for prefix in "abc")
-        write_files(tmp_path, f"dates-{index}.csv", f"parties-{index}.csv", text=text)
-    assert compute_totals(PLAN, tmp_path, is_unattended=True).diagnostics.row_count == 204
+        write_files(tmp_path, *(template.format(index) for template in templates), text=text)
+    diagnostics = compute_totals(PLAN, tmp_path, is_unattended=True).diagnostics
+    assert (diagnostics.row_count, diagnostics.causes) == (204, {"equal_files": 34})
 
 
 @pytest.mark.xfail(strict=True, reason="a second export in other parts looks like a table with repeated rows")

@@ -22,11 +22,15 @@ from egressgate.releaser.sources.prefetch import Prefetcher
 _SAMPLE_SIZE_BYTES, _BLOCK_SIZE_BYTES = 4096, 2**18
 # Separate calls of OutcomeWriter can write the same few rows. It gives each such part a random name.
 _GENERATED_NAME_PATTERN = re.compile(r"[0-9a-f]{32}\.(egrows|egtable|jsonl|parquet)")
-# A partition that identifies a run of the exporter, such as attempt=2, dag_run_id=7 or exported_at=TIME.
-_RUN_PARTITION_PATTERN = re.compile(
-    r"(.*[ _-])?(attempt|try|retry|run|rerun|job|execution|export|load|snapshot)"
-    r"(ed)?[ _-]?(id|uuid|no|num|number|at|date|time|timestamp|ts)?",
-    re.IGNORECASE,
+# A name for a run of the exporter, as in the partitions attempt=2, dag_run_id=7 or exported_at=TIME.
+_RUN_NAME = (
+    "(attempt|try|retry|run|rerun|job|execution|export|load|snapshot)"
+    "(ed)?[ _-]?(id|uuid|no|num|number|at|date|time|timestamp|ts)?"
+)
+_RUN_PARTITION_PATTERN = re.compile(rf"(.*[ _-])?{_RUN_NAME}", re.IGNORECASE)
+# In a path: such a name with its value, or the UUID that Spark and pyarrow give all parts of one write.
+_RUN_LABEL_PATTERN = re.compile(
+    rf"(?<![a-z]){_RUN_NAME}(?![a-z])(=[^/]*|[ _-]?\d+)?|[0-9a-f]{{8}}(-?[0-9a-f]{{4}}){{6}}", re.IGNORECASE
 )
 _MAX_COINCIDENT_ROW_COUNT = 9
 _MIN_REPEATED_PART_UNIT_COUNT, _MIN_REPEATED_EXPORT_UNIT_COUNT = 10, 100
@@ -68,8 +72,8 @@ def find_equal_files(
     )
     for hash_files in (_hash_samples, partial(_hash_contents, hash_stream=_hash_bytes)):
         groups = _group_by_hashes(groups, hash_files)
-    # Chance does not give every file the same number of copies.
-    is_whole_day = all(len(group) * len(groups) == len(boundary_unit_hashes) for group in groups)
+    # Bytes alone do not show that small parts are copies: two checks that every unit passed have equal parts.
+    is_whole_day = sum(map(len, groups)) == len(boundary_unit_hashes) and _are_named_as_runs(groups)
     min_unit_count = _MIN_WHOLE_DAY_PART_UNIT_COUNT if is_whole_day else _MIN_REPEATED_PART_UNIT_COUNT
     repeated_hashes: set[int] = set()
     has_enough_rows = sum(row_counts[group[0]] for group in groups) >= _MIN_REPEATED_EXPORT_UNIT_COUNT
@@ -103,6 +107,15 @@ def check_reordered_files(
             >= _MIN_REPEATED_EXPORT_UNIT_COUNT
         ):
             raise InputError(f"{_join_paths(group)}: {Cause.EQUAL_FILES.value}")
+
+
+def _are_named_as_runs(groups: list[list[OutcomeFile]]) -> bool:
+    """Return whether the files of each group, and no others, have one path but for the label of a run."""
+    part_names = [
+        {tuple(re.findall(r"[^\W_]+", _RUN_LABEL_PATTERN.sub(" ", file.path))) for file in group}
+        for group in groups
+    ]
+    return sum(map(len, part_names)) == len(set().union(*part_names)) == len(groups)
 
 
 def _select_partitions(file: OutcomeFile, column_names: Collection[str]) -> Hashable:
