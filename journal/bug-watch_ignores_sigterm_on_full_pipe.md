@@ -9,8 +9,10 @@
 **Fix.** The watch writes whole lines only while stdout has room, keeps the rest of one batch, and stores the cursor after it. Later events come from
 the logs. A writer thread was rejected, because it would read copies that the audit is extending.
 
-**Still open.** The lost verdict below. `test_verdict_that_ends_while_the_pipe_is_full_is_an_event` is expected to fail.
+That lost a verdict that began and ended while the pipe was full, because no log records one. Each verdict is now stored in the cursor when it
+occurs, until it is written. A queue in memory would have lost it at a SIGTERM.
 
-**Test.** `tests/unit/audit/test_events.py`: `test_full_pipe_neither_blocks_the_watch_nor_loses_events`.
+**Test.** `tests/unit/audit/test_events.py`: `test_full_pipe_neither_blocks_the_watch_nor_loses_events` and
+`test_verdict_that_ends_while_the_pipe_is_full_is_an_event`.
 
-**Cost.** A verdict that comes and goes while the pipe is full has no event. Metrics and stderr show it.
+**Cost.** One more synced write for each change of verdict. Only the newest 1,000 unwritten verdicts are kept.

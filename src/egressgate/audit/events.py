@@ -2,6 +2,7 @@
 
 Events are derived from the verified logs, so none is lost while the watch is down. A cursor is stored only
 after its events are durable: a crash repeats at most one batch, with the same IDs, and never skips one.
+No log records a verdict, so its event is stored in the cursor until it is written.
 """
 
 import asyncio
@@ -32,6 +33,7 @@ from egressgate.transport.timing import POLL_INTERVAL_SECONDS
 EVENT_FORMAT = 1
 CURSOR_FORMAT = 1
 BATCH_EVENT_COUNT = 1000
+MAX_PENDING_VERDICT_COUNT = 1000  # Beyond it, the oldest are dropped.
 STANDARD_OUTPUT = Path("-")
 
 Event = dict[str, Any]
@@ -44,9 +46,10 @@ class _Cursor(msgspec.Struct, kw_only=True):
     log_sizes: dict[int, int] = {}  # By generation, like `delivered_sizes`.
     delivered_sizes: dict[int, int] = {}
     version_count: int = 0
-    state: str | None = None
+    state: str | None = None  # Of the newest verdict, whether written or pending, like `checks`.
     checks: list[str] = []
     proposal_digests: list[str] = []  # Of the pending proposals that have an event.
+    pending_verdicts: list[Event] = []  # Oldest first.
 
 
 class EventStream:
@@ -57,7 +60,7 @@ class EventStream:
         name = compute_digest(os.fsencode(self._path))[:16]
         self._cursor_file = state_directory / "events" / f"cursor-{name}.json"
         self._unwritten = bytearray()  # The part of a batch for which stdout had no room.
-        self._unwritten_cursor: bytes | None = None  # The cursor after that batch.
+        self._unwritten_cursor: _Cursor | None = None  # The cursor after that batch.
         if path == STANDARD_OUTPUT:
             self._lock_cursor()
         self._write_lines()  # An unusable destination fails at the start.
@@ -67,6 +70,7 @@ class EventStream:
 
         Return False if stdout is full. The caller then repeats the call after `drain_batch`.
         """
+        self._queue_verdict(summary)
         if not self._flush_batch():
             return False
         cursor = self._read_cursor()
@@ -74,7 +78,7 @@ class EventStream:
         while batch := list(itertools.islice(events, BATCH_EVENT_COUNT)):
             common = {"format": EVENT_FORMAT, "site": summary.site}
             self._unwritten += msgspec.json.Encoder().encode_lines([common | event for event in batch])
-            self._unwritten_cursor = msgspec.json.encode(cursor)
+            self._unwritten_cursor = cursor
             if not self._flush_batch():
                 return False
         return True
@@ -82,6 +86,17 @@ class EventStream:
     async def drain_batch(self) -> None:
         while not self._flush_batch():
             await asyncio.to_thread(_wait_for_stdout, POLL_INTERVAL_SECONDS)
+
+    def _queue_verdict(self, summary: AuditReport) -> None:
+        stored_cursor = self._read_cursor()
+        checks = sorted({finding.check for finding in summary.violations + summary.warnings})
+        if (summary.state, checks) == (stored_cursor.state, stored_cursor.checks):
+            return
+        event = _create_verdict_event(summary, stored_cursor.state)
+        for cursor in filter(None, (stored_cursor, self._unwritten_cursor)):
+            cursor.state, cursor.checks = summary.state, checks
+            cursor.pending_verdicts = [*cursor.pending_verdicts, event][-MAX_PENDING_VERDICT_COUNT:]
+        write_file(self._cursor_file, msgspec.json.encode(stored_cursor))
 
     def _lock_cursor(self) -> None:
         """Every process has another stdout, so two that shared its cursor would each miss events."""
@@ -102,7 +117,7 @@ class EventStream:
             self._write_lines()
             if self._unwritten:
                 return False
-            write_file(self._cursor_file, self._unwritten_cursor)
+            write_file(self._cursor_file, msgspec.json.encode(self._unwritten_cursor))
             self._unwritten_cursor = None
         return True
 
@@ -154,16 +169,18 @@ def _list_events(records: VerifiedRecords, summary: AuditReport, cursor: _Cursor
         yield from _list_delivery_events(generation, records, cursor)
     yield from _list_version_events(records, cursor)
     yield from _list_proposal_events(summary, cursor)
-    checks = sorted({finding.check for finding in summary.violations + summary.warnings})
-    if (summary.state, checks) != (cursor.state, cursor.checks):
-        previous_state, cursor.state, cursor.checks = cursor.state, summary.state, checks
-        fields = ("verdict", "state", "violations", "warnings", "generation", "tree_size")
-        yield {
-            "type": "verdict",
-            "id": f"verdict/{uuid.uuid4()}",
-            "time": datetime.datetime.now(datetime.UTC).replace(microsecond=0),
-            "previous_state": previous_state,
-        } | {name: getattr(summary, name) for name in fields}
+    while cursor.pending_verdicts:
+        yield cursor.pending_verdicts.pop(0)
+
+
+def _create_verdict_event(summary: AuditReport, previous_state: str | None) -> Event:
+    fields = ("verdict", "state", "violations", "warnings", "generation", "tree_size")
+    return {
+        "type": "verdict",
+        "id": f"verdict/{uuid.uuid4()}",
+        "time": datetime.datetime.now(datetime.UTC).replace(microsecond=0),
+        "previous_state": previous_state,
+    } | {name: getattr(summary, name) for name in fields}
 
 
 def _list_entry_events(

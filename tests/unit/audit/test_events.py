@@ -136,18 +136,17 @@ def test_full_pipe_neither_blocks_the_watch_nor_loses_events(
         stream = events.EventStream(events.STANDARD_OUTPUT, site.config.state_directory)
         os.write(write_descriptor, bytes(2**22))
         assert not stream.write_new_events(auditor.records, auditor.build_summary())
-        assert not list(site.config.state_directory.glob("events/*"))
+        (cursor_file,) = site.config.state_directory.glob("events/*")
+        assert json.loads(cursor_file.read_text())["log_sizes"] == {}
         reader.read()
         asyncio.run(stream.drain_batch())
         assert stream.write_new_events(auditor.records, auditor.build_summary())
         assert len([json.loads(line) for line in reader.read().splitlines()]) == 10
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-watch_ignores_sigterm_on_full_pipe.md"
-)
+@pytest.mark.parametrize("is_restarted", [False, True])
 def test_verdict_that_ends_while_the_pipe_is_full_is_an_event(
-    site: FakeSite, monkeypatch: pytest.MonkeyPatch
+    site: FakeSite, monkeypatch: pytest.MonkeyPatch, is_restarted: bool
 ) -> None:
     read_descriptor, write_descriptor = os.pipe2(os.O_NONBLOCK)
     with (
@@ -164,6 +163,10 @@ def test_verdict_that_ends_while_the_pipe_is_full_is_an_event(
             asyncio.run(auditor.cross_check(TIMEOUT_SECONDS))
             stream.write_new_events(auditor.records, auditor.build_summary())
         reader.read()
+        if is_restarted:
+            del stream
+            stream = events.EventStream(events.STANDARD_OUTPUT, site.config.state_directory)
         asyncio.run(stream.drain_batch())
         stream.write_new_events(auditor.records, auditor.build_summary())
-        assert "incomplete" in [json.loads(line).get("verdict") for line in reader.read().splitlines()]
+        verdicts = [json.loads(line).get("verdict") for line in reader.read().splitlines()]
+        assert list(filter(None, verdicts)) == ["proven", "incomplete", "proven"]
