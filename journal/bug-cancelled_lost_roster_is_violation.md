@@ -8,11 +8,12 @@ lost the move, and the owner cancelled it. The next audit stored an `unjustified
 **Cause.** The first audit deferred the checkpoints that went to the new witnesses. The next checked their destination again, under the
 restored chain.
 
-**Fix.** The state keeps which deferred checkpoints had an approved destination. Their trees are still checked, and later requests to that
-destination are violations. If the first audit could not read the committed chain, nothing is approved, and the violation remains.
+**Fix.** The state keeps which deferred checkpoints had an approved destination. That alone failed if no audit had read the committed chain. So a
+replica also journals its newest roster, as `roster_note`, after each start and each change. If the owner signed it as a link of this log's chain, it
+justifies that replica's requests until the journal names another. Their trees are still checked, and requests to that destination after the restore are violations.
 
-**Still open.** That last case. `test_lost_roster_that_no_audit_could_read_is_no_violation` is expected to fail.
+**Test.** `test_checkpoint_stays_approved_after_a_restore_loses_its_roster`, `test_lost_roster_that_no_audit_could_read_is_no_violation`, and the
+three tests of true violations after it.
 
-**Test.** `test_checkpoint_stays_approved_after_a_restore_loses_its_roster`.
-
-**Cost.** One more field in the auditor's journal state.
+**Cost.** Two more fields in the auditor's journal state, and one roster in the journal for each start and change. A journal of 0.3.0 has no roster, so
+there the violation remains if no audit read the committed chain.

@@ -1,14 +1,19 @@
-# A restore that keeps every send journal gives a false violation
+# A restore that kept every send journal gave a false violation
 
 **Found by.** An independent tester (a model).
 
 **How it showed.** A pause was committed during a witness outage. Every replica was restored except for its `send-journal`, and the next
-audit after a release reported `unjustified-send`. With the journals restored too, it is `proven`.
+audit after a release reported `unjustified-send`. With the journals restored too, it was `proven`.
 
-**Cause.** Only a journal gap is evidence of lost entries. Without one, the lost checkpoint looks like one that a dishonest gate invented.
+**Cause.** Only a journal gap was evidence of lost entries. A record had just a size and a root, so the lost checkpoint looked like one that a faulty
+replica had invented.
 
-**Fix.** Open. Accepting such a checkpoint would also accept the invented one. The manual says to restore the journal with the rest.
+**Fix.** The first record of each tree has the request's note, as `signed_tree`. If a replica majority signed a tree that the log lacks, that majority
+has lost it, and the audit reports a `journal-gap`. Without those signatures it is still a violation. A dishonest majority gains nothing, because it
+could already get that warning by truncating a journal. The existing `checkpoint` element was not used: auditors of 0.3.0 would defer each retry
+as a claim of its own.
 
-**Test.** `test_unwitnessed_checkpoint_that_was_lost_beside_intact_journals_is_no_violation`, an expected failure.
+**Test.** `test_lost_checkpoint_beside_intact_journals_needs_a_replica_majority` and `test_journal_has_the_roster_and_each_signed_tree_once`. The former
+expected failure had a record without signatures, which must stay a violation, and does.
 
-**Cost.** None.
+**Cost.** One note in the journal for each checkpoint; the time was not measured. A record of 0.3.0 has no note, so the bug remains for it.

@@ -131,6 +131,9 @@ class SendRecord(msgspec.Struct, frozen=True, array_like=True):
     # The same body may be sent to `url` this many times, within an hour of `time`, with no further record.
     max_send_count: int = 1
     wire_size_bytes: int | None = None  # Of the body as it was sent, if that was deflated.
+    # Evidence that outlasts a restore of the log. After a start, each is set only when its subject changes.
+    roster_note: str | None = None  # The replica's newest roster, from this record on.
+    signed_tree: bytes | None = None  # The note of an `add-checkpoint`, which a replica majority has signed.
 
 
 class JournalRequest(Message, frozen=True, kw_only=True):

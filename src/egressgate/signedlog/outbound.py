@@ -25,7 +25,7 @@ from egressgate.tlog.checkpoint import Checkpoint
 from egressgate.tlog.keys import SigningKey, parse_verifier_key
 from egressgate.tlog.merkle import Frontier, hash_leaf
 from egressgate.tlog.note import Note, parse_note
-from egressgate.tlog.witness_protocol import AddCheckpoint
+from egressgate.tlog.witness_protocol import AddCheckpoint, parse_add_checkpoint
 from egressgate.transport.call_history import CallHistory, Candidate
 from egressgate.transport.calls import Answers, Attempt, Spawn, run_call
 from egressgate.transport.coding_negotiation import CodingNegotiator
@@ -56,13 +56,22 @@ class Relays(Protocol):
 class _JournalledClient:
     """An `HttpClient` that journals each request with the description of what it carries."""
 
-    def __init__(self, environment: Environment, journal: SendJournal, **description: Any) -> None:
+    def __init__(
+        self,
+        environment: Environment,
+        journal: SendJournal,
+        get_chain: Callable[[], RosterChain],
+        **description: Any,
+    ) -> None:
         self._environment = environment
         self._journal = journal
+        self._get_chain = get_chain
         self._description = description
 
     async def send_request(self, base_url: str, request: Request, timeout_seconds: float) -> Response:
         body = inflate_body(request)
+        # The evidence is not in the description, because a relay of 0.3.0 rejects further fields there.
+        is_checkpoint = request.path == witness.ADD_CHECKPOINT_PATH
         record = SendRecord(
             sequence=self._journal.next_sequence,
             time=int(self._environment.get_time_seconds()),
@@ -70,6 +79,8 @@ class _JournalledClient:
             size_bytes=len(body),
             sha256=hashlib.sha256(body).digest(),
             wire_size_bytes=None if body is request.body else len(request.body),
+            roster_note=self._get_chain().notes[-1],
+            signed_tree=parse_add_checkpoint(body).note if is_checkpoint else None,
             **self._description,
         )
         self._journal.record_request(record)
@@ -334,7 +345,7 @@ class Outbound:
     def _create_client(self, via: int | None, **description: Any) -> HttpClient:
         """`description` has the fields of a `SendRecord` that say what the requests carry."""
         if via is None or self.relays is None:
-            return _JournalledClient(self._environment, self.journal, **description)
+            return _JournalledClient(self._environment, self.journal, self._get_chain, **description)
         return self.relays.create_client(via, **description)
 
     def _create_credentials(self, chain: RosterChain, audience: str, reply_key: str) -> Credentials:

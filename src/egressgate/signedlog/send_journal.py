@@ -25,7 +25,7 @@ from egressgate.storage.interfaces import Disk
 
 JOURNAL_FILE_NAME = "send-journal"
 _HEADER_PATTERN = re.compile(rb"(egressgate-send-journal/v([0-9]+) ([0-9a-f]{32})) ([0-9a-f]{8})\n")
-_EDGE_SIZE_BYTES = 16 * 1024  # More than the longest line, so that opening reads a bounded amount.
+_EDGE_SIZE_BYTES = 64 * 1024  # More than the longest line, so that opening reads a bounded amount.
 MAX_RECORD_AGE_SECONDS = 3600  # A request is sent within this time of the record that covers it.
 MAX_SEND_COUNT = 1024
 _MAX_OPEN_RECORD_COUNT = 64
@@ -56,6 +56,8 @@ class SendJournal:
         records = _parse_lines(tail)
         self.next_sequence = records[-1].sequence + 1 if records else 0
         self._open_records: dict[tuple[str, bytes, int | None], _OpenRecord] = {}  # Oldest first.
+        self._last_roster_note: str | None = None
+        self._last_signed_root: bytes | None = None
         self._errors: list[OSError] = []
         self._has_failed = asyncio.Event()
 
@@ -76,10 +78,18 @@ class SendJournal:
             del self._open_records[next(iter(self._open_records))]
 
     def _append_record(self, record: SendRecord) -> None:
-        body = msgspec.json.encode(record)
+        body = msgspec.json.encode(self._omit_repeated_evidence(record))
         with self._guard_write():
             self._file.append(b"%08x %s\n" % (zlib.crc32(body), body))
         self.next_sequence = record.sequence + 1
+
+    def _omit_repeated_evidence(self, record: SendRecord) -> SendRecord:
+        roster_note = signed_tree = None
+        if record.roster_note != self._last_roster_note:
+            roster_note = self._last_roster_note = record.roster_note
+        if record.signed_tree is not None and record.root != self._last_signed_root:
+            signed_tree, self._last_signed_root = record.signed_tree, record.root
+        return msgspec.structs.replace(record, roster_note=roster_note, signed_tree=signed_tree)
 
     async def sync_records(self) -> None:
         with self._guard_write():

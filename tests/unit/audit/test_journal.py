@@ -268,11 +268,31 @@ def test_read_under_a_later_epoch_is_undecided_until_the_log_has_that_epoch(site
     assert site.run_audit().state == state
 
 
-@pytest.mark.xfail(strict=True, reason="only a journal gap is evidence that the gate has lost entries")
-def test_unwitnessed_checkpoint_that_was_lost_beside_intact_journals_is_no_violation(site):
-    site.journal_request(WITNESS_URLS[0] + "/add-checkpoint", b"x", tree_size=10, root=bytes(32))
+def journal_checkpoint(site, url, **fields):
+    head = site.log.ledger.build_checkpoint()
+    site.journal_request(f"{url}/add-checkpoint", b"x", tree_size=head.size, root=head.root, **fields)
+
+
+@pytest.mark.parametrize("has_earlier_audit", [False, True])
+@pytest.mark.parametrize("evidence", ["majority", "minority", "other tree", "malformed"])
+def test_lost_checkpoint_beside_intact_journals_needs_a_replica_majority(site, evidence, has_earlier_audit):
+    backup = copy.deepcopy(site.log)
+    site.log.append_roster()
+    note = {
+        "majority": site.log.sign_checkpoint(witness_times=[]),
+        "minority": site.log.sign_checkpoint(replica_times=[site.log.time_seconds], witness_times=[]),
+        "other tree": backup.sign_checkpoint(),
+        "malformed": b"\xff",
+    }[evidence]
+    journal_checkpoint(site, WITNESS_URLS[0], signed_tree=note)
+    if has_earlier_audit:
+        site.run_audit()
+    journal_checkpoint(site, WITNESS_URLS[1])
+    site.log = backup
     site.log_night()
-    assert site.run_audit().violations == []
+    expected_check = "journal-gap" if evidence == "majority" else "unjustified-send"
+    for report in (site.run_audit(), site.run_audit()):
+        assert list_checks(report.violations + report.warnings) == [expected_check]
 
 
 @pytest.mark.parametrize(("is_sent_again", "state"), [(False, "ok"), (True, "violation")])
@@ -291,20 +311,54 @@ def test_checkpoint_stays_approved_after_a_restore_loses_its_roster(site, is_sen
     assert site.run_audit().state == state
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-cancelled_lost_roster_is_violation.md"
-)
-def test_lost_roster_that_no_audit_could_read_is_no_violation(site):
+def journal_lost_roster(site, url, *, is_forged=False):
+    """Journal the requests of a change to the witness at `url`, and restore the earlier log."""
+    backup = copy.deepcopy(site.log)
+    *others, last = site.log.ledger.chain.roster.witnesses
+    site.log.append_roster(witnesses=(*others, msgspec.structs.replace(last, url=url)))
+    chain, encode = site.log.ledger.chain, msgspec.msgpack.encode
+    note = chain.roster.sign_note(site.log.log_key) if is_forged else chain.notes[-1]
+    journal_checkpoint(site, url, roster_note=note, signed_tree=site.log.sign_checkpoint(witness_times=[]))
+    site.journal_request(f"{url}/v1/add-roster", encode(AddRoster(roster_notes=chain.notes)))
+    site.journal_request(f"{url}/v1/report", encode(LogQuery(origin=site.origin)), epoch=1)
+    site.log = backup
+
+
+@pytest.mark.parametrize("is_journal_restored", [False, True])
+def test_lost_roster_that_no_audit_could_read_is_no_violation(site, is_journal_restored):
     def fail_policy_request(url: str, path: str) -> None:
         if path == "/v1/policy":
             raise UnavailableError("no leader")
 
-    backup, url = copy.deepcopy(site.log), "https://new.example"
-    *others, last = site.log.ledger.chain.roster.witnesses
-    site.log.append_roster(witnesses=(*others, msgspec.structs.replace(last, url=url)))
-    site.journal_request(f"{url}/add-checkpoint", b"x", tree_size=9, root=site.log.tree.compute_root(9))
-    site.before_request = fail_policy_request
-    site.run_audit()
-    site.log, site.before_request = backup, lambda url, path: None
-    site.journals[0].pop()
-    assert site.run_audit().violations == []
+    record_count = len(site.journals[0])
+    journal_lost_roster(site, "https://new.example")
+    if is_journal_restored:
+        site.before_request = fail_policy_request
+        site.run_audit()
+        site.before_request = lambda url, path: None
+        del site.journals[0][record_count:]
+    assert site.run_audit().state == "ok"
+    site.log_night()
+    move_last_witness(site, "https://other.example")
+    report = site.run_audit()
+    assert (report.state, list_checks(report.warnings)) == ("ok", ["journal-gap"])
+
+
+def test_journalled_roster_without_the_owners_signature_approves_nothing(site):
+    journal_lost_roster(site, "https://new.example", is_forged=True)
+    report = site.run_audit()
+    assert [each.check for each in report.violations] == ["unjustified-send"] * 2
+    assert list_checks(report.warnings) == ["undecided-send"]
+
+
+@pytest.mark.parametrize("name", UNJUSTIFIED_SENDS)
+def test_lost_roster_justifies_no_other_request(site, name):
+    journal_lost_roster(site, "https://new.example")
+    UNJUSTIFIED_SENDS[name](site)
+    assert [each.check for each in site.run_audit().violations] == ["unjustified-send"]
+
+
+def test_lost_roster_justifies_no_request_after_the_restore(site):
+    journal_lost_roster(site, "https://new.example")
+    journal_checkpoint(site, "https://new.example", roster_note=site.log.ledger.roster_notes[-1])
+    assert [each.check for each in site.run_audit().violations] == ["unjustified-send"]

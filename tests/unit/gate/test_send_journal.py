@@ -5,10 +5,12 @@ import random
 
 import pytest
 
-from egressgate.api.gate import SendRecord
+from egressgate.api.gate import READ_JOURNAL, JournalRequest, SendRecord
 from egressgate.errors import UnavailableError
 from egressgate.signedlog.send_journal import MAX_RECORD_AGE_SECONDS, SendJournal
+from egressgate.tlog.note import parse_note
 from tests.simulation.runtime.disk import Drive
+from tests.unit.gate.site import SimulatedSite, simulate_site
 
 
 @pytest.mark.parametrize("seed", range(5))
@@ -61,3 +63,17 @@ def test_offset_inside_a_record_is_answered_like_one_beyond_the_end() -> None:
     journal.record_request(SendRecord(1, 0, "url", 1, b"second", 0))
     assert len(journal.read_page(offset).records) == 1
     assert journal.read_page(offset - 1).next_offset == journal.read_page(offset + 1).next_offset == 0
+
+
+@simulate_site()
+async def test_journal_has_the_roster_and_each_signed_tree_once(site: SimulatedSite) -> None:
+    await site.release_window()
+    chain = (await site.fetch_ledger()).chain
+    page = await site.call_member(site.find_leader(), "auditor", READ_JOURNAL, JournalRequest(offset=0))
+    assert [(each.sequence, each.roster_note) for each in page.records if each.roster_note] == [
+        (0, chain.notes[0])
+    ]
+    roots = [each.root for each in page.records if each.url.endswith("/add-checkpoint")]
+    notes = [parse_note(each.signed_tree) for each in page.records if each.signed_tree]
+    assert len(roots) > len(notes) > 1
+    assert [chain.roster.verify_replica_signatures(note).root for note in notes] == list(dict.fromkeys(roots))

@@ -2,10 +2,14 @@
 
 A replica journals each request before it crosses the boundary. The log justifies a request if it goes to a
 witness or shard that the owner approved, and its body is one that the log determines.
+
+A restore can lose entries and rosters that were never witnessed. The journal's own copies of the owner's and
+the replicas' signatures then justify the requests that used them.
 """
 
 import hashlib
 import re
+from contextlib import suppress
 
 import msgspec
 
@@ -14,8 +18,10 @@ from egressgate.api.gate import JournalReply, SendRecord
 from egressgate.audit.checks.log_copy import Position, SiteHistory
 from egressgate.audit.findings import Finding
 from egressgate.audit.store import AuditStore
-from egressgate.errors import VerificationError
-from egressgate.ledger.chain import RosterChain
+from egressgate.errors import UpgradeNeededError, VerificationError
+from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
+from egressgate.ledger.roster import Roster
+from egressgate.ledger.statement import parse_statement
 from egressgate.tlog.checkpoint import Checkpoint
 from egressgate.tlog.note import parse_note
 
@@ -32,6 +38,7 @@ _UNAPPROVED_REASON = "no roster approves this destination"
 _VIOLATION_PATTERN = re.compile(r"record \d+, \d+ bytes to (?P<url>\S+): (?P<reason>.*)")
 
 Range = tuple[int, int, int]  # The generation, start and end of some entries.
+Tree = tuple[int, int, bytes]  # A generation, size and root.
 
 
 class JournalState(msgspec.Struct, kw_only=True):
@@ -56,6 +63,8 @@ class JournalState(msgspec.Struct, kw_only=True):
     unjournalled_end: Position = (0, 0)  # Of the last delivery that has a receipt and no record.
     # Those of `deferred` whose witness a committed roster approved. A restore may lose that roster.
     approved_checkpoints: list[SendRecord] = []
+    replica_notes: RosterNotes = ()  # The replica's chain at `offset`. Empty if the log has all of it.
+    signed_trees: list[Tree] = []  # A replica majority signed them, and the copy does not have them.
 
     def record_gap(self) -> None:
         self.gap_count += 1
@@ -65,6 +74,7 @@ class JournalState(msgspec.Struct, kw_only=True):
         if self.next_sequence >= self.counted_sequence:
             self.counted_sequence, self.counted_time = self.next_sequence, self.last_time
         self.offset = self.next_sequence = 0
+        self.replica_notes = ()
 
 
 class _LostTreeError(Exception):
@@ -105,6 +115,7 @@ class SendChecker:
         self._is_log_complete = is_log_complete
         self._has_lost_data = has_lost_data
         self._justified_sha256 = b""  # Of the last delivery that was checked, which its retries repeat.
+        self._replica_checkers: dict[RosterNotes, SendChecker] = {}
         self.needs_newer_chain = False
         witness_paths = (witness.ADD_CHECKPOINT_PATH, witness.ADD_ROSTER.path, witness.REPORT_LOG.path)
         shard_endpoints = (shard.DELIVER, shard.READ_MIRROR_HEAD, shard.READ_MIRROR, shard.READ_PROPOSAL)
@@ -145,7 +156,7 @@ class SendChecker:
                 state.request_count += record.max_send_count
                 state.size_bytes += record.max_send_count * record.size_bytes
             state.next_sequence, state.last_time = record.sequence + 1, record.time
-            self._apply_record(state, record)
+            self._apply_new_record(state, record)
         has_more = page.next_offset > state.offset
         state.journal_id, state.offset = page.journal_id, page.next_offset
         if not has_more:
@@ -163,6 +174,8 @@ class SendChecker:
         state.epoch_count = max(state.epoch_count, len(self._chain.notes))
 
     def retry_deferred(self, state: JournalState) -> None:
+        state.replica_notes = self._omit_logged_chain(state.replica_notes)
+        state.signed_trees = [tree for tree in state.signed_trees if not self._has_tree(tree)]
         deferred, state.deferred = state.deferred, []
         approved, state.approved_checkpoints = state.approved_checkpoints, []
         for record in deferred:
@@ -177,11 +190,60 @@ class SendChecker:
             return path in _RECOVERY_PATHS or match["url"].endswith(f"/{path}")
         return path == witness.ADD_CHECKPOINT_PATH and match["reason"].startswith("its tree of size")
 
-    def _apply_record(self, state: JournalState, record: SendRecord, *, was_approved: bool = False) -> None:
+    def _apply_new_record(self, state: JournalState, record: SendRecord) -> None:
+        """Also accept what the replica's own chain justifies, because the log may have lost that."""
+        if record.roster_note is not None:
+            state.replica_notes = self._link_roster(state, record.roster_note)
+        was_approved = is_justified = False
+        if notes := state.replica_notes:
+            if (checker := self._replica_checkers.get(notes)) is None:
+                checker = SendChecker(self._history, self._store, verify_chain(notes), is_chain_final=False)
+                self._replica_checkers = {notes: checker}
+            path = checker._paths_by_url.get(record.url)
+            if not (was_approved := path == witness.ADD_CHECKPOINT_PATH):
+                with suppress(VerificationError):
+                    is_justified = checker._verify_record(state, record, path)
+        self._apply_record(state, record, was_approved=was_approved, is_justified=is_justified)
+
+    def _link_roster(self, state: JournalState, note: str) -> RosterNotes:
+        """Return the `replica_notes` that end with `note`. They are empty unless the owner signed it."""
+        for notes in (self._chain.notes, state.replica_notes):
+            with suppress(VerificationError, UpgradeNeededError):
+                chain = verify_chain((*notes[: parse_statement(note, Roster).body.epoch], note))
+                return self._omit_logged_chain(chain.verify_anchor(self._history.anchor).notes)
+        return ()
+
+    def _omit_logged_chain(self, notes: RosterNotes) -> RosterNotes:
+        """Only the copy's chain counts: a restore can still lose one that is merely committed."""
+        log = self._history.newest_copy
+        return () if log is not None and log.state.chain.notes[: len(notes)] == notes else notes
+
+    def _has_tree(self, tree: Tree) -> bool:
+        generation, size, root = tree
+        return (log := self._history.copies.get(generation)) is not None and log.has_prefix(size, root)
+
+    def _keep_signed_tree(self, state: JournalState, record: SendRecord) -> None:
+        if record.signed_tree is None or record.tree_size is None or record.root is None:
+            return
+        tree = (record.generation, record.tree_size, record.root)
+        if record.tree_size < 1 or tree in state.signed_trees or self._has_tree(tree):
+            return
+        expected = Checkpoint(self._chain.enrolment.format_origin(record.generation), *tree[1:])
+        replica_rosters = verify_chain(state.replica_notes).rosters if state.replica_notes else ()
+        for roster in reversed((*self._chain.rosters, *replica_rosters)):
+            with suppress(VerificationError):
+                if roster.verify_replica_signatures(parse_note(record.signed_tree)) == expected:
+                    state.signed_trees = [*state.signed_trees[-MAX_DEFERRED_COUNT:], tree]
+                    return
+
+    def _apply_record(
+        self, state: JournalState, record: SendRecord, *, was_approved: bool, is_justified: bool = False
+    ) -> None:
+        self._keep_signed_tree(state, record)
         path = witness.ADD_CHECKPOINT_PATH if was_approved else self._paths_by_url.get(record.url)
         subject = f"record {record.sequence}, {record.size_bytes} bytes to {record.url[:300]}: "
         try:
-            is_decided = self._verify_record(record, path)
+            is_decided = is_justified or self._verify_record(state, record, path)
         except _LostTreeError:
             state.record_gap()
             return
@@ -200,7 +262,7 @@ class SendChecker:
             if path == witness.ADD_CHECKPOINT_PATH:
                 state.approved_checkpoints.append(record)
 
-    def _verify_record(self, record: SendRecord, path: str | None) -> bool:
+    def _verify_record(self, state: JournalState, record: SendRecord, path: str | None) -> bool:
         """Return True if the log justifies `record`, and False if that cannot be decided yet."""
         # 1. The destination is an endpoint of an approved witness or shard.
         if path is None:
@@ -214,7 +276,8 @@ class SendChecker:
         if path == witness.ADD_CHECKPOINT_PATH:
             if record.size_bytes > MAX_CHECKPOINT_REQUEST_BYTES:
                 raise VerificationError("journal", "the body is too large for a checkpoint")
-            return self._verify_tree(record, is_witnessed=False)
+            is_signed = (record.generation, record.tree_size, record.root) in state.signed_trees
+            return self._verify_tree(record, is_witnessed=False, is_signed=is_signed)
         if path == shard.READ_MIRROR.path:
             request = shard.MirrorReadRequest(roster_notes=self._chain.notes, generation=0, start=0)
             is_expected = record.size_bytes <= len(msgspec.msgpack.encode(request)) + MAX_START_ENCODING_BYTES
@@ -222,7 +285,7 @@ class SendChecker:
             is_expected = (path, record.sha256) in self._fixed_digests
         return is_expected or self._defer_for_chain(record, "the body is not one that this endpoint needs")
 
-    def _verify_tree(self, record: SendRecord, *, is_witnessed: bool) -> bool:
+    def _verify_tree(self, record: SendRecord, *, is_witnessed: bool, is_signed: bool = False) -> bool:
         if record.tree_size is None or record.root is None or record.tree_size < 1:
             raise VerificationError("journal", "the record names no checkpoint")
         log = self._history.copies.get(record.generation)
@@ -235,7 +298,7 @@ class SendChecker:
             # A restored gate loses entries that no witness quorum has seen, and logs others at their indexes.
             if record.generation < self._chain.roster.generation:
                 return True
-            if self._has_lost_data:
+            if is_signed or self._has_lost_data:  # A replica signs only a tree that it has stored.
                 raise _LostTreeError
             if self._has_lost_data is None or not self._is_log_complete:
                 self.needs_newer_chain = True
