@@ -11,8 +11,7 @@
 A worker thread was not used: it would hold the interpreter lock for 5 ms at each of the loop's system calls.
 A share now also pays for the measured CPU time of its handlers, and runs at most 8 of them at once. The unsigned checkpoint queries, which had no share, have one.
 
-Still unbounded: the bytes that a site's valid log takes on a shard's disk, beyond 16 MiB a second. A refill of five years looks like a flood, because a site chooses its entries' times,
-so a quota needs a number from the vendor. A rebuild of derived state also replays each record in one step.
+A [quota](bug-one_site_fills_shard_disk.md) bounds the stored bytes. A rebuild of derived state still replays each record in one step.
 
 **Test.** `test_many_commands_are_replayed_in_steps_and_only_if_witnessed`, `test_shard_limits_unsigned_queries_by_their_site`, `test_cpu_time_is_charged_even_after_a_wait_and_for_a_failure`.
 

@@ -9,10 +9,13 @@
 
 **Fix.** The status of such a site is `missing`, with its evidence and nothing from either branch.
 
-**Not fixed.** Both replies are still 200, and so lack a delivery that has a receipt; the script still exits with 1. A 503 would let one site block its batch, even
-if it were sent only for a request that names no other site: a merge polls the sites that are behind by themselves, and defers the whole batch if that fails. Operators of 0.3.0
-reject a field or state that marks the site. A merge defers the site, and `fleet status` shows `behind`, because its witnesses know a longer log.
+The new `/v1/site-logs` names the site with the reason. A merge defers it with that reason, also if no witness of the vendor knows the site,
+and `fleet status` shows `unknown`.
 
-**Test.** `test_status_shows_no_unconfirmed_branch_and_hides_no_other_site`. `test_read_of_a_diverged_site_has_its_log_or_fails` is expected to fail.
+`/v1/mirrored-logs` and `/v1/window-status` keep their replies, so the script, which calls those two, still exits with 1. Operators of 0.3.0 reject a field or
+state that marks the site. A 503 would let one site block their merges, even if it were sent only for a request that names no other site:
+they poll the sites that are behind by themselves, and defer the whole shard if that fails.
 
-**Cost.** Until a majority holds one branch, the site's earlier windows are not shown as delivered either.
+**Test.** `test_status_shows_no_unconfirmed_branch_and_hides_no_other_site`, `test_operator_names_a_diverged_site_and_reads_the_others`.
+
+**Cost.** Until a majority holds one branch, the site's earlier windows are not shown as delivered either. A shard of 0.3.0 gets one more request for each read of a batch.

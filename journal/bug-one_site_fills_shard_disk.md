@@ -1,14 +1,19 @@
-# One site's valid log can fill a shard's disk (open)
+# One site could fill its shard's disks
 
-**Found by** a model that fixed `delivery_stalls_shard`. An independent tester (a model) reproduced it.
+**Found by** a model that fixed `delivery_stalls_shard`.
 
-**How it showed.** With disks of 4 MiB, one site's releases of 65,536 values ended all three replicas. Another site's release stayed `logged`, with exit code 75.
+**How it showed.** In the simulator, one site delivered valid commands until the disks were full. Another site's delivery then failed.
 
-**Cause.** A site's share limits its rate, to 16 MiB a second, but not its total. A replica exits when a write fails.
+**Cause.** A site's share limited its rate, and nothing limited its total.
 
-**Fix.** None. A limit for each day does not work, because a site chooses its entries' times, and a refill brings years at once. A fixed total would in time stop an honest site for good, with its withdrawals.
-Refusing only the largest sites when space is low needs stored sizes for each site, and the free space of every replica, because peers copy each record. Replicas of 0.3.0 report neither. That was not built.
+**Fix.** The replica that takes a delivery refuses a site that stores 32 GiB, or over eight times the disk's free space. Neither bound suffices alone. A site that moves with five years of
+the largest plan delivers 15 GiB at once, so a fixed quota must exceed a small disk. The free space is only that of one replica, and the peers must copy what it accepts, or they
+could never finish catching up. An allowance for each day was rejected, because a site chooses its entries' times.
 
-**Test.** `test_valid_log_of_one_site_leaves_disk_space_for_another`, which is expected to fail.
+A refused delivery may hold a withdrawal, so the shard names the site in `/v1/site-logs`, and merges defer it. A replica forgets a refusal for lack of space when it restarts,
+until the gate's next retry. The witnesses and the registered position cover that interval, as they do after any outage of a shard.
 
-**Cost.** None.
+**Test.** `test_valid_log_of_one_site_leaves_disk_space_for_another`, whose simulated disks now report their capacity, and `tests/unit/shard/test_quota.py`.
+
+**Cost.** One `fstatvfs` for each delivery; not measured. An honest site waits once the disk has less than an eighth of its log's size free, and not only when the disk is full.
+Several sites together can still take most of a disk that is smaller than their quotas. A derived row has one more field, which 0.3.0 ignores.

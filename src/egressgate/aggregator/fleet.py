@@ -37,7 +37,7 @@ LATEST_SITE_COUNT = 5
 class FleetSite(msgspec.Struct, frozen=True, kw_only=True):
     site: str
     shard: str
-    # "unknown" if the shard is unreachable, and "behind" if the witnesses hold more than the mirror.
+    # "unknown" if the mirror cannot be read, and "behind" if the witnesses hold more than the mirror.
     state: vendor.WindowState | Literal["unknown", "behind"]
     delivered_count: int = 0
     query_count: int = 0
@@ -107,7 +107,9 @@ async def fetch_fleet_status(session: Session, window: datetime.date) -> list[Fl
                     undelivered_count=read.undelivered_count,
                     **asdict(status),
                 )
-                if read.is_behind and site.state != "delivered":
+                if read.unavailable_reason is not None and read.roster is None:
+                    site = replace(site, state="unknown", undelivered_count=0)
+                elif read.is_behind and site.state != "delivered":
                     site = replace(site, state="behind")
                 if history is not None:
                     versions = await _fetch_base_versions(group, read, status.query_count, timeout_seconds)

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from msgspec.structs import asdict, replace
 
 from egressgate.aggregator.earlier_entries import drop_excluded_updates
-from egressgate.aggregator.inventory import locate_sites
+from egressgate.aggregator.inventory import SiteLocations, locate_sites
 from egressgate.aggregator.mirror_heads import SiteRead
 from egressgate.aggregator.model_log_client import History
 from egressgate.aggregator.registry import REBUILD_ADVICE
@@ -91,15 +91,15 @@ async def recompute_version(session: Session, version: int | None = None) -> Rec
 
 @contextlib.asynccontextmanager
 async def open_recomputation(
-    session: Session, version: int | None
+    session: Session, version: int | None, locations: SiteLocations | None = None
 ) -> AsyncIterator[tuple[Recomputation, Definitions]]:
     """Also yield the releases that the version used, whose values can be read until the block ends."""
     with open_release_store() as store:
-        yield await _rebuild_version(session, version, store)
+        yield await _rebuild_version(session, version, store, locations)
 
 
 async def _rebuild_version(
-    session: Session, version: int | None, store: ReleaseStore
+    session: Session, version: int | None, store: ReleaseStore, locations: SiteLocations | None
 ) -> tuple[Recomputation, Definitions]:
     async with session.limit_duration("recomputing the version"):
         history = await session.model_log_client.fetch_history()
@@ -111,7 +111,7 @@ async def _rebuild_version(
         recipe = logged.manifest.recipe
         includes_earlier = recipe is not None and recipe.algorithm >= SEPARATE_CLIP_ALGORITHM
         source = await _read_listed_ranges(
-            session, payload, previous, store, includes_earlier_entries=includes_earlier
+            session, payload, previous, store, locations, includes_earlier_entries=includes_earlier
         )
         earlier_versions = history.versions[: logged.manifest.version - 1]
         await drop_excluded_updates(session.model_log_client, earlier_versions, source.sites)
@@ -157,10 +157,11 @@ async def _read_listed_ranges(
     payload: VersionPayload,
     previous: VersionPayload | None,
     store: ReleaseStore,
+    locations: SiteLocations | None = None,
     *,
     includes_earlier_entries: bool = False,
 ) -> MergeInput:
-    enrolments, errors, _ = await locate_sites(session)
+    enrolments, errors, _ = locations or await locate_sites(session)
     earlier = {usage.slot: usage for usage in (previous.sites if previous else ())}
     cursors, reads = [], []
     for usage in payload.sites:

@@ -6,6 +6,7 @@ import random
 from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
+from egressgate.aggregator.mirror_heads import fetch_site_logs
 from egressgate.aggregator.proposal_archive import ProposalArchive
 from egressgate.aggregator.session import Session
 from egressgate.api import vendor
@@ -121,8 +122,8 @@ async def fetch_chains(
     """Return the newest chain of each of `origins` that `shard` mirrors."""
     group, chains = ShardClient(session.http, session.get_shard_urls(shard)), dict[str, RosterChain]()
     for start in range(0, len(origins), vendor.MAX_BATCH_SITE_COUNT):
-        request = vendor.SitesRequest(origins=list(origins[start : start + vendor.MAX_BATCH_SITE_COUNT]))
-        for log in (await group.call(vendor.READ_MIRRORED_LOGS, request, timeout_seconds)).logs:
+        batch = list(origins[start : start + vendor.MAX_BATCH_SITE_COUNT])
+        for log in (await fetch_site_logs(group, batch, timeout_seconds)).logs:
             chains[log.origin] = verify_chain(log.roster_notes)  # Generations are in increasing order.
     return chains
 

@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 from egressgate.aggregator.witness_reader import LogPosition, MirroredSite, WitnessReader, WitnessVerdict
 from egressgate.api import vendor
 from egressgate.api.merge_state import RegisteredWithdrawal
-from egressgate.errors import EgressGateError, UnavailableError, VerificationError
+from egressgate.errors import EgressGateError, NotFoundError, UnavailableError, VerificationError
 from egressgate.ledger.chain import TrustAnchor, verify_chain
 from egressgate.ledger.roster import Enrolment, Mirror, Roster
 from egressgate.lineage.model_ledger import RosterHead
@@ -37,6 +37,7 @@ class SiteRead:
     error: EgressGateError | None = None  # Set exactly when `releases` is not.
     mirrored: LogPosition = field(default_factory=LogPosition)
     roster: Roster | None = None  # The mirror's newest.
+    unavailable_reason: str | None = None  # From the shard.
     witnessed: WitnessVerdict = field(default_factory=WitnessVerdict)
 
     @property
@@ -75,6 +76,15 @@ def batch_by_shard(enrolments: Mapping[int, Enrolment]) -> dict[Mirror, list[lis
     return batches
 
 
+async def fetch_site_logs(group: ShardClient, origins: list[str], timeout_seconds: float) -> vendor.SiteLogs:
+    request = vendor.SitesRequest(origins=origins)
+    try:
+        return await group.call(vendor.READ_SITE_LOGS, request, timeout_seconds)
+    except NotFoundError:  # A replica of 0.3.0.
+        reply = await group.call(vendor.READ_MIRRORED_LOGS, request, timeout_seconds)
+        return vendor.SiteLogs(logs=reply.logs, unavailable_sites={})
+
+
 class HeadReader:
     """Reads one shard for one operation."""
 
@@ -103,6 +113,11 @@ class HeadReader:
             await self._fetch_mirrored(behind)
         for read in behind:
             read.error = UnavailableError(_describe_lag(read))
+        for read in reads:
+            if read.error is None and read.unavailable_reason is not None:
+                read.error = UnavailableError(
+                    f"the mirror of {read.enrolment.site} is unavailable: {read.unavailable_reason}"
+                )
 
     def fail_unconfirmed_reads(self, reads: Sequence[SiteRead]) -> None:
         """After `fetch_heads`, fail each read whose witnesses did not reply: its mirror may be behind."""
@@ -116,9 +131,10 @@ class HeadReader:
     async def _fetch_mirrored(self, reads: Sequence[SiteRead]) -> None:
         if not reads:
             return
-        request = vendor.SitesRequest(origins=[read.enrolment.origin for read in reads])
-        reply = await self._group.call(vendor.READ_MIRRORED_LOGS, request, self._timeout_seconds)
+        origins = [read.enrolment.origin for read in reads]
+        reply = await fetch_site_logs(self._group, origins, self._timeout_seconds)
         for read in reads:
+            read.unavailable_reason = reply.unavailable_sites.get(read.enrolment.origin)
             try:
                 _select_heads(read, [log for log in reply.logs if log.origin == read.enrolment.origin])
             except VerificationError as error:
@@ -126,7 +142,7 @@ class HeadReader:
 
 
 def _select_behind(reads: Sequence[SiteRead]) -> list[SiteRead]:
-    return [read for read in reads if read.error is None and read.is_behind]
+    return [read for read in reads if read.error is None and read.is_behind and not read.unavailable_reason]
 
 
 def _describe_lag(read: SiteRead) -> str:

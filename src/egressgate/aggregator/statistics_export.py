@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 from egressgate.aggregator.inspection import open_recomputation
+from egressgate.aggregator.inventory import locate_sites
 from egressgate.aggregator.session import Session
 from egressgate.errors import InputError
 from egressgate.lineage.ratios import Ratio, compute_ratio, find_named_digests, pair_releases
@@ -59,10 +60,11 @@ async def export_statistics(
                 totals[0].add_releases(numerator)
                 totals[1].add_releases(denominator)
 
+    locations = await locate_sites(session)  # Once, because it waits for each unreachable shard.
     versions, release_count = range(first_version, last.version + 1), 0
     earlier_digests, has_later_name = set[str](), False
     for version in versions:
-        async with open_recomputation(session, version) as (result, definitions):
+        async with open_recomputation(session, version, locations) as (result, definitions):
             release_count += result.summary.release_count
             for digest, definition in definitions.items():
                 if include_updates or definition.query.kind != "vector_sum":
@@ -76,7 +78,7 @@ async def export_statistics(
     if has_later_name:  # The pairs lack the releases from before a query got its name.
         pairs.clear()
         for version in versions:
-            async with open_recomputation(session, version) as (_, definitions):
+            async with open_recomputation(session, version, locations) as (_, definitions):
                 add_pairs(definitions)
     if missing := set(ratios) - {key[0] for key in pairs}:
         names = min(missing)

@@ -48,6 +48,11 @@ class MirroredLogs(Message, frozen=True, kw_only=True):
     logs: list[MirroredLog]  # Each generation that has a leaf.
 
 
+class SiteLogs(MirroredLogs, frozen=True, kw_only=True):
+    # By origin: why `logs` lacks the site, or why its mirror cannot follow its log. No merge may use it.
+    unavailable_sites: dict[str, str]
+
+
 class LeafRange(Message, frozen=True, kw_only=True):
     origin: str  # `Enrolment.origin`.
     generation: Count
@@ -158,6 +163,8 @@ class EncodedVersion(Message, frozen=True, kw_only=True):
 
 
 # A shard.
+READ_SITE_LOGS = Endpoint("/v1/site-logs", SitesRequest, SiteLogs)
+# Between operators and shards of which one has release 0.3.0. It omits the unavailable sites.
 READ_MIRRORED_LOGS = Endpoint("/v1/mirrored-logs", SitesRequest, MirroredLogs)
 READ_RANGES = Endpoint("/v1/ranges", RangesRequest, RangesPage, 2**20)
 READ_PLAN = Endpoint("/v1/stored-plan", PlanRequest, StoredPlan)

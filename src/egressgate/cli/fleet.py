@@ -93,7 +93,7 @@ def show_status(
             "fork", f"--json holds the conflicting checkpoints of {', '.join(conflicting)}"
         )
     if unreachable := sorted({site.shard for site in sites if site.state == "unknown"}):
-        raise UnavailableError(f"no reply from {', '.join(unreachable)}")
+        raise UnavailableError(f"no reply from {', '.join(unreachable)} for each site that is unknown")
     if counts["behind"]:
         raise UnavailableError(
             f"{counts['behind']} mirrors are behind the witnesses; their gates must deliver the rest"

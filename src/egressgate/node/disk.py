@@ -6,6 +6,7 @@ import mmap
 import os
 import re
 import sqlite3
+import sys
 import threading
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
@@ -111,6 +112,11 @@ class LocalDisk:
 
     def has_file(self, name: str) -> bool:
         return self._get_path(name).exists()
+
+    def get_free_bytes(self) -> int:
+        status = os.fstatvfs(self._directory_descriptor)
+        # Some FUSE file systems report no capacity.
+        return status.f_bavail * status.f_frsize if status.f_blocks else sys.maxsize
 
     def replace_file(self, source_name: str, target_name: str) -> None:
         self._get_path(source_name).replace(self._get_path(target_name))

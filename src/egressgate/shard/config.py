@@ -1,7 +1,9 @@
 """Configuration of a shard replica."""
 
 from pathlib import Path
-from typing import Literal
+from typing import Annotated, Literal
+
+import msgspec
 
 from egressgate.ledger.canonical import Name
 from egressgate.transport.config import ReplicaConfig
@@ -14,3 +16,4 @@ class ShardConfig(ReplicaConfig, frozen=True, kw_only=True):
     shard: Name  # `Mirror.shard`.
     key_file: Path  # The signing key of `Mirror.key`, the same on every replica of the shard.
     vendor_key: str  # The verifier key that signs enrolments and plan proposals.
+    site_quota_mib: Annotated[int, msgspec.Meta(ge=1)] | None = None  # Default: `DEFAULT_SITE_QUOTA_MIB`.

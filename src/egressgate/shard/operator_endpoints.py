@@ -13,7 +13,7 @@ from egressgate.ledger.commands import PlanProposal
 from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.statement import parse_statement
 from egressgate.privacy.plan import decode_plan
-from egressgate.shard.quorum import DivergedError
+from egressgate.shard.quorum import DIVERGENCE_REASON, DivergedError
 from egressgate.shard.records import StoreProposal
 from egressgate.shard.replica import ShardReplica
 from egressgate.shard.site_status import build_window_status
@@ -33,6 +33,7 @@ class OperatorEndpoints:
         self._store = replica.store
 
     def add_routes(self, router: Router) -> None:
+        router.add_endpoint(vendor.READ_SITE_LOGS, self._read_site_logs, vendor.OPERATOR_ROLES)
         router.add_endpoint(vendor.READ_MIRRORED_LOGS, self._read_logs, vendor.OPERATOR_ROLES)
         router.add_endpoint(vendor.READ_RANGES, self._read_ranges, vendor.OPERATOR_ROLES)
         router.add_endpoint(vendor.READ_PLAN, self._read_plan, vendor.OPERATOR_ROLES)
@@ -60,14 +61,25 @@ class OperatorEndpoints:
     async def _read_features(self, request: Empty, _: Request) -> vendor.Features:
         return vendor.Features(names=(vendor.MODEL_MIRROR_FEATURE,))
 
-    async def _read_logs(self, request: vendor.SitesRequest, _: Request) -> vendor.MirroredLogs:
+    async def _read_logs(self, message: vendor.SitesRequest, request: Request) -> vendor.MirroredLogs:
+        reply = await self._read_site_logs(message, request)
+        return vendor.MirroredLogs(
+            logs=[log for log in reply.logs if log.origin not in reply.unavailable_sites]
+        )
+
+    async def _read_site_logs(self, request: vendor.SitesRequest, _: Request) -> vendor.SiteLogs:
         snapshots = await self._confirm_sites(request.origins)
+        reasons = {origin: DIVERGENCE_REASON for origin in request.origins if origin not in snapshots}
+        for origin, snapshot in snapshots.items():
+            if (reason := self._replica.quota.find_refusal(snapshot)) is not None:
+                reasons[origin] = reason
         sizes = {origin: _count_log_bytes(snapshot) for origin, snapshot in snapshots.items()}
         while sum(sizes.values()) > MAX_LOGS_REPLY_BYTES:
             largest = max(sizes, key=sizes.__getitem__)
             logger.warning(
                 "omitting %s, whose rosters and checkpoints have %d bytes", largest, sizes[largest]
             )
+            reasons[largest] = f"its rosters and checkpoints of {sizes[largest]:,} bytes do not fit the reply"
             del sizes[largest], snapshots[largest]
         logs = [
             vendor.MirroredLog(
@@ -76,7 +88,7 @@ class OperatorEndpoints:
             for origin, snapshot in snapshots.items()
             for mirror in snapshot.list_site_mirrors()
         ]
-        return vendor.MirroredLogs(logs=logs)
+        return vendor.SiteLogs(logs=logs, unavailable_sites=reasons)
 
     async def _read_ranges(self, request: vendor.RangesRequest, _: Request) -> vendor.RangesPage:
         snapshots = await self._confirm_sites([item.origin for item in request.ranges])

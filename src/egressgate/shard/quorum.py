@@ -21,6 +21,7 @@ from egressgate.shard.store import ShardStore
 
 # After this time the client is told to retry. The records that were exchanged stay, so retries add up.
 CONFIRM_TIMEOUT_SECONDS = 2.0
+DIVERGENCE_REASON = "the shard's replicas hold conflicting branches of this site's log"
 
 logger = logging.getLogger(__name__)
 
@@ -122,7 +123,7 @@ class _Round:
 
     def describe_failure(self) -> UnavailableError:
         if any(outcome.diverged_origins for outcome in self._outcomes.values()):
-            return DivergedError("the shard's replicas hold conflicting branches of this site's log")
+            return DivergedError(DIVERGENCE_REASON)
         reasons = "".join(f"; {error}" for error in self._errors.values())
         return UnavailableError(f"no majority of the shard's verified replicas answered{reasons}")
 

@@ -13,6 +13,7 @@ from egressgate.shard.migration import migrate_raft_storage
 from egressgate.shard.peer_messages import Changes, ChangesRequest, Done, Offer, PeerReply, PeerRequest
 from egressgate.shard.peers import Peer, PeerGroup
 from egressgate.shard.quorum import Quorum
+from egressgate.shard.quota import DEFAULT_SITE_QUOTA_MIB, SiteQuota
 from egressgate.shard.record_log import RecordLog
 from egressgate.shard.records import Record
 from egressgate.shard.repair import MAX_CALL_TIMEOUT_SECONDS, REPAIR_INTERVAL_SECONDS, Repairer
@@ -39,6 +40,7 @@ class ShardSettings:
     shard: str
     key: SigningKey
     vendor_key: str
+    site_quota_mib: int | None = None
 
 
 class ShardReplica:
@@ -54,6 +56,7 @@ class ShardReplica:
         )
         self.log: RecordLog = RecordLog(environment.disk, environment.random, self.store, self._handle_loss)
         self.environment = environment
+        self.quota = SiteQuota(environment.disk, settings.site_quota_mib or DEFAULT_SITE_QUOTA_MIB)
         self._group = PeerGroup(settings.member_id, settings.member_count, network, environment.random)
         self._changes = ChangeSignal()
         self._repairers: list[Repairer] = []

@@ -34,6 +34,11 @@ def _create_service(config: ShardConfig, environment: Environment, peers: PeerNe
         raise InputError("a replica of a shard needs peer_addresses")
     key = load_signing_key(config.key_file)
     settings = ShardSettings(
-        config.member_id, len(config.peer_addresses), config.shard, key, config.vendor_key
+        config.member_id,
+        len(config.peer_addresses),
+        config.shard,
+        key,
+        config.vendor_key,
+        config.site_quota_mib,
     )
     return ShardService(settings, environment, peers)

@@ -105,6 +105,9 @@ class SiteEndpoints:
         """Verify the leaves and append them to this replica. Return their record, if they fit."""
         if not _continues_mirror(delivery, self._store.find_mirror(origin)):
             return None
+        if not chain.enrolment.is_model_log:
+            size_bytes = sum([len(leaf.entry) + len(leaf.payload) for leaf in delivery.leaves])
+            self._replica.quota.check_delivery(self._store.get_snapshot(chain.enrolment.origin), size_bytes)
         record_type = AppendModelLeaves if chain.enrolment.is_model_log else MirrorLeaves
         shard_name = None if delivery.start else self._replica.settings.shard
         record = record_type(origin, delivery.start, 0, delivery.checkpoint, delivery.leaves, shard_name)

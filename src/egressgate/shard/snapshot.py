@@ -31,6 +31,7 @@ class MirrorState(msgspec.Struct, Generic[Ledger], frozen=True, gc=False):
     receipt_time: int
     conflicts: tuple[bytes, ...] = ()
     is_dropped: bool = False  # A minority's branch. The next leaves of its origin start a new mirror.
+    stored_bytes: int = 0  # With dropped branches. A row of release 0.3.0 counts from 0.
 
     @property
     def origin(self) -> str:
@@ -77,6 +78,9 @@ class Snapshot(msgspec.Struct, frozen=True, gc=False):
     def list_site_mirrors(self) -> list[MirrorState[SiteLedger]]:
         """The model log has none."""
         return [mirror for mirror in self.mirrors if type(mirror.ledger) is SiteLedger]
+
+    def count_stored_bytes(self) -> int:
+        return sum(mirror.stored_bytes for mirror in self.list_site_mirrors())
 
     def list_evidence(self) -> list[bytes]:
         """Return the newest conflicts as records. They accompany the heads, but replicas may differ."""

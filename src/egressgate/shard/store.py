@@ -19,6 +19,7 @@ from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.entries import CommandEntry
 from egressgate.ledger.log_state import MAX_RUN_LENGTH, Entry, Leaf, LogState
 from egressgate.ledger.site_ledger import SiteLedger
+from egressgate.privacy.plan import MAX_PLAN_SIZE_BYTES
 from egressgate.shard.log_kinds import MirroredLedger, ModelLogCopy
 from egressgate.shard.records import (
     DropBranch,
@@ -240,8 +241,13 @@ class ShardStore:
         if replay.plans:
             self._plan_table.write_values(0, list(replay.plans.items()))
             totals.plan_digests = list(dict.fromkeys([*totals.plan_digests, *replay.plans]))
-        conflicts = self._mirrors[record.origin].conflicts if record.origin in self._mirrors else ()
-        mirror = MirrorState(log_id, replay.ledger, record.checkpoint, record.time, conflicts)
+        earlier = self._mirrors.get(record.origin)  # Unlike `previous`, it may be a dropped branch.
+        conflicts, stored_bytes = (earlier.conflicts, earlier.stored_bytes) if earlier else ((), 0)
+        # The table has a second copy of each plan. Its largest size also bounds `plan_digests`.
+        stored_bytes += size_bytes + len(replay.plans) * MAX_PLAN_SIZE_BYTES
+        mirror = MirrorState(
+            log_id, replay.ledger, record.checkpoint, record.time, conflicts, stored_bytes=stored_bytes
+        )
         self._set_mirror(mirror, index, replay.head)
         totals.log_count += previous is None
         totals.leaf_count += segment.end - start_frontier.size

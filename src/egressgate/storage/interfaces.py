@@ -33,6 +33,8 @@ class Disk(Protocol):
 
     def has_file(self, name: str) -> bool: ...
 
+    def get_free_bytes(self) -> int: ...
+
     def replace_file(self, source_name: str, target_name: str) -> None:
         """Atomically and durably rename the synced file `source_name` to `target_name`."""
 

@@ -148,6 +148,9 @@ class FakeDisk:
     def has_file(self, name: str) -> bool:
         return name in self.drive.files
 
+    def get_free_bytes(self) -> int:
+        return self.drive.capacity_bytes - sum(len(file.content) for file in self.drive.files.values())
+
     def replace_file(self, source_name: str, target_name: str) -> None:
         self.require_attached()
         self.drive.files[target_name] = self.drive.files.pop(source_name)
@@ -195,6 +198,7 @@ class Drive:
         self.wait_for_sync: Callable[[], Awaitable[None]] = self._sleep_for_sync
         self.observe_append: Callable[[str, bytes], None] = lambda name, data: None
         self.observe_sync: Callable[[str], None] = lambda name: None
+        self.capacity_bytes = 2**40  # It is only reported. `is_full` makes appends fail.
         self.is_full = False
         self.is_sync_failing = False
         self.sync_count = 0

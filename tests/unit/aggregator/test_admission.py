@@ -281,13 +281,14 @@ async def test_shard_limits_unsigned_queries_by_their_site(vendor: SimulatedVend
     assert (statuses[0], statuses[-1], await query_status(vendor.sites[1])) == (200, 503, 200)
 
 
-@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="a site has no quota of a shard's disk")
 def test_valid_log_of_one_site_leaves_disk_space_for_another() -> None:
     run_scenario(deliver_after_oversized_log)
 
 
 async def deliver_after_oversized_log(vendor: SimulatedVendor) -> None:
-    (site, other_site), capacity_bytes, start = vendor.sites, 2**16, 0
+    (site, other_site), capacity_bytes, start = vendor.sites, 2**17, 0
+    for host in vendor.shards[0]:
+        host.drive.capacity_bytes = capacity_bytes
     with contextlib.suppress(EgressGateError):
         while sum(len(leaf.entry) for leaf in site.leaves) < capacity_bytes:
             for _ in range(20):

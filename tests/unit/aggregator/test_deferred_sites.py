@@ -13,9 +13,10 @@ from egressgate.aggregator.fleet import fetch_fleet_status
 from egressgate.aggregator.inspection import list_versions
 from egressgate.aggregator.inventory import locate_sites
 from egressgate.aggregator.session import Session
+from egressgate.aggregator.statistics_export import export_statistics
 from egressgate.aggregator.versions import merge_preview, merge_releases, preview_merge
 from egressgate.api.merge_state import STORE_MERGE_REPORT
-from egressgate.api.vendor import READ_INVENTORY, READ_RANGES
+from egressgate.api.vendor import READ_INVENTORY, READ_RANGES, READ_SITE_LOGS
 from egressgate.errors import ConflictError, InputError, NotFoundError, UnavailableError
 from egressgate.ledger.roster import Mirror
 from egressgate.lineage.recipe import Recipe
@@ -46,6 +47,25 @@ async def test_pin_and_repeated_label_report_the_deferred_sites(vendor: Simulate
     assert list(preview.deferred_sites) == ["site-0001"]
     assert (await merge_preview(vendor.session, "week", file)).deferred_sites == preview.deferred_sites
     assert (await merge_releases(vendor.session, "week")).deferred_sites == preview.deferred_sites
+
+
+@simulate_vendor()
+async def test_shard_that_cannot_name_unavailable_sites_is_merged(vendor: SimulatedVendor) -> None:
+    await vendor.deliver_updates()
+    session = fail_requests(vendor.session, READ_SITE_LOGS.path, NotFoundError)
+    assert (await merge_releases(session, "week")).release_count == 4
+
+
+@simulate_vendor(site_count=1, shard_count=2)
+async def test_export_waits_only_once_for_an_unreachable_shard(vendor: SimulatedVendor) -> None:
+    for age_days in range(3):
+        await vendor.deliver_updates(age_days)
+        await merge_releases(vendor.session, f"week-{age_days}")
+    for host in vendor.shards[1]:
+        host.kill_process()
+    session, start = configure_shards(vendor.session, *vendor.mirrors), asyncio.get_running_loop().time()
+    assert (await export_statistics(session, 1)).release_count == 6
+    assert asyncio.get_running_loop().time() - start < 2 * session.shard_timeout_seconds
 
 
 @simulate_vendor()

@@ -1,15 +1,17 @@
 """What one site stores must not make a frame between replicas, or a reply to the operator, too large."""
 
 import asyncio
-import contextlib
 from unittest import mock
 
 import pytest
 
+from egressgate.aggregator.fleet import fetch_fleet_status
+from egressgate.aggregator.versions import merge_releases
 from egressgate.api import vendor as vendor_api
-from egressgate.errors import UnavailableError, VerificationError
+from egressgate.errors import VerificationError
 from egressgate.shard import operator_endpoints, site_endpoints
 from egressgate.shard.quorum import DivergedError
+from egressgate.shard.replica import ShardReplica
 from egressgate.shard.snapshot import MAX_EVIDENCE_BYTES
 from egressgate.shard.store import MAX_CONFLICT_COUNT
 from egressgate.tlog.note import NoteSignature, parse_note
@@ -83,14 +85,19 @@ async def test_status_shows_no_unconfirmed_branch_and_hides_no_other_site(vendor
     assert (diverged.state, diverged.delivered_count, other.state) == ("missing", 0, "delivered")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a reply cannot mark one site as unavailable")
 @simulate_vendor()
-async def test_read_of_a_diverged_site_has_its_log_or_fails(vendor):
-    await vendor.deliver_log(site := vendor.sites[0])
-    request = vendor_api.SitesRequest(origins=[site.ledger.chain.enrolment.origin])
-    replica, error = vendor.shards[0][0].program.replica, DivergedError("conflicting branches")
-    with (
-        mock.patch.object(replica, "confirm_state", side_effect=error),
-        contextlib.suppress(UnavailableError),
-    ):
-        assert (await call_as_operator(vendor, vendor_api.READ_MIRRORED_LOGS, request)).logs
+async def test_operator_names_a_diverged_site_and_reads_the_others(vendor):
+    await vendor.deliver_updates()
+    confirm_state = ShardReplica.confirm_state
+
+    async def confirm_other_site(replica, key):
+        if key == vendor.enrolments[0].origin:
+            raise DivergedError("conflicting branches")
+        return await confirm_state(replica, key)
+
+    with mock.patch.object(ShardReplica, "confirm_state", confirm_other_site):
+        statuses = await fetch_fleet_status(vendor.session, START_DATE)
+        result = await merge_releases(vendor.session, "week")
+    assert [status.state for status in statuses] == ["unknown", "delivered"]
+    assert result.release_count == 2
+    assert "conflicting branches" in result.deferred_sites["site-0000"]
