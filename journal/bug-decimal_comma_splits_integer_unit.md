@@ -9,8 +9,11 @@
 **Fix.** Only a text that can group digits keeps its comma. Without `unit_matching`, the pair is ambiguous. `7,000` still needs
 `decimal_mark`.
 
-**Still open.** `7,000` without `decimal_mark`. That case of `test_typed_unit_equals_the_text_of_its_exporter` is expected to fail.
+A decimal column of scale 3 beside a CSV file is refused without that setting.
 
-**Test.** `test_labels_that_may_name_one_unit_or_two_need_unit_matching`.
+**Still open.** Without `decimal_mark`, `7,000` beside an integer column or another text file. It may be 7, 7000 or a label of its own.
+
+**Test.** `test_labels_that_may_name_one_unit_or_two_need_unit_matching` and
+`test_decimal_with_three_fraction_digits_needs_decimal_mark_beside_csv`.
 
 **Cost.** Speed was not measured.

@@ -12,7 +12,7 @@ would lose all exact decimals. A decimal type is never tested, and other digits 
 **Test.** `test_integer_with_a_fraction_is_rounded_only_if_a_float_can_have_its_text` and
 `test_decimal_type_is_exact_although_a_float_has_its_value`.
 
-**Cost.** In a text file, an exact decimal can have the digits of a float: half of those just above 2^53 do, and one in 256 near 2^60. No rule on the
+**Cost.** In CSV, an exact decimal can have the digits of a float: half of those just above 2^53 do, and one in 256 near 2^60. No rule on the
 cell can tell them apart ([the open bug](bug-exact_decimal_unit_is_skipped.md)).
 Judging it by other rows would let one unit change another. So `release` refuses it by name and `serve` skips it with an alert, until the
 site declares `unit_matching = "exact"`.

@@ -11,12 +11,26 @@ pandas omits midnight. DuckDB also has its own escapes for blobs.
 may be a text of their own, so the pair is ambiguous. 500 random blobs, and 500 timestamps with a zone, each counted as 500 over eight
 exports of Polars, DuckDB and pandas.
 
-**Still open.** A duration or a fractional float32 as a unit still splits between text and typed files. pyarrow writes an hour as `3600`,
-which is also an integer, and pandas writes the float32 0.7 as `0.7` or `0.6999999881`. pandas' `b'...'` for bytes is not decoded.
-A timestamp inside a nested unit keeps its exporter's spelling. A unit also splits if one writer changes its type: Polars stores a UUID as
-bytes, and Parquet's INT96 has no time zone.
+**Other types.** 14 unit columns were each written in up to 11 ways by pyarrow, pandas, Polars, DuckDB and fastparquet, and read beside their
+Parquet file. An hour had five texts, among them `3600000000`, which is also an integer. So no rule on cells can unify durations, float32 or
+nested units. `check_unit_type` refuses such a column beside a text file. Only the type and the listed names decide, so a text file counts
+even without rows. Skipping those cells instead would lose the days of sites that have only typed files. Timestamps and bytes are too usual
+to refuse, so these have rules on the cell, which are the same in every format:
 
-**Test.** `test_time_is_one_unit_in_the_spelling_of_each_exporter` and `test_conversion_to_utc_agrees_with_datetime`.
-`test_typed_unit_equals_the_text_of_its_exporter` is expected to fail.
+| Cells | Result |
+| --- | --- |
+| 16 bytes that are no text, as Polars stores a UUID | That UUID |
+| pandas' `b'\xffA'` | Those bytes |
+| A time with nanoseconds | Its usual text |
+| A timestamp without a zone, as in INT96, and the same time in UTC | Ambiguous. fastparquet kept the zone, and never split |
+| The decimal 0.0000001 and `1E-7` | Ambiguous, as `1.0E-7` was, because a float or a label has that text too |
 
-**Cost.** Two text labels that spell one instant are now one unit. Speed was not measured.
+**Still open.** An exporter that turns the unit into a valid other unit: epoch milliseconds from pandas' `to_json`, base64, grouped digits,
+`0E-9`, or another Parquet type, as DuckDB and fastparquet give a duration. Each is a correct label at another site. Two untyped files, which
+include the parts of `write_rows`, have no type to check. A UUID whose bytes are printable UTF-8 stays that text.
+
+**Test.** `test_time_is_one_unit_in_the_spelling_of_each_exporter`, and the tests from there to `test_conversion_to_utc_agrees_with_datetime`.
+`test_typed_unit_equals_an_exported_text_that_is_also_another_label` is expected to fail.
+
+**Cost.** Two text labels that spell one instant are now one unit. A mixed day is refused even if its texts agree, as those of integers in
+float32 do. As with a missing column, a typed file is checked only if it has a row.

@@ -13,7 +13,7 @@ step that one unit can cause must be small.
 | One kernel for each of many partitions, and drop whole kernels | Not built. Each kernel validates and scans every batch, and has its own huge pages |
 | Evict a quarter of the hash range at the limit, and go on | Chosen. No pass is lost, and every pass but the last is at least about 75% full |
 
-One unit adds a bounded size: its cells, and at most 4 KiB of its label, since longer labels are not counted. So it can add one pass, which
+One unit adds a bounded size: its cells, and at most 4 KiB of its label, since a longer one is replaced with a digest. So it can add one pass, which
 at most doubles the time. The alert at half of the lead time therefore comes before any unit can move a send time.
 
 The partition is a range of the keyed hash of the folded label, so the spellings of an ambiguous unit meet in one pass. An eviction copies the

@@ -45,7 +45,7 @@ def count_byte(text: bytes | memoryview, byte: bytes, /) -> int:
 def read_units(
     labels: Rows,
     is_exact: bool,
-    allows_markers: bool,
+    has_typed_nulls: bool,
     fold_table: bytes,
     normalize_text: Callable[[str], str],
     /,

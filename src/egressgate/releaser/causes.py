@@ -39,7 +39,7 @@ class Cause(Enum):
     SUMMARY_ROW = "a row's unit is Total or the like, so it may add up the other rows; remove that row"
     SIMILAR_LABEL = (
         "a label differs from one of the plan's only by a final period or by character forms such as "
-        "full-width letters; spell it as the plan does"
+        "full-width letters, curly quotes or dashes; spell it as the plan does"
     )
     DISPLAY_FORMAT = (
         "a number is in a display format (a decimal comma, digit grouping, a currency or percent sign, or "

@@ -37,6 +37,7 @@ from egressgate.releaser.sums.batches import EncodedBatch
 from egressgate.releaser.sums.layout import Layout, compile_layout
 from egressgate.releaser.sums.register import UNREGISTERED_STATUS, load_register
 from egressgate.releaser.sums.resources import choose_thread_count, divide_memory, estimate_overhead
+from egressgate.releaser.sums.units import check_unit_type
 
 
 def compute_totals(
@@ -125,6 +126,7 @@ def compute_file_totals(
 
     # Batches arrive in file order, so each unit's rows are added in the same order in every run.
     counts = _RowCounts()
+    text_paths = {str(file.format): file.path for file in files if file.format in ("csv", "jsonl")}
     with closing(Accumulator(layout, max(1, thread_count), budget.sums_bytes)) as accumulator:
         for pass_index in count():
             with closing(read_segments(segments, thread_count, budget)) as batches:
@@ -133,6 +135,8 @@ def compute_file_totals(
                         raise UnavailableError("reading was cancelled")
                     batch = register.skip_other_units(read_batch) if register else read_batch
                     if pass_index == 0:
+                        if batch.units.keys.row_count:
+                            check_unit_type(batch.unit_type, sources[0][0].path, text_paths, layout)
                         causes.add_anomalies(batch.anomalies, sources[0][0].path)
                         counts.add_batch(batch, sources)
                     accumulator.add_batch(batch)

@@ -184,13 +184,14 @@ def test_listing_of_300_000_files_and_the_sums_fit_the_limit() -> None:
     assert BASE_SIZE_BYTES + overhead_bytes + divide_memory(512, 1, overhead_bytes).sums_bytes <= 512 * 2**20
 
 
-@pytest.mark.parametrize("label_size_bytes", [2**12, pytest.param(2**16, marks=_MEMORY_FAILURE)])
-def test_unit_labels_that_exceed_the_limit_need_another_pass(label_size_bytes: int) -> None:
-    layout = compile_layout(encode_plan(COUNT_PLAN), frozenset())
-    labels = [str(index).rjust(label_size_bytes, "y") for index in range(2**22 // label_size_bytes)]
-    accumulator = Accumulator(layout, shard_count=1, memory_limit_bytes=2**20)
-    accumulator.add_batch(encode_batch({"unit": pa.array(labels)}, layout))
-    assert accumulator.finish_pass()
+def test_long_unit_labels_have_short_and_distinct_keys(tmp_path: Path) -> None:
+    labels = [f"{prefix}{'y' * 2**16}{suffix}" for prefix in "abA" for suffix in "12"]
+    batch = encode_batch({"unit": pa.array(labels)}, compile_layout(encode_plan(COUNT_PLAN), frozenset()))
+    assert batch.units.keys.size_bytes < 2**10
+    path = write_table(tmp_path / "a.arrow", {"unit": labels * 2})
+    for unit_matching, unit_count in (("exact", 6), ("normalized", 4), (None, 2)):
+        totals = compute_totals(COUNT_PLAN, path, unit_matching=unit_matching, is_unattended=True)
+        assert totals.diagnostics.queries["q"].unit_count == unit_count
 
 
 @_MEMORY_FAILURE

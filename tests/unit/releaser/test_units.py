@@ -101,6 +101,9 @@ def test_spellings_of_one_number_are_one_unit(tmp_path: Path, file_format: str, 
         ("7", "7,0"),
         ("é", "\\xc3a9"),
         ("Aé", "A\\xC3\\xA9"),
+        ("c-17", "b'c-17'"),
+        ("0.0000001", "1E-7"),
+        ("2027-02-10", "2027-02-10T01:00:00+01"),
     ],
 )
 @pytest.mark.parametrize("file_format", FORMATS)
@@ -178,6 +181,7 @@ def test_label_of_a_numeric_type_matches_the_category_of_its_value(
         (TIMESTAMP.replace(microsecond=250_000), ["2027-02-10 01:02:03.25", "2027-02-10T01:02:03.250"]),
         (datetime.datetime(2027, 2, 10), ["2027-02-10", "2027-02-10 00:00:00.000"]),
         (datetime.time(1, 2, 30), ["01:02:30.000000000"]),
+        (pa.scalar(1_000_000_010, pa.time64("ns")), ["00:00:01.000000010"]),
         (
             TIMESTAMP.replace(tzinfo=datetime.UTC),
             ["2027-02-10T01:02:03.000Z", "2027-02-10 02:02:03+01", "2027-02-10 06:32:03.0+0530"],
@@ -188,40 +192,94 @@ def test_time_is_one_unit_in_the_spelling_of_each_exporter(
     tmp_path: Path, cell: object, texts: list[str], unit_matching: str
 ) -> None:
     write_table(tmp_path / "a.parquet", {"unit": [cell]})
-    write_table(tmp_path / "b.csv", {"unit": [*texts, "2027-02-10 01:02:03", "2027-02-10 01:02:03.250a"]})
+    write_table(tmp_path / "b.csv", {"unit": [*texts, "2027-02-10 02:02:03", "2027-02-10 01:02:03.250a"]})
     assert count_units(tmp_path, unit_matching=unit_matching) == 3
+
+
+@pytest.mark.parametrize(
+    ("column", "text_format"),
+    [
+        (pa.array([0.7], pa.float32()), "csv"),
+        (pa.array([datetime.timedelta(hours=1)]).dictionary_encode(), "jsonl"),
+        (pa.array([{"t": [TIMESTAMP]}]), "jsonl"),
+        (pa.array([{"id": "a"}]), "csv"),
+    ],
+)
+@pytest.mark.parametrize("file_format", ["parquet", "arrow", "egtable"])
+def test_type_whose_text_depends_on_the_exporter_is_refused_beside_a_text_file(
+    tmp_path: Path, column: pa.Array, text_format: str, file_format: str
+) -> None:
+    path = write_table(tmp_path / f"a.{file_format}", {"unit": column})
+    assert count_units(path) == 1
+    for units in ([], ["a"]):  # No unit of the text file decides whether the day leaves.
+        write_table(tmp_path / f"b.{text_format}", {"unit": units})
+        with pytest.raises(InputError, match=rf"a\.{file_format}: .* count again in .*b\.{text_format}"):
+            count_units(tmp_path, is_unattended=True)
+    write_table(path, {"unit": column[:0]})
+    assert count_units(tmp_path) == 1
+
+
+def test_decimal_with_three_fraction_digits_needs_decimal_mark_beside_csv(tmp_path: Path) -> None:
+    write_table(tmp_path / "a.parquet", {"unit": [Decimal("7.000")]})
+    (tmp_path / "b.csv").write_text("unit;note\n7,000;a\n")
+    with pytest.raises(InputError, match="set decimal_mark"):
+        count_units(tmp_path, is_unattended=True)
+    assert count_units(tmp_path, decimal_mark=",") == 1
+
+
+@pytest.mark.parametrize("unit_matching", [None, "exact"])
+@pytest.mark.parametrize("file_format", ["parquet", "egrows"])
+def test_bytes_of_a_uuid_are_that_uuid(tmp_path: Path, file_format: str, unit_matching: str) -> None:
+    cells = [uuid.UUID(int=7**45), uuid.UUID(int=65), uuid.UUID(bytes="\x01bcdefGéhijklmn".encode())]
+    texts = ["contract-0000017", "abcdefGéhijklmn"]
+    write_table(
+        tmp_path / f"a.{file_format}", {"unit": [*(cell.bytes for cell in cells), *map(str.encode, texts)]}
+    )
+    write_table(tmp_path / "b.csv", {"unit": [*map(str, cells), *texts]})
+    assert count_units(tmp_path, unit_matching=unit_matching) == 5
+
+
+def test_bytes_equal_the_literal_that_pandas_writes(tmp_path: Path) -> None:
+    cells = [bytes([0xFF, byte, *suffix]) for byte in range(256) for suffix in (b"", b"'")]
+    write_table(tmp_path / "a.parquet", {"unit": cells})
+    write_table(tmp_path / "b.csv", {"unit": [*map(repr, cells), "b'\\xff\\'", "b'\\xff\\x4'"]})
+    assert count_units(tmp_path) == len(cells) + 2
+
+
+def test_timestamp_that_int96_stores_without_its_zone_does_not_count_twice(tmp_path: Path) -> None:
+    table = pa.table({"unit": pa.array([TIMESTAMP], pa.timestamp("us", "Asia/Tokyo"))})
+    pq.write_table(table, tmp_path / "a.parquet", use_deprecated_int96_timestamps=True)
+    write_table(tmp_path / "b.parquet", table)
+    with pytest.raises(InputError, match="unit_matching"):
+        count_units(tmp_path)
+    assert count_units(tmp_path, unit_matching="normalized") == 1
 
 
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="journal/bug-timestamp_unit_splits_between_formats.md"
 )
 @pytest.mark.parametrize(
-    ("column", "name", "content"),
-    [
-        (pa.array([Decimal("7.000")]), "b.csv", "unit;note\n7,000;a\n"),
-        (pa.array([0.7], pa.float32()), "b.csv", "unit\n0.7\n"),
-        (pa.array([datetime.timedelta(hours=1)]), "b.csv", "unit\n0 days 01:00:00\n"),
-        (pa.array([b"\xffA"]), "b.csv", "unit\nb'\\xffA'\n"),
-        (
-            pa.array([{"t": TIMESTAMP.replace(microsecond=250_000)}]),
-            "b.jsonl",
-            '{"unit":{"t":"2027-02-10 01:02:03.25"}}\n',
-        ),
-    ],
-    ids=[
-        "undeclared decimal comma",
-        "fractional float32",
-        "duration of pandas",
-        "bytes of pandas",
-        "nested timestamp of DuckDB",
-    ],
+    ("cell", "text"),
+    [(TIMESTAMP, "1802221323000"), (b"\xffAB", "/0FC"), (7000, "7,000"), (Decimal("0E-9"), "0E-9")],
+    ids=["epoch milliseconds", "base64", "grouped digits", "zero with an exponent"],
 )
-def test_typed_unit_equals_the_text_of_its_exporter(
-    tmp_path: Path, column: pa.Array, name: str, content: str
+def test_typed_unit_equals_an_exported_text_that_is_also_another_label(
+    tmp_path: Path, cell: object, text: str
 ) -> None:
-    write_table(tmp_path / "a.parquet", {"unit": column})
-    (tmp_path / name).write_text(content)
+    write_table(tmp_path / "a.parquet", {"unit": [cell]})
+    write_table(tmp_path / "b.csv", {"unit": [text]})
     assert count_units(tmp_path, unit_matching="normalized") == 1
+
+
+@pytest.mark.parametrize(
+    ("category", "cell"), [("won't", "Won\u2019t"), ("won\u2019t", "won't"), ("1-5", "1\u20135")]
+)
+def test_label_with_other_punctuation_is_reported_as_similar(
+    tmp_path: Path, category: str, cell: str
+) -> None:
+    plan = build_plan(Query(name="q", kind="histogram", column="label", categories=(category,), clip_norm=1))
+    path = write_table(tmp_path / "a.csv", {"unit": range(3), "label": [category, cell, "wont"]})
+    assert compute_totals(plan, path, is_unattended=True).diagnostics.causes == {"similar_label": 1}
 
 
 def test_conversion_to_utc_agrees_with_datetime() -> None:
@@ -257,8 +315,15 @@ def test_refusal_of_an_exact_decimal_names_the_setting_that_accepts_it(tmp_path:
     assert count_units(path, unit_matching="exact") == 4
 
 
+def test_exact_decimal_outside_csv_counts_without_a_setting(tmp_path: Path) -> None:
+    texts = [f"{2**60 + 4096 * index}.00" for index in range(3)]
+    (tmp_path / "a.jsonl").write_text(f'{{"unit": {texts[0]}}}\n{{"unit": "{texts[1]}"}}\n')
+    write_table(tmp_path / "b.parquet", {"unit": [texts[2], "1234567890123456800.0"]})
+    assert count_units(tmp_path, is_unattended=True) == 3
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-exact_decimal_unit_is_skipped.md")
-def test_exact_decimal_in_a_text_file_counts_without_a_setting(tmp_path: Path) -> None:
+def test_exact_decimal_in_csv_counts_without_a_setting(tmp_path: Path) -> None:
     assert count_units(write_exact_decimals(tmp_path / "a.csv"), is_unattended=True) == 4
 
 

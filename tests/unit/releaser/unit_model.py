@@ -42,7 +42,9 @@ def _canonicalize_text(text: str, is_normalized: bool) -> bytes | None:
     )
     if re.fullmatch(rf"-?(0|[1-9][0-9]*)({fraction_pattern})?", text):
         return format_cell(Decimal(text.replace(",", ".")))
-    if re.fullmatch(r"-?[1-9](([.,][0-9]+[eE][+-]?|[eE]\+)[0-9]{1,3}|[eE]-0[0-9]{0,2})", text):
+    if re.fullmatch(r"-?[1-9](([.,][0-9]+[eE][+-]?|[eE]\+)[0-9]{1,3}|[eE]-0[0-9]{0,2})", text) or (
+        is_normalized and re.fullmatch(r"-?[1-9]e-([7-9]|[0-9]{2,3})", text)
+    ):
         number = Decimal(text.replace(",", "."))
         limit = 10**11 if "+" in text and len(number.as_tuple().digits) <= 6 else 2**53
         if number.adjusted() >= -40:

@@ -230,8 +230,6 @@ static bool find_units(Kernel *kernel, const Batch *batch, Matches *matches) {
         matches->units[index] =
             key_table_find_or_insert(table, (uint64_t)hashes[row], units.elements + offset, size_bytes);
         if (matches->units[index] == NULL) return false;
-        if (!matches->units[index]->has_spelling)
-            kernel->excess_key_size_bytes += get_excess_key_size(size_bytes);
         record_spelling(kernel, matches->units[index], (uint64_t)batch->spelling_hashes[row]);
     }
     return true;

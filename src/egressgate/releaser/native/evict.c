@@ -9,8 +9,8 @@ static size_t get_table_size_bytes(const KeyTable *table) {
 }
 
 size_t kernel_get_size_bytes(const Kernel *kernel) {
-    return kernel->cells.used_bytes + get_table_size_bytes(&kernel->units) -
-           kernel->excess_key_size_bytes / 4 * 7 + get_table_size_bytes(&kernel->sparse_bins);
+    return kernel->cells.used_bytes + get_table_size_bytes(&kernel->units) +
+           get_table_size_bytes(&kernel->sparse_bins);
 }
 
 static void set_cell_owners(const Kernel *kernel, Unit *unit) {
@@ -20,7 +20,7 @@ static void set_cell_owners(const Kernel *kernel, Unit *unit) {
 }
 
 static bool copy_retained_units(Kernel *kernel, const KeyTable *old_units) {
-    kernel->ambiguous_unit_count = kernel->excess_key_size_bytes = 0;
+    kernel->ambiguous_unit_count = 0;
     for (const KeySlot *slot = old_units->slots; slot < old_units->slots + old_units->slot_count; slot++) {
         if (slot->record == NULL || get_hash_position(slot->hash) >= kernel->retained_end) continue;
         size_t key_size_bytes = key_table_get_key_size(old_units, slot->record);
@@ -29,7 +29,6 @@ static bool copy_retained_units(Kernel *kernel, const KeyTable *old_units) {
         if (unit == NULL) return false;
         memcpy(unit, slot->record, old_units->value_size_bytes);
         kernel->ambiguous_unit_count += unit->is_ambiguous;
-        kernel->excess_key_size_bytes += get_excess_key_size(key_size_bytes);
         set_cell_owners(kernel, unit);
     }
     return true;

@@ -16,9 +16,6 @@
 enum { MAX_GROUP_COUNT = 256, MASK_WORD_COUNT = MAX_GROUP_COUNT / 64, NULL_CODE = 0 };
 enum { BLOCK_ROW_COUNT = 512 }; /* The rows that add_rows.c takes through its steps together. */
 
-/* Otherwise one unit's label could cause any number of evictions, and so of further passes. */
-enum { MAX_ACCOUNTED_KEY_SIZE_BYTES = 4096 };
-
 /* Values are read where Arrow's buffers have them, at any address. */
 typedef int32_t UnalignedInt32 __attribute__((aligned(1), may_alias));
 typedef int64_t UnalignedInt64 __attribute__((aligned(1), may_alias));
@@ -127,7 +124,6 @@ typedef struct {
     uint64_t retained_end;
     Unit *evicted_unit; /* Takes the rows from `retained_end` on, and contributes nothing. */
     size_t memory_limit_bytes;
-    size_t excess_key_size_bytes; /* Of all keys, beyond MAX_ACCOUNTED_KEY_SIZE_BYTES of each. */
     size_t block_row_count;       /* So few that one block's new cells are a small part of the limit. */
     uint64_t (*hash_key)(const void *key, size_t size_bytes);
 } Kernel;
@@ -181,10 +177,6 @@ static inline int32_t get_code(const Labels *labels, size_t row) {
 
 static inline uint64_t get_hash_position(uint64_t hash) {
     return hash >> 32;
-}
-
-static inline size_t get_excess_key_size(size_t size_bytes) {
-    return size_bytes > MAX_ACCOUNTED_KEY_SIZE_BYTES ? size_bytes - MAX_ACCOUNTED_KEY_SIZE_BYTES : 0;
 }
 
 /* Return the bin of the list at `head`, which has a count of 0 if it is new, or NULL if there is no memory. */

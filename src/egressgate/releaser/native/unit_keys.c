@@ -8,9 +8,12 @@ enum { FOLD_TABLE_SIZE = 0x10000, CLASSIFIED_ROW_COUNT = 64 };
 /* After a call of Python, the GIL is kept for this many rows, because waiting for it can take milliseconds. */
 enum { GIL_HOLD_ROW_COUNT = 1024 };
 
+/* A longer key is replaced with a digest, so that no label can fill the kernel's memory or cause further passes. */
+enum { MAX_KEY_SIZE_BYTES = 4096 };
+
 typedef struct {
     Rows labels;
-    int is_exact, allows_markers;
+    int is_exact, has_typed_nulls; /* Only delimited text has no typed nulls. */
     const uint16_t *fold_table; /* NULL, or each code point's folded form of the same UTF-8 size, or 0. */
     PyObject *normalize_text;
     PyThreadState *thread_state; /* NULL while this thread holds the GIL. */
@@ -99,9 +102,14 @@ static Span normalize_label(UnitReader *reader, Span label, bool is_ascii) {
     return (Span){output, text.size_bytes};
 }
 
-/* Set `spelling` and `key`. Bytes that are not UTF-8 stay as they are. */
+/* Set `spelling` and `key`. Bytes that are not UTF-8 stay as they are, unless they are a UUID. */
 static UnitFault read_text(UnitReader *reader, Span label, Span *spelling, Span *key) {
     *spelling = *key = label;
+    if (label.size_bytes == UUID_SIZE_BYTES && is_binary_uuid(label)) {
+        char *output = reserve_output(reader, &reader->key, label);
+        if (output != NULL) *spelling = *key = format_uuid(label, output);
+        return UNIT_USABLE;
+    }
     uint8_t all_bits = 0;
     for (size_t index = 0; !reader->is_ascii && all_bits < 0x80 && index < label.size_bytes; index++)
         all_bits |= (uint8_t)label.start[index];
@@ -114,20 +122,20 @@ static UnitFault read_text(UnitReader *reader, Span label, Span *spelling, Span 
     if (!is_ascii) *spelling = label = make_span(skip_byte_order_marks(label.start, end), end);
     Span normalized = *key = normalize_label(reader, label, is_ascii);
     if (is_ascii && !may_be_special(normalized)) return UNIT_USABLE;
-    if (!reader->is_exact && may_be_rounded_integer(normalized)) return UNIT_ROUNDED;
+    if (!reader->is_exact && may_be_rounded_integer(normalized, !reader->has_typed_nulls)) return UNIT_ROUNDED;
     char *output = reserve_output(reader, &reader->key, normalized);
     if (output == NULL || !canonicalize_text(key, true, output)) return UNIT_ROUNDED;
     if (!is_equal(label, *key) && (output = reserve_output(reader, &reader->spelling, label)) != NULL)
         canonicalize_text(spelling, false, output);
     if (is_ascii && is_digit(*normalized.start)) return UNIT_USABLE;
     UnitFault fault = find_marker(label, normalized);
-    return reader->allows_markers && fault <= UNIT_SUMMARY ? UNIT_USABLE : fault;
+    return reader->is_exact && reader->has_typed_nulls && fault <= UNIT_SUMMARY ? UNIT_USABLE : fault;
 }
 
 /* The escapes of bytes that are UTF-8 may also be a text of their own, so they share only its key. */
 static UnitFault read_unit(UnitReader *reader, Span label, Span *spelling, Span *key) {
     Span bytes = label;
-    if (reader->has_backslash && memchr(label.start, '\\', label.size_bytes) != NULL) {
+    if (is_bytes_literal(label) || (reader->has_backslash && memchr(label.start, '\\', label.size_bytes) != NULL)) {
         char *output = reserve_output(reader, &reader->blob, label);
         if (output != NULL) bytes = decode_blob_text(label, output);
         reader->is_ascii = false, reader->has_upper_case = true;
@@ -162,6 +170,11 @@ static void read_row(UnitReader *reader, size_t row) {
         status = ROW_NULL_VALUE, spelling = key = label;
     }
     if (reader->is_exact) key = spelling;
+    uint64_t digest[2];
+    if (key.size_bytes > MAX_KEY_SIZE_BYTES) {
+        digest[0] = hash_key(key.start, key.size_bytes), digest[1] = hash_key(key.start, key.size_bytes - 1);
+        key = (Span){(const char *)digest, sizeof digest};
+    }
     append_key(reader, label, key);
     reader->statuses[row] = (uint8_t)status;
     reader->key_hashes[row] = reader->spelling_hashes[row] = (int64_t)hash_key(key.start, key.size_bytes);
@@ -230,7 +243,7 @@ PyObject *read_units(PyObject *Py_UNUSED(module), PyObject *arguments) {
     PyObject *labels, *result = NULL;
     const char *table;
     Py_ssize_t table_size_bytes;
-    if (!PyArg_ParseTuple(arguments, "Oppy#O", &labels, &reader.is_exact, &reader.allows_markers, &table,
+    if (!PyArg_ParseTuple(arguments, "Oppy#O", &labels, &reader.is_exact, &reader.has_typed_nulls, &table,
                           &table_size_bytes, &reader.normalize_text)) {
         return NULL;
     }

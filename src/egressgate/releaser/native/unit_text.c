@@ -16,6 +16,7 @@ static const Span SUMMARY_LABELS[] = {SPAN("total"), SPAN("totals"), SPAN("subto
 
 /* A spreadsheet rounds an integer of 12 or more digits to 6, as in 1.23457E+11. */
 enum { SPREADSHEET_MIN_EXPONENT = 11, SPREADSHEET_DIGIT_COUNT = 6, MIN_EXPONENT = -40 };
+enum { MAX_SMALL_DECIMAL_EXPONENT = -7 }; /* Python and Arrow print a larger decimal without an exponent. */
 #define FLOAT64_INTEGER_LIMIT (UINT64_C(1) << 53)
 
 bool is_utf8(Span span) {
@@ -57,7 +58,24 @@ static Span unescape_bytes(Span text, char *output) {
     return bytes;
 }
 
+static Span decode_bytes_literal(Span text, char *output) {
+    static const char LETTERS[] = "\\'tnr", BYTES[] = "\\'\t\n\r";
+    char *next = output;
+    for (const char *start = text.start + 2, *end = text.start + text.size_bytes - 1; start < end; start++, next++) {
+        if ((*next = *start) != '\\') continue;
+        const char *letter = ++start < end ? memchr(LETTERS, *start, sizeof LETTERS - 1) : NULL;
+        if (letter != NULL) {
+            *next = BYTES[letter - LETTERS];
+        } else {
+            if (end - start < 3 || *start != 'x' || !decode_hex_pair(start + 1, 'a', next)) return text;
+            start += 2;
+        }
+    }
+    return make_span(output, next);
+}
+
 Span decode_blob_text(Span text, char *output) {
+    if (is_bytes_literal(text)) return decode_bytes_literal(text, output);
     Span bytes = unescape_bytes(text, output);
     if (bytes.start == output) return bytes;
     char *next = output;
@@ -65,6 +83,27 @@ Span decode_blob_text(Span text, char *output) {
         if ((*next = *start) != '\\') continue;
         if (end - start < 4 || start[1] != 'x' || !decode_hex_pair(start + 2, 'A', next)) return text;
         start += 3;
+    }
+    return make_span(output, next);
+}
+
+bool is_binary_uuid(Span label) {
+    const uint8_t *bytes = (const uint8_t *)label.start;
+    if (bytes[0] == 0 || !is_utf8(label)) return true;
+    if ((bytes[8] & 0xc0) != 0x80) return false; /* The variant of RFC 9562, which no ASCII text has. */
+    for (size_t index = 0; index < UUID_SIZE_BYTES; index++) {
+        if (bytes[index] < ' ') return true;
+    }
+    return false;
+}
+
+Span format_uuid(Span bytes, char *output) {
+    static const char DIGITS[] = "0123456789abcdef";
+    char *next = output;
+    for (size_t index = 0; index < UUID_SIZE_BYTES; index++) {
+        if (index >= 4 && index <= 10 && index % 2 == 0) *next++ = '-';
+        *next++ = DIGITS[(uint8_t)bytes.start[index] >> 4];
+        *next++ = DIGITS[bytes.start[index] & 15];
     }
     return make_span(output, next);
 }
@@ -83,14 +122,16 @@ static Span trim_fraction(Span number, const char *point) {
 }
 
 /* Expand a number that has one integer digit, at `digit`, and whose exponent letter is at `letter`. */
-static bool expand_exponent(Span *text, const char *digit, const char *letter, char *output) {
+static bool expand_exponent(Span *text, const char *digit, const char *letter, bool is_normalized, char *output) {
     const char *end = text->start + text->size_bytes, sign = letter[1];
     const char *first = letter + 1 + (sign == '+' || sign == '-');
     if (first == end || end - first > 3 || skip_digits(first, end) != end) return true;
     int digit_count = letter == digit + 1 ? 1 : (int)(letter - digit - 1), exponent = 0;
-    /* Unlike 1e+05 and 1e-05, the labels 1e5 and 1e-5 are more likely identifiers than printed floats. */
-    if (digit_count == 1 && sign != '+' && (sign != '-' || *first != '0')) return true;
+    /* Unlike 1e+05 and 1e-05, the labels 1e5 and 1e-5 are more likely identifiers than printed floats. But a small
+     * decimal is printed as 1E-7, so that shares the normalized text of its value. */
+    bool may_be_identifier = digit_count == 1 && sign != '+' && (sign != '-' || *first != '0');
     for (; first < end; first++) exponent = exponent * 10 + (sign == '-' ? '0' - *first : *first - '0');
+    if (may_be_identifier && !(is_normalized && exponent <= MAX_SMALL_DECIMAL_EXPONENT)) return true;
     if (exponent < MIN_EXPONENT) return true;
     if (sign == '+' && digit_count <= SPREADSHEET_DIGIT_COUNT && exponent >= SPREADSHEET_MIN_EXPONENT)
         return false;
@@ -136,7 +177,7 @@ bool canonicalize_text(Span *text, bool is_normalized, char *output) {
     const char *end = text->start + text->size_bytes, *digit = text->start + (*text->start == '-');
     const char *point = skip_digits(digit, end);
     if (point < end && (*point == '-' || *point == ':')) {
-        *text = canonicalize_time(*text, output);
+        *text = canonicalize_time(*text, is_normalized, output);
         return true;
     }
     if (point == digit || (*digit == '0' && point > digit + 1)) return true;
@@ -144,14 +185,16 @@ bool canonicalize_text(Span *text, bool is_normalized, char *output) {
     if (letter == point + 1) return true;
     if (letter == end) *text = canonicalize_fraction(*text, point, is_normalized, output);
     bool has_exponent = end - letter > 1 && (*letter == 'e' || *letter == 'E');
-    return !has_exponent || point != digit + 1 || *digit == '0' || expand_exponent(text, digit, letter, output);
+    return !has_exponent || point != digit + 1 || *digit == '0' ||
+           expand_exponent(text, digit, letter, is_normalized, output);
 }
 
-bool may_be_rounded_integer(Span text) {
+bool may_be_rounded_integer(Span text, bool is_delimited) {
     if (text.size_bytes <= DBL_DECIMAL_DIG) return false;
     const char *end = text.start + text.size_bytes, *digit = text.start + (*text.start == '-');
     const char *point = skip_digits(digit, end), *zeros = end;
     if (end - point < 2 || (*point != '.' && *point != ',') || *digit == '0') return false;
+    if (end - point > 2 && !is_delimited) return false;
     while (zeros[-1] == '0') zeros--;
     size_t digit_count = (size_t)(point - digit);
     char digits[DBL_MAX_10_EXP + 2] = {0}, float_digits[sizeof digits];

@@ -43,14 +43,28 @@ static inline bool may_be_special(Span text) {
  * A timestamp or a time follows time_text.h. Return false for a number that may have been rounded. */
 bool canonicalize_text(Span *text, bool is_normalized, char *output);
 
-/* Return whether `text` is what a float from 2^53 gives with a fixed number of fraction digits.
+/* Return whether `text` is what a float from 2^53 gives without an exponent. An exact decimal can have that text too.
  *
- * Unlike a number with an exponent, an exact decimal can have the same text. */
-bool may_be_rounded_integer(Span text);
+ * Only writers of delimited text have a float format such as %.2f, so elsewhere several zeros show a decimal. */
+bool may_be_rounded_integer(Span text, bool is_delimited);
 
-/* Write to `output` the bytes that PostgreSQL spells as \xff41 and DuckDB as \xFFA, or else return `text`, which
- * must not be empty. */
+/* Return whether `text` is quoted as Python's `repr` quotes bytes. */
+static inline bool is_bytes_literal(Span text) {
+    if (text.size_bytes < 3 || (text.start[1] != '\'' && text.start[1] != '"')) return false;
+    return text.start[0] == 'b' && text.start[text.size_bytes - 1] == text.start[1];
+}
+
+/* Write to `output` the bytes that PostgreSQL spells as \xff41, DuckDB as \xFFA and Python as b'\xffA', or else
+ * return `text`, which must not be empty. */
 Span decode_blob_text(Span text, char *output);
+
+enum { UUID_SIZE_BYTES = 16 };
+
+/* Return whether `label`, which has UUID_SIZE_BYTES, is no text. Polars and MySQL store a UUID as such bytes. */
+bool is_binary_uuid(Span label);
+
+/* Write to `output` the 36 characters that Python's `str` gives for the UUID with these `bytes`. */
+Span format_uuid(Span bytes, char *output);
 
 /* Judge a UTF-8 `label`. `normalized` is that label without letter case, padding and Unicode composition. */
 UnitFault find_marker(Span label, Span normalized);

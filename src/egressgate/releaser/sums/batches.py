@@ -1,7 +1,7 @@
 """The form in which rows reach the accumulator, whatever file they came from."""
 
 from collections.abc import Iterable, Mapping
-from typing import NamedTuple
+from typing import NamedTuple, cast
 
 import pyarrow as pa
 
@@ -17,6 +17,7 @@ class EncodedBatch(NamedTuple):
     """`labels` and `numbers` follow the layout's columns."""
 
     units: Units
+    unit_type: pa.DataType  # Of the column that `units` came from.
     labels: tuple[Labels, ...]
     numbers: tuple[tuple[Rows, ...], ...]  # Each column is consecutive chunks of rows.
     anomalies: list[Anomaly]
@@ -55,6 +56,7 @@ def encode_batch(
         units=encode_units(
             columns[layout.unit_column], layout, anomalies, has_typed_nulls=decimal_marks is None
         ),
+        unit_type=cast(pa.Array, columns[layout.unit_column]).type,
         labels=tuple(
             encode_labels(columns[column.name], column, anomalies) for column in layout.label_columns
         ),

@@ -174,6 +174,8 @@ def _format_time(count: int, data_type: pa.DataType) -> bytes | None:
         duration = datetime.timedelta(microseconds=microseconds)
         if pa.types.is_date(data_type):
             return format_cell((EPOCH + duration).date())
+        if pa.types.is_time(data_type) and nanosecond:
+            return f"{EPOCH + duration:%H:%M:%S.%f}{nanosecond:03}".encode()
         if not nanosecond:
             return format_cell((EPOCH + duration).time() if pa.types.is_time(data_type) else duration)
     except OverflowError:

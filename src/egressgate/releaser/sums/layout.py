@@ -20,6 +20,10 @@ _INTEGER_PATTERN = re.compile(r"(-?[0-9]+)(?:\.0+)?")
 _NUMBER_PATTERN = re.compile(r"-?[0-9]{1,38}(\.[0-9]{1,256})?([eE]-[0-9]{1,3})?")
 _MAX_LABEL_CELL_LENGTH = 4096  # No longer text normalizes to a label, which has at most 256 characters.
 _BOOLEANS_BY_LETTER = {"t": "true", "f": "false"}  # As PostgreSQL writes them.
+# What word processors and language models write for an apostrophe, a quote and a hyphen.
+_ASCII_PUNCTUATION = str.maketrans(
+    "\u2018\u2019\u02bc\u201c\u201d\u2010\u2011\u2013\u2014\u2212", "'''\"\"-----"
+)
 
 
 @dataclass(frozen=True)
@@ -30,6 +34,7 @@ class LabelColumn:
     codes_by_label: dict[str, int]
     codes_by_integer: dict[str, int]  # The labels that spell an integer, without any zero fraction.
     labels_by_fraction: dict[Decimal, str]  # The labels that spell any other number.
+    plain_labels: frozenset[str]  # The labels with ASCII punctuation.
 
     @property
     def code_count(self) -> int:
@@ -56,6 +61,8 @@ class LabelColumn:
         if len(text) > MAX_UNSORTED_TEXT_LENGTH:
             return False
         plain_text = unicodedata.normalize("NFKC", text).rstrip().removesuffix(".")
+        if normalize_label(plain_text).translate(_ASCII_PUNCTUATION) in self.plain_labels:
+            return True
         return plain_text != text and self.get_code(plain_text) != UNLISTED_CODE
 
 
@@ -167,7 +174,10 @@ def _build_label_column(name: str, labels: list[Label]) -> LabelColumn:
     # If several labels spell one integer, a cell that equals none of them gets the shortest.
     matches = map(_INTEGER_PATTERN.fullmatch, sorted(distinct_labels, key=len, reverse=True))
     codes_by_integer = {match[1]: codes_by_label[match[0]] for match in matches if match}
-    return LabelColumn(name, codes_by_label, codes_by_integer, _index_fractions(distinct_labels))
+    plain_labels = frozenset(label.translate(_ASCII_PUNCTUATION) for label in distinct_labels)
+    return LabelColumn(
+        name, codes_by_label, codes_by_integer, _index_fractions(distinct_labels), plain_labels
+    )
 
 
 def _index_fractions(labels: Iterable[str]) -> dict[Decimal, str]:

@@ -3,12 +3,13 @@
 import operator
 import struct
 import unicodedata
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from itertools import compress
 from typing import NamedTuple
 
 import pyarrow as pa
 
+from egressgate.errors import InputError
 from egressgate.privacy.plan import normalize_label
 from egressgate.releaser._kernel import read_units
 from egressgate.releaser.causes import Anomaly, Cause
@@ -26,6 +27,12 @@ _FAULT_CAUSES = (
 )
 _MAX_UNCACHED_CALL_COUNT = 2**16  # Building the fold table takes as many calls of `normalize_label`.
 _HANGUL_JAMO = range(0x1100, 0x1200)  # Like marks, these compose with the preceding character.
+_VARYING_TYPE_TESTS = (pa.types.is_duration, pa.types.is_interval, pa.types.is_float16, pa.types.is_float32)
+_VARYING_MEMBER_TESTS = (
+    *_VARYING_TYPE_TESTS,
+    *(pa.types.is_timestamp, pa.types.is_time),
+    *(pa.types.is_binary, pa.types.is_large_binary, pa.types.is_binary_view, pa.types.is_fixed_size_binary),
+)
 
 
 class Units(NamedTuple):
@@ -46,7 +53,7 @@ def encode_units(array: pa.Array, layout: Layout, anomalies: list[Anomaly], has_
     labels = view_texts(convert_to_unit_text(array, layout.unit_column))
     is_exact = layout.options.unit_matching == "exact"
     texts, statuses, key_hashes, spelling_hashes, fault_counts, call_count = read_units(
-        labels, is_exact, is_exact and has_typed_nulls, _FOLD_CACHE.table, normalize_label
+        labels, is_exact, has_typed_nulls, _FOLD_CACHE.table, normalize_label
     )
     _FOLD_CACHE.add_calls(call_count)
     for cause, count in zip(_FAULT_CAUSES, fault_counts, strict=True):
@@ -55,6 +62,42 @@ def encode_units(array: pa.Array, layout: Layout, anomalies: list[Anomaly], has_
     keys = labels if texts is None else view_texts(build_text_array(*texts))
     keys = keys._replace(statuses=statuses if any(fault_counts) else labels.statuses)
     return Units(keys, key_hashes, spelling_hashes if layout.options.unit_matching is None else key_hashes)
+
+
+def check_unit_type(unit_type: pa.DataType, path: str, text_paths: Mapping[str, str], layout: Layout) -> None:
+    """Refuse a column whose units may have other labels in the day's text files, and so count twice.
+
+    `text_paths` has one path for each text format of the day. Only types and file names decide, never a cell.
+    """
+    for text_format, text_path in text_paths.items():
+        if remedy := _find_type_remedy(unit_type, text_format, layout):
+            raise InputError(
+                f"{path}: exporters write different texts for the type of column {layout.unit_column!r}, so "
+                f"its units may count again in {text_path}; {remedy}"
+            )
+
+
+def _find_type_remedy(data_type: pa.DataType, text_format: str, layout: Layout) -> str | None:
+    if pa.types.is_dictionary(data_type):
+        data_type = data_type.value_type
+    if pa.types.is_decimal(data_type) and data_type.scale == 3:  # 7,000 may be 7, 7000 or a label.
+        is_ambiguous = text_format == "csv" and layout.options.decimal_mark is None
+        return "set decimal_mark in releaser.toml" if is_ambiguous else None
+    if _has_varying_text(data_type) or (pa.types.is_nested(data_type) and text_format == "csv"):
+        return "save units as text or integers, or save the whole day as Parquet or Arrow"
+    return None
+
+
+def _has_varying_text(data_type: pa.DataType, is_member: bool = False) -> bool:
+    """native/unit_text.h unifies the spellings of times and bytes, but not inside a nested unit."""
+    if pa.types.is_dictionary(data_type):
+        return _has_varying_text(data_type.value_type, is_member)
+    if pa.types.is_nested(data_type):
+        member_types = (data_type.field(index).type for index in range(data_type.num_fields))
+        return any(_has_varying_text(member_type, is_member=True) for member_type in member_types)
+    return any(
+        is_type(data_type) for is_type in (_VARYING_MEMBER_TESTS if is_member else _VARYING_TYPE_TESTS)
+    )
 
 
 class _FoldCache:
