@@ -92,7 +92,7 @@ async def open_session(
         create_outbound_client(config.outbound) as outbound_http,
     ):
         load_registry = functools.partial(load_enrolments, config.registry_directory, config.vendor_key)
-        serials = ReplicaSerials(get_serials_file(config.tls))
+        serials = ReplicaSerials(get_serials_file(config.tls), config.model_log.origin)
         session = Session(
             http,
             config.model_log,

@@ -5,6 +5,7 @@ that it has seen by taking the maximum, and checks each connection before a requ
 """
 
 import logging
+import os
 import re
 from collections.abc import Callable, Sequence
 from itertools import zip_longest
@@ -14,6 +15,7 @@ from typing import Literal
 import msgspec
 
 from egressgate.errors import InputError, UnavailableError, UpgradeNeededError
+from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.roster import Roster
 from egressgate.storage.files import write_file
@@ -27,8 +29,8 @@ _HEADER_PATTERN = re.compile(r"[0-9]{1,18}(,[0-9]{1,18})*")
 
 logger = logging.getLogger(__name__)
 
-# What could not be written to each file. `releaser serve` has a new client for each attempt.
-_unstored_serials: dict[Path, tuple[int, ...]] = {}
+# What could not be written, by file and origin. `releaser serve` has a new client for each attempt.
+_unstored_serials: dict[tuple[Path, str | None], tuple[int, ...]] = {}
 
 
 class _FileHeader(msgspec.Struct, frozen=True, kw_only=True):
@@ -38,6 +40,7 @@ class _FileHeader(msgspec.Struct, frozen=True, kw_only=True):
 class _SerialsFile(msgspec.Struct, frozen=True, kw_only=True):
     format: Literal[1] = 1
     minimum_serials: tuple[int, ...]  # By member ID.
+    origin: str | None = None  # Of the log. Versions up to 0.3.0 omit and ignore it.
 
 
 def get_serials_file(tls: TlsConfig) -> Path:
@@ -54,21 +57,32 @@ def parse_member_id(identity: PeerIdentity | None) -> int | None:
 class ReplicaSerials:
     """The highest minimum serials that a client has seen. With `path`, they outlast the process."""
 
-    def __init__(self, path: Path | None = None) -> None:
+    def __init__(self, path: Path | None = None, origin: str | None = None) -> None:
         self._path = path
+        self._origin = origin
         self._minimum_serials: tuple[int, ...] = ()
+        self._has_unknown_origin = False  # The stored serials may be those of another log.
         self.stored_serials: tuple[int, ...] = ()  # Those that a restart of the client would keep.
         if path is not None:
-            self.stored_serials = _read_serials(path)
-            self._minimum_serials = _select_highest(self.stored_serials, _unstored_serials.get(path, ()))
+            self._load_serials(path)
+            self.stored_serials = self._minimum_serials
+            self._minimum_serials = _select_highest(
+                self.stored_serials, _unstored_serials.get((path, origin), ())
+            )
 
     def add_roster(self, roster: Roster) -> None:
         """Raise the minimums to those of `roster`, which the caller has verified."""
-        serials = _select_highest(self._minimum_serials, [replica.serial for replica in roster.replicas])
+        roster_serials = tuple(replica.serial for replica in roster.replicas)
+        serials = _select_highest(self._minimum_serials, roster_serials)
         has_revocation = sum(serials) > sum(self._minimum_serials)
         self._minimum_serials = serials
-        if has_revocation and self._path is not None:
-            self._write_serials(self._path)
+        if self._path is None:
+            return
+        # A file of 0.3.0 gets its origin once a roster shows that the serials are this log's.
+        needs_origin = self._has_unknown_origin and serials == roster_serials
+        if has_revocation or (needs_origin and os.access(self._path.parent, os.W_OK)):
+            self._write_serials(self._path, roster_serials)
+            self._has_unknown_origin = False
 
     def build_headers(self) -> dict[str, str]:
         value = ",".join(map(str, self._minimum_serials))
@@ -89,15 +103,31 @@ class ReplicaSerials:
                 f"the server is a replaced replica: {identity.name}, serial {identity.serial}"
             )
 
-    def _write_serials(self, path: Path) -> None:
+    def _load_serials(self, path: Path) -> Path:
+        """Apply this log's files, and return the one to write: `path`, unless another log uses that."""
+        own_path = path.with_stem(f"{path.stem}-{compute_digest(str(self._origin).encode())[:16]}")
+        own, shared = _read_serials(own_path), _read_serials(path)
+        self._minimum_serials = _select_highest(self._minimum_serials, own.minimum_serials)
+        self._has_unknown_origin = shared.origin is None and any(shared.minimum_serials)
+        if shared.origin not in (None, self._origin):
+            return own_path
+        self._minimum_serials = _select_highest(self._minimum_serials, shared.minimum_serials)
+        return path
+
+    def _write_serials(self, path: Path, roster_serials: tuple[int, ...]) -> None:
         try:
             # Another process may have stored higher serials since this one read the file.
-            self._minimum_serials = _select_highest(self._minimum_serials, _read_serials(path))
-            write_file(path, msgspec.json.encode(_SerialsFile(minimum_serials=self._minimum_serials)) + b"\n")
+            target_path = self._load_serials(path)
+            is_own = not self._has_unknown_origin or self._minimum_serials == roster_serials
+            contents = _SerialsFile(
+                minimum_serials=self._minimum_serials, origin=self._origin if is_own else None
+            )
+            write_file(target_path, msgspec.json.encode(contents) + b"\n")
             self.stored_serials = self._minimum_serials
         except OSError as error:
             # A read-only directory must not stop releases.
-            _unstored_serials[path] = _select_highest(self._minimum_serials, _unstored_serials.get(path, ()))
+            key = (path, self._origin)
+            _unstored_serials[key] = _select_highest(self._minimum_serials, _unstored_serials.get(key, ()))
             logger.warning(
                 "cannot store a replica's replacement in %s: %s; copy that file from the administrator's "
                 "directory",
@@ -156,14 +186,14 @@ def _select_highest(first: Sequence[int], second: Sequence[int]) -> tuple[int, .
     return tuple(map(max, zip_longest(first, second, fillvalue=0)))
 
 
-def _read_serials(path: Path) -> tuple[int, ...]:
+def _read_serials(path: Path) -> _SerialsFile:
     try:
         data = path.read_bytes()
         if (file_format := msgspec.json.decode(data, type=_FileHeader).format) > 1:
             raise UpgradeNeededError(f"upgrade needed: {path} has format {file_format}")
-        return msgspec.json.decode(data, type=_SerialsFile).minimum_serials
+        return msgspec.json.decode(data, type=_SerialsFile)
     except FileNotFoundError:
-        return ()
+        return _SerialsFile(minimum_serials=())
     except (OSError, msgspec.DecodeError) as error:
         raise InputError(
             f"cannot read {path}: {error}; copy it again from the administrator's directory"

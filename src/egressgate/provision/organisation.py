@@ -184,7 +184,7 @@ class Organisation:
         return next(label for label in labels if label not in names)
 
     def write_replica_serials(self, chain: RosterChain) -> None:
-        ReplicaSerials(self.serials_file).add_roster(chain.roster)
+        ReplicaSerials(self.serials_file, chain.anchor.origin).add_roster(chain.roster)
 
     def store_outbound_authorities(self, *authorities: str) -> None:
         """Set the authorities that outbound connections trust, in addition to the organisation's own."""

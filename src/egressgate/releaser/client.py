@@ -104,7 +104,7 @@ class ReleaseClient:
 
     def _create_gate(self, http: PolicyVersionClient) -> VouchedGroupClient:
         self._versions = http
-        serials = ReplicaSerials(get_serials_file(self.config.tls))
+        serials = ReplicaSerials(get_serials_file(self.config.tls), self._anchor.origin)
         return VouchedGroupClient(http, self.config.gate_urls, self._anchor, serials, _fetch_roster_view)
 
     def _get_gate(self) -> VouchedGroupClient:

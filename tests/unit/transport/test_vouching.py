@@ -28,7 +28,6 @@ from egressgate.errors import (
     VerificationError,
 )
 from egressgate.ledger.chain import RosterNotes, verify_chain
-from egressgate.transport.config import TlsConfig
 from egressgate.transport.error_body import encode_error
 from egressgate.transport.interfaces import HttpClient, PeerIdentity, Request, Response
 from egressgate.transport.rpc import Endpoint, call_endpoint
@@ -278,14 +277,18 @@ def test_read_only_directory_warns_and_serials_still_apply(
     assert not ReplicaSerials(tmp_path / "serials.json").is_current(OLD_IDENTITY)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=UnavailableError, reason="journal/bug-pause_record_stops_other_site.md"
-)
 def test_replacement_revokes_no_replica_of_another_site_in_the_same_directory(tmp_path: Path) -> None:
-    def load_serials(site: str) -> ReplicaSerials:
-        path = tmp_path / f"{site}.pem"
-        tls = TlsConfig(ca_file=path, certificate_file=path, key_file=path)
-        return ReplicaSerials(replica_serials.get_serials_file(tls))
+    path, roster = tmp_path / "serials.json", verify_chain(CHAINS[1]).roster
+    ReplicaSerials(path, "site").add_roster(roster)
+    ReplicaSerials(path, "other").check_server(PeerIdentity("gate", "other-gate-0", 0))
+    ReplicaSerials(path, "other").add_roster(verify_chain(CHAINS[2]).roster)
+    assert ReplicaSerials(path, "site").stored_serials == (1, 0, 0)
+    assert ReplicaSerials(path, "other").stored_serials == (1, 1, 0)
 
-    load_serials("site").add_roster(verify_chain(CHAINS[1]).roster)
-    load_serials("other").check_server(PeerIdentity("gate", "other-gate-0", 0))
+
+def test_serials_file_without_an_origin_applies_until_a_roster_confirms_it(tmp_path: Path) -> None:
+    (path := tmp_path / "serials.json").write_text('{"format":1,"minimum_serials":[1,0,0]}')
+    assert not ReplicaSerials(path, "site").is_current(OLD_IDENTITY)
+    ReplicaSerials(path, "site").add_roster(verify_chain(CHAINS[1]).roster)
+    assert ReplicaSerials(path, "site").stored_serials == (1, 0, 0)
+    assert ReplicaSerials(path, "other").stored_serials == ()
