@@ -4,6 +4,7 @@ Replay does not apply this rule, so a stored log that has such a release stays v
 """
 
 import datetime
+import statistics
 from collections.abc import Mapping
 
 from egressgate.api.withdrawals import Withdrawals, WithdrawnReply, WithdrawnRequest
@@ -12,7 +13,8 @@ from egressgate.gate.periods import GateLog, estimate_time
 from egressgate.ledger.commands import Receipt, Withdraw
 from egressgate.ledger.entries import CommandEntry, format_command_key
 from egressgate.ledger.log_state import Entry
-from egressgate.ledger.period import convert_to_date
+from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
+from egressgate.ledger.roster import CLOCK_TOLERANCE_SECONDS
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.ledger.statement import parse_statement
 from egressgate.signedlog.draft import Draft
@@ -91,8 +93,14 @@ def select_withdrawal_time(
     """Return a time with which the entry alone fixes the range of `withdrawal`, or raise."""
     if not exceeds_date(withdrawal, draft.time_seconds):
         return draft.time_seconds
+    now_seconds = draft.time_seconds
+    if is_time_agreed and (midnight_seconds := _find_last_midnight(log)) > now_seconds:
+        if draft.state.needs_period(midnight_seconds):  # Only a replica majority can open that period.
+            is_time_agreed = False
+        else:
+            now_seconds = midnight_seconds
     # A time that repeats the previous entry's would not show that it is current.
-    today, time_seconds = convert_to_date(draft.time_seconds), max(draft.time_seconds, draft.state.time + 1)
+    today, time_seconds = convert_to_date(now_seconds), max(now_seconds, draft.state.time + 1)
     if not is_time_agreed or convert_to_date(time_seconds) != today:
         raise UnavailableError(
             f"until today's date is confirmed, a withdrawal needs --to {today} or earlier: "
@@ -103,6 +111,23 @@ def select_withdrawal_time(
             f"nothing was withdrawn: window {window} is in the future, and today is {today} (UTC)"
         )
     return time_seconds
+
+
+def _find_last_midnight(log: GateLog) -> int:
+    """Return the start of the date that a replica and half of all cosigners reached in the last round.
+
+    While a replica is down, the agreed time is that of the slowest other one, which may still be yesterday.
+    """
+    if (result := log.get_last_round()) is None or result.time_seconds is None:
+        return 0
+    roster = result.state.chain.roster
+    timestamps = roster.read_cosignatures(parse_note(result.note))
+    time_seconds = min(
+        statistics.median_high(timestamps.values()),
+        max(timestamps.get(key, 0) for key in roster.list_replica_keys()),
+        result.time_seconds + CLOCK_TOLERANCE_SECONDS,
+    )
+    return time_seconds - time_seconds % SECONDS_PER_DAY
 
 
 async def predict_refusals(log: GateLog, request: WithdrawnRequest) -> WithdrawnReply:

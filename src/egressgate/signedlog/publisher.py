@@ -146,10 +146,11 @@ class Publisher(Generic[State]):
             await replica.commit_record(StoreCheckpoint(roster.generation, size, epoch, note.encode()))
         # New leaves need only a majority. A recheck or a handover asks every replica, and finds the fastest.
         is_broadcast = replica.store.head.witnessed_size == state.size or state.outgoing_epoch is not None
+        wall_offset_seconds = self.clock.read_wall_offset()
         note = await replica.signer.collect_cosignatures(state, is_broadcast=is_broadcast)
         note = await self._witnesses.collect_cosignatures(state, note, state.size)
         result = Round(state, note.encode(), roster.find_agreed_time(roster.read_cosignatures(note)))
-        self.clock.record_time(result.time_seconds)
+        self.clock.record_time(result.time_seconds, wall_offset_seconds)
         self._set_delay_reason(
             None
             if result.time_seconds is not None

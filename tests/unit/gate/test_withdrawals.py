@@ -11,7 +11,7 @@ from egressgate.api.log import Empty
 from egressgate.errors import InputError, UnavailableError
 from egressgate.gate import commands
 from egressgate.ledger.commands import Pause, Resume, Withdraw
-from egressgate.ledger.period import SECONDS_PER_DAY
+from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
 from tests.simulation.runtime.loop import wait_until
 from tests.support.site_log import START_DATE
 from tests.unit.gate.site import SimulatedSite, list_statuses, simulate_site
@@ -178,14 +178,47 @@ def test_undated_withdrawal_does_not_extend_to_the_end_of_an_outage(monkeypatch:
     run_scenario()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-hung_signer_delays_release_after_midnight.md"
+@pytest.mark.parametrize("ends_period", [False, True])
+@pytest.mark.parametrize(
+    ("offset_seconds", "skew_seconds", "expected"), [(60, -240, REFUSED), (-60, 240, DELIVERED)]
 )
+def test_wrong_clock_beside_a_stopped_replica_does_not_decide_the_date(
+    ends_period: bool, offset_seconds: int, skew_seconds: int, expected: list[str]
+) -> None:
+    @simulate_site()
+    async def run_scenario(site: SimulatedSite) -> None:
+        now_seconds, period = int(site.world.get_time_seconds()), (await site.fetch_ledger()).period
+        midnight_seconds = period.end if ends_period else now_seconds + -now_seconds % SECONDS_PER_DAY
+        age_days = (START_DATE - convert_to_date(midnight_seconds)).days
+        site.world.time_offset_seconds += midnight_seconds + offset_seconds - now_seconds
+        site.find_leader().clock_skew_seconds = skew_seconds
+        next(host for host in site.gates if host is not site.find_leader()).kill_process()
+        if ends_period and expected == REFUSED:
+            with pytest.raises(UnavailableError, match="the date is changing"):
+                await site.submit_action(Withdraw(), 5)
+            site.world.time_offset_seconds -= skew_seconds
+        await site.submit_action(Withdraw())
+        site.world.time_offset_seconds += 3600
+        assert list_statuses(await site.release_window(age_days)) == expected
+        site.world.time_offset_seconds += SECONDS_PER_DAY
+        assert list_statuses(await site.release_window(age_days - 1)) == DELIVERED
+
+    run_scenario()
+
+
 @simulate_site()
-async def test_slow_clock_beside_a_stopped_replica_does_not_decide_the_date(site: SimulatedSite) -> None:
-    site.world.time_offset_seconds += -site.world.get_time_seconds() % SECONDS_PER_DAY + 60
-    site.find_leader().clock_skew_seconds = -240
-    next(host for host in site.gates if host is not site.find_leader()).kill_process()
-    await site.submit_action(Withdraw())
-    site.world.time_offset_seconds += 3600
-    assert list_statuses(await site.release_window(-1)) == REFUSED
+async def test_clock_step_during_a_round_does_not_backdate_a_withdrawal(site: SimulatedSite) -> None:
+    log = site.find_leader().program.log
+    witnesses = log._publisher._witnesses
+    collect_cosignatures = witnesses.collect_cosignatures
+
+    async def collect_and_step_clocks(*arguments):
+        witnesses.collect_cosignatures = collect_cosignatures
+        note = await collect_cosignatures(*arguments)
+        site.world.time_offset_seconds += SECONDS_PER_DAY
+        return note
+
+    witnesses.collect_cosignatures = collect_and_step_clocks
+    await log.request_round()
+    await site.submit_action(Withdraw(last_window=YESTERDAY))
+    assert convert_to_date((await site.fetch_ledger()).time) > START_DATE
