@@ -13,11 +13,13 @@ from egressgate.signedlog.member_calls import CallDispatcher
 from egressgate.signedlog.store import LogStore
 from egressgate.transport.timing import PEER_TIMEOUT_SECONDS
 
+_CATCHING_UP = b"catching up"
+
 logger = logging.getLogger(__name__)
 
 
 class _MissingKeyRequest(msgspec.Struct, frozen=True, array_like=True, tag="missing-key/1"):
-    """The reply is a verifier key whose private half the member lacks, or empty."""
+    """The reply is a verifier key whose private half the member lacks, `_CATCHING_UP`, or empty."""
 
 
 class KeyCheck:
@@ -60,5 +62,5 @@ class KeyCheck:
 
     async def _report_missing_key(self, _leader_id: int, _request: _MissingKeyRequest) -> bytes:
         if not self._node.is_verified or self._store.state.size == 0:
-            raise UnavailableError(f"member {self._node.member_id} is catching up")
+            return _CATCHING_UP  # The leader takes an error for a member of version 0.3.0.
         return (self.find_missing_key() or "").encode()

@@ -2,6 +2,7 @@
 
 import asyncio
 from pathlib import Path
+from types import SimpleNamespace
 
 from egressgate.api.log import CHANGE_ROSTER, RosterChange
 from egressgate.signedlog.keyring import Keyring
@@ -46,6 +47,15 @@ async def test_key_that_no_replica_has_causes_no_election(site: SimulatedSite) -
     (error,) = await asyncio.gather(rotate_log_key(site), return_exceptions=True)
     assert "lacks the log key" in str(error)
     assert site.gates[0].program.log._replica.node.term == 1
+
+
+@simulate_site()
+async def test_unverified_follower_gets_no_leadership(site: SimulatedSite) -> None:
+    withhold_new_keys(site, 0, 1, 2)
+    site.gates[1].program.log._replica.key_check._node = SimpleNamespace(is_verified=False, member_id=1)
+    (error,) = await asyncio.gather(rotate_log_key(site), return_exceptions=True)
+    assert site.gates[0].program.log._replica.node.term == 1
+    assert "lacks the log key" in str(error)
 
 
 def test_incomplete_key_file_counts_as_missing_until_it_is_complete(tmp_path: Path, caplog) -> None:
