@@ -12,6 +12,8 @@ from egressgate.transport.rpc import Endpoint
 MAX_ROSTER_CHAIN_BYTES = 2 * 2**20
 MAX_BATCH_BYTES = 60 * 2**20  # Bounds the leaves between two witnessed checkpoints.
 PAGE_SIZE_BYTES = 4 * 2**20  # A paged reply ends with the item that reaches this size.
+# In a reply that a follower relays: the member ID of the leader that produced it.
+LEADER_HEADER = "egressgate-leader-id"
 
 
 class Message(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

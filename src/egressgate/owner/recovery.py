@@ -1,15 +1,18 @@
 """Recovery of a gate that halted because a witness or its mirror holds entries that its replicas lack."""
 
 import asyncio
+import dataclasses
 import datetime
 import statistics
 from collections.abc import Sequence
+from http import HTTPStatus
 from typing import Literal
 
 import msgspec
 
 from egressgate.api import gate
-from egressgate.api.log import Empty
+from egressgate.api.log import LEADER_HEADER, Empty
+from egressgate.api.policy_version import POLICY_VERSION_HEADER
 from egressgate.api.withdrawals import LIST_WITHDRAWALS
 from egressgate.errors import NotFoundError, UnavailableError
 from egressgate.ledger import commands
@@ -28,6 +31,9 @@ from egressgate.owner.session import LogSession, fetch_policy, submit_action
 from egressgate.owner.stop import fetch_command_base
 from egressgate.privacy.plan import decode_plan
 from egressgate.tlog.keys import parse_verifier_key
+from egressgate.transport.group_client import GroupClient
+from egressgate.transport.interfaces import HttpClient, Request, Response
+from egressgate.transport.rpc import Call
 from egressgate.transport.timing import POLL_INTERVAL_SECONDS
 
 _UNFINISHED_FILE_NAME = "unfinished-recovery.json"
@@ -58,6 +64,24 @@ class _UnfinishedRecovery(msgspec.Struct, frozen=True, kw_only=True):
     successor: Successor
     bootstrap_command_count: int
     next_budget: SetBudget | None
+
+
+class _LeaderEndpointClient:
+    """An `HttpClient` that returns 404 only if the leader lacks the endpoint, which version 0.4.0 added."""
+
+    def __init__(self, http: HttpClient) -> None:
+        self._http = http
+
+    async def send_request(self, base_url: str, request: Request, timeout_seconds: float) -> Response:
+        response = await self._http.send_request(base_url, request, timeout_seconds)
+        if response.status != HTTPStatus.NOT_FOUND:
+            return response
+        # An older follower forwards this request, and the reply's headers show the leader's version.
+        probe = Call(gate.GET_POLICY, Empty(), None).request
+        reply = await self._http.send_request(base_url, probe, timeout_seconds)
+        if LEADER_HEADER in reply.headers and POLICY_VERSION_HEADER in reply.headers:
+            raise UnavailableError(f"this follower is older than 0.4.0, and cannot forward {request.path}")
+        return response if reply.status == HTTPStatus.OK else reply
 
 
 async def recover_log(
@@ -91,15 +115,18 @@ async def _request_refill(
         skips_former_shard=skips_former_shard,
         skips_lost_witnesses=skips_lost_witnesses,
     )
+    client = GroupClient(_LeaderEndpointClient(session.client.http), session.client.urls)
     try:
-        return await session.call_endpoint(gate.RECOVER_FROM_CHAIN, request)
-    except NotFoundError:  # The leader, or a follower that was asked, is older than 0.4.0.
+        return await dataclasses.replace(session, client=client).call_endpoint(
+            gate.RECOVER_FROM_CHAIN, request
+        )
+    except NotFoundError:
         endpoint = gate.RECOVER_WITHOUT_FORMER_SHARD if skips_former_shard else gate.RECOVER
     try:
         recovery = await session.call_endpoint(endpoint, Empty())
     except UnavailableError as error:
         raise UnavailableError(
-            "a replica is older than 0.4.0, so the owner's archived rosters and --skip-lost-witnesses have "
+            "the leader is older than 0.4.0, so the owner's archived rosters and --skip-lost-witnesses have "
             f"no effect; upgrade every replica if the recovery needs them: {error}"
         ) from error
     return gate.ChainRecoveryReply(recovery=recovery, times_seconds=[])

@@ -12,6 +12,7 @@ from typing import Any
 
 import msgspec
 
+from egressgate.api.log import LEADER_HEADER
 from egressgate.api.policy_version import POLICY_VERSION_HEADER
 from egressgate.api.replica_serials import parse_minimum_serials
 from egressgate.errors import EgressGateError, NotLeaderError, UnavailableError
@@ -23,8 +24,6 @@ from egressgate.transport.interfaces import PeerIdentity, Request, Response
 from egressgate.transport.rpc import Endpoint
 from egressgate.transport.timing import LIVE_SERVER_OVERDUE_SECONDS, MAX_CALL_SECONDS, MIN_OVERDUE_SECONDS
 
-# In a reply that a follower relays: the member ID of the leader that produced it.
-LEADER_HEADER = "egressgate-leader-id"
 # A copy of a larger request would cross the links that replicate it, and delay it further.
 MAX_HEDGED_BYTES = 2 * 2**20
 

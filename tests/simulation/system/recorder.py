@@ -8,10 +8,10 @@ from typing import NamedTuple
 
 import msgspec
 
+from egressgate.api.log import LEADER_HEADER
 from egressgate.api.vendor import SUBMIT_VERSION
 from egressgate.raft import storage
 from egressgate.shard import record_log
-from egressgate.signedlog.forwarding import LEADER_HEADER
 from egressgate.transport.interfaces import Request, Response
 from tests.history.events import inflate_body
 from tests.simulation.outcome import ViolationError

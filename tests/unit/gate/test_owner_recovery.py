@@ -245,7 +245,6 @@ async def test_failed_recovery_names_a_replica_without_the_endpoint(site, sessio
         await recover_site(site, session.limit_time(60))
 
 
-@pytest.mark.xfail(strict=True, reason="a follower's rejection of the endpoint is taken for the leader's")
 @simulate_owner
 async def test_follower_without_the_endpoint_does_not_drop_the_option_to_skip_witnesses(site, session):
     kill_hosts(site.shards)
@@ -253,17 +252,18 @@ async def test_follower_without_the_endpoint_does_not_drop_the_option_to_skip_wi
     kill_hosts(site.witnesses[:2])
     restore_hosts(site.gates)
     start_hosts(site.shards)
-    send_request, follower_urls = session.client.http.send_request, []
+    send_request = session.client.http.send_request
 
-    async def reject_on_first_member(url, request, timeout_seconds):
+    async def reject_on_followers(url, request, timeout_seconds):
         if request.path == gate.RECOVER_FROM_CHAIN.path:
-            follower_urls.append(url)
-            request = replace(request, path="/v1/unknown") if url == follower_urls[0] else request
+            if url == site.find_leader().url:
+                await asyncio.sleep(1)  # A hedged request reaches a follower first.
+            else:
+                request = replace(request, path="/v1/unknown")
         return await send_request(url, request, timeout_seconds)
 
     await asyncio.sleep(10)
-    session.client.leader_id = (site.gates.index(site.find_leader()) + 1) % len(site.gates)
-    session.client.http.send_request = reject_on_first_member
+    session.client.http.send_request = reject_on_followers
     with pytest.raises(UnavailableError):  # The successor awaits the override of its witnesses.
         await recover_site(site, session.limit_time(60), skips_lost_witnesses=True)
     assert (await site.fetch_ledger()).chain.roster.generation == 1
