@@ -169,6 +169,19 @@ def test_stale_or_refused_budget_change_logs_nothing(cluster, monkeypatch):
     assert (policy["budget"]["epsilon"], policy["lifetime_cap"]["epsilon"]) == ("40000", "100000")
 
 
+def test_plan_that_was_compared_with_a_stale_policy_is_not_logged(cluster, plan_file, monkeypatch):
+    stale_policy = Owner(cluster.get_config("owner")).get_policy()
+    (other_file := plan_file.with_stem("other")).write_text(NEW_PLAN.replace("contract_id", "customer_id"))
+    cluster.run_as("owner", "policy", "approve-plan", other_file, "--yes")
+    expected = cluster.run_as("owner", "policy", "show")
+
+    monkeypatch.setattr(Owner, "get_policy", lambda _: stale_policy)
+    arguments = ["approve-plan", str(plan_file), "--config", str(cluster.get_config("owner"))]
+    error = CliRunner().invoke(policy_app, arguments).exception
+    assert isinstance(error, ConflictError) and "protected unit changes" in str(error)
+    assert cluster.run_as("owner", "policy", "show") == expected
+
+
 def test_repeated_release_returns_the_original_of_a_query_that_the_plan_dropped(cluster, plan_file):
     (original,) = cluster.run_release(0, "--query", "tasks")["releases"]
     cluster.run_as("owner", "policy", "approve-plan", plan_file)
