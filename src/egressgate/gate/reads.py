@@ -18,10 +18,18 @@ from egressgate.transport.router import Router
 
 READER_ROLES = ("auditor", "owner")
 
+_ENDPOINT_PATHS = {
+    each.path for each in (gate.READ_HEAD, gate.READ_LEAVES, gate.READ_RECEIPTS, gate.READ_JOURNAL)
+}
+_RAW_PREFIXES = ("/checkpoint", "/tile/", "/logs/")
 _PATH_PATTERN = re.compile(r"(?:/logs/(0|[1-9][0-9]{0,2}))?/(checkpoint|tile/.*)")
 _CHECKPOINT_HEADERS = {"content-type": "text/plain; charset=utf-8", "cache-control": "no-store"}
 # A successor log reuses the unprefixed tile paths, so no tile is declared immutable.
 _TILE_HEADERS = {"content-type": "application/octet-stream", "cache-control": "no-cache"}
+
+
+def is_read_path(path: str) -> bool:
+    return path in _ENDPOINT_PATHS or path.startswith(_RAW_PREFIXES)
 
 
 class ReadEndpoints:
@@ -33,7 +41,7 @@ class ReadEndpoints:
         router.add_endpoint(gate.READ_LEAVES, self._read_leaves, READER_ROLES)
         router.add_endpoint(gate.READ_RECEIPTS, self._read_receipts, READER_ROLES)
         router.add_endpoint(gate.READ_JOURNAL, self._read_journal, READER_ROLES)
-        for prefix in ("/checkpoint", "/tile/", "/logs/"):
+        for prefix in _RAW_PREFIXES:
             router.add_raw("GET", prefix, self._read_tiled_log, READER_ROLES)
 
     async def _read_head(self, message: gate.HeadRequest, _: Request) -> gate.HeadReply:

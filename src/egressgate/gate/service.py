@@ -39,7 +39,7 @@ from egressgate.gate.path_check import PathChecker
 from egressgate.gate.periods import GateLog, estimate_time
 from egressgate.gate.policy_version import build_reply_version
 from egressgate.gate.proposal_probe import probe_proposal
-from egressgate.gate.reads import ReadEndpoints
+from egressgate.gate.reads import READER_ROLES, ReadEndpoints, is_read_path
 from egressgate.gate.release import run_release
 from egressgate.gate.sequencer import Sequencer
 from egressgate.gate.stop import STOP_FEATURE, get_stop, read_stop_state, stop_releases
@@ -136,7 +136,7 @@ class GateService:
                 self._path_checker.check_forever,
                 functools.partial(notify_former_mirrors_forever, self.log),
             ],
-            replica_tasks=[self._missed_rosters.fetch_forever],
+            replica_tasks=[self._missed_rosters.fetch_forever, self._missed_rosters.check_forever],
         )
 
     def get_max_request_bytes(self, request: Request) -> int:
@@ -147,6 +147,9 @@ class GateService:
         return await self._forwarder.serve_request(request)
 
     async def _handle_locally(self, request: Request) -> Response:
+        is_reader = request.peer is not None and request.peer.role in READER_ROLES
+        if is_reader and (is_read_path(request.path) or self.log.halt_reason is not None):
+            await self._missed_rosters.wait_for_check()
         # Checked again: the body may have arrived slowly, or through a follower with a stale roster.
         check_client_certificate(self.log, self._missed_rosters.get_roster_notes(), request)
         response = await self._router.handle_request(request)

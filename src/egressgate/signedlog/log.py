@@ -27,7 +27,7 @@ from egressgate.errors import (
 )
 from egressgate.ledger.chain import MAX_EPOCH_COUNT, RosterNotes
 from egressgate.ledger.log_state import Leaf, RosterEntry, build_genesis_leaf
-from egressgate.ledger.roster import Roster, TreeHead
+from egressgate.ledger.roster import Roster, TreeHead, Witness
 from egressgate.ledger.statement import parse_statement
 from egressgate.node.environment import Environment
 from egressgate.raft.node import LeaderTask
@@ -36,6 +36,7 @@ from egressgate.signedlog.features import FeatureNegotiator
 from egressgate.signedlog.forwarding import Forwarder
 from egressgate.signedlog.fresh_cosignatures import FreshCosignatures
 from egressgate.signedlog.mirror_link import MirrorLink
+from egressgate.signedlog.outbound import WitnessAttempt
 from egressgate.signedlog.publisher import PrepareWitnessing, Publisher, Round
 from egressgate.signedlog.records import StoreSetting
 from egressgate.signedlog.refill import Refiller
@@ -43,7 +44,7 @@ from egressgate.signedlog.replica import LogReplica, ReplicaSettings
 from egressgate.signedlog.rollback_check import describe_recovery
 from egressgate.signedlog.transfer_fallback import monitor_vendor_path
 from egressgate.signedlog.view import LogView
-from egressgate.tlog.keys import SigningKey
+from egressgate.tlog.keys import SigningKey, VerifierKey, parse_verifier_key
 from egressgate.tlog.merkle import build_inclusion_proof
 from egressgate.transport.interfaces import PeerNetwork
 from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
@@ -221,6 +222,20 @@ class SignedLog(Generic[State]):
         """Return one page of the mirror's leaves, unverified. It needs no leadership."""
         chain = self.store.state.chain
         return (await self._replica.outbound.fetch_mirror_page(chain, chain.roster.generation, start)).leaves
+
+    async def fetch_witness_chains(self, add_chain: Callable[[RosterNotes], None]) -> bool:
+        """Pass on each witness's unverified chain, and return whether a quorum sent one. Any replica can."""
+        outbound, roster = self._replica.outbound, self.store.state.chain.roster
+        keys: set[VerifierKey] = set()
+
+        async def request_chain(witness: Witness, attempt: WitnessAttempt) -> None:
+            if not witness.is_standard:
+                add_chain((await outbound.fetch_report(attempt, witness)).roster_notes)
+                keys.add(parse_verifier_key(witness.key))
+
+        has_quorum = functools.partial(roster.has_witness_quorum, keys)
+        await outbound.call_witnesses([roster], request_chain, has_quorum, None, operation="report")
+        return has_quorum()
 
     def open_mirror_connection(self) -> None:
         self._replica.outbound.open_mirror_connection()

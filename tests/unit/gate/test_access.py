@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from egressgate.api import gate
 from egressgate.api.log import CHANGE_ROSTER, Empty, RosterChange
-from egressgate.errors import AuthorizationError, UnavailableError
+from egressgate.errors import AuthorizationError
 from egressgate.ledger.revocation import encode_revocation
 from egressgate.transport.interfaces import PeerIdentity
 from egressgate.transport.rpc import call_endpoint
@@ -53,12 +53,23 @@ async def test_isolated_replica_refuses_a_revoked_reader_and_serves_a_valid_one(
         await call_endpoint(old, isolated.url, gate.READ_HEAD, request, 5)
 
 
-@pytest.mark.xfail(
+_OUTAGE_FAILURE = pytest.mark.xfail(
     strict=True,
     raises=pytest.fail.Exception,
     reason="journal/bug-k28_isolated_replica_serves_revoked_reader.md",
 )
-@pytest.mark.parametrize("fault", ["shard-outage", "recent-start", "restored-gate"])
+
+
+@pytest.mark.parametrize(
+    "fault",
+    [
+        "shard-outage",
+        "witness-outage",
+        "recent-start",
+        "restored-gate",
+        pytest.param("vendor-outage", marks=_OUTAGE_FAILURE),
+    ],
+)
 def test_replica_that_has_not_read_the_mirror_refuses_a_revoked_reader(fault: str) -> None:
     @simulate_site()
     async def run_scenario(site: SimulatedSite) -> None:
@@ -69,15 +80,18 @@ def test_replica_that_has_not_read_the_mirror_refuses_a_revoked_reader(fault: st
         if fault == "restored-gate":
             await site.restore_gates(backups)
         else:
-            for host in others + (site.shards if fault == "shard-outage" else []):
+            others += site.shards if fault in ("shard-outage", "vendor-outage") else []
+            others += site.witnesses if fault in ("witness-outage", "vendor-outage") else []
+            for host in others:
                 host.kill_process()
             isolated.start_process()
         await asyncio.sleep(1 if fault == "recent-start" else 10)
         http = site.world.create_client("client", PeerIdentity("auditor", "auditor", 0))
-        with pytest.raises((AuthorizationError, UnavailableError)):
-            await call_endpoint(
-                http, isolated.url, gate.READ_HEAD, gate.HeadRequest(is_linearizable=False), 5
-            )
+        for host in (each for each in site.gates if each.is_running):
+            with pytest.raises(AuthorizationError):
+                await call_endpoint(
+                    http, host.url, gate.READ_HEAD, gate.HeadRequest(is_linearizable=False), 5
+                )
 
     run_scenario()
 
