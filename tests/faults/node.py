@@ -91,7 +91,7 @@ class _FaultyFile:
     def __init__(self, file: File, name: str, injector: _Injector) -> None:
         self.name = name
         self.get_size_bytes, self.read, self.close = file.get_size_bytes, file.read, file.close
-        self.truncate = file.truncate
+        self.truncate, self.read_with_zero_fill = file.truncate, file.read_with_zero_fill
         self._file = file
         self._injector = injector
         self._sync_lock = asyncio.Lock()

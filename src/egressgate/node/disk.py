@@ -35,6 +35,15 @@ class LocalFile:
         return os.lseek(self._descriptor, 0, os.SEEK_END)
 
     def read(self, offset: int, size_bytes: int) -> bytes:
+        data = os.pread(self._descriptor, size_bytes, offset)
+        # Linux ends a read before its first unreadable page, and only the next read reports the error.
+        while len(data) < size_bytes and (
+            part := os.pread(self._descriptor, size_bytes - len(data), offset + len(data))
+        ):
+            data += part
+        return data
+
+    def read_with_zero_fill(self, offset: int, size_bytes: int) -> bytes:
         return read_checksummed_range(self._descriptor, offset, size_bytes)
 
     def append(self, data: bytes) -> None:
@@ -49,9 +58,8 @@ class LocalFile:
                 raise
             # The kernel reads a page before it changes a part of it, so an unreadable one is replaced whole.
             start, end = offset - offset % mmap.PAGESIZE, offset + len(data)
-            self._write_range(
-                start, self.read(start, offset - start) + data + self.read(end, -end % mmap.PAGESIZE)
-            )
+            prefix = self.read_with_zero_fill(start, offset - start)
+            self._write_range(start, prefix + data + self.read_with_zero_fill(end, -end % mmap.PAGESIZE))
 
     def _write_range(self, offset: int, data: bytes) -> None:
         written_bytes = os.pwrite(self._descriptor, data, offset)

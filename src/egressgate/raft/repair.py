@@ -1,7 +1,8 @@
 """Finding damaged entries, and replacing them in place with a peer's copy.
 
 An entry is given up only when every other member has answered that it has no intact copy. So the group
-survives damage on every member at once, provided that each entry is intact on one of them.
+survives damage on every member at once, provided that each entry is intact on one of them. An entry that
+a disk cannot read may be intact, so it is never given up.
 """
 
 import contextlib
@@ -42,26 +43,36 @@ class LogRepairer:
     async def repair_entry(self, index: int) -> bool:
         """Return whether the entry at `index` needs no more repair, or `False` if it must be discarded.
 
-        Raises `UnavailableError` if a later attempt may succeed.
+        Raises `UnavailableError` if a later attempt may succeed, and `OSError` for an unreadable entry
+        that no other member has.
         """
         if index > self._get_last_stored_index():
             return True
         try:
-            position = self._log_file.read_position(index)
+            target = self._log_file.find_repair_range(index)
         except DamagedEntryError:
             return False  # Both copies of its identity are damaged, so no peer's entry could be checked.
-        entry, failures = await self._fetch_first_copy(position)
-        if index > self._get_last_stored_index() or self._log_file.read_position(index) != position:
+        entries = []
+        for slot in target.slots:
+            entry, failures = await self._fetch_first_copy(slot.position)
+            if entry is None:
+                break
+            entries.append(entry)
+        last = target.slots[-1].position
+        if (
+            last.log_index > self._get_last_stored_index()
+            or self._log_file.read_position(last.log_index) != last
+        ):
             return True  # A leader has replaced it meanwhile.
-        if entry is not None:
-            await self._log_file.repair_entry(entry)
+        if len(entries) == len(target.slots):
+            await self._log_file.repair_range(target, entries)
             self.repaired_count += 1
             return True
         if failures:
             raise UnavailableError(f"no member supplied an intact copy of entry {index}: {failures}")
-        # It never committed, or most members have lost it. In that case no verified majority remains, and
-        # the next leader's rollback check halts the log.
-        return False
+        # A damaged one never committed, or most members have lost it. In that case no verified majority
+        # remains, and the next leader's rollback check halts the log.
+        return self._log_file.is_entry_intact(index)
 
     def _get_last_stored_index(self) -> int:
         return min(self._replica.log.durable_index, self._log_file.last.log_index)
@@ -92,7 +103,7 @@ class LogRepairer:
         return copy, None if len(answers.replies) == len(peers) else answers.describe_errors()
 
     async def _serve_entry(self, _sender_id: int, request: bytes) -> bytes:
-        """Return the requested entry, or nothing if this log has no intact copy."""
+        """Return the requested entry, or nothing if this log is known to have no intact copy."""
         if len(request) != REPAIR_REQUEST.size:
             raise FormatError(f"a repair request has {len(request)} bytes, expected {REPAIR_REQUEST.size}")
         index, digest = REPAIR_REQUEST.unpack(request)
@@ -101,5 +112,10 @@ class LogRepairer:
         log = self._replica.log
         with contextlib.suppress(DamagedEntryError):
             if index and log.contains_prefix(index, digest):
-                return log.get_entries(index, index)[0].encoded
+                with contextlib.suppress(DamagedEntryError):
+                    return log.get_entries(index, index)[0].encoded
+                with contextlib.suppress(OSError):
+                    if not self._log_file.is_entry_intact(index):
+                        return b""
+                raise UnavailableError(f"the disk failed to read entry {index}")
         return b""

@@ -69,7 +69,7 @@ class VoteFile:
         links = []
         for offset in (0, SLOT_SIZE_BYTES):
             try:
-                slot = unseal(self._file.read(offset, SLOT_SIZE_BYTES))
+                slot = unseal(self._file.read_with_zero_fill(offset, SLOT_SIZE_BYTES))
             except CorruptStateError:
                 continue
             magic, version, sequence, previous_digest, *vote = _SLOT.unpack_from(slot)

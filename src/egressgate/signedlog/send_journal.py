@@ -44,7 +44,7 @@ class SendJournal:
         if self._file.get_size_bytes() == 0:
             text = b"egressgate-send-journal/v1 %s" % random_source.randbytes(16).hex().encode()
             self._file.append(b"%s %08x\n" % (text, zlib.crc32(text)))
-        header = _HEADER_PATTERN.match(self._file.read(0, _EDGE_SIZE_BYTES))
+        header = _HEADER_PATTERN.match(self._file.read_with_zero_fill(0, _EDGE_SIZE_BYTES))
         if header and zlib.crc32(header[1]) != int(header[4], 16):
             header = None
         if header and header[2] != b"1":
@@ -114,7 +114,7 @@ class SendJournal:
 
     def read_page(self, offset: int) -> JournalReply:
         offset = min(offset, self._file.get_size_bytes())
-        data = self._file.read(offset, PAGE_SIZE_BYTES)
+        data = self._file.read_with_zero_fill(offset, PAGE_SIZE_BYTES)
         if data and self._splits_record(offset, data):
             # The journal has shrunk, and has grown beyond `offset` again.
             return JournalReply(journal_id=self._journal_id, records=[], next_offset=0)
@@ -128,7 +128,7 @@ class SendJournal:
     def _splits_record(self, offset: int, data: bytes) -> bool:
         """Return whether `offset`, at which `data` was read, is inside a valid line."""
         start = max(0, offset - _EDGE_SIZE_BYTES)
-        prefix = self._file.read(start, offset - start).rpartition(b"\n")[2]
+        prefix = self._file.read_with_zero_fill(start, offset - start).rpartition(b"\n")[2]
         return bool(prefix and _parse_lines(prefix + data.partition(b"\n")[0]))
 
 

@@ -57,20 +57,16 @@ def read_checksummed_range(descriptor: int, offset: int, size_bytes: int) -> byt
     return bytes(content)
 
 
-def read_checksummed_file(path: Path) -> bytes:
-    """Read all of `path` with `read_checksummed_range`. An absent file is empty."""
-    if not path.exists():
-        return b""
-    with path.open("rb") as file:
-        return read_checksummed_range(file.fileno(), 0, os.fstat(file.fileno()).st_size)
+def read_optional_file(path: Path) -> bytes:
+    """Read all of `path`. An absent file is empty."""
+    return path.read_bytes() if path.exists() else b""
 
 
 def _require_readable_device(descriptor: int, file_size_bytes: int) -> None:
-    if file_size_bytes > mmap.PAGESIZE:
-        os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)  # A cached page is always readable.
-        offsets = (0, file_size_bytes // 2, file_size_bytes - 1)
-        if not any(_read_unless_unreadable(descriptor, offset, 1) for offset in offsets):
-            raise OSError(errno.EIO, os.strerror(errno.EIO))
+    os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)  # A cached page is always readable.
+    offsets = (0, file_size_bytes // 2, file_size_bytes - 1)
+    if not any(_read_unless_unreadable(descriptor, offset, 1) for offset in offsets):
+        raise OSError(errno.EIO, os.strerror(errno.EIO))
 
 
 def _read_unless_unreadable(descriptor: int, offset: int, size_bytes: int) -> bytes | None:

@@ -11,7 +11,7 @@ from pathlib import Path
 import msgspec
 
 from egressgate.errors import InputError, UpgradeNeededError
-from egressgate.storage.files import read_checksummed_file, write_file
+from egressgate.storage.files import read_optional_file, write_file
 
 IDENTITY_FILE_NAME = "identity"
 IDENTITY_FORMAT = 1
@@ -73,7 +73,7 @@ def _encode_line(body: bytes) -> bytes:
 
 def _read_identity(path: Path) -> GroupIdentity | None:
     """Return None if the file is absent or damaged. The directory's content then decides."""
-    line = read_checksummed_file(path)
+    line = read_optional_file(path)
     body = line.partition(b" ")[2][:-1]
     if line != _encode_line(body):
         return None

@@ -10,12 +10,18 @@ class File(Protocol):
     def get_size_bytes(self) -> int: ...
 
     def read(self, offset: int, size_bytes: int) -> bytes:
-        """Return up to `size_bytes` bytes; fewer at the end of the file. An unreadable page gives zeros."""
+        """Return up to `size_bytes` bytes; fewer at the end of the file. An unreadable page raises."""
+
+    def read_with_zero_fill(self, offset: int, size_bytes: int) -> bytes:
+        """Like `read`, with zeros for an unreadable page, which the caller's checksums report as damage.
+
+        The page may become readable again, so the result must never justify discarding data.
+        """
 
     def append(self, data: bytes) -> None: ...
 
     def overwrite(self, offset: int, data: bytes) -> None:
-        """Replace bytes in place. `offset + len(data)` must not exceed the size of the file."""
+        """Replace bytes within the size of the file. The rest of an unreadable page becomes zeros."""
 
     def truncate(self, size_bytes: int) -> None: ...
 

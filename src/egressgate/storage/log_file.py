@@ -3,8 +3,11 @@
 A slot is written only after its entry is durable. That separates the two kinds of bad entry: one with a
 slot is damaged, and is repaired in place from a peer; one past the last slot is a torn tail, and is removed.
 A slot also holds a second copy of the entry's identity, so a repair knows exactly which bytes it needs.
+
+An entry that the disk cannot read is repaired too, but never removed: the read error may be transient.
 """
 
+import mmap
 import struct
 
 import msgspec
@@ -44,6 +47,12 @@ class Slot(msgspec.Struct, frozen=True, gc=False):
         return seal(
             _SLOT.pack(position.log_index, position.term, position.digest, self.start_offset, self.end_offset)
         )
+
+
+class RepairRange(msgspec.Struct, frozen=True):
+    start_offset: int
+    end_offset: int
+    slots: list[Slot]  # Of the consecutive entries that overlap the range.
 
 
 _EMPTY_LOG_SLOT = Slot(EMPTY_LOG_POSITION, 0, 0)
@@ -98,7 +107,7 @@ class LogFile:
         """Return one batch, each entry verified against its digest and its slot."""
         slots = self._read_batch_slots(first_index, last_index)
         base_offset = slots[0].start_offset
-        content = self._entry_file.read(base_offset, slots[-1].end_offset - base_offset)
+        content = self._entry_file.read_with_zero_fill(base_offset, slots[-1].end_offset - base_offset)
         return [
             _decode_stored_entry(
                 content[slot.start_offset - base_offset : slot.end_offset - base_offset], slot
@@ -146,14 +155,35 @@ class LogFile:
             self._entry_file.truncate(self.size_bytes)
             await self._entry_file.sync()
 
-    async def repair_entry(self, entry: RaftEntry) -> None:
-        """Overwrite the stored copy of `entry`, unless the log no longer holds it."""
-        index = entry.position.log_index
-        if index <= self.last.log_index and (slot := self._read_slot(index)).position == entry.position:
-            # A file that was cut short must first regain its size.
-            self._entry_file.append(bytes(max(0, slot.end_offset - self._entry_file.get_size_bytes())))
-            self._entry_file.overwrite(slot.start_offset, entry.encoded)
-            await self._entry_file.sync()
+    def is_entry_intact(self, index: int) -> bool:
+        """Check the stored entry at `index`, or raise `OSError` if the disk cannot read it."""
+        return self._is_entry_intact(self._read_slot(index))
+
+    def find_repair_range(self, index: int) -> RepairRange:
+        """Return the range of the entry at `index`. An unreadable page can only be replaced whole."""
+        slots = [slot := self._read_slot(index)]
+        start_offset, end_offset = slot.start_offset, slot.end_offset
+        try:
+            self._entry_file.read(start_offset, end_offset - start_offset)
+        except OSError:
+            start_offset -= start_offset % mmap.PAGESIZE
+            end_offset = min(end_offset + -end_offset % mmap.PAGESIZE, self.size_bytes)
+        while slots[0].start_offset > start_offset:
+            slots.insert(0, self._read_slot(slots[0].position.log_index - 1))
+        while slots[-1].end_offset < end_offset:
+            slots.append(self._read_slot(slots[-1].position.log_index + 1))
+        return RepairRange(start_offset, end_offset, slots)
+
+    async def repair_range(self, target: RepairRange, entries: list[RaftEntry]) -> None:
+        """Overwrite `target` from the `entries` of its slots, which the log must still hold."""
+        base_offset = target.slots[0].start_offset
+        content = b"".join(entry.encoded for entry in entries)
+        # A file that was cut short must first regain its size.
+        self._entry_file.append(bytes(max(0, target.end_offset - self._entry_file.get_size_bytes())))
+        self._entry_file.overwrite(
+            target.start_offset, content[target.start_offset - base_offset : target.end_offset - base_offset]
+        )
+        await self._entry_file.sync()
 
     def _set_last_slot(self, slot: Slot) -> None:
         self._last_slot = slot
@@ -165,12 +195,17 @@ class LogFile:
 
     def _find_last_intact_slot(self) -> Slot:
         for index in range(self._index_file.get_size_bytes() // SLOT_SIZE_BYTES, 0, -1):
-            slot = self._read_stored_slot(index)
-            if slot is not None:
-                entry = self._scan_entry(slot.start_offset)
-                if entry is not None and entry.position == slot.position:
-                    return slot
+            if (slot := self._read_stored_slot(index)) is not None:
+                try:
+                    if self._is_entry_intact(slot):
+                        return slot
+                except OSError:
+                    return slot  # Its slot shows that the unreadable entry was durable.
         return _EMPTY_LOG_SLOT
+
+    def _is_entry_intact(self, slot: Slot) -> bool:
+        entry = self._scan_entry(slot.start_offset)
+        return entry is not None and entry.position == slot.position
 
     def _scan_entry(self, offset: int) -> RaftEntry | None:
         try:
@@ -186,7 +221,8 @@ class LogFile:
     def _read_stored_slot(self, index: int) -> Slot | None:
         if index == 0:
             return _EMPTY_LOG_SLOT
-        return _decode_slot(self._index_file.read((index - 1) * SLOT_SIZE_BYTES, SLOT_SIZE_BYTES), index)
+        encoded = self._index_file.read_with_zero_fill((index - 1) * SLOT_SIZE_BYTES, SLOT_SIZE_BYTES)
+        return _decode_slot(encoded, index)
 
     def _read_slot(self, index: int) -> Slot:
         """Return the slot of `index`. Damaged slots are derived again from the nearest intact one."""
@@ -207,7 +243,9 @@ class LogFile:
         further_count = min(last_index - first_index, MAX_BATCH_ENTRY_COUNT - 1)
         if further_count == 0:
             return slots
-        content = self._index_file.read(first_index * SLOT_SIZE_BYTES, further_count * SLOT_SIZE_BYTES)
+        content = self._index_file.read_with_zero_fill(
+            first_index * SLOT_SIZE_BYTES, further_count * SLOT_SIZE_BYTES
+        )
         for offset in range(0, len(content), SLOT_SIZE_BYTES):
             slot = _decode_slot(content[offset : offset + SLOT_SIZE_BYTES], first_index + len(slots))
             if slot is None or slot.end_offset - slots[0].start_offset > MAX_BATCH_SIZE_BYTES:

@@ -20,7 +20,7 @@ import msgspec
 from egressgate.errors import UnavailableError, UpgradeNeededError
 from egressgate.ledger.chain import RosterNotes
 from egressgate.node.environment import Environment
-from egressgate.storage.files import read_checksummed_file
+from egressgate.storage.files import read_optional_file
 from egressgate.storage.interfaces import File
 
 STATE_FILE_NAME = "witness.jsonl"
@@ -201,7 +201,7 @@ class WitnessStore:
 
 def read_stored_records(directory: Path) -> list[Record]:
     """Return the current intact records in a data directory, without changing it."""
-    lines = read_checksummed_file(directory / STATE_FILE_NAME).splitlines(keepends=True)
+    lines = read_optional_file(directory / STATE_FILE_NAME).splitlines(keepends=True)
     return list({_get_key(record): record for record in filter(None, map(_decode_line, lines))}.values())
 
 

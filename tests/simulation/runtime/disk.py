@@ -2,6 +2,7 @@
 
 import asyncio
 import errno
+import mmap
 import random
 import sqlite3
 from collections.abc import Awaitable, Callable
@@ -16,6 +17,11 @@ class StoredFile:
     durable: bytearray = field(default_factory=bytearray)
     unsynced: list[tuple[int, bytes | None]] = field(default_factory=list)  # `None` truncates at the offset.
     synced_count: int = 0
+    unreadable_offsets: set[int] = field(default_factory=set)  # Of pages, until they are overwritten.
+
+    def list_unreadable_ranges(self, offset: int, size_bytes: int) -> list[tuple[int, int]]:
+        ranges = [(start, min(start + mmap.PAGESIZE, len(self.content))) for start in self.unreadable_offsets]
+        return [(start, end) for start, end in ranges if max(start, offset) < min(end, offset + size_bytes)]
 
     def write(self, offset: int, data: bytes | None) -> None:
         _apply_write(self.content, offset, data)
@@ -68,7 +74,15 @@ class FakeFile:
         return len(self._stored.content)
 
     def read(self, offset: int, size_bytes: int) -> bytes:
-        data = bytes(self._stored.content[offset : offset + size_bytes])
+        if self._stored.list_unreadable_ranges(offset, size_bytes):
+            raise OSError(errno.EIO, "simulated unreadable page")
+        return self.read_with_zero_fill(offset, size_bytes)
+
+    def read_with_zero_fill(self, offset: int, size_bytes: int) -> bytes:
+        content = self._stored.content
+        for start, end in self._stored.list_unreadable_ranges(offset, size_bytes):
+            content = content[:start] + bytes(end - start) + content[end:]
+        data = bytes(content[offset : offset + size_bytes])
         self._disk.drive.read_size_bytes += len(data)
         return data
 
@@ -81,6 +95,9 @@ class FakeFile:
 
     def overwrite(self, offset: int, data: bytes) -> None:
         assert offset + len(data) <= len(self._stored.content)
+        for start, end in self._stored.list_unreadable_ranges(offset, len(data)):
+            self._stored.unreadable_offsets.remove(start)
+            self._write(start, bytes(end - start))
         self._write(offset, data)
 
     def truncate(self, size_bytes: int) -> None:

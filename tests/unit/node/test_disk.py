@@ -2,14 +2,20 @@ import asyncio
 import errno
 import mmap
 import os
+import random
 import sqlite3
+from contextlib import closing
 from pathlib import Path
 
 import pytest
 
+from egressgate.api.gate import SendRecord
 from egressgate.errors import InputError
 from egressgate.node import disk as disk_module
 from egressgate.node.disk import find_file_system_type, open_disk
+from egressgate.signedlog.send_journal import JOURNAL_FILE_NAME, SendJournal
+from egressgate.witness.store import LogRecord, WitnessStore
+from tests.unit.witness.fleet import build_environment
 
 
 @pytest.fixture
@@ -89,7 +95,9 @@ def test_unreadable_page_reads_as_zeros_and_can_be_repaired(disk, monkeypatch):
     file, page = disk.open_file("log"), b"a" * mmap.PAGESIZE
     file.append(3 * page)
     inject_unreadable_pages(monkeypatch, {1})
-    assert file.read(1, 4 * len(page)) == page[1:] + bytes(len(page)) + page
+    with pytest.raises(OSError, match="Input/output error"):
+        file.read(1, 4 * len(page))
+    assert file.read_with_zero_fill(1, 4 * len(page)) == page[1:] + bytes(len(page)) + page
     file.overwrite(len(page) + 1, b"b")
     assert file.read(len(page) - 1, 4) == b"a\0b\0"
     file.close()
@@ -108,12 +116,13 @@ def test_append_to_an_unreadable_page_fails_and_keeps_its_content(disk, monkeypa
     file.close()
 
 
-def test_unreadable_device_is_not_reported_as_damage(disk, monkeypatch):
+@pytest.mark.parametrize("page_count", [1, 3])
+def test_unreadable_device_is_not_reported_as_damage(disk, monkeypatch, page_count):
     file = disk.open_file("log")
-    file.append(b"a" * 3 * mmap.PAGESIZE)
+    file.append(b"a" * page_count * mmap.PAGESIZE)
     inject_unreadable_pages(monkeypatch, {0, 1, 2})
     with pytest.raises(OSError, match="Input/output error"):
-        file.read(0, 1)
+        file.read_with_zero_fill(0, 1)
     file.close()
 
 
@@ -123,7 +132,7 @@ def test_cached_page_does_not_hide_an_unreadable_device(disk, monkeypatch):
     inject_unreadable_pages(monkeypatch, uncached_indexes := {0, 1})
     monkeypatch.setattr(os, "posix_fadvise", lambda *_: uncached_indexes.add(2))
     with pytest.raises(OSError, match="Input/output error"):
-        file.read(0, 1)
+        file.read_with_zero_fill(0, 1)
     file.close()
 
 
@@ -132,8 +141,36 @@ def test_device_fault_that_ends_before_the_samples_are_read_gives_no_zeros(disk,
     file.append(b"a" * 3 * mmap.PAGESIZE)
     inject_unreadable_pages(monkeypatch, page_indexes := {0, 1, 2})
     monkeypatch.setattr(os, "posix_fadvise", lambda *_: page_indexes.clear())
-    assert file.read(0, 1) == b"a"
+    assert file.read_with_zero_fill(0, 1) == b"a"
     file.close()
+
+
+def test_witness_keeps_records_that_are_briefly_unreadable(disk, monkeypatch):
+    disk.operation_count = 0
+    store = WitnessStore(build_environment(disk))
+    records = [LogRecord(origin=f"log-{index}", cosigned="a" * mmap.PAGESIZE) for index in range(3)]
+
+    async def run_test():
+        for record in records:
+            store.put_record(record)
+        await store.load_records()  # It writes a snapshot.
+        inject_unreadable_pages(monkeypatch, {1})
+        with pytest.raises(OSError, match="Input/output error"):
+            await WitnessStore(build_environment(disk)).load_records()
+        monkeypatch.undo()
+        assert await WitnessStore(build_environment(disk)).load_records() == records
+
+    asyncio.run(run_test())
+
+
+@pytest.mark.xfail(strict=True, raises=OSError, reason="a lasting read error looks like a transient one")
+def test_send_journal_opens_with_an_unreadable_last_page(disk, monkeypatch):
+    with closing(disk.open_file(JOURNAL_FILE_NAME)) as file:
+        file.append(b"\n" * (3 * mmap.PAGESIZE + 1))
+    inject_unreadable_pages(monkeypatch, {3})
+    journal = SendJournal(disk, random.Random(0))
+    journal.record_request(record := SendRecord(0, 0, "url", 1, b"", 0))
+    assert journal.read_page(0).records == [record]
 
 
 def test_corrupt_database_can_be_deleted_and_recreated(disk, tmp_path):

@@ -1,6 +1,7 @@
 """Restarts, reboots, old and empty disks, and damaged files, in virtual time."""
 
 import asyncio
+import mmap
 
 import pytest
 
@@ -172,6 +173,44 @@ async def test_record_damaged_on_every_member_ends_the_log_with_a_weak_quorum_an
     for host in group.hosts:
         copy = host.drive.files[f"{ENTRY_FILE_NAME}.damaged-{kept_indexes[-1] + 1}"]
         assert all(record in copy.content for record in RECORDS[6:])
+
+
+async def create_group_with_unreadable_page(page_index: int, member_ids: list[int]) -> RaftGroup:
+    """The log has three pages, and several records in each."""
+    group = RaftGroup()
+    await group.start_members()
+    while len(group.hosts[0].drive.files[ENTRY_FILE_NAME].content) < 2.5 * mmap.PAGESIZE:
+        await group.commit_records(b"%0200d" % len(group.history))
+    await group.wait_for_convergence()
+    for member_id in member_ids:
+        group.hosts[member_id].drive.files[ENTRY_FILE_NAME].unreadable_offsets.add(page_index * mmap.PAGESIZE)
+    return group
+
+
+@pytest.mark.parametrize("page_index", [1, 2])
+async def test_page_that_is_briefly_unreadable_on_every_member_loses_nothing(page_index: int) -> None:
+    group = await create_group_with_unreadable_page(page_index, [0, 1, 2])
+    history = dict(group.history)
+    for host in group.hosts:
+        host.start_process()
+    await asyncio.sleep(60)
+    for host in group.hosts:
+        host.drive.files[ENTRY_FILE_NAME].unreadable_offsets.clear()
+        assert all(record in host.drive.files[ENTRY_FILE_NAME].content for record in history.values())
+    await asyncio.sleep(60)
+    await group.wait_for_convergence()
+    assert {index: group.nodes[0].read_record(index) for index in history} == history
+
+
+@pytest.mark.parametrize("page_index", [1, 2])
+async def test_one_write_repairs_all_records_of_an_unreadable_page(page_index: int) -> None:
+    group = await create_group_with_unreadable_page(page_index, [1])
+    stored, contents = group.hosts[1].drive.files[ENTRY_FILE_NAME], []
+    group.hosts[1].drive.observe_sync = lambda _: contents.append(bytes(stored.durable))
+    group.hosts[1].start_process()
+    await wait_until(lambda: not stored.unreadable_offsets, timeout_seconds=60)
+    await group.wait_for_convergence()
+    assert all(content.startswith(contents[0]) for content in contents) and have_identical_logs(group)
 
 
 async def test_damaged_record_that_no_other_member_holds_is_discarded():
