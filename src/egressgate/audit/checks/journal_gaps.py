@@ -37,8 +37,10 @@ class JournalGaps:
         statements = [statement for statement in statements if statement.origin == chain.enrolment.origin]
         gaps = [
             (
-                f"the send journal of replica {member_id} has lost records, was replaced, or names entries "
-                f"that a restore has lost (gap count {state.gap_count})",
+                f"the send journal of replica {member_id} has lost records, or was replaced "
+                f"(gap count {state.gap_count})"
+                + ", or names entries that the gate has lost"
+                * state.has_lost_tree,
                 [each for each in statements if (state.journal_id, state.gap_count) in each.gap_counts],
             )
             for member_id, state in enumerate(self.states)

@@ -65,6 +65,7 @@ class JournalState(msgspec.Struct, kw_only=True):
     approved_checkpoints: list[SendRecord] = []
     replica_notes: RosterNotes = ()  # The replica's chain at `offset`. Empty if the log has all of it.
     signed_trees: list[Tree] = []  # A replica majority signed them, and the copy does not have them.
+    has_lost_tree: bool = False  # Some of `gap_count` are checkpoints that the log has lost.
 
     def record_gap(self) -> None:
         self.gap_count += 1
@@ -245,6 +246,7 @@ class SendChecker:
         try:
             is_decided = is_justified or self._verify_record(state, record, path)
         except _LostTreeError:
+            state.has_lost_tree = True
             state.record_gap()
             return
         except VerificationError as error:
