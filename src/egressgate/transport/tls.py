@@ -12,6 +12,7 @@ from egressgate.storage.files import MAX_SETTINGS_FILE_SIZE_BYTES
 from egressgate.transport.config import KeyExchangeGroup, OutboundConfig, TlsConfig
 from egressgate.transport.interfaces import PeerIdentity
 from egressgate.transport.refusal_log import handshake_refusals
+from egressgate.transport.system_roots import read_system_roots
 
 
 class ReloadableContext(ssl.SSLContext):
@@ -74,10 +75,8 @@ def create_outbound_context(config: OutboundConfig) -> ssl.SSLContext:
         with _report_load_error(ca_file=config.ca_file):
             context.load_verify_locations(config.ca_file)
     else:
-        # load_default_certs would let SSL_CERT_FILE and SSL_CERT_DIR replace the roots.
-        paths = ssl.get_default_verify_paths()
-        root_file = paths.openssl_cafile if Path(paths.openssl_cafile).is_file() else None
-        context.load_verify_locations(root_file, paths.openssl_capath)
+        for certificate in read_system_roots():
+            context.load_verify_locations(cadata=certificate.decode("ascii"))
     return context
 
 

@@ -23,6 +23,7 @@ from egressgate.releaser.sources import store_urls
 from egressgate.releaser.sources.credentials import choose_aws_credentials
 from egressgate.releaser.sources.day_directories import DayDirectories
 from egressgate.releaser.sources.locations import resolve_location
+from egressgate.transport import system_roots
 from tests.support.object_store import StoreRequest, StoreResponse, serve_object_store
 from tests.unit.transport.support import Organisation
 
@@ -249,7 +250,7 @@ def test_system_bundle_is_trusted_without_openssl_paths(
     (bundle_path := tmp_path / "bundle.pem").write_text(invalid_text + tls.ca_file.read_text())
     paths = mock.Mock(openssl_cafile=tmp_path / "absent", openssl_capath=tmp_path / "absent")
     monkeypatch.setattr(ssl, "get_default_verify_paths", lambda: paths)
-    monkeypatch.setattr(store_urls, "_SYSTEM_BUNDLE_PATHS", (bundle_path,))
+    monkeypatch.setattr(system_roots, "_SYSTEM_BUNDLE_PATHS", (bundle_path,))
     with ThreadingHTTPServer(
         ("127.0.0.1", 0), partial(SimpleHTTPRequestHandler, directory=tmp_path)
     ) as https_server:

@@ -6,12 +6,10 @@ The client takes whatever the URL does not state from the store's usual environm
 import html
 import os
 import re
-import ssl
 import sys
 from collections.abc import Callable
-from contextlib import suppress
 from datetime import timedelta
-from functools import lru_cache, partial
+from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple
 from urllib.parse import quote, unquote, urlsplit
@@ -19,6 +17,7 @@ from urllib.parse import quote, unquote, urlsplit
 from obstore.store import AzureStore, GCSStore, S3Store
 
 from egressgate.releaser.sources import credentials
+from egressgate.transport.system_roots import read_system_roots
 
 Client = S3Store | GCSStore | AzureStore
 _Options = dict[str, str]  # Of a URL's query. Each function removes those that it has used.
@@ -31,13 +30,6 @@ _NO_TIMEOUT = timedelta(days=365)
 _NO_PROXY_OPTIONS = {"proxy_url": "http://127.0.0.1:0", "proxy_excludes": "*,0.0.0.0/0,::/0"}
 _METADATA_HOSTS = "169.254.0.0/16,fd00:ec2::/32,metadata.google.internal"
 _SIGNATURE_PARAMETER = re.compile(r"(?<=sig=)[^&\s]+")  # Of a SAS token, which can be from the environment.
-# Of Debian, Red Hat and SUSE. The OpenSSL paths of a conda or standalone Python need not lead to them.
-_SYSTEM_BUNDLE_PATHS = (
-    "/etc/ssl/certs/ca-certificates.crt",
-    "/etc/pki/ca-trust/extracted/pem/tls-ca-bundle.pem",
-    "/etc/ssl/ca-bundle.pem",
-)
-_PEM_CERTIFICATE = re.compile(rb"-----BEGIN CERTIFICATE-----[^-]+-----END CERTIFICATE-----")
 
 _AZURE_HOST_SUFFIXES = (".blob.core.windows.net", ".dfs.core.windows.net")
 _AZURE_CREDENTIAL_KINDS: dict[str, dict[str, Any]] = {
@@ -204,27 +196,9 @@ def _take_flag(options: _Options, name: str) -> bool:
     return value in ("true", "1")
 
 
-def _read_system_roots() -> list[bytes]:
-    defaults = ssl.get_default_verify_paths()
-    paths = list(map(Path, (*_SYSTEM_BUNDLE_PATHS, defaults.openssl_cafile)))
-    paths += Path(defaults.openssl_capath).glob("*.[0-9]")
-    return list(_split_bundle(b"".join(path.read_bytes() for path in paths if os.access(path, os.R_OK))))
-
-
-@lru_cache(maxsize=1)
-def _split_bundle(bundle: bytes) -> tuple[bytes, ...]:
-    """Omit each invalid certificate of `bundle`, because the client would reject all roots with it."""
-    context, roots = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT), []
-    for certificate in dict.fromkeys(_PEM_CERTIFICATE.findall(bundle)):
-        with suppress(ssl.SSLError, UnicodeDecodeError):
-            context.load_verify_locations(cadata=certificate.decode("ascii"))
-            roots.append(certificate)
-    return tuple(roots)
-
-
 def _take_connection_options(options: _Options) -> dict[str, Any]:
     """Name every root and proxy, because the client's defaults obey SSL_CERT_FILE and HTTPS_PROXY."""
-    roots = _read_system_roots()
+    roots = read_system_roots()
     if name := options.pop("tls_ca_file_path", ""):
         roots.append(Path(name).read_bytes())
     if directory := options.pop("tls_ca_dir_path", ""):
