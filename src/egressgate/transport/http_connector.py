@@ -92,6 +92,8 @@ class Handshake:
         # A saturated event loop learns late of a connection, so the kernel is asked.
         elif not any(read_transfer_state(each).acknowledged_bytes for each in self._sockets):
             timeout_seconds = route.acknowledgement_timeout_seconds or MIN_OVERDUE_SECONDS
+            if self._last_address_time > self._connect_time:  # The path is lost only if every address is.
+                timeout_seconds += self._last_address_time - self._connect_time
             loss_time = min(self._connect_time, route.silence_start_time) + timeout_seconds
             step = step if self._sockets else f"the name lookup (DNS) of {self._next_hop.host} did not finish"
         return RequestProgress(None, pending_step=step, is_in_handshake=is_accepted, loss_time=loss_time)

@@ -5,6 +5,7 @@ import contextlib
 import math
 import random
 import socket
+import ssl
 import threading
 from collections.abc import AsyncIterator
 from pathlib import Path
@@ -18,7 +19,7 @@ from cryptography.hazmat.primitives import hashes, serialization
 
 from egressgate.admin import doctor_checks
 from egressgate.errors import AuthorizationError, UnavailableError
-from egressgate.transport import http_connector, resolver
+from egressgate.transport import http_connector, resolver, system_roots
 from egressgate.transport.call_history import CallHistory, Candidate
 from egressgate.transport.calls import Attempt, run_call
 from egressgate.transport.certificates import create_authority
@@ -31,7 +32,7 @@ from egressgate.transport.router import Router
 from egressgate.transport.rpc import call_endpoint
 from egressgate.transport.sockets import create_listener, race_addresses, read_transfer_state
 from egressgate.transport.timing import MIN_OVERDUE_SECONDS
-from egressgate.transport.tls import create_server_context
+from egressgate.transport.tls import create_outbound_context, create_server_context
 from tests.unit.transport.support import ECHO, WAIT_TIMEOUT_SECONDS, Organisation, Text, echo_text, wait_until
 from tests.unit.transport.test_peer_network import drop_incoming_packets
 
@@ -298,6 +299,37 @@ def test_connect_that_succeeds_spares_one_that_has_a_further_address(
         uvloop.run(run())
 
 
+def test_straggler_whose_first_address_drops_packets_is_awaited(
+    organisation: Organisation, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def resolve_host(_: resolver.Resolver, host: str, port: int) -> list[resolver.SocketAddress]:
+        return [(listener.family, listener.getsockname()), (socket.AF_INET, ("127.0.0.1", port))]
+
+    async def run() -> None:
+        async def send_request(attempt: Attempt[str]) -> Text:
+            if attempt.target != url:
+                return Text("a")
+            return await call_endpoint(
+                attempt.bind_client(http), url, ECHO, Text("a"), attempt.timeout_seconds
+            )
+
+        async with serve_echo(organisation) as (http, url):
+            answers = await run_call(
+                CallHistory(random.Random(0)),
+                [Candidate("quorum"), Candidate(url)],
+                send_request,
+                WAIT_TIMEOUT_SECONDS,
+                fan_out="all",
+                straggler_seconds=WAIT_TIMEOUT_SECONDS,
+            )
+            assert answers.errors == {} and url in answers.replies
+
+    monkeypatch.setattr(resolver.Resolver, "resolve_host", resolve_host)
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        drop_incoming_packets(listener)
+        uvloop.run(run())
+
+
 @pytest.mark.parametrize("is_hello_acknowledged", [False, True])
 def test_connection_that_is_forgotten_in_its_handshake_is_replaced(
     organisation: Organisation, monkeypatch: pytest.MonkeyPatch, is_hello_acknowledged: bool
@@ -409,3 +441,13 @@ def test_request_uses_the_connection_that_was_opened_for_it(tmp_path: Path) -> N
                 assert (server.connections, server.spare_handshake) == ({handshake.task.result()}, None)
 
     uvloop.run(run())
+
+
+def test_outbound_context_has_the_system_roots_without_openssl_paths(
+    organisation: Organisation, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    paths = mock.Mock(openssl_cafile=tmp_path / "absent", openssl_capath=tmp_path / "absent")
+    monkeypatch.setattr(ssl, "get_default_verify_paths", lambda: paths)
+    monkeypatch.setattr(system_roots, "_SYSTEM_BUNDLE_PATHS", (path := organisation.issue_server().ca_file,))
+    roots = create_outbound_context(OutboundConfig()).get_ca_certs(binary_form=True)
+    assert roots == [ssl.PEM_cert_to_DER_cert(path.read_text())]
