@@ -194,16 +194,25 @@ def test_standard_witnesses_must_confirm_the_copy(site: FakeSite, fault: str) ->
     assert (report.verdict, report.is_site_log_current) == ("incomplete", False)
 
 
-def test_release_during_an_audit_with_standard_witnesses_is_read(site: FakeSite) -> None:
+@pytest.mark.parametrize("ahead_count", [1, 4])
+def test_release_during_an_audit_with_standard_witnesses_is_read(site: FakeSite, ahead_count: int) -> None:
     def release_once(_url: str, path: str) -> None:
         if path == "/add-checkpoint":
-            site.before_request = lambda *_: None
+            site.before_request, earlier_views = lambda *_: None, site.witnesses
             site.log_night()
+            site.witnesses[ahead_count:] = earlier_views[ahead_count:]
 
     use_standard_witnesses(site)
     site.before_request = release_once
     report = site.run_audit()
-    assert (report.verdict, len(report.releases)) == ("proven", 6)
+    assert (report.verdict, len(report.releases), report.warnings) == ("proven", 6, [])
+
+
+def test_standard_witness_that_stays_ahead_is_a_warning(site: FakeSite) -> None:
+    use_standard_witnesses(site)
+    witness_unserved_night(site, witness_count=1)
+    report = site.run_audit()
+    assert (report.verdict, list_checks(report.warnings)) == ("proven", ["witness-report"])
 
 
 @pytest.mark.parametrize(("night_count", "expected"), [(0, ["fork", "roster-fork"]), (1, ["roster-fork"])])

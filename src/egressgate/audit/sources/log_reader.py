@@ -1,6 +1,7 @@
 """Follows a log's own replicas, and compares what they serve with what provably exists."""
 
 import asyncio
+import math
 from abc import ABC, abstractmethod
 from collections.abc import Awaitable, Iterator
 from contextlib import contextmanager
@@ -13,7 +14,7 @@ from egressgate.audit.sources.peers import Peers, record_failure
 from egressgate.audit.sources.witness_reader import WitnessReports, compare_witnesses
 from egressgate.audit.store import AuditStore
 from egressgate.errors import UnavailableError
-from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, draw_backoff_seconds
+from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, STRAGGLER_SECONDS, draw_backoff_seconds
 
 Head = TypeVar("Head")
 
@@ -99,10 +100,15 @@ class LogReader(ABC, Generic[Copy, Head]):
                 return
         await self._apply_head(head, timeout_seconds)
 
-    async def wait_for_position(self, position: Position, timeout_seconds: float) -> None:
-        """Refresh until the replicas serve `position` or lose their quorum, for up to `timeout_seconds`."""
+    async def wait_for_position(
+        self, position: Position, timeout_seconds: float, max_wait_seconds: float = math.inf
+    ) -> None:
+        """Refresh until the replicas serve `position` or lose their quorum, for up to `timeout_seconds`.
+
+        `max_wait_seconds` shortens that time, but not the timeout of each request.
+        """
         loop = asyncio.get_running_loop()
-        deadline = loop.time() + timeout_seconds
+        deadline = loop.time() + min(timeout_seconds, max_wait_seconds)
         failure_count = 0
         while self._served < position and self.has_quorum and not self._is_unreadable():
             if failure_count:
@@ -125,6 +131,11 @@ class LogReader(ABC, Generic[Copy, Head]):
         elif reports is not None and (size := reports.find_claimed_size()):
             position = max(self._target, (reports.roster.generation, size))
             await self.wait_for_position(position, timeout_seconds)
+        if reports is not None and (size := reports.find_largest_claim()):
+            # A new checkpoint may have reached only a minority, whose unsigned claim gets a short wait.
+            await self.wait_for_position(
+                (reports.roster.generation, size), timeout_seconds, STRAGGLER_SECONDS
+            )
         # The copy has grown since the first comparison, so more of the checkpoints can now be checked.
         self._target = min(self._target, self._compare_witnesses(reports))
 

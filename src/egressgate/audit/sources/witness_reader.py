@@ -45,6 +45,9 @@ class WitnessReports:
                 return size
         return 0
 
+    def find_largest_claim(self) -> int:
+        return max((reply for reply in self.replies if isinstance(reply, int)), default=0)
+
     def find_median_time(self) -> int | None:
         """Return the median time of the reports' valid cosignatures, which one faulty witness cannot set."""
         times: list[int] = []
