@@ -6,9 +6,15 @@
 
 **Cause.** The backup held the marker of services that have never started, and a model log without a quorum seemed to confirm it.
 
-**Fix.** Every check of the registry against the services removes the marker. Any one replica of the model log or of the first shard that answers also outweighs it. If that backup is restored while all of them are down, it cannot be told from a new vendor; the command then warns, and `rebuild-registry` later resolves a shared slot.
+**Fix.** Every check of the registry against the services removes the marker. Any one replica of the model log or of the first shard that answers also outweighs it. The marker also counts only while it has the change time that `vendor init` recorded beside it, which no file copy keeps.
+
+**Still open.** A disk snapshot keeps change times too. If it is restored while all services are down, every input equals a new vendor's, which may enrol sites before its
+services start. Only refusing that documented use would fix it. The same holds for a site that was enrolled that way, and that a restore loses before it has delivered. The command warns of
+such an enrolment, and `rebuild-registry` later resolves a shared slot.
 
 **Test.** `test_first_backup_does_not_let_the_registry_alone_choose_a_slot` in `tests/integration/test_registry_recovery.py`.
-`test_first_backup_assigns_no_slot_twice_while_all_services_are_down` is expected to fail.
+`test_first_backup_assigns_no_slot_twice_while_all_services_are_down`.
+`test_first_disk_snapshot_assigns_no_slot_twice_while_all_services_are_down` is expected to fail.
 
-**Cost.** An enrolment exits with 75 while a new vendor's services are only partly started.
+**Cost.** An enrolment exits with 75 while a new vendor's services are only partly started. It also needs them if 0.3.0 created the directory, or if that was
+copied or its owner or modes were changed.

@@ -15,9 +15,16 @@ from egressgate.owner.files import write_json_file
 from egressgate.provision.enrolment import EnrolmentRequest, verify_response
 from egressgate.provision.layout import SiteLayout
 from egressgate.provision.site import initialize_site, join_site
-from egressgate.provision.vendor import add_shard, enrol_site, enrol_sites, load_vendor_record
+from egressgate.provision.vendor import (
+    add_shard,
+    enrol_site,
+    enrol_sites,
+    load_vendor_record,
+    write_unstarted_marker,
+)
 from egressgate.transport.config import load_config
 from tests.integration.test_deployment_changes import BUDGET, SERVE_PROGRAM, allocate_addresses
+from tests.support.cluster import run_cli
 from tests.support.release_load import LOAD_PLAN
 from tests.support.site_log import PLAN_TOML, derive_key
 
@@ -72,10 +79,10 @@ def test_restored_directory_assigns_no_slot_twice(cluster, registry_directory):
 
 
 def test_first_backup_does_not_let_the_registry_alone_choose_a_slot(cluster):
-    (marker_file := cluster.directory / "vendor" / "services-not-started").touch()
+    write_unstarted_marker(directory := cluster.directory / "vendor")
     cluster.run_as("operator", "vendor", "rebuild-registry")
-    assert not marker_file.exists()
-    marker_file.touch()
+    assert not list(directory.glob("services-not-started*"))
+    write_unstarted_marker(directory)
     cluster.kill_nodes("model-log-0", "model-log-1")
     run_enrolment(cluster, REQUEST, "--timeout", 3, expected_exit_code=75)
     assert "late" not in read_slots(cluster)
@@ -150,12 +157,31 @@ def test_enrolment_avoids_an_unused_shard_that_does_not_reply(cluster):
     assert verify_response(response, vendor_key)[1].mirror.shard == "shard-0"
 
 
+def test_first_backup_assigns_no_slot_twice_while_all_services_are_down(tmp_path):
+    def enrol_named_site(name, expected_exit_code):
+        write_json_file(request_file := tmp_path / "request.json", replace(REQUEST, site=name))
+        options = ("--output", tmp_path / name, "--config", directory / "operator.toml", "--timeout", 1)
+        run_cli("vendor", "enrol", request_file, *options, expected_exit_code=expected_exit_code)
+
+    directory, addresses = tmp_path / "vendor", [each.format_socket(0) for each in allocate_addresses(10)]
+    groups = {"--witnesses": addresses[:4], "--shard": addresses[4:7], "--model-log": addresses[7:]}
+    options = (f"{option}={','.join(group)}" for option, group in groups.items())
+    run_cli("vendor", "init", "--dir", directory, "--name", "vendor.example", *options)
+    shutil.copytree(directory, tmp_path / "backup")
+    enrol_named_site("first", 0)
+    enrol_named_site("second", 0)
+    shutil.rmtree(directory)
+    shutil.copytree(tmp_path / "backup", directory)
+    enrol_named_site("third", 75)
+    assert not list(directory.glob("registry/*.enrolment"))
+
+
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="journal/bug-enrolment_reuses_slot_after_restore.md"
 )
-def test_first_backup_assigns_no_slot_twice_while_all_services_are_down(cluster, registry_directory):
+def test_first_disk_snapshot_assigns_no_slot_twice_while_all_services_are_down(cluster, registry_directory):
     cluster.stop_nodes()
-    (cluster.directory / "vendor" / "services-not-started").touch()
+    write_unstarted_marker(cluster.directory / "vendor")
     (registry_directory / "site-0001.enrolment").unlink()
     run_enrolment(cluster, REQUEST, "--timeout", 30, expected_exit_code=None)
     assert read_slots(cluster).get("late") != 1

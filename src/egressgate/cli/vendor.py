@@ -98,7 +98,7 @@ def initialize_vendor(
         enrolment_token_key=load_token_key(vendor_key_file) if vendor_key_file else None,
         owner_token_key=load_token_key(owner_key_file) if owner_key_file else None,
     ).vendor_key
-    write_file(directory / vendor.UNSTARTED_FILE_NAME, b"")
+    vendor.write_unstarted_marker(directory)
     nodes = {node.name: directory / node.directory_name for node in layout.list_nodes()}
     text = f"Created {len(nodes)} node directories in {directory}.\nPublish the vendor key: {vendor_key}"
     if public_url is not None:

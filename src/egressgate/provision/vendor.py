@@ -38,6 +38,8 @@ VENDOR_FILE_NAME = "vendor.json"
 OPERATOR_CONFIG_FILE_NAME = "operator.toml"
 # An empty file from `vendor init`, which the first check of the registry against the services removes.
 UNSTARTED_FILE_NAME = "services-not-started"
+# The change time of that file, which no copy of it has.
+UNSTARTED_CTIME_FILE_NAME = f"{UNSTARTED_FILE_NAME}.ctime"
 ORIGIN_SUFFIX_BYTES = 16
 
 ReserveSlot = Callable[[str, int], int]  # Takes a new origin and the lowest slot that may be free.
@@ -195,12 +197,29 @@ def repair_registry(
             lambda session: rebuild_registry(session, config, requires_unused_shards=requires_unused_shards),
             timeout_seconds,
         )
-        (config_file.parent / UNSTARTED_FILE_NAME).unlink(missing_ok=True)
+        for name in (UNSTARTED_FILE_NAME, UNSTARTED_CTIME_FILE_NAME):
+            (config_file.parent / name).unlink(missing_ok=True)
     return repair
 
 
+def write_unstarted_marker(directory: Path) -> None:
+    write_file(directory / UNSTARTED_FILE_NAME, b"")
+    write_file(directory / UNSTARTED_CTIME_FILE_NAME, _read_marker_ctime(directory))
+
+
+def _read_marker_ctime(directory: Path) -> bytes:
+    return b"%d\n" % (directory / UNSTARTED_FILE_NAME).stat().st_ctime_ns
+
+
+def _has_original_marker(directory: Path) -> bool:
+    """A copy of the marker, as from a backup, says nothing of the enrolments since it was made."""
+    with contextlib.suppress(FileNotFoundError):
+        return (directory / UNSTARTED_CTIME_FILE_NAME).read_bytes() == _read_marker_ctime(directory)
+    return False
+
+
 def _have_services_started(config_file: Path, timeout_seconds: float) -> bool:
-    """A restored backup can have the marker too, so one replica that answers outweighs it."""
+    """A disk snapshot restores the original marker, so one replica that answers outweighs it."""
 
     async def is_listening(session: Session, url: str) -> bool:
         with contextlib.suppress(UnavailableError):
@@ -215,9 +234,7 @@ def _have_services_started(config_file: Path, timeout_seconds: float) -> bool:
         urls = (*config.model_log_urls, *config.shards[0].urls)
         return any(await asyncio.gather(*(is_listening(session, url) for url in urls)))
 
-    return not (config_file.parent / UNSTARTED_FILE_NAME).exists() or run_operation(
-        config_file, probe_replicas
-    )
+    return not _has_original_marker(config_file.parent) or run_operation(config_file, probe_replicas)
 
 
 def enrol_sites(
