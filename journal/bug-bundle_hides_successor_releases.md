@@ -7,10 +7,12 @@ successor's releases.
 
 **Cause.** `/v1/report` cosigned the last checkpoint of an ended generation with the present time.
 
-**Fix.** A witness reports an ended generation with its stored cosignature.
+**Fix.** A witness reports an ended generation with its stored cosignature. That left standard witnesses, those of 0.3.0, and any that a successor or an
+override has replaced without their knowledge. A verifier cannot tell these from others, so a bundle's `witnessed_at` is now the latest time that a replica
+majority signed too. The witnesses' own time is the new field `cosigned_at`. Nothing signed can exclude a successor between the two times.
 
 **Test.** `tests/unit/witness/test_service.py`, in the test of a successor log.
-`test_renewed_cosignatures_of_an_ended_log_cannot_hide_its_successor` is expected to fail.
+`test_renewed_cosignatures_of_an_ended_log_cannot_hide_its_successor`.
 
-**Cost.** None. A quorum of witnesses of 0.3.0 still renews those cosignatures, and so does a standard witness until its operator removes the ended
-log.
+**Cost.** A bundle's `witnessed_at` is usually the time of the last entry, not that of the export. `model_witnessed_at` is unchanged, so it does not
+exclude an override of the model log's witnesses.

@@ -16,13 +16,13 @@ from egressgate.audit.checks.fork_evidence import (
     ForkEvidence,
     verify_evidence,
 )
-from egressgate.audit.checks.log_copy import create_site_history
+from egressgate.audit.checks.log_copy import SiteCopy, create_site_history
 from egressgate.audit.checks.periods import assess_lifetime_cap, assess_recoveries
 from egressgate.audit.checks.receipts import ReceiptIndex
 from egressgate.audit.checks.usage import assess_usage, convert_to_leaf, create_model_history
 from egressgate.audit.findings import Assessment, Coverage, Finding
 from egressgate.audit.reports.builder import VerifiedRecords, build_report, summarize_findings
-from egressgate.audit.reports.report import AuditReport
+from egressgate.audit.reports.report import AuditReport, convert_to_datetime
 from egressgate.audit.reports.warnings import assess_conditions
 from egressgate.errors import FormatError, InputError, UpgradeNeededError, VerificationError
 from egressgate.ledger.canonical import decode_canonical
@@ -31,7 +31,7 @@ from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.statement import SignedStatement, parse_statement
 from egressgate.lineage.site_lineage import LineageItem
 from egressgate.tlog.keys import parse_verifier_key
-from egressgate.tlog.note import verify_signatures
+from egressgate.tlog.note import parse_note, verify_signatures
 
 BLOCK_SIZE_BYTES = 2**16
 _TRUNCATION_HINT = "; the file is probably truncated"
@@ -87,6 +87,15 @@ def _create_unknown_verdict() -> records.VerdictRecord:
         "a bundle of format 1 does not state whether its audit was complete, so either log may have had more"
     )
     return records.VerdictRecord([], [], [], [Finding("no-verdict", detail)], Coverage())
+
+
+def _read_proven_time(log: SiteCopy) -> int:
+    """Return the latest time that both quorums signed.
+
+    Witnesses that know nothing of a successor log or an override renew their cosignatures for anyone.
+    """
+    roster = log.state.chain.roster
+    return roster.find_reached_time(roster.read_cosignatures(parse_note(log.checkpoint)))
 
 
 class _BundleVerifier:
@@ -145,7 +154,9 @@ class _BundleVerifier:
         assessment.violations += forks
         if verdicts:
             assessment.require_coverage(verdict.coverage)
-        return build_report(self._records, assessment, verdict.coverage, traffic=None)
+        report = build_report(self._records, assessment, verdict.coverage, traffic=None)
+        proven_time = _read_proven_time(site.copies[report.generation])
+        return msgspec.structs.replace(report, witnessed_at=convert_to_datetime(proven_time))
 
     def verify_digest(self) -> None:
         """Skip the remaining records, and check that the seal states the digest of the file."""

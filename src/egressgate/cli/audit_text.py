@@ -22,6 +22,10 @@ def format_verdict(report: AuditReport) -> str:
         model_log = f"up to {format_time(model_time)} UTC" if model_time else "not read"
         witnessed = f"witnessed up to {format_time(report.witnessed_at)} UTC; model log {model_log}"
         lines.append(f"{report.site}: {size}, {witnessed}")
+        if (cosigned_time := format_time(report.cosigned_at)) != format_time(report.witnessed_at):
+            lines.append(
+                f"Complete up to {cosigned_time} UTC, unless a successor log or an override followed"
+            )
     for kind, findings in (
         ("violation", report.violations),
         ("warning", report.warnings),

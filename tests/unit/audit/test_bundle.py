@@ -293,22 +293,20 @@ def test_bundle_that_is_exported_during_a_cross_check_accuses_no_one(site, tmp_p
     assert verdicts == {"proven", "incomplete"}
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-bundle_hides_successor_releases.md"
-)
-def test_renewed_cosignatures_of_an_ended_log_cannot_hide_its_successor(site):
+@pytest.mark.parametrize("is_standard", [False, True])
+def test_renewed_cosignatures_of_an_ended_log_cannot_hide_its_successor(site, is_standard):
     witnesses = site.log.ledger.chain.roster.witnesses
     site.log.append_roster(
-        witnesses=tuple(msgspec.structs.replace(each, is_standard=True) for each in witnesses)
+        witnesses=tuple(msgspec.structs.replace(each, is_standard=is_standard) for each in witnesses)
     )
     site.log.append_handover()
     site.publish_checkpoint()
     lines = export_lines(site)
-    # A standard witness cosigns its largest checkpoint again, with the present time.
+    # A standard witness, or one of 0.3.0, cosigns its largest checkpoint again, with the present time.
     renewed = site.log.sign_checkpoint(witness_times=[site.log.time_seconds + 86_400] * len(witnesses))
     index = [json.loads(line)["type"] for line in lines].index("checkpoint")
     lines[index] = msgspec.json.encode(json.loads(lines[index]) | {"note": renewed.decode()}) + b"\n"
     site.log.time_seconds += 3600
     site.start_successor()
     report = verify_lines(site, seal_again(lines, site.log.auditor_key))
-    assert not report.ok or report.witnessed_at < site.run_audit().witnessed_at
+    assert report.ok and report.witnessed_at < site.run_audit().witnessed_at < report.cosigned_at

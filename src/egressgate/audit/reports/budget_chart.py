@@ -40,14 +40,14 @@ class BudgetChart:
 
 
 def build_budget_chart(report: AuditReport) -> BudgetChart | None:
-    if not report.periods or report.witnessed_at is None:
+    if not report.periods or report.cosigned_at is None:
         return None
     first_day = report.periods[0].start.toordinal()
     day_count = max(period.end for period in report.periods).toordinal() - first_day
     daily_rho: collections.Counter[int] = collections.Counter()
     for row in report.releases:
         daily_rho[row.logged_at.toordinal()] += row.rho
-    last_day = max([report.witnessed_at.toordinal(), *daily_rho])
+    last_day = max([report.cosigned_at.toordinal(), *daily_rho])
 
     def scale_day(day: int) -> float:
         return round(LEFT + (RIGHT - LEFT) * (day - first_day) / day_count, 2)

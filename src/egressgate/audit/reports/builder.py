@@ -106,6 +106,7 @@ def build_summary(
         tree_size=log.size,
         root_hash=log.compute_root(log.size).hex(),
         witnessed_at=convert_to_datetime(log.read_witness_time()),
+        cosigned_at=convert_to_datetime(log.read_witness_time()),
         model_witnessed_at=convert_to_datetime(model_log.read_witness_time()) if model_log else None,
         periods=periods,
         budget=describe_budget(log),

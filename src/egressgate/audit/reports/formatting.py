@@ -96,7 +96,7 @@ def describe_cap(period: PeriodRow) -> str:
 
 def describe_forecast(report: AuditReport) -> str | None:
     """Return when the budget runs out and when it renews, or None if nothing can be released."""
-    if (budget := report.budget) is None or report.witnessed_at is None or not report.periods:
+    if (budget := report.budget) is None or report.cosigned_at is None or not report.periods:
         return None
     if budget.is_closed:
         return "the site is closed"
@@ -104,7 +104,7 @@ def describe_forecast(report: AuditReport) -> str | None:
     at_most = "" if report.is_site_log_current else "at most "
     runs = f"enough for {at_most}{format_count(budget.remaining_run_count, 'more run')}"
     # Periods open on demand, so the newest logged one may be over.
-    has_ended = report.witnessed_at.date() >= period.end
+    has_ended = report.cosigned_at.date() >= period.end
     is_lifetime_final = cap == "lifetime" and budget.lifetime_run_count == budget.remaining_run_count
     if cap != "lifetime" and has_ended:
         text = "that period has ended, and the next release opens a new one"
