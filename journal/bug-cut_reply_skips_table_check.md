@@ -8,8 +8,7 @@
 
 **Fix.** It ignores only a denied permission and an absent path.
 
-**Still open.** A denied permission hides a table, and enclosing Paimon, Lance and Hive tables are not looked for.
-`test_directory_inside_an_unrecognised_table_is_refused` is expected to fail.
+[Tables that the check missed](bug-directory_inside_table_is_released.md) are a separate bug.
 
 **Test.** `test_table_check_passes_if_it_is_forbidden_but_not_if_it_fails` and `test_credentials_may_be_limited_to_the_named_object`.
 

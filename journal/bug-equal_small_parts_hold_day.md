@@ -17,6 +17,6 @@ Holding it back is the lesser harm: the operator is told, and can rename the fil
 
 **Test.** `test_correct_day_whose_parts_all_have_an_equal_part_is_read`. Its case with the names of runs is expected to fail.
 `test_small_parts_are_refused_only_if_every_file_has_a_copy` had the names `a0` and `b0`, which are those of the correct day, and now has five
-kinds of names of runs.
+kinds of names of runs. The parts of under 10 units in `test_repeated_export_counts_the_distinct_units_of_all_its_parts` are renamed likewise.
 
 **Cost.** A repeated export in parts of 3 to 9 units under unrelated names is summed twice, with an alert, as in 0.3.0.

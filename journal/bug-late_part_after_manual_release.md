@@ -8,10 +8,13 @@
 
 **Fix.** It also watches released days that are not yet due. With a `[schedule]` table, `release` records its files in `manual-days.json`,
 which covers the time until the next attempt. Comparing with the last listing before the release was rejected: it would alert whenever an
-operator repairs a file and then releases. A release from another host leaves no record, so files that arrive before the next attempt are
-still missed there.
+operator repairs a file and then releases. A release from another host leaves no record. A file in the next listing is then reported if it
+was modified more than the clock tolerance, 300 s, after the log's last entry, and not in the future.
 
-**Test.** `test_file_that_a_manual_release_lacks_is_reported`.
-Its case without a record is expected to fail.
+**Still open.** Without a record, a file is missed if its modification time is earlier than that. The log says nothing about files, and a
+smaller margin would alert for a correct release on a file server whose clock is ahead.
 
-**Cost.** One synced file after such a release; not measured.
+**Test.** `test_file_that_was_modified_after_an_unrecorded_release_is_reported` and `test_file_that_a_manual_release_lacks_is_reported`,
+whose case without a record or a delay is expected to fail.
+
+**Cost.** One synced file after such a release, or one more listing without a record; not measured.

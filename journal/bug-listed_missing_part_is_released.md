@@ -11,8 +11,9 @@ own directory only if the whole day had no outcome file.
 **Fix.** A file whose own, different stem is listed is no conversion. A list in a directory without outcome files describes that directory if
 the names' common directory has the same base name.
 
-**Open.** A missing `a.csv` still passes beside a listed `a.tsv`, because a list can be written between a conversion and the removal of its input.
+Nor is a listed file in another format, such as `a.tsv` for `a.csv`. One that differs only in compression is, as after `gzip --keep`. So is an
+unlisted one: that directory is exactly the result of a conversion after the list was written.
 
 **Test.** `test_listed_file_does_not_replace_a_missing_one` and `test_partition_that_has_only_its_list_is_refused`.
 
-**Cost.** One set of stems for each list. Speed was not measured.
+**Cost.** An exporter that writes its list between a conversion and the removal of the input must write it afterwards. Two sets for each list. Speed was not measured.

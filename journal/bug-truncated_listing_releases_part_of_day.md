@@ -8,11 +8,14 @@
 list was not applied.
 
 **Fix.** Both commands look the marker up by name, and refuse a listing that lacks it. That alone misses Spark's days, whose parts sort
-after an empty marker. So an S3 listing that ends with a full page is confirmed by a request for later keys. A store that truncates smaller
-pages is caught only through the marker.
+after an empty marker. So every S3 listing is continued from its last key until no later key appears, and a store that ignores
+`start-after` is refused after a full page.
 
-**Test.** `test_full_page_without_a_continuation_token_is_accepted_only_if_no_key_follows` and
-`test_listing_that_lacks_the_marker_is_refused`.
+**Still open.** A store that both truncates a short page and ignores `start-after` is caught only through the marker. The client gives exactly the
+results of a complete, smaller day in a store without ListObjectsV2.
+
+**Test.** `test_full_page_without_a_continuation_token_is_accepted_only_if_no_key_follows`, which now expects the later key in the listing instead of
+a refusal, `test_listing_that_lacks_the_marker_is_refused` and `test_short_listing_that_is_truncated_after_an_empty_marker_is_continued`.
 `test_short_listing_that_is_truncated_after_an_empty_marker_is_refused` is expected to fail.
 
-**Cost.** One concurrent HEAD request, and one more round trip if the key count is a multiple of 1,000.
+**Cost.** One concurrent HEAD request, and one more round trip for each S3 listing that is not empty (not measured).

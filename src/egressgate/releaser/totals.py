@@ -10,7 +10,6 @@ from itertools import count
 
 import pyarrow as pa
 
-from egressgate.errors import UnavailableError
 from egressgate.privacy.plan import Plan, encode_plan
 from egressgate.releaser.causes import Anomaly, Cause, CauseCounter
 from egressgate.releaser.options import (
@@ -24,6 +23,7 @@ from egressgate.releaser.options import (
 from egressgate.releaser.readers.segments import list_segments, read_segments
 from egressgate.releaser.results import Diagnostics, QueryDiagnostics, RowStatus, Totals
 from egressgate.releaser.sources.checksums import verify_checksums
+from egressgate.releaser.sources.concurrency import check_cancellation
 from egressgate.releaser.sources.copies import check_reordered_files, find_equal_files
 from egressgate.releaser.sources.files import (
     FileListing,
@@ -99,7 +99,11 @@ def compute_file_totals(
     """Like `compute_totals`, for files that are already listed. No files is a table with no rows."""
     layout = compile_layout(encoded_plan, frozenset(query_names), options)
     causes = CauseCounter(options.is_unattended)
-    register = None if options.unit_register is None else load_register(options.unit_register, layout, causes)
+    register = (
+        None
+        if options.unit_register is None
+        else load_register(options.unit_register, layout, causes, cancellation)
+    )
     verify_checksums(files.checksums, cancellation)
     segments = list_segments(files, layout)
     is_prefetching = any(segment.prefetched_ranges for segment in segments)
@@ -131,8 +135,7 @@ def compute_file_totals(
         for pass_index in count():
             with closing(read_segments(segments, thread_count, budget)) as batches:
                 for read_batch, sources in batches:
-                    if cancellation is not None and cancellation.is_set():
-                        raise UnavailableError("reading was cancelled")
+                    check_cancellation(cancellation)
                     batch = register.skip_other_units(read_batch) if register else read_batch
                     if pass_index == 0:
                         if batch.units.keys.row_count:

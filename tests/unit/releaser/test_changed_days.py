@@ -2,6 +2,7 @@
 
 import asyncio
 import datetime
+import os
 import shutil
 from collections.abc import Callable
 from pathlib import Path
@@ -202,6 +203,24 @@ def test_file_that_a_manual_release_lacks_is_reported(
 
     monkeypatch.chdir(tmp_path)
     day_directory = publish_day(tmp_path, age_days, is_complete=False).directory
+    run_scenario(scenario)
+
+
+@pytest.mark.parametrize(
+    ("delay_seconds", "is_late"), [(-1, False), (200, False), (400, True), (9000, False)]
+)
+def test_file_that_was_modified_after_an_unrecorded_release_is_reported(
+    tmp_path: Path, delay_seconds: int, is_late: bool
+) -> None:
+    async def scenario(site: ClientSite) -> None:
+        await site.create_client().release(day_directory, START_DATE - datetime.timedelta(days=1))
+        os.utime(day_directory / "a.csv", (0, site.get_time_seconds() + delay_seconds))
+        await asyncio.sleep(120)  # The file system's clock may be ahead.
+        async with run_scheduler(site, tmp_path) as scheduler:
+            await asyncio.sleep(2 * INTERVAL_SECONDS)
+        assert bool(scheduler.metrics.changed_windows) == is_late
+
+    day_directory = publish_unlisted_day(tmp_path)
     run_scenario(scenario)
 
 

@@ -1,5 +1,6 @@
 """A file is verified against the checksum files beside it."""
 
+import base64
 import gzip
 import hashlib
 import json
@@ -97,20 +98,7 @@ def test_list_from_another_directory_needs_no_exact_name(tmp_path: Path, prefix:
     assert compute_values(PLAN, tmp_path) == {"rows": [400]}
 
 
-@pytest.mark.parametrize(
-    "other_name",
-    [
-        "a.1.csv",
-        pytest.param(
-            "a.tsv",
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=pytest.fail.Exception,
-                reason="journal/bug-listed_missing_part_is_released.md",
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("other_name", ["a.1.csv", "a.tsv"])
 def test_listed_file_does_not_replace_a_missing_one(tmp_path: Path, other_name: str) -> None:
     (tmp_path / other_name).write_bytes(DATA)
     (tmp_path / "MD5SUMS").write_text(f"{'0' * 32}  a.csv\n{MD5}  {other_name}\n")
@@ -118,6 +106,12 @@ def test_listed_file_does_not_replace_a_missing_one(tmp_path: Path, other_name: 
         compute_values(PLAN, tmp_path)
     (tmp_path / "a.converted.csv").write_bytes(b"unit\ncd\n")
     assert compute_values(PLAN, tmp_path) == {"rows": [401]}
+
+
+def test_list_may_have_a_file_both_before_and_after_its_compression(tmp_path: Path) -> None:
+    (tmp_path / "a.csv.gz").write_bytes(data := gzip.compress(DATA))
+    (tmp_path / "MD5SUMS").write_text(f"{MD5}  a.csv\n{hashlib.md5(data).hexdigest()}  a.csv.gz\n")
+    assert compute_values(PLAN, tmp_path) == {"rows": [400]}
 
 
 def test_partition_that_has_only_its_list_is_refused(tmp_path: Path) -> None:
@@ -181,11 +175,43 @@ def test_text_file_that_is_cut_between_rows_is_refused(tmp_path: Path) -> None:
         compute_values(PLAN, tmp_path)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="journal/bug-k10_damaged_file_beside_checksum.md"
+@pytest.mark.parametrize(
+    ("name", "content"),
+    [
+        *((name.removeprefix("day/"), data) for name, data in CHECKSUM_FILES.items() if name.count("/") == 1),
+        ("SHA256SUMS", f"{SHA256}  day/a.csv\n{SHA256}  day/b.csv\n{SHA256}  day/c.csv\n".encode()),
+        ("_SUCCESS", json.dumps({"egressgate_sha256": {"a.csv": SHA256, "b.csv": SHA256}}).encode()),
+        ("a.csv.md5", bytes.fromhex(MD5)),
+        ("a.csv.md5", base64.b64encode(bytes.fromhex(MD5))),
+        ("a.csv.md5", f"MD5 hash of file a.csv:\r\n{bytes.fromhex(MD5).hex(' ')}\r\n".encode()),
+        ("a.csv.sha256", f"{SHA256}\r\n".encode("utf-16")),
+        ("a.csv.sha256", f"sha256:{SHA256}".encode()),
+        ("a.csv.sha256", json.dumps({"file": "a.csv", "sha256": SHA256}, indent=1).encode()),
+        ("all.md5", f"size,md5,name\n1,{'0' * 32},b.csv\n1205,{MD5},a.csv\n".encode()),
+        ("MD5SUMS", f"a.csv {MD5}\n".encode()),
+        ("SHA256SUMS", f"Algorithm  Hash  Path\nSHA256     {SHA256}   C:\\out\\a.csv\n".encode("utf-16")),
+    ],
+    ids=lambda value: value if isinstance(value, str) else "",
 )
-def test_file_that_is_named_by_itself_is_verified(tmp_path: Path) -> None:
-    (tmp_path / "a.csv").write_bytes(DATA[:512])
-    (tmp_path / "a.csv.sha256").write_text(SHA256)
-    with pytest.raises(InputError):
-        compute_values(PLAN, tmp_path / "a.csv")
+def test_file_that_is_named_by_itself_is_verified(tmp_path: Path, name: str, content: bytes) -> None:
+    (path := tmp_path / "a.csv").write_bytes(DATA)
+    (tmp_path / "b.csv").touch()
+    (tmp_path / name).write_bytes(content)
+    assert compute_values(PLAN, path) == {"rows": [400]}
+    path.write_bytes(DATA[:512])
+    with pytest.raises(InputError, match=f"a.csv: the file does not match .*{name}"):
+        compute_values(PLAN, path)
+
+
+def test_named_file_is_not_compared_with_the_checksum_of_another(tmp_path: Path) -> None:
+    (tmp_path / "old").mkdir()
+    (tmp_path / "lost.md5").symlink_to("absent")
+    for name, text in {
+        "a.csv": "unit\na\n",
+        "old/a.csv": DATA.decode(),
+        "MD5SUMS": f"# {MD5}  a.csv\n{MD5}  old/a.csv\n",
+        "b.csv.md5": MD5,
+        "a.csv.md5": f'{{"etag": "{MD5}-2"}}',
+    }.items():
+        (tmp_path / name).write_text(text)
+    assert compute_values(PLAN, tmp_path / "a.csv") == {"rows": [1]}

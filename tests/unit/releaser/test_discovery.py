@@ -180,6 +180,23 @@ def test_table_format_is_refused_by_name_from_any_level(
         find_outcome_files(tmp_path / location)
 
 
+@pytest.mark.parametrize(
+    ("name", "message"),
+    [
+        (f"day=1/bucket-0/data-{uuid.UUID(int=1)}-0.parquet", "Paimon"),
+        ("day=1/delta_0000001_0000001_0000/a.parquet", "Hive transactional"),
+        ("day=1/base_0000002/a.parquet", "Hive transactional"),
+        ("table/data/a.lance", "unknown format"),
+    ],
+)
+def test_data_file_of_a_table_is_refused_by_its_path(tmp_path: Path, name: str, message: str) -> None:
+    write_files(tmp_path, name, f"plain/bucket-0/part-{uuid.UUID(int=1)}-0.csv", "plain/base_20270210/a.csv")
+    for location in (path := tmp_path / name, *path.parents[:2]):
+        with pytest.raises(InputError, match=message):
+            find_outcome_files(location)
+    assert len(find_outcome_files(tmp_path / "plain")) == 2
+
+
 def test_databricks_files_must_be_those_that_were_committed(tmp_path: Path) -> None:
     old_name, new_name = "part-0-tid-1-x.csv", "part-0-tid-2-x.csv"
     write_files(tmp_path, old_name, "_started_1")

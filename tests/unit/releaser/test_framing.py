@@ -179,7 +179,7 @@ def test_repeated_export_counts_the_distinct_units_of_all_its_parts(
     tmp_path: Path, part_count: int, unit_count: int, stride: int, is_refused: bool
 ) -> None:
     for start in range(0, part_count * stride, stride):
-        for attempt in "ab":
+        for attempt in "ab" if unit_count >= 10 else ("run0-", "run1-"):
             units = range(start, start + unit_count)
             write_table(tmp_path / f"{attempt}{start}.parquet", {"unit": units, "x": [1] * unit_count})
     if is_refused:

@@ -1,16 +1,18 @@
 """With `unit_register`, only the site's own units contribute."""
 
 import random
+import threading
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
-from egressgate.errors import InputError
-from egressgate.privacy.plan import Query
-from egressgate.releaser.options import UnitMatching
+from egressgate.errors import InputError, UnavailableError
+from egressgate.privacy.plan import Query, encode_plan
+from egressgate.releaser.options import ReadOptions, UnitMatching
 from egressgate.releaser.sending.schedule_metrics import count_skips
 from egressgate.releaser.sources.files import FileListing, find_outcome_files
-from egressgate.releaser.totals import compute_totals
+from egressgate.releaser.totals import compute_file_totals, compute_totals
 from tests.unit.releaser.outcomes import FORMATS, build_plan, write_table
 
 PLAN = build_plan(Query(name="q", kind="sum", column="x", clip_norm=1000))
@@ -95,3 +97,16 @@ def test_register_that_is_replaced_while_it_is_read_is_read_again(
     path = write_table(tmp_path / "a.parquet", {"unit": ["a", "b"], "x": [1, 1]})
     monkeypatch.setattr("egressgate.releaser.sums.register.find_outcome_files", list_and_replace)
     assert compute_totals(PLAN, path, unit_register=register).diagnostics.queries["q"].unit_count == 2
+
+
+@pytest.mark.parametrize("digest", ["", "0" * 32])
+def test_cancelled_reading_does_not_load_the_register(tmp_path: Path, digest: str) -> None:
+    write_table(tmp_path / "register.csv", {"unit": [1]})
+    (tmp_path / "register.csv.md5").write_text(digest)
+    options, cancellation = ReadOptions(unit_register=tmp_path), threading.Event()
+    cancellation.set()
+    with (
+        mock.patch("egressgate.releaser.sums.register.build_hash_set", side_effect=AssertionError),
+        pytest.raises(UnavailableError, match="cancelled"),
+    ):
+        compute_file_totals(encode_plan(PLAN), FileListing(), cancellation=cancellation, options=options)

@@ -39,6 +39,7 @@ PLAN = build_plan(Query(name="rows", kind="count", clip_norm=100))
 WINDOW = datetime.date(2027, 2, 10)
 TIMEOUT_SECONDS = 60
 DATA = b"unit\na\nb\n"
+UUID = "9b26e3bf-5b3b-4bea-9a6b-8c5601b38b6a"
 
 
 @pytest.fixture
@@ -79,9 +80,19 @@ def test_full_page_without_a_continuation_token_is_accepted_only_if_no_key_follo
     with serve_object_store(root, list_first_page) as template:
         assert len(find_outcome_files(template.format("bucket/day"))) == 1000
     (root / "bucket/day/c.csv").write_bytes(DATA)
-    for intercept in (list_first_page, answer_listing):
-        with pytest.raises(InputError, match="the listing ended after 1000 keys"):
-            count_rows(root, intercept)
+    with serve_object_store(root, list_first_page) as template:
+        assert len(find_outcome_files(template.format("bucket/day"))) == 1001
+    with pytest.raises(InputError, match="the listing ended after 1000 keys"):
+        count_rows(root, answer_listing)
+
+
+def test_modification_time_of_an_object_is_that_of_the_listing(root: Path) -> None:
+    (root / "bucket/day").rename(root / f"bucket/{WINDOW}")
+    time_seconds = datetime.datetime(2027, 1, 1, tzinfo=datetime.UTC).timestamp()
+    with serve_object_store(root) as template:
+        directories = DayDirectories(template.format("bucket"))
+        assert directories.has_modification(WINDOW, time_seconds - 1, time_seconds + 1)
+        assert not directories.has_modification(WINDOW, time_seconds + 1, time_seconds + 9)
 
 
 def test_listing_that_lacks_the_marker_is_refused(root: Path) -> None:
@@ -290,9 +301,19 @@ def test_upload_is_repeated_after_a_connection_reset(root: Path) -> None:
     assert {path.name for path in (root / writer.directory).iterdir()} == {"a.egrows", "_SUCCESS"}
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="journal/bug-truncated_listing_releases_part_of_day.md"
-)
+def test_short_listing_that_is_truncated_after_an_empty_marker_is_continued(root: Path) -> None:
+    def list_one_key(request: StoreRequest) -> StoreResponse | None:
+        keys = [key for key in objects if key > request.query.get("start-after", "")]
+        return replace_listing({key: objects[key] for key in keys[:1]})(request)
+
+    objects = {"day/_SUCCESS": b"", "day/a.csv": DATA, "day/b.csv": b"unit\nc\n"}
+    for key, data in objects.items():
+        (root / "bucket" / key).write_bytes(data)
+    assert count_rows(root, list_one_key) == 3
+    assert count_rows(root, replace_listing(objects)) == 3  # This store ignores start-after.
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no reply of this store has the key")
 def test_short_listing_that_is_truncated_after_an_empty_marker_is_refused(root: Path) -> None:
     (root / "bucket/day/_SUCCESS").touch()
     (root / "bucket/day/b.csv").write_bytes(DATA)
@@ -300,15 +321,30 @@ def test_short_listing_that_is_truncated_after_an_empty_marker_is_refused(root: 
         count_rows(root, replace_listing({"day/_SUCCESS": b"", "day/a.csv": DATA}))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="journal/bug-cut_reply_skips_table_check.md"
+@pytest.mark.parametrize(
+    "name",
+    [
+        f"00000-0-{UUID}.parquet",
+        f"00003-17-{UUID}-0-00001.parquet",
+        f"{UUID}-0_1-27-45_20270210010203456.parquet",
+        pytest.param(
+            f"part-00000-{UUID}-c000.snappy.parquet",
+            marks=pytest.mark.xfail(
+                strict=True, raises=pytest.fail.Exception, reason="Delta Lake names its files as Spark does"
+            ),
+        ),
+    ],
 )
-@pytest.mark.parametrize("name", ["_delta_log/0.json", "manifest/manifest-list-0", "_versions/1.manifest"])
-def test_directory_inside_an_unrecognised_table_is_refused(root: Path, name: str) -> None:
-    def deny_delta_log(request: StoreRequest) -> StoreResponse | None:
-        return StoreResponse(403, b"AccessDenied") if request.query.get("prefix") == "_delta_log/" else None
+def test_data_file_of_a_table_is_refused_if_the_table_check_is_forbidden(root: Path, name: str) -> None:
+    def forbid_other_keys(request: StoreRequest) -> StoreResponse | None:
+        key = request.query.get("prefix", request.path.removeprefix("bucket/"))
+        return StoreResponse(403) if is_forbidden and not key.startswith("data/") else None
 
-    (path := root / "bucket" / name).parent.mkdir()
-    path.write_text("{}")
-    with pytest.raises(InputError):
-        count_rows(root, deny_delta_log)
+    (root / "bucket/data").mkdir()
+    (root / "bucket/data" / name).write_bytes(b"PAR1")
+    with serve_object_store(root, forbid_other_keys) as template:
+        is_forbidden = False
+        assert len(find_outcome_files(template.format("bucket/data"))) == 1
+        is_forbidden = True
+        with pytest.raises(InputError, match="superseded and deleted rows"):
+            find_outcome_files(template.format("bucket/data"))

@@ -1,13 +1,17 @@
 """OutcomeWriter with the URL of an object store, which is a mock on the loopback interface."""
 
+import base64
 import contextlib
 import datetime
+import json
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
 import pyarrow as pa
 import pytest
+from cryptography.hazmat.primitives.asymmetric import rsa
+from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
 
 from egressgate.errors import ConflictError, InputError
 from egressgate.releaser.sources.marker import parse_marker
@@ -118,6 +122,37 @@ def test_refused_upload_is_an_error_without_a_credential(tmp_path: Path) -> None
     assert SECRET_KEY not in str(error.value)
 
 
+def test_revoked_google_key_is_replaced_by_the_rotated_one(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def rotate_key(key_id: str) -> None:
+        account = {
+            "type": "service_account",
+            "client_email": "a@example.invalid",
+            "private_key": key.decode(),
+        }
+        key_path.write_text(json.dumps(account | {"private_key_id": key_id}))
+
+    def refuse_revoked_key(request: StoreRequest) -> StoreResponse | None:
+        header = request.headers["authorization"].removeprefix("Bearer ").partition(".")[0]
+        key_id = json.loads(base64.urlsafe_b64decode(f"{header}=="))["kid"]
+        return None if key_id == json.loads(key_path.read_text())["private_key_id"] else StoreResponse(401)
+
+    key = rsa.generate_private_key(65537, 2048).private_bytes(
+        Encoding.PEM, PrivateFormat.PKCS8, NoEncryption()
+    )
+    monkeypatch.setenv("GOOGLE_APPLICATION_CREDENTIALS", str(key_path := tmp_path / "key.json"))
+    rotate_key("first")
+    with serve_object_store(tmp_path, refuse_revoked_key) as template:
+        url = "gs://" + template.format("bucket").partition("@")[2].partition("&region")[0]
+        writer = OutcomeWriter(url, WINDOW)
+        rotate_key("second")
+        writer.write_rows([], "a")
+        rotate_key("third")
+        writer.mark_complete()
+    assert {path.name for path in (tmp_path / writer.directory).iterdir()} == {"a.egrows", "_SUCCESS"}
+
+
 @pytest.mark.parametrize(
     "directory", ["ftp://127.0.0.1/a", "s3:bucket/a", "./s3://bucket/a", Path("a/gs://b"), "s3://", ""]
 )
@@ -174,24 +209,22 @@ def test_delayed_copy_of_an_upload_does_not_undo_a_replacement(tmp_path: Path) -
             assert compute_values(PLAN, url) == {"q": [1, 1]}
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-store_retried_upload_undoes_replacement.md"
-)
+@pytest.mark.parametrize("row_count", [0, 1])
 @pytest.mark.parametrize("suffix", [".jsonl", ".parquet"])
-def test_delayed_upload_does_not_undo_a_replacement_in_a_format_without_a_nonce(
-    tmp_path: Path, suffix: str
+def test_delayed_upload_does_not_undo_a_replacement_in_a_standard_format(
+    tmp_path: Path, suffix: str, row_count: int
 ) -> None:
     (day_directory := tmp_path / "bucket/days" / str(WINDOW)).mkdir(parents=True)
     (day_directory / f"batch{suffix}").write_bytes(b"replaced")
     requests: list[StoreRequest] = []
     with serve_object_store(tmp_path, requests.append) as template:
         writer = OutcomeWriter(url := template.format("bucket/days"), WINDOW)
-        for value in (1, 2, 1):
-            rows = [{"unit": "a", "x": [value, value]}]
+        table = pa.table({"unit": ["a", "b"], "x": [[1, 1], [1, 1]]})
+        for count in (row_count, 2, row_count):
             if suffix == ".jsonl":
-                writer.write_rows(rows, name="batch")
+                writer.write_rows(table[:count].to_pylist(), name="batch")
             else:
-                writer.write_table(pa.Table.from_pylist(rows), name="batch")
+                writer.write_table(table[:count], name="batch")
         _, delayed, _ = [each for each in requests if each.method == "PUT" and each.path.endswith(suffix)]
         answer_request(tmp_path / delayed.path, delayed)
-        assert compute_values(PLAN, url) == {"q": [1, 1]}
+        assert compute_values(PLAN, url) == {"q": [row_count, row_count]}

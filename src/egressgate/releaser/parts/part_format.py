@@ -43,7 +43,14 @@ def write_frames(file: BinaryIO, magic: bytes, frames: Iterable[tuple[FrameConte
         file.write(data + zlib.crc32(data, CRC_RESIDUE).to_bytes(4, "little"))
 
 
-def add_nonce(part: bytes) -> bytes:
-    """Return a part with the same rows, and with random bytes as the padding before its last checksum."""
-    data = part[:-TRAILER_SIZE_BYTES] + os.urandom(4)
+def add_nonce(part: bytes, suffix: str) -> bytes:
+    """Return a part with the same rows, and with 32 random bits that every reader skips."""
+    nonce = os.urandom(4)
+    if suffix == ".jsonl":  # Spaces and tabs at the end of the last line.
+        whitespace = f"{int.from_bytes(nonce):032b}".replace("0", " ").replace("1", "\t")
+        return part.rstrip() + whitespace.encode() + b"\n"
+    if suffix == ".parquet":  # Before the footer, which is located from the end, and has absolute offsets.
+        footer_offset = len(part) - 8 - int.from_bytes(part[-8:-4], "little")
+        return part[:footer_offset] + nonce + part[footer_offset:]
+    data = part[:-TRAILER_SIZE_BYTES] + nonce  # The padding before the last checksum.
     return data + zlib.crc32(data, CRC_RESIDUE).to_bytes(4, "little")

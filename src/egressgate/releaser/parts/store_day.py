@@ -29,7 +29,7 @@ from egressgate.releaser.parts.completion import (
     build_marker,
     get_replacement_flag_path,
 )
-from egressgate.releaser.parts.part_format import ROW_PART_SUFFIX, TABLE_PART_SUFFIX, add_nonce
+from egressgate.releaser.parts.part_format import add_nonce
 from egressgate.releaser.sources.marker import MARKER_FILE_NAME, Marker, encode_marker, read_marker
 from egressgate.releaser.sources.store import FileEntry, build_change_error, convert_file_errors
 
@@ -54,7 +54,14 @@ class StoreDay:
 
     def has_file(self, name: str) -> bool:
         with convert_file_errors(path := f"{self.directory}/{name}"):
-            return self._store.find_file(path) is not None
+            return self._retry_after_denial(lambda: self._store.find_file(path)) is not None
+
+    def _retry_after_denial(self, request: Callable[[], object]) -> object:
+        """Make the first request of a call. A client keeps its key, even if that was rotated and revoked."""
+        with suppress(PermissionError):
+            return request()
+        self._store.load_credentials()
+        return request()
 
     def publish_part(
         self, name: str, write_content: Callable[[BinaryIO], object], check_conflicts: Callable[[], None]
@@ -91,15 +98,16 @@ class StoreDay:
                     if self._finish_completion() is not None:
                         raise build_completion_error(self.directory)
                     replaced_data = stored_data
-                    if name.endswith((ROW_PART_SUFFIX, TABLE_PART_SUFFIX)):
-                        data = add_nonce(data)  # In S3, earlier content would restore an earlier version.
+                    # In S3, earlier content would restore an earlier version.
+                    data = add_nonce(data, PurePosixPath(name).suffix)
                 return _Upload(self._store.write_file(path, data, entry), data, replaced_data)
         raise OSError(f"the store refused {_MAX_ATTEMPT_COUNT} conditional writes")
 
     def publish_marker(self, base_version: int | None) -> Marker:
         """Return the day's marker, which may be an earlier one."""
         with convert_file_errors(self._marker_path):
-            self._create_file(self._pending_path, encode_marker(Marker(base_version=base_version)))
+            data = encode_marker(Marker(base_version=base_version))
+            self._retry_after_denial(lambda: self._create_file(self._pending_path, data))
             if (marker := self._finish_completion()) is None:
                 raise build_change_error(self._marker_path)
         return marker

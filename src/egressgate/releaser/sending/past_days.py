@@ -5,6 +5,7 @@ import datetime
 import logging
 from pathlib import Path
 
+from egressgate.ledger.roster import CLOCK_TOLERANCE_SECONDS
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.releaser.client import ReleaseClient
 from egressgate.releaser.sending.schedule_metrics import ScheduleMetrics
@@ -52,7 +53,11 @@ class PastDayMonitor:
         self._metrics = metrics
         self._manual_days_file = manual_days_file
 
-    async def report_changed_days(self, sent_windows: list[datetime.date]) -> None:
+    async def report_changed_days(
+        self, ledger: SiteLedger, sent_windows: list[datetime.date], time_seconds: float
+    ) -> None:
+        # Every release precedes the ledger's last entry. A modification time in the future shows nothing.
+        late_interval = ledger.time + CLOCK_TOLERANCE_SECONDS, time_seconds + CLOCK_TOLERANCE_SECONDS
         manual_days = await asyncio.to_thread(SentDays, self._manual_days_file)
         for window in sent_windows:
             with self._metrics.report_errors(f"window {window} cannot be compared with its release"):
@@ -63,7 +68,10 @@ class PastDayMonitor:
                     known_versions = known_versions[-1:]  # A manual release supersedes an unsent reading.
                 if known_versions and not versions.without_change_times.difference(*known_versions):
                     continue  # Deleting a sent day's files is normal.
-                if known_versions:
+                has_late_file = not known_versions and await asyncio.to_thread(
+                    self._directories.has_modification, window, *late_interval
+                )
+                if known_versions or has_late_file:
                     await asyncio.to_thread(self._sent_days.record_change, window)
                     self._metrics.changed_windows.add(window)
                     logger.error(

@@ -9,19 +9,19 @@ from bisect import bisect_left
 from collections import deque
 from collections.abc import Generator, Iterator, Mapping, Sequence
 from concurrent.futures import Future
-from contextlib import closing
+from contextlib import closing, suppress
+from pathlib import Path
 from typing import NamedTuple
 
-from egressgate.errors import InputError, UnavailableError
-from egressgate.releaser.sources.concurrency import map_requests, start_request
+from egressgate.errors import InputError
+from egressgate.releaser.sources.concurrency import check_cancellation, map_requests, start_request
+from egressgate.releaser.sources.digest_formats import NO_NAME, parse_digests
 from egressgate.releaser.sources.file_names import is_ignored_path, is_known_suffix, split_file_name
 from egressgate.releaser.sources.store import FileEntry, Store, convert_file_errors
 
-_ALGORITHM = "(md5|sha1|sha256|sha512)"
+_ALGORITHMS = ("md5", "sha1", "sha256", "sha512")
+_ALGORITHM = f"({'|'.join(_ALGORITHMS)})"
 _DIGEST_LIST_NAME = re.compile(rf"{_ALGORITHM}sums(?:\.txt)?$|(.+)\.{_ALGORITHM}$", re.IGNORECASE)
-# As `sha256sum` writes a line, with or without --tag. Beside its file, a digest needs no name.
-_DIGEST_LINE = re.compile(r"(?P<digest>[0-9a-fA-F]+)(?:\s+\*?(?P<name>.+))?")
-_TAGGED_DIGEST_LINE = re.compile(r"[\w-]+ ?\((?P<name>.+)\) ?= (?P<digest>[0-9a-fA-F]+)")
 # Hadoop's .NAME.crc is this magic, a chunk size, and the CRC-32 of each chunk, all of 4 big-endian bytes.
 _HADOOP_MAGIC = b"crc\0"
 _BLOCK_SIZE_BYTES = 2**20
@@ -49,8 +49,7 @@ class _BlockReader(NamedTuple):
         requests: deque[Future[memoryview]] = deque()
         try:
             for index, offset in enumerate(offsets):
-                if self.cancellation is not None and self.cancellation.is_set():
-                    raise UnavailableError("reading was cancelled")
+                check_cancellation(self.cancellation)
                 if self.store.is_local:  # The kernel reads ahead.
                     yield self.store.read_file(entry, offset, offset + block_size_bytes)
                     continue
@@ -73,13 +72,60 @@ def compute_file_digest(store: Store, entry: FileEntry, algorithm: str) -> str:
     return _BlockReader(store).compute_digest(entry, algorithm)
 
 
+def find_adjacent_checksums(
+    entries_by_directory: Mapping[tuple[Store, str], Mapping[str, FileEntry]],
+) -> list[Checksum]:
+    """Return what the checksum files in each directory state about its entries, a subset of its files."""
+
+    def read_checksums(candidate: tuple[Store, str, str]) -> list[Checksum]:
+        store, directory, name = candidate
+        # Credentials may be limited to the entries.
+        with convert_file_errors(path := posixpath.join(directory, name)), suppress(PermissionError):
+            if (source := store.find_file(path)) is not None:
+                entries = entries_by_directory[store, directory]
+                # A digest of one file must not take time for every other.
+                if (covered_path := path.rpartition(".")[0]) in entries:
+                    entries = {covered_path: entries[covered_path]}
+                return list_checksums(store, entries, [source], is_whole_directory=False)
+        return []
+
+    candidates = [
+        (store, directory, name)
+        for (store, directory), entries in entries_by_directory.items()
+        for name in _list_checksum_names(store, directory, list(map(posixpath.basename, entries)))
+    ]
+    is_local = all(store.is_local for store, _ in entries_by_directory)
+    return [each for found in map_requests(read_checksums, candidates, is_local) for each in found]
+
+
+def _list_checksum_names(store: Store, directory: str, file_names: list[str]) -> list[str]:
+    names = {f".{name}.crc" for name in file_names}
+    for algorithm in _ALGORITHMS:
+        names.update(f"{name}.{algorithm}" for name in file_names)
+        for list_name in (f"{algorithm}sums", f"{algorithm.upper()}SUMS"):
+            names |= {list_name, f"{list_name}.txt"}
+    if store.is_local:  # In an object store, the number of other keys would decide the time of a listing.
+        with convert_file_errors(directory), suppress(PermissionError, FileNotFoundError):
+            present_names = set(store.list_file_names(directory))
+            names &= present_names
+            names.update(
+                name
+                for name in filter(_DIGEST_LIST_NAME.fullmatch, present_names)
+                if name.rpartition(".")[0] not in present_names and Path(directory, name).is_file()
+            )
+    return sorted(names)
+
+
 def list_checksums(
-    store: Store, outcome_entries: Mapping[str, FileEntry], other_entries: Sequence[FileEntry]
+    store: Store,
+    outcome_entries: Mapping[str, FileEntry],
+    other_entries: Sequence[FileEntry],
+    is_whole_directory: bool = True,
 ) -> list[Checksum]:
     """Return what the checksum files among `other_entries` state about `outcome_entries`."""
 
     def read_checksums(source: FileEntry) -> list[Checksum]:
-        return list(_read_digest_list(store, source, outcome_entries, sorted_paths))
+        return list(_read_digest_list(store, source, outcome_entries, sorted_paths, is_whole_directory))
 
     checksums, digest_lists = [], []
     for source in other_entries:
@@ -108,37 +154,45 @@ def verify_checksums(checksums: Sequence[Checksum], cancellation: threading.Even
 
 
 def _read_digest_list(
-    store: Store, source: FileEntry, entries: Mapping[str, FileEntry], sorted_paths: list[str]
+    store: Store,
+    source: FileEntry,
+    entries: Mapping[str, FileEntry],
+    sorted_paths: list[str],
+    is_whole_directory: bool,
 ) -> Iterator[Checksum]:
-    """Skip a line in another format, or about a file that holds no outcomes."""
+    """Skip a line about a file that holds no outcomes."""
     directory, source_name = posixpath.split(source.path)
     list_algorithm, default_name, file_algorithm = _DIGEST_LIST_NAME.findall(source_name)[0]
     algorithm = (list_algorithm or file_algorithm).lower()
-    digit_count = 2 * hashlib.new(algorithm, usedforsecurity=False).digest_size
+    digest_size_bytes = hashlib.new(algorithm, usedforsecurity=False).digest_size
     if source.size_bytes > _MAX_DIGEST_LIST_SIZE_BYTES:
         raise InputError(f"{source.path} is larger than the limit of {_MAX_DIGEST_LIST_SIZE_BYTES} bytes")
-    digests = []
-    for line in map(str.strip, store.read_file(source).decode("utf-8-sig", "replace").splitlines()):
-        match = _DIGEST_LINE.fullmatch(line) or _TAGGED_DIGEST_LINE.fullmatch(line)
-        if match is not None and len(match["digest"]) == digit_count:
-            digests.append((posixpath.normpath((match["name"] or "-").replace("\\", "/")), match["digest"]))
-    names = [name for name, _ in digests]
+    digests = parse_digests(store.read_file(source), digest_size_bytes)
+    names = [each.name for each in digests]
     prefix = ""
     if list_algorithm:
         directory, prefix = _locate_names(names, directory, entries, sorted_paths)
+        if (
+            prefix
+            and not is_whole_directory
+            and store.is_directory(posixpath.normpath(f"{directory}/{prefix}"))
+        ):
+            prefix = ""  # The names are those of another directory's files, which `entries` lacks.
     elif not _has_prefix(sorted_paths, f"{directory}/"):
         parent = posixpath.dirname(directory)
         if any(_has_stem(sorted_paths, f"{parent}/{name}") for name in names):
             directory = parent  # As after `sha256sum a.csv > checksums/a.csv.sha256`.
     paths = list(_resolve_names(names, directory, prefix))
+    listed_paths = set(map(_remove_codec_suffix, paths))
     listed_stems = {split_file_name(path)[0] for path in paths}
-    for path, (name, digest) in zip(paths, digests, strict=True):
+    for path, (name, digest, is_name_exact) in zip(paths, digests, strict=True):
         entry = entries.get(path)
-        if entry is None and posixpath.basename(name) in ("-", default_name):
+        is_required = list_algorithm and is_whole_directory and is_name_exact
+        if entry is None and posixpath.basename(name) in (NO_NAME, default_name):
             entry = entries.get(f"{directory}/{default_name}")  # The tool ran in another directory.
         if entry is not None:
             yield Checksum(store, entry, source, algorithm, digest)
-        elif list_algorithm and _is_missing_part(path, directory, sorted_paths, listed_stems):
+        elif is_required and _is_missing_part(path, directory, sorted_paths, listed_paths, listed_stems):
             raise InputError(
                 f"{path}: {source_name} lists this file, but it is missing; add it, or edit that list"
             )
@@ -178,13 +232,24 @@ def _find_name_prefix(
     return "" if entries else common_prefix[: common_prefix.rfind("/") + 1]
 
 
-def _is_missing_part(path: str, directory: str, sorted_paths: list[str], listed_stems: set[str]) -> bool:
-    """A file with another of `listed_stems`, such as a.1.csv, is not a conversion of a.csv."""
+def _is_missing_part(
+    path: str, directory: str, sorted_paths: list[str], listed_paths: set[str], listed_stems: set[str]
+) -> bool:
+    def is_conversion(other_path: str) -> bool:
+        """A file that another line accounts for, such as a.1.csv or a.tsv, is not a conversion of a.csv."""
+        other_stem, other_suffix, _ = split_file_name(other_path)
+        if other_stem != stem:
+            return other_stem not in listed_stems
+        return other_suffix == suffix or stem + other_suffix not in listed_paths
+
     stem, suffix, _ = split_file_name(path)
     is_part = path.startswith(f"{directory}/") and is_known_suffix(suffix) and not is_ignored_path(path)
     start, end = (bisect_left(sorted_paths, stem + each) for each in "./")  # Consecutive code points.
-    present_stems = (split_file_name(each)[0] for each in sorted_paths[start:end])
-    return is_part and all(each != stem and each in listed_stems for each in present_stems)
+    return is_part and not any(map(is_conversion, sorted_paths[start:end]))
+
+
+def _remove_codec_suffix(path: str) -> str:
+    return "".join(split_file_name(path)[:2])
 
 
 def _has_stem(sorted_paths: list[str], path: str) -> bool:

@@ -8,6 +8,8 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from functools import cache
 from typing import TYPE_CHECKING, TypeVar
 
+from egressgate.errors import UnavailableError
+
 if TYPE_CHECKING:
     import asyncio
 
@@ -19,6 +21,11 @@ MIN_NETWORK_LATENCY_SECONDS = 250e-6
 _MAX_CONSECUTIVE_WAIT_COUNT = 8
 _THREAD_COUNT = 64
 _LOOP_LOCK = threading.RLock()  # A signal handler can start a request while its thread holds this.
+
+
+def check_cancellation(cancellation: threading.Event | None) -> None:
+    if cancellation is not None and cancellation.is_set():
+        raise UnavailableError("reading was cancelled")
 
 
 def start_request(coroutine: Coroutine[object, object, Result]) -> Future[Result]:

@@ -56,6 +56,12 @@ class DayDirectories:
         with convert_file_errors(path := self._get_day_path(window)):
             return _hash_versions(path, self._store.list_files(path))
 
+    def has_modification(self, window: datetime.date, start_seconds: float, end_seconds: float) -> bool:
+        """Return whether an outcome file of the day was last modified between the two times."""
+        with convert_file_errors(path := self._get_day_path(window)):
+            times = self._store.list_modification_times(path)
+        return any(start_seconds < times[each] < end_seconds for each in times if not is_ignored_path(each))
+
     def select_versions(self, window: datetime.date, entries: Iterable[FileEntry]) -> DayVersions:
         """Return the versions of those `entries` that are in the day's directory."""
         path = self._get_day_path(window)

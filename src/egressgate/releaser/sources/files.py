@@ -14,14 +14,14 @@ from os import PathLike
 
 from egressgate.errors import FileChangedError, InputError, NotFoundError
 from egressgate.releaser.sources import file_names, table_formats
-from egressgate.releaser.sources.checksums import Checksum, list_checksums
+from egressgate.releaser.sources.checksums import Checksum, find_adjacent_checksums, list_checksums
 from egressgate.releaser.sources.client_calls import ClientCalls
 from egressgate.releaser.sources.concurrency import map_requests
 from egressgate.releaser.sources.copies import check_copy_names
 from egressgate.releaser.sources.file_names import FileFormat
 from egressgate.releaser.sources.local_store import LOCAL_STORE
 from egressgate.releaser.sources.locations import Location, is_url, resolve_location
-from egressgate.releaser.sources.marker import MARKER_FILE_NAME, find_late_parts, read_listed_marker
+from egressgate.releaser.sources.marker import MARKER_FILE_NAME, Marker, find_late_parts, read_listed_marker
 from egressgate.releaser.sources.outcome_file import OutcomeFile
 from egressgate.releaser.sources.store import FileEntry, Store, convert_file_errors
 from egressgate.transport.redaction import redact_url
@@ -145,29 +145,36 @@ def _find_marker(store: Store, directory: str) -> FileEntry | None:
 
 def _run_lookups(lookups: list[_Lookup], requests: list[Callable[[], None]]) -> None:
     """Make `requests` and check the directories around `lookups`, all in one round trip."""
-    parents = defaultdict(list)
+
+    def check_parents(store: Store) -> None:
+        denied_paths.extend(table_formats.check_enclosing_directories(store, parents[store]))
+
+    parents, denied_paths = defaultdict(list), list[str]()
     for lookup in lookups:
         parents[lookup.store].append(lookup.path)
-    checks = [partial(table_formats.check_enclosing_directories, *item) for item in parents.items()]
+    checks = [partial(check_parents, store) for store in parents]
     map_requests(lambda request: request(), requests + checks, all(store.is_local for store in parents))
     for lookup in lookups:
         lookup.check_permission()
-    entries = (entry for lookup in lookups for entry in (lookup.file, *lookup.entries) if entry)
+    entries = [entry for lookup in lookups for entry in (lookup.file, *lookup.entries) if entry]
     target_paths = [entry.target_path for entry in entries if entry.target_path]
-    table_formats.check_table_paths(target_paths)
-    table_formats.check_enclosing_directories(LOCAL_STORE, map(posixpath.dirname, target_paths))
+    table_formats.check_table_paths(target_paths + [lookup.path for lookup in lookups if lookup.file])
+    denied_paths += table_formats.check_enclosing_directories(
+        LOCAL_STORE, map(posixpath.dirname, target_paths)
+    )
+    table_formats.check_data_file_names(denied_paths, (entry.target_path or entry.path for entry in entries))
 
 
 class _ListingBuilder:
     def __init__(self, lookups: list[_Lookup]) -> None:
         self.listing = FileListing()
         self._files_by_identity: dict[Hashable, OutcomeFile] = {}
-        self._named_file_directories: set[tuple[Store, str]] = set()
+        self._named_files_by_directory: dict[tuple[Store, str], dict[str, FileEntry]] = defaultdict(dict)
         self._magic_formats = _read_magic_formats(lookups)
 
     def add_file(self, store: Store, entry: FileEntry, named_path: str) -> None:
         self.listing.entries.append(entry)
-        self._named_file_directories.add((store, posixpath.dirname(named_path)))
+        self._named_files_by_directory[store, posixpath.dirname(named_path)][named_path] = entry
         try:
             self._add_entry(store, entry, named_path)
         except InputError as error:
@@ -204,26 +211,31 @@ class _ListingBuilder:
         read_paths = {file.path for file in self.listing}
         self.listing.ignored_paths = sorted(set(self.listing.ignored_paths) - read_paths)
         check_copy_names(self.listing)
-        directories = list(self._named_file_directories)
-        map_requests(self._read_base_version, directories, all(store.is_local for store, _ in directories))
+        directories = list(self._named_files_by_directory)
+        map_requests(self._read_adjacent_marker, directories, all(store.is_local for store, _ in directories))
+        self.listing.checksums += find_adjacent_checksums(self._named_files_by_directory)
         return self.listing
 
-    def _read_base_version(self, directory: tuple[Store, str]) -> None:
+    def _read_adjacent_marker(self, directory: tuple[Store, str]) -> None:
         if (entry := _find_marker(*directory)) is not None:
             with convert_file_errors(entry.path):
-                self.listing.base_versions[entry.path] = read_listed_marker(directory[0], entry).base_version
+                self._record_marker(directory[0], entry, self._named_files_by_directory[directory])
 
     def _apply_marker(self, store: Store, marker_entry: FileEntry, entries: dict[str, FileEntry]) -> None:
         """Record what the marker states, and move the parts that it excludes out of `entries`."""
-        marker = read_listed_marker(store, marker_entry)
-        self.listing.base_versions[marker_entry.path] = marker.base_version
+        marker = self._record_marker(store, marker_entry, entries)
         for path in find_late_parts(marker_entry.path, marker, entries):
             self.listing.ignored_paths.append(entries.pop(path).path)
+
+    def _record_marker(self, store: Store, marker_entry: FileEntry, entries: dict[str, FileEntry]) -> Marker:
+        marker = read_listed_marker(store, marker_entry)
+        self.listing.base_versions[marker_entry.path] = marker.base_version
         for name, digest in marker.sha256_digests.items():
             if entry := entries.get(
                 marker_entry.path.removesuffix(MARKER_FILE_NAME) + posixpath.normpath(name)
             ):
                 self.listing.checksums.append(Checksum(store, entry, marker_entry, "sha256", digest))
+        return marker
 
     def _add_entry(self, store: Store, entry: FileEntry, named_path: str) -> None:
         directory, _, name = named_path.rpartition("/")

@@ -42,6 +42,10 @@ class LocalStore:
         with os.scandir(directory) as children:
             return sorted(child.name for child in children if not child.is_dir(follow_symlinks=False))
 
+    def list_modification_times(self, directory: str) -> dict[str, float]:
+        paths = (entry.path for entry in self.list_files(directory))
+        return {path: status.st_mtime for path in paths if (status := _find_status(path))}
+
     def read_file(self, entry: FileEntry, start: int = 0, end: int | None = None) -> bytes:
         span = range(entry.size_bytes)[start:end]
         with open_listed_file(entry) as descriptor:

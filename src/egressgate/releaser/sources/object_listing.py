@@ -64,17 +64,18 @@ async def list_objects(
         objects |= {(each["path"], each["size"] == 0): each for each in page}
         check_file_count(prefix, len(objects))
         key_count += len(page)
-        if len(page) < PAGE_KEY_COUNT:
+        if len(page) >= PAGE_KEY_COUNT:
+            continue
+        if not key_count or not isinstance(client, S3Store):
             break
-    # The client ignores IsTruncated, so it takes a full page without a continuation token for the last.
-    if key_count and not page and isinstance(client, S3Store):
-        last_key = max(objects)[0]
-        if any(
-            each["size"] and each["path"] != last_key
-            for each in await _ListingCursor(client, calls, hedger, prefix, last_key).fetch_page()
-        ):
-            raise OSError(
-                f"the listing ended after {key_count} keys, but the store has more; "
-                "either they are new, or it does not support ListObjectsV2"
-            )
+        # The client ignores IsTruncated, so it takes any page without a continuation token for the last.
+        if (last_key := max(objects)[0]) == start_after:
+            if not page:
+                raise OSError(
+                    f"the listing ended after {key_count} keys, but the store may have more, "
+                    "because it does not support ListObjectsV2"
+                )
+            break
+        start_after = last_key
+        cursor, key_count = _ListingCursor(client, calls, hedger, prefix, start_after), 0
     return list(objects.values())

@@ -48,9 +48,12 @@ class ObjectStore:
 
     def __init__(self, url: BucketUrl, calls: ClientCalls | None = None) -> None:
         self._url, self._calls = url, calls or ClientCalls()
-        with self._convert_errors():
-            self._clients = build_clients(url)
+        self.load_credentials()
         self._reads, self._listings, self._uploads = Hedger(), Hedger(), Hedger()
+
+    def load_credentials(self) -> None:
+        with self._convert_errors():
+            self._clients = build_clients(self._url)
 
     def __eq__(self, other: object) -> bool:
         return isinstance(other, ObjectStore) and self._url == other._url
@@ -94,6 +97,16 @@ class ObjectStore:
             )
         paths = (each["path"].rpartition("/") for each in objects)
         return sorted(name for parent, _, name in paths if parent == key)
+
+    def list_modification_times(self, directory: str) -> dict[str, float]:
+        objects = self._run_request(
+            list_objects(self._clients.listings, self._calls, self._listings, _get_key(directory))
+        )
+        return {
+            self._describe_object(each).path: each["last_modified"].timestamp()
+            for each in objects
+            if each["size"]  # An empty object may be a directory marker, and has no rows.
+        }
 
     def read_file(self, entry: FileEntry, start: int = 0, end: int | None = None) -> bytes:
         if span := range(entry.size_bytes)[start:end]:

@@ -5,6 +5,7 @@ Such a directory keeps superseded and deleted rows on disk, so a sum over its fi
 
 import posixpath
 import re
+from collections import defaultdict
 from collections.abc import Collection, Iterable
 from contextlib import suppress
 
@@ -14,6 +15,8 @@ from egressgate.errors import InputError
 from egressgate.releaser.sources.concurrency import map_requests
 from egressgate.releaser.sources.store import FileEntry, Store, convert_file_errors
 
+_UUID = "[0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12}"
+_HIVE_WRITE_ID = r"1?\d{7}"  # Not a date, as in base_20270210.
 _FORMATS_BY_LOG_DIRECTORY = {
     "_delta_log": "a Delta Lake table",
     ".hoodie": "an Apache Hudi table",
@@ -23,10 +26,22 @@ _FORMATS_BY_PATH_PATTERN = {
     **{rf"{re.escape(name)}/": label for name, label in _FORMATS_BY_LOG_DIRECTORY.items()},
     r"metadata/[^/]*\.metadata\.json": "an Apache Iceberg table",
     r"manifest/manifest-list-": "an Apache Paimon table",
+    # The prefix of a data file is configurable. "part-" is that of Flink's plain files.
+    rf"bucket-(\d+|postpone)/(?!part-)[^/]*{_UUID}-\d+\.[^/]+$": "an Apache Paimon table",
     r"_versions/\d+\.manifest": "a Lance table",
-    r"(delete_)?delta_\d{7,}_\d{7,}[^/]*/|base_\d{7,}(_v\d+)?/": "a Hive transactional table",
+    rf"(delete_)?delta_{_HIVE_WRITE_ID}_\d{{7,}}[^/]*/": "a Hive transactional table",
+    rf"base_{_HIVE_WRITE_ID}(_v\d+)?/": "a Hive transactional table",
 }
 _TABLE_PATH = re.compile("/(?:" + "|".join(_FORMATS_BY_PATH_PATTERN) + ")")
+# Delta Lake and Spark streaming name their data files as Spark names any part.
+_DATA_PATHS_BY_METADATA_DIRECTORY = {
+    ".hoodie": re.compile(r"_\d+-\d+-\d+_\d{14,17}\.parquet$"),
+    "metadata": re.compile(rf"/\d{{5}}-\d+-{_UUID}(-\d+)*\.parquet$"),
+}
+_EXPORT_ADVICE = (
+    "whose files include superseded and deleted rows; "
+    "export the current rows to Parquet with the table's own library"
+)
 _COMMIT_MARKER_NAME = re.compile(r"_committed_\d+")
 _MAX_COMMIT_MARKER_SIZE_BYTES = 64 * 2**20
 
@@ -45,13 +60,30 @@ def check_table_paths(paths: Iterable[str]) -> None:
                 label for pattern, label in _FORMATS_BY_PATH_PATTERN.items() if re.match(pattern, rest)
             )
             raise InputError(
-                f"{path[: match.start()]} is {label} (it has {match[0].strip('/')}), whose files include "
-                "superseded and deleted rows; export the current rows to Parquet with the table's own library"
+                f"{path[: match.start()]} is {label} (it has {match[0].strip('/')}), {_EXPORT_ADVICE}"
             )
 
 
-def check_enclosing_directories(store: Store, directories: Iterable[str]) -> None:
-    """Raise InputError if one of `directories` is a table or is inside one."""
+def check_data_file_names(denied_paths: Iterable[str], paths: Iterable[str]) -> None:
+    """Raise InputError if one of `paths` is named as a data file of a table with a denied metadata path."""
+    roots = defaultdict(list)
+    for root, name in map(posixpath.split, denied_paths):
+        if name in _DATA_PATHS_BY_METADATA_DIRECTORY:
+            roots[name].append(posixpath.join(root, ""))
+    for path in paths if roots else ():
+        for name, prefixes in roots.items():
+            if _DATA_PATHS_BY_METADATA_DIRECTORY[name].search(path) and path.startswith(tuple(prefixes)):
+                raise InputError(
+                    f"{path}: permission to look for {name!r} above this file is denied, "
+                    f"and its name is that of a file in a table, {_EXPORT_ADVICE}"
+                )
+
+
+def check_enclosing_directories(store: Store, directories: Iterable[str]) -> list[str]:
+    """Raise InputError if one of `directories` is a table or is inside one.
+
+    Return the metadata paths for which permission is denied.
+    """
     metadata_paths = set()
     for directory in set(directories):
         while directory.strip("/"):
@@ -60,18 +92,22 @@ def check_enclosing_directories(store: Store, directories: Iterable[str]) -> Non
             if name == "data" and directory:
                 metadata_paths.add(f"{directory.rstrip('/')}/metadata")
 
-    def check_metadata_path(path: str) -> None:
+    def check_metadata_path(path: str) -> str | None:
         # Credentials may be limited to one prefix of a bucket. After any other error, the answer is unknown.
         with (
             convert_file_errors(f"cannot check whether {path} is a table's metadata"),
-            suppress(PermissionError, FileNotFoundError, NotADirectoryError),
+            suppress(FileNotFoundError, NotADirectoryError),
         ):
-            if path.endswith("/metadata"):
-                check_table_paths(f"{path}/{name}" for name in store.list_file_names(path))
-            elif store.is_directory(path):
-                check_table_paths([f"{path}/"])
+            try:
+                if path.endswith("/metadata"):
+                    check_table_paths(f"{path}/{name}" for name in store.list_file_names(path))
+                elif store.is_directory(path):
+                    check_table_paths([f"{path}/"])
+            except PermissionError:
+                return path
+        return None
 
-    map_requests(check_metadata_path, sorted(metadata_paths), store.is_local)
+    return list(filter(None, map_requests(check_metadata_path, sorted(metadata_paths), store.is_local)))
 
 
 def check_commit_markers(

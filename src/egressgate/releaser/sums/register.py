@@ -1,5 +1,6 @@
 """A site's list of its own units. Rows with any other label are skipped, so an agent cannot invent units."""
 
+import threading
 from array import array
 from collections.abc import Iterator
 from contextlib import closing, contextmanager, suppress
@@ -13,6 +14,7 @@ from egressgate.releaser.causes import CauseCounter
 from egressgate.releaser.readers.segments import list_segments, read_segments
 from egressgate.releaser.results import RowStatus
 from egressgate.releaser.sources.checksums import verify_checksums
+from egressgate.releaser.sources.concurrency import check_cancellation
 from egressgate.releaser.sources.files import Location, find_outcome_files
 from egressgate.releaser.sources.store import FileEntry
 from egressgate.releaser.sums.batches import EncodedBatch
@@ -46,12 +48,14 @@ def list_register_entries(location: Location | None) -> list[FileEntry]:
         return [] if location is None else find_outcome_files(location).entries
 
 
-def load_register(location: Location, outcome_layout: Layout, causes: CauseCounter) -> UnitRegister:
+def load_register(
+    location: Location, outcome_layout: Layout, causes: CauseCounter, cancellation: threading.Event | None
+) -> UnitRegister:
     with _attribute_errors():
         for _ in range(_MAX_RETRY_COUNT):
             with suppress(FileChangedError):  # The site may replace its register at any time.
-                return _read_register(location, outcome_layout, causes)
-        return _read_register(location, outcome_layout, causes)
+                return _read_register(location, outcome_layout, causes, cancellation)
+        return _read_register(location, outcome_layout, causes, cancellation)
 
 
 @contextmanager
@@ -62,7 +66,9 @@ def _attribute_errors() -> Iterator[None]:
         raise InputError(f"cannot read unit_register: {error}") from None
 
 
-def _read_register(location: Location, outcome_layout: Layout, causes: CauseCounter) -> UnitRegister:
+def _read_register(
+    location: Location, outcome_layout: Layout, causes: CauseCounter, cancellation: threading.Event | None
+) -> UnitRegister:
     """Read the unit column of `location` as that of outcome files, which gives the same canonical form."""
     options = outcome_layout.options
     plan = Plan(
@@ -70,12 +76,13 @@ def _read_register(location: Location, outcome_layout: Layout, causes: CauseCoun
     )
     hashes, anomalies = [], []
     files = find_outcome_files(location)
-    verify_checksums(files.checksums)
+    verify_checksums(files.checksums, cancellation)
     segments = list_segments(files, compile_layout(encode_plan(plan), frozenset(), options))
     thread_count = choose_thread_count(files, len(segments), options.memory_limit_mib)
     budget = divide_memory(options.memory_limit_mib, thread_count, overhead_bytes=0)
     with closing(read_segments(segments, thread_count, budget)) as batches:
         for batch, sources in batches:
+            check_cancellation(cancellation)
             anomalies.append((batch.anomalies, sources[0][0].path))
             hashes.append(_get_usable_hashes(batch.units))
     for batch_anomalies, path in anomalies:
