@@ -193,7 +193,7 @@ def assess_lifetime_cap(history: SiteHistory, receipts: ReceiptIndex) -> Assessm
 
 
 def _list_overrides(log: LogCopy[State]) -> list[tuple[int, Roster, TreeHead]]:
-    first_indexes = {state.chain.roster.epoch: index for index, state in reversed(log.snapshots.items())}
+    first_indexes = {len(state.roster_notes) - 1: index for index, state in reversed(log.snapshots.items())}
     rosters = log.state.chain.rosters
     return [
         (index, rosters[epoch], head)
