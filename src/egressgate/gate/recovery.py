@@ -134,5 +134,5 @@ def _select_last_witnessed(log: GateLog, chain: RosterChain, rollback: Rollback)
                 return head
             heads.append(head)
     head = max(heads, key=lambda head: (head.size, head.root))
-    claimed_size = min(find_claimed_size(rollback.reports), MAX_COUNT) if is_current else 0
+    claimed_size = min(find_claimed_size(rollback.reports, chain.roster.generation), MAX_COUNT)
     return TreeHead(claimed_size, UNKNOWN_ROOT) if claimed_size > head.size else head

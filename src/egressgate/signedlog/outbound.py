@@ -181,9 +181,9 @@ class Outbound:
         )
 
     async def send_checkpoint(
-        self, attempt: WitnessAttempt, note: Note, old_size: int, proof: list[bytes]
+        self, attempt: WitnessAttempt, note: Note, old_size: int, proof: list[bytes], epoch: int | None = None
     ) -> Response:
-        """Send a C2SP `add-checkpoint` request."""
+        """Send a C2SP `add-checkpoint` request. `epoch` is that of a lost roster which names the witness."""
         roster = self._get_chain().roster
         checkpoint = roster.verify_replica_signatures(note)
         request = Request(
@@ -193,7 +193,11 @@ class Outbound:
             {witness.ROSTER_EPOCH_HEADER: str(roster.epoch)},
         )
         client = self._create_client(
-            attempt.via, generation=roster.generation, tree_size=checkpoint.size, root=checkpoint.root
+            attempt.via,
+            generation=roster.generation,
+            tree_size=checkpoint.size,
+            root=checkpoint.root,
+            **({} if epoch is None else {"epoch": epoch}),  # A relay accepts no null.
         )
         return await attempt.bind_client(client).send_request(
             attempt.target, request, attempt.timeout_seconds

@@ -27,8 +27,9 @@ from egressgate.signedlog.rollback_check import (
     collect_chain_reports,
     describe_difference,
     find_own_checkpoint,
+    has_current_signatures,
 )
-from egressgate.tlog.note import parse_note
+from egressgate.tlog.note import Note, parse_note, sign_text
 
 
 class Refiller:
@@ -56,14 +57,34 @@ class Refiller:
         replica, publisher = self._replica, self._get_publisher()
         while True:  # Each pass has a longer chain.
             chain = self.select_chain(archived)
-            reports, failure = await collect_chain_reports(replica.store, replica.outbound, chain)
+            probe_note = await self._build_probe_note(chain)
+            reports, failure = await collect_chain_reports(replica.store, replica.outbound, chain, probe_note)
             await replica.node.confirm_leadership()
             for report in reports:
                 if describe_difference(report, replica.store) is not None:
                     # Under its own source, a kept report would hide the witness's later ones.
                     publisher.keep_report(dataclasses.replace(report, source=f"the {report.source}"))
+                elif report.claimed_size > replica.store.state.size:
+                    publisher.keep_report(report)  # Under another source, one claim would count twice.
             if self.select_chain(archived) == chain:
                 return reports, failure
+
+    async def _build_probe_note(self, chain: RosterChain) -> Note | None:
+        """Return the last witnessed checkpoint, or else that of the genesis entry, for standard witnesses."""
+        replica, store = self._replica, self._replica.store
+        has_standard = any(each.is_standard for each in chain.roster.witnesses)
+        if not has_standard or chain.roster.generation != store.generation:
+            return None
+        if (stored := store.head.checkpoint) is not None and has_current_signatures(store, stored.note):
+            note = parse_note(stored.note)
+        else:
+            try:
+                size = max(1, store.head.witnessed_size)
+                note = await replica.signer.collect_cosignatures(store.state, is_broadcast=True, size=size)
+            except UnavailableError:  # The keys of the log's own roster may be retired.
+                return None
+        log_key = replica.keyring.find_key(chain.roster.log_key)  # A lost roster may have rotated it.
+        return note.add_signatures([sign_text(note.text, log_key)] if log_key else [])
 
     async def refill_log(
         self, archived: RosterChain | None = None, *, skips_former_shard: bool = False

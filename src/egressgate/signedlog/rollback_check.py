@@ -96,17 +96,26 @@ async def collect_reports(
 
 
 async def collect_chain_reports(
-    store: LogStore[Any], outbound: Outbound, chain: RosterChain
+    store: LogStore[Any], outbound: Outbound, chain: RosterChain, probe_note: Note | None
 ) -> tuple[list[Report], str | None]:
-    """Like `collect_reports`, for the newest generation and witnesses of `chain`, which the log may lack."""
-    # A standard witness has no query, and the log may have no checkpoint to offer to it.
-    keys = {parse_verifier_key(witness.key) for witness in chain.roster.witnesses if witness.is_standard}
+    """Like `collect_reports`, for the newest generation and witnesses of `chain`, which the log may lack.
+
+    A standard witness has no query, so it is offered `probe_note`, a checkpoint of that generation.
+    """
+    keys: set[VerifierKey] = set()
     reports: list[Report] = []
+    own_chain = store.state.chain
+    lost_epoch = chain.roster.epoch if chain.roster.epoch > own_chain.roster.epoch else None
 
     async def request_report(witness: Witness, attempt: WitnessAttempt) -> None:
         if not witness.is_standard:
             reports.append(await _fetch_report(witness, attempt, store, outbound, chain.roster))
-            keys.add(parse_verifier_key(witness.key))
+        elif probe_note is None:
+            raise UnavailableError("the log has no checkpoint to offer to this standard witness")
+        else:
+            size = await _fetch_claimed_size(attempt, outbound, probe_note, lost_epoch)
+            reports.append(Report(f"witness {witness.url}", own_chain, None, size, witness.is_mandatory))
+        keys.add(parse_verifier_key(witness.key))
 
     def has_quorum() -> bool:
         return chain.roster.has_witness_quorum(keys)
@@ -133,7 +142,7 @@ def find_rollback(store: LogStore[Any], reports: list[Report]) -> Rollback | Non
         for report in reports
         if (difference := describe_difference(report, store)) is not None
     ]
-    if find_claimed_size(reports) > state.size:
+    if find_claimed_size(reports, store.generation) > state.size:
         claimed_sizes = [report.claimed_size for report in reports if report.claimed_size > state.size]
         findings.append(
             f"{len(claimed_sizes)} standard witnesses report a size of {min(claimed_sizes)} or more, "
@@ -148,8 +157,9 @@ def find_rollback(store: LogStore[Any], reports: list[Report]) -> Rollback | Non
     return Rollback(reason, reports, any(_blocks_delivery(report, store) for report in reports))
 
 
-def find_claimed_size(reports: list[Report]) -> int:
+def find_claimed_size(reports: list[Report], generation: int) -> int:
     """Return the largest size that a mandatory standard witness, or `MIN_CLAIM_COUNT` others, reach."""
+    reports = [report for report in reports if report.generation == generation]
     sizes = sorted((report.claimed_size for report in reports), reverse=True)
     mandatory_sizes = [report.claimed_size for report in reports if report.is_mandatory]
     return max(sizes[MIN_CLAIM_COUNT - 1 :] + mandatory_sizes, default=0)
@@ -232,16 +242,24 @@ async def _probe_standard_witness(
     That reveals only a size. A witness that holds another tree will refuse to cosign, which stops releases.
     A log that is emptied, or has just changed its keys, learns the size when its next checkpoint is refused.
     """
-    size: int | None = claimed_sizes.get(witness.key, 0)
-    if (stored := store.head.checkpoint) is not None and _has_current_signatures(store, stored.note):
-        response = await outbound.send_checkpoint(attempt, parse_note(stored.note), stored.size, [])
-        size = stored.size if response.status == 200 else read_conflict_size(response)
-    if size is None:
-        raise UnavailableError("it did not report its size")
+    size = claimed_sizes.get(witness.key, 0)
+    if (stored := store.head.checkpoint) is not None and has_current_signatures(store, stored.note):
+        size = await _fetch_claimed_size(attempt, outbound, parse_note(stored.note))
     return Report(f"witness {witness.url}", store.state.chain, None, size, witness.is_mandatory)
 
 
-def _has_current_signatures(store: LogStore[Any], note_bytes: bytes) -> bool:
+async def _fetch_claimed_size(
+    attempt: WitnessAttempt, outbound: Outbound, note: Note, lost_epoch: int | None = None
+) -> int:
+    """The old size is that of `note`, so the witness cosigns no tree that it did not hold already."""
+    note_size = parse_checkpoint(note.text).size
+    response = await outbound.send_checkpoint(attempt, note, note_size, [], lost_epoch)
+    if (size := note_size if response.status == 200 else read_conflict_size(response)) is None:
+        raise UnavailableError("it did not report its size")
+    return size
+
+
+def has_current_signatures(store: LogStore[Any], note_bytes: bytes) -> bool:
     try:
         store.state.chain.roster.verify_replica_signatures(parse_note(note_bytes))
     except VerificationError:

@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from egressgate.api import gate
+from egressgate.api.witness import ADD_ROSTER, AddRoster
 from egressgate.errors import UnavailableError
 from egressgate.ledger.commands import SetBudget, SetLifetimeCap
 from egressgate.ledger.roster import Mirror
@@ -21,7 +22,7 @@ from egressgate.shard.service import ShardService
 from egressgate.tlog.keys import KeyType
 from egressgate.transport.group_client import GroupClient
 from egressgate.transport.interfaces import PeerIdentity
-from egressgate.transport.rpc import Endpoint
+from egressgate.transport.rpc import Endpoint, call_endpoint
 from tests.simulation.runtime.disk import EMPTY_BACKUP
 from tests.simulation.runtime.host import Host
 from tests.support.site_log import START_TIME_SECONDS, VENDOR_KEY, derive_key
@@ -267,3 +268,24 @@ async def test_follower_without_the_endpoint_does_not_drop_the_option_to_skip_wi
     with pytest.raises(UnavailableError):  # The successor awaits the override of its witnesses.
         await recover_site(site, session.limit_time(60), skips_lost_witnesses=True)
     assert (await site.fetch_ledger()).chain.roster.generation == 1
+
+
+@pytest.mark.parametrize("is_emptied", [False, True])
+def test_successor_names_the_size_of_standard_witnesses_in_a_lost_roster(tmp_path, is_emptied):
+    @simulate_site()
+    async def run_scenario(site: SimulatedSite) -> None:
+        session, hosts = open_session(site, tmp_path), site.gates + site.shards
+        backups, chain = take_backups(hosts), session.archive.read_chain()
+        witnesses = tuple(replace(each, is_standard=True) for each in start_new_witnesses(site))
+        note = build_next_roster(chain, witnesses=witnesses).sign_note(site.keys.owner_key)
+        for witness in witnesses:
+            message = AddRoster(roster_notes=(*chain.notes, note))
+            await call_endpoint(session.client.http, witness.url, ADD_ROSTER, message, 5)
+        await session.submit_roster(note)
+        await site.release_window()
+        witnessed_size = site.find_leader().program.log.get_last_witnessed().size
+        restore_hosts(hosts, None if is_emptied else backups)
+        reply = await session.call_endpoint(gate.RECOVER_FROM_CHAIN, gate.ChainRecoveryRequest())
+        assert reply.recovery.last_witnessed.size == witnessed_size
+
+    run_scenario()

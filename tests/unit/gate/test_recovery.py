@@ -375,9 +375,6 @@ async def test_successor_names_the_size_that_standard_witnesses_claim(site):
     assert (reply.last_witnessed.size, reply.last_witnessed.root) == (witnessed_size, "0" * 64)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="journal/bug-standard_witness_successor_is_violation.md"
-)
 @simulate_site()
 async def test_successor_needs_a_quorum_of_standard_witnesses(site):
     await mark_all_witnesses_as_standard(site)
