@@ -9,12 +9,12 @@ at its start rewrote its state without those records. A repair zeroed the other 
 losses, by an [outage](bug-read_outage_discards_intact_logs.md) and by an [append](bug-append_erases_readable_entries.md), had the same cause and narrower fixes.
 
 **Fix.** `File.read` raises again. Only readers that discard nothing ask for zeros: the index and the vote, which can be rebuilt, the entries that start a repair,
-and the send journal's pages. An entry is given up only if it can be read and is still damaged, and a member with an unreadable copy answers "unavailable",
+and the send journal. An entry is given up only if it can be read and is still damaged, and a member with an unreadable copy answers "unavailable",
 not "no copy". A repair fetches all entries of the page before it writes. Files of one page have no special case.
 
 **Test.** `test_page_that_is_briefly_unreadable_on_every_member_loses_nothing`, `test_one_write_repairs_all_records_of_an_unreadable_page` and
-`test_witness_keeps_records_that_are_briefly_unreadable`. All inject the errors; no failing device was tried.
+`test_witness_keeps_all_readable_records_after_a_read_error`. All inject the errors; no failing device was tried.
 
-**Cost.** As in 0.3.0, a lasting read error stops its node if it is in a witness's state, the identity file, an entry that no peer has, or the last page of a send journal or a
+**Cost.** As in 0.3.0, a lasting read error stops its node if it is in a witness's state, the identity file, an entry that no peer has, or the last page of a
 shard's log. The node cannot tell it from an error that ends a moment later, so the operator decides to empty the directory.
-`test_send_journal_opens_with_an_unreadable_last_page` is the expected failure. Speed was not measured; a read that succeeds makes the same system calls.
+The witness's test has the expected failure. Speed was not measured; a read that succeeds makes the same system calls.

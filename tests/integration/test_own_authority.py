@@ -62,3 +62,11 @@ def test_expiry_is_that_of_the_first_certificate_of_the_chain_to_expire(site, tm
     )
     tls.certificate_file.write_text(tls.certificate_file.read_text() + expiring.certificate_file.read_text())
     assert doctor_checks.check_certificate_file(tls).status == "warning"
+
+
+def test_expiry_of_the_issuer_is_not_hidden_by_another_authority(site, monkeypatch):
+    monkeypatch.setattr(certificates, "AUTHORITY_VALIDITY_DAYS", 2)
+    tls = issue_owner_files(site, authority := certificates.create_authority("expiring"))
+    tls.ca_file.write_bytes(authority.encode_certificate() + site.authority.encode_certificate())
+    assert doctor_checks.check_certificate_file(tls).status == "warning"
+    assert certificates.read_expiry_time(tls) == authority.certificate.not_valid_after_utc

@@ -49,12 +49,7 @@ def check_certificate_file(tls: TlsConfig) -> Check:
         return Check("certificate", subject, "failed", str(error))
     if tls.key_file.exists() and tls.key_file.stat().st_mode & 0o007:
         return Check("certificate", subject, "failed", f"every user can access {tls.key_file}")
-    # A certificate is valid only while its authority is. Renewal extends the first and not the second.
-    expiry = min(
-        certificates.read_expiry_time(tls.certificate_file),
-        max(authority.not_valid_after_utc for authority in certificates.load_certificates(tls.ca_file)),
-    )
-    return _check_expiry(subject, expiry.timestamp())
+    return _check_expiry(subject, certificates.read_expiry_time(tls).timestamp())
 
 
 async def check_served_certificate(tls: TlsConfig, url: str) -> Check:

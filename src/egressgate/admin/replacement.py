@@ -17,7 +17,7 @@ from egressgate.owner.session import LogSession
 from egressgate.provision.layout import DATA_DIRECTORY_NAME, NodeLayout
 from egressgate.provision.organisation import Organisation, get_replica_config_type
 from egressgate.storage.files import sync_directory, write_file
-from egressgate.transport.certificates import is_issued_by, load_certificates, read_identity
+from egressgate.transport.certificates import is_issued_by, load_certificates, read_host_names, read_identity
 from egressgate.transport.config import TlsConfig, load_config, load_signing_key, write_config
 from egressgate.transport.timing import PEER_TIMEOUT_SECONDS
 from egressgate.transport.tls import create_client_context, parse_identity
@@ -82,13 +82,17 @@ def write_replacement(
         load_config(config_file, config_type)  # An invalid file is reported before anything is moved.
     serial = organisation.allocate_serial(node.directory_name, minimum_serial)
     _retire_directory(config_file.parent, settings_link)
-    replica = organisation.create_replica(node, epoch, serial)
+    tls = organisation.get_tls_config(node.directory_name)
+    old_certificate_file = settings_link / tls.certificate_file.relative_to(config_file.parent)
+    is_built_in = old_certificate_file.exists() and is_issued_by(organisation.authority, old_certificate_file)
+    other_hosts = read_host_names(old_certificate_file) if is_built_in else []
+    replica = organisation.create_replica(node, epoch, serial, other_hosts)
     organisation.write_replica_config(node)
     for path in filter(Path.is_file, settings_link.glob("*")):
         write_file(config_file.parent / path.name, path.read_bytes(), is_secret=True)
         shutil.copymode(path, config_file.parent / path.name)
 
-    config, tls = load_config(config_file, config_type), organisation.get_tls_config(node.directory_name)
+    config = load_config(config_file, config_type)
     new_config = replace(
         config,
         key_directory=organisation.get_key_directory(node).resolve(),

@@ -138,9 +138,8 @@ class RosterEditor:
             replicas = list(chain.roster.replicas)
             serial = replicas[member_id].serial
             replicas[member_id] = write_replacement(self.organisation, node, len(chain.notes), serial)
-            if needs_certificate:
-                ca_file = self.organisation.get_tls_config(node.directory_name).ca_file
-                write_file(ca_file, self._tls.ca_file.read_bytes(), is_secret=True)
+            ca_file = self.organisation.get_tls_config(node.directory_name).ca_file
+            write_file(ca_file, self._tls.ca_file.read_bytes(), is_secret=True)
             return build_next_roster(chain, replicas=tuple(replicas))
 
         if result_file.exists():

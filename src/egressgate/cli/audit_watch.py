@@ -112,9 +112,9 @@ class Watch:
 
     def _read_expiry_time_seconds(self) -> float:
         # Imported on use, like the server.
-        from egressgate.transport.certificates import load_certificates
+        from egressgate.transport.certificates import read_expiry_time
 
-        return load_certificates(self._config.tls.certificate_file)[0].not_valid_after_utc.timestamp()
+        return read_expiry_time(self._config.tls).timestamp()
 
 
 def _log_text(text: str) -> None:

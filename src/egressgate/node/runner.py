@@ -122,7 +122,7 @@ class _NodeState:
         self._authorities = authorities
 
     def _read_expiry_time_seconds(self) -> float:
-        return read_expiry_time(self._config.tls.certificate_file).timestamp()
+        return read_expiry_time(self._config.tls).timestamp()
 
 
 async def _serve_node(

@@ -239,9 +239,11 @@ class Organisation:
         config = WitnessConfig(key_file=key_file, **fields, **self.build_node_fields(node))
         write_config(self.get_config_file(node), config)
 
-    def create_replica(self, node: NodeLayout, epoch: int, serial: int) -> Replica:
+    def create_replica(
+        self, node: NodeLayout, epoch: int, serial: int, other_hosts: Sequence[str] = ()
+    ) -> Replica:
         """Create a replica's key and certificate, and return its roster entry."""
-        self.issue_node_certificate(node, serial)
+        self.issue_node_certificate(node, serial, other_hosts)
         return Replica(self.ensure_replica_key(node, epoch), serial)
 
     def ensure_replica_key(self, node: NodeLayout, epoch: int | str) -> str:

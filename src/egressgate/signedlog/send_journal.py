@@ -10,6 +10,7 @@ before the first of them is sent. The journal never understates what has left.
 
 import asyncio
 import contextlib
+import mmap
 import random
 import re
 import zlib
@@ -50,16 +51,27 @@ class SendJournal:
         if header and header[2] != b"1":
             raise UpgradeNeededError(f"upgrade needed: the send journal has format {header[2].decode()}")
         self._journal_id = header[3].decode() if header else "damaged"
-        tail = self._file.read(max(0, self._file.get_size_bytes() - _EDGE_SIZE_BYTES), _EDGE_SIZE_BYTES)
-        if not tail.endswith(b"\n"):
-            self._file.append(b"\n")
-        records = _parse_lines(tail)
-        self.next_sequence = records[-1].sequence + 1 if records else 0
+        self.next_sequence = self._resume_writing()
         self._open_records: dict[tuple[str, bytes, int | None], _OpenRecord] = {}  # Oldest first.
         self._last_roster_note: str | None = None
         self._last_signed_root: bytes | None = None
         self._errors: list[OSError] = []
         self._has_failed = asyncio.Event()
+
+    def _resume_writing(self) -> int:
+        """Make the file end in a complete line on a writable page, and return the next sequence number."""
+        size_bytes, skipped_count = self._file.get_size_bytes(), 0
+        offset = max(0, size_bytes - _EDGE_SIZE_BYTES)
+        try:
+            tail = self._file.read(offset, _EDGE_SIZE_BYTES)
+        except OSError:
+            # The unreadable records stay in the file. Their numbers are skipped, so audits report a gap.
+            tail, skipped_count = self._file.read_with_zero_fill(offset, _EDGE_SIZE_BYTES), size_bytes
+            self._file.truncate(size_bytes + -size_bytes % mmap.PAGESIZE)
+        if skipped_count or not tail.endswith(b"\n"):
+            self._file.append(b"\n")
+        records = _parse_lines(tail)
+        return (records[-1].sequence + 1 if records else 0) + skipped_count
 
     def record_request(self, record: SendRecord) -> None:
         """Append `record`, unless an earlier record still covers the request that it describes."""

@@ -99,6 +99,9 @@ def issue_tls_files(
     write_file(get_staged_file(config), certificate, is_secret=True)
     write_file(config.key_file, _encode_private_key(key), is_secret=True)
     finish_interrupted_issue(config)
+    with contextlib.suppress(InputError):
+        if authority.certificate in load_certificates(config.ca_file):
+            return config  # The file may hold further authorities.
     write_file(config.ca_file, authority.encode_certificate(), is_secret=True)
     return config
 
@@ -131,9 +134,16 @@ def load_certificates(path: Path) -> list[x509.Certificate]:
         raise InputError(f"{path} does not contain a PEM certificate") from error
 
 
-def read_expiry_time(certificate_file: Path) -> datetime:
-    """Return when the certificate, or one of the intermediate ones that follow it, expires."""
-    return min(certificate.not_valid_after_utc for certificate in load_certificates(certificate_file))
+def read_expiry_time(config: TlsConfig) -> datetime:
+    """Return when a certificate of `certificate_file`, or their issuer in `ca_file`, first expires."""
+    chain = load_certificates(config.certificate_file)
+    expiry_time = min(certificate.not_valid_after_utc for certificate in chain)
+    issuer_expiry_times = [
+        authority.not_valid_after_utc
+        for authority in load_certificates(config.ca_file)
+        if any(certificate.issuer == authority.subject for certificate in chain)
+    ]
+    return min(expiry_time, max(issuer_expiry_times, default=expiry_time))
 
 
 def is_issued_by(authority: Authority, certificate_file: Path) -> bool:

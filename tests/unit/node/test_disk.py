@@ -4,7 +4,7 @@ import mmap
 import os
 import random
 import sqlite3
-from contextlib import closing
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -13,9 +13,9 @@ from egressgate.api.gate import SendRecord
 from egressgate.errors import InputError
 from egressgate.node import disk as disk_module
 from egressgate.node.disk import find_file_system_type, open_disk
-from egressgate.signedlog.send_journal import JOURNAL_FILE_NAME, SendJournal
+from egressgate.node.environment import Environment
+from egressgate.signedlog.send_journal import SendJournal
 from egressgate.witness.store import LogRecord, WitnessStore
-from tests.unit.witness.fleet import build_environment
 
 
 @pytest.fixture
@@ -145,32 +145,49 @@ def test_device_fault_that_ends_before_the_samples_are_read_gives_no_zeros(disk,
     file.close()
 
 
-def test_witness_keeps_records_that_are_briefly_unreadable(disk, monkeypatch):
-    disk.operation_count = 0
-    store = WitnessStore(build_environment(disk))
+@pytest.mark.parametrize(
+    "is_transient",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, raises=OSError, reason="journal/bug-transient_read_error_discards_data.md"
+            ),
+        ),
+    ],
+)
+def test_witness_keeps_all_readable_records_after_a_read_error(disk, monkeypatch, is_transient):
+    environment = Environment(lambda: 0, random.Random(0), disk, None, asyncio.to_thread)
     records = [LogRecord(origin=f"log-{index}", cosigned="a" * mmap.PAGESIZE) for index in range(3)]
 
     async def run_test():
+        store, write = WitnessStore(environment), os.pwrite
         for record in records:
             store.put_record(record)
         await store.load_records()  # It writes a snapshot.
         inject_unreadable_pages(monkeypatch, {1})
-        with pytest.raises(OSError, match="Input/output error"):
-            await WitnessStore(build_environment(disk)).load_records()
-        monkeypatch.undo()
-        assert await WitnessStore(build_environment(disk)).load_records() == records
+        monkeypatch.setattr(os, "pwrite", write)  # The next snapshot is another file.
+        with suppress(OSError):
+            await WitnessStore(environment).load_records()
+        if is_transient:
+            monkeypatch.undo()
+        assert await WitnessStore(environment).load_records() == (records if is_transient else records[2:])
 
     asyncio.run(run_test())
 
 
-@pytest.mark.xfail(strict=True, raises=OSError, reason="a lasting read error looks like a transient one")
-def test_send_journal_opens_with_an_unreadable_last_page(disk, monkeypatch):
-    with closing(disk.open_file(JOURNAL_FILE_NAME)) as file:
-        file.append(b"\n" * (3 * mmap.PAGESIZE + 1))
-    inject_unreadable_pages(monkeypatch, {3})
+def test_send_journal_continues_after_an_unreadable_last_page(disk, monkeypatch):
     journal = SendJournal(disk, random.Random(0))
-    journal.record_request(record := SendRecord(0, 0, "url", 1, b"", 0))
-    assert journal.read_page(0).records == [record]
+    records = [SendRecord(sequence, 0, f"url-{sequence}", 1, b"", 0) for sequence in range(200)]
+    for record in records:
+        journal.record_request(record)
+    inject_unreadable_pages(monkeypatch, {journal.read_page(0).next_offset // mmap.PAGESIZE})
+    journal = SendJournal(disk, random.Random(0))
+    journal.record_request(record := SendRecord(journal.next_sequence, 0, "url", 1, b"", 0))
+    assert journal.read_page(0).records[-1] == record and record.sequence > len(records)
+    monkeypatch.undo()
+    assert journal.read_page(0).records == [*records, record]
 
 
 def test_corrupt_database_can_be_deleted_and_recreated(disk, tmp_path):

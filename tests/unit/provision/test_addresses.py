@@ -246,3 +246,19 @@ def test_replacement_trusts_the_authority_of_the_owner(
     result = RosterEditor(config_file, 2).replace_replica(1, is_prepare_only=True)
     assert (config_file.parent / "gate-1/tls/ca.pem").read_bytes() == (directory / "ca.pem").read_bytes()
     assert result.needs_certificate == is_external
+
+
+def test_reissued_certificates_keep_a_second_authority_and_other_hosts(tmp_path: Path) -> None:
+    _, config_file = provision_directories(tmp_path, None)
+    site = (editor := RosterEditor(config_file, 2)).organisation
+    owner_tls, replica_tls = site.get_tls_config("owner"), site.get_tls_config("gate-1")
+    authorities = owner_tls.ca_file.read_bytes() + certificates.create_authority("other").encode_certificate()
+    owner_tls.ca_file.write_bytes(authorities)
+    site.issue_node_certificate(editor.get_member(1), other_hosts=["old.example"])
+    editor.replace_replica(1, is_prepare_only=True)
+    site.reissue_client_certificate("owner", 0)
+    assert (
+        replica_tls.ca_file.read_bytes(),
+        owner_tls.ca_file.read_bytes(),
+        certificates.read_host_names(replica_tls.certificate_file),
+    ) == (authorities, authorities, ["127.0.0.22", "old.example"])

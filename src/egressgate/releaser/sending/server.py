@@ -18,7 +18,7 @@ from egressgate.releaser.client import ReleaseClient
 from egressgate.releaser.config import ReleaserConfig, ScheduleConfig
 from egressgate.releaser.sending.scheduler import Scheduler
 from egressgate.releaser.sending.sent_days import SENT_DAYS_FILE_NAME, get_manual_days_file
-from egressgate.transport.certificates import load_certificates
+from egressgate.transport.certificates import read_expiry_time
 from egressgate.transport.config import load_config
 from egressgate.transport.http_server import serve_http
 from egressgate.transport.site_config import read_time_seconds
@@ -67,6 +67,5 @@ async def _run_schedule(config: ReleaserConfig, schedule: ScheduleConfig, sent_d
 
 def _read_expiry_metric(config: ReleaserConfig) -> dict[str, float]:
     with suppress(InputError):  # The next attempt reports an unreadable certificate.
-        expiry_time = load_certificates(config.tls.certificate_file)[0].not_valid_after_utc
-        return {"certificate_expiry_timestamp_seconds": expiry_time.timestamp()}
+        return {"certificate_expiry_timestamp_seconds": read_expiry_time(config.tls).timestamp()}
     return {}
