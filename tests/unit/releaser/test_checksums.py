@@ -60,12 +60,16 @@ def test_file_that_differs_from_its_checksum_is_refused(
     ("name", "text"),
     [
         ("SHA256SUMS", f"{SHA256}  b.csv\n"),
+        ("checksums.md5", f"{MD5}  a.csv\n{MD5}  b.csv\n"),
+        ("b.csv.md5", MD5),
         ("_SUCCESS", json.dumps({"egressgate_sha256": {"b.csv": SHA256}})),
     ],
 )
 def test_missing_file_of_a_list_of_checksums_is_refused(tmp_path: Path, name: str, text: str) -> None:
     (tmp_path / "a.csv").write_bytes(DATA)
     (tmp_path / "MD5SUMS").write_text(f"{MD5}  a.csv.gz\n{MD5}  README.txt\n{MD5}  ../c.csv\n")
+    for other_name in ("inputs.md5", "a.csv.md5"):
+        (tmp_path / other_name).write_text(f"{MD5}  source.csv\n")
     assert compute_values(PLAN, tmp_path) == {"rows": [400]}
     (tmp_path / name).write_text(text)
     with pytest.raises(InputError, match=r"b\.csv: .* lists this file, but it is missing"):
@@ -73,12 +77,15 @@ def test_missing_file_of_a_list_of_checksums_is_refused(tmp_path: Path, name: st
 
 
 @pytest.mark.parametrize("prefix", ["day/", "./staging/out/", "/export/", ".\\"])
-def test_list_that_was_written_in_another_directory_is_verified(tmp_path: Path, prefix: str) -> None:
+@pytest.mark.parametrize("list_name", ["SHA256SUMS", "checksums.sha256"])
+def test_list_that_was_written_in_another_directory_is_verified(
+    tmp_path: Path, prefix: str, list_name: str
+) -> None:
     (directory := tmp_path / "day").mkdir()
     for name in (names := ("x=1/a.csv", "x=2/a.csv")):
         (path := directory / name).parent.mkdir()
         path.write_bytes(DATA)
-    (directory / "SHA256SUMS").write_text("".join(f"{SHA256}  {prefix}{name}\n" for name in names))
+    (directory / list_name).write_text("".join(f"{SHA256}  {prefix}{name}\n" for name in names))
     assert compute_values(PLAN, directory) == {"rows": [800]}
     path.write_bytes(DATA[:512])
     with pytest.raises(InputError, match=r"x=2/a\.csv: the file does not match"):
@@ -114,12 +121,13 @@ def test_list_may_have_a_file_both_before_and_after_its_compression(tmp_path: Pa
     assert compute_values(PLAN, tmp_path) == {"rows": [400]}
 
 
-def test_partition_that_has_only_its_list_is_refused(tmp_path: Path) -> None:
+@pytest.mark.parametrize("file_name", ["a.csv", "y=1/a.csv"])
+def test_partition_that_has_only_its_list_is_refused(tmp_path: Path, file_name: str) -> None:
     for name in ("x=1", "x=2"):
-        (tmp_path / name).mkdir()
-        (tmp_path / name / "MD5SUMS").write_text(f"{MD5}  /export/{name}/a.csv\n")
-    (tmp_path / "x=1/a.csv").write_bytes(DATA)
-    with pytest.raises(InputError, match=r"x=2/a\.csv: .* it is missing"):
+        (tmp_path / name / "y=1").mkdir(parents=True)
+        (tmp_path / name / "MD5SUMS").write_text(f"{MD5}  /export/{name}/{file_name}\n")
+    (tmp_path / "x=1" / file_name).write_bytes(DATA)
+    with pytest.raises(InputError, match=f"x=2/{file_name}: .* it is missing"):
         compute_values(PLAN, tmp_path)
 
 

@@ -33,6 +33,7 @@ def test_marker_lists_every_outcome_file(writer: OutcomeWriter, tmp_path: Path) 
         "base_version": 3,
         "egressgate_parts": ["export/a.jsonl", "first.egrows"],
         "egressgate_sha256": {},
+        "egressgate_restored_sha256": {},
     }
     assert json.loads((writer.directory / "_SUCCESS").read_text()) == expected
     (tmp_path / "2027-02-10.jsonl").write_text('{"unit": "b", "x": [10, 10]}\n')

@@ -188,6 +188,22 @@ def test_replacement_is_released_if_and_only_if_it_returns(url: str) -> None:
     assert set(map(run_interleaving, range(MAX_OPERATION_COUNT))) == {1, 2}
 
 
+def test_delayed_copy_of_a_late_replacement_does_not_undo_the_restoration(tmp_path: Path) -> None:
+    def complete_before_replacement(request: StoreRequest) -> None:
+        if request.method == "PUT" and "if-match" in request.headers and not requests:
+            requests.append(request)
+            writer.mark_complete()
+
+    requests: list[StoreRequest] = []
+    with serve_object_store(tmp_path, complete_before_replacement) as template:
+        writer = OutcomeWriter(url := template.format("bucket/days"), WINDOW)
+        writer.write_rows([{"unit": "a", "x": [1, 1]}], name="batch")
+        with pytest.raises(ConflictError):
+            writer.write_rows([{"unit": "a", "x": [2, 2]}], name="batch")
+        answer_request(tmp_path / requests[0].path, requests[0])
+        assert compute_values(PLAN, url) == {"q": [1, 1]}
+
+
 def test_part_that_differs_from_the_digest_in_the_marker_is_refused(url: str, tmp_path: Path) -> None:
     writer = OutcomeWriter(url, WINDOW)
     first_data = (path := tmp_path / writer.write_rows([{"unit": "a", "x": [1, 1]}], "batch")).read_bytes()

@@ -5,7 +5,6 @@ bytes. In a row part, the metadata is JSON Lines, and the body holds their vecto
 part, the two form one Arrow stream, of which the metadata is the schema message.
 """
 
-import os
 import struct
 import zlib
 from collections.abc import Iterable
@@ -43,9 +42,8 @@ def write_frames(file: BinaryIO, magic: bytes, frames: Iterable[tuple[FrameConte
         file.write(data + zlib.crc32(data, CRC_RESIDUE).to_bytes(4, "little"))
 
 
-def add_nonce(part: bytes, suffix: str) -> bytes:
-    """Return a part with the same rows, and with 32 random bits that every reader skips."""
-    nonce = os.urandom(4)
+def add_nonce(part: bytes, suffix: str, nonce: bytes) -> bytes:
+    """Return a part with the same rows, and with the 4 bytes of `nonce`, which every reader skips."""
     if suffix == ".jsonl":  # Spaces and tabs at the end of the last line.
         whitespace = f"{int.from_bytes(nonce):032b}".replace("0", " ").replace("1", "\t")
         return part.rstrip() + whitespace.encode() + b"\n"

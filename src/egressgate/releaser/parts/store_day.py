@@ -12,11 +12,12 @@ neither, step 2 has not started, and will list the part. Otherwise it looks its 
 
 Every upload names the version that it replaces, so a delayed copy of a request undoes no later write. A
 replacement can still arrive after step 2. Its writer therefore first flags the part, and step 2 records the
-digest of each flagged part. The writer then restores that content, and the releaser accepts no other.
+digest of each flagged part. The writer then restores those rows, and the releaser accepts no others.
 """
 
 import hashlib
 import io
+import os
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import PurePosixPath
@@ -27,6 +28,7 @@ from egressgate.releaser.parts.completion import (
     PENDING_MARKER_FILE_NAME,
     build_completion_error,
     build_marker,
+    build_restored_part,
     get_replacement_flag_path,
 )
 from egressgate.releaser.parts.part_format import add_nonce
@@ -76,7 +78,7 @@ class StoreDay:
             if name not in marker.sha256_digests:
                 self._store.delete_file(path)
             elif replaced_data is not None and _includes_part(marker, name, replaced_data):
-                self._store.write_file(path, replaced_data, entry)
+                self._store.write_file(path, build_restored_part(name, replaced_data), entry)
         raise build_completion_error(self.directory)
 
     def _upload_part(self, name: str, data: bytes) -> _Upload:
@@ -99,7 +101,7 @@ class StoreDay:
                         raise build_completion_error(self.directory)
                     replaced_data = stored_data
                     # In S3, earlier content would restore an earlier version.
-                    data = add_nonce(data, PurePosixPath(name).suffix)
+                    data = add_nonce(data, PurePosixPath(name).suffix, os.urandom(4))
                 return _Upload(self._store.write_file(path, data, entry), data, replaced_data)
         raise OSError(f"the store refused {_MAX_ATTEMPT_COUNT} conditional writes")
 

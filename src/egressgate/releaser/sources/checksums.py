@@ -35,6 +35,7 @@ class Checksum(NamedTuple):
     source: FileEntry  # The file that states the checksum.
     algorithm: str  # One of hashlib, or "crc" if `source` is Hadoop's.
     digest: str = ""
+    restored_digest: str = ""  # Also accepted; see `Marker`.
 
 
 class _BlockReader(NamedTuple):
@@ -66,10 +67,6 @@ class _BlockReader(NamedTuple):
         for block in self.read_blocks(entry, _BLOCK_SIZE_BYTES):
             digest.update(block)
         return digest.hexdigest()
-
-
-def compute_file_digest(store: Store, entry: FileEntry, algorithm: str) -> str:
-    return _BlockReader(store).compute_digest(entry, algorithm)
 
 
 def find_adjacent_checksums(
@@ -169,8 +166,21 @@ def _read_digest_list(
         raise InputError(f"{source.path} is larger than the limit of {_MAX_DIGEST_LIST_SIZE_BYTES} bytes")
     digests = parse_digests(store.read_file(source), digest_size_bytes)
     names = [each.name for each in digests]
-    prefix = ""
-    if list_algorithm:
+    if is_known_suffix(split_file_name(default_name)[1]) or f"{directory}/{default_name}" in entries:
+        # The digest of one file, whose tool may have run in another directory.
+        names = [
+            default_name
+            if posixpath.basename(name) in (NO_NAME, default_name) and f"{directory}/{name}" not in entries
+            else name
+            for name in names
+        ]
+        prefix, parent = "", posixpath.dirname(directory)
+        if not _has_prefix(sorted_paths, f"{directory}/") and any(
+            _has_stem(sorted_paths, f"{parent}/{name}") for name in names
+        ):
+            directory = parent  # As after `sha256sum a.csv > checksums/a.csv.sha256`.
+        is_about_outcomes = names == [default_name] and _has_prefix(sorted_paths, f"{directory}/")
+    else:
         directory, prefix = _locate_names(names, directory, entries, sorted_paths)
         if (
             prefix
@@ -178,19 +188,16 @@ def _read_digest_list(
             and store.is_directory(posixpath.normpath(f"{directory}/{prefix}"))
         ):
             prefix = ""  # The names are those of another directory's files, which `entries` lacks.
-    elif not _has_prefix(sorted_paths, f"{directory}/"):
-        parent = posixpath.dirname(directory)
-        if any(_has_stem(sorted_paths, f"{parent}/{name}") for name in names):
-            directory = parent  # As after `sha256sum a.csv > checksums/a.csv.sha256`.
+        # A list such as inputs.sha256 may describe other files.
+        is_about_outcomes = bool(list_algorithm or (prefix and entries)) or any(
+            _has_stem(sorted_paths, path) for path in _resolve_names(names, directory, prefix)
+        )
     paths = list(_resolve_names(names, directory, prefix))
     listed_paths = set(map(_remove_codec_suffix, paths))
     listed_stems = {split_file_name(path)[0] for path in paths}
-    for path, (name, digest, is_name_exact) in zip(paths, digests, strict=True):
-        entry = entries.get(path)
-        is_required = list_algorithm and is_whole_directory and is_name_exact
-        if entry is None and posixpath.basename(name) in (NO_NAME, default_name):
-            entry = entries.get(f"{directory}/{default_name}")  # The tool ran in another directory.
-        if entry is not None:
+    for path, (_, digest, is_name_exact) in zip(paths, digests, strict=True):
+        is_required = is_whole_directory and is_name_exact and is_about_outcomes
+        if (entry := entries.get(path)) is not None:
             yield Checksum(store, entry, source, algorithm, digest)
         elif is_required and _is_missing_part(path, directory, sorted_paths, listed_paths, listed_stems):
             raise InputError(
@@ -208,12 +215,16 @@ def _locate_names(
     """Return the directory that a list in `directory` describes, and the prefix of `names` for it."""
     if not _has_prefix(sorted_paths, f"{directory}/"):
         parent, directory_name = posixpath.split(directory)
-        prefix = f"{posixpath.dirname(posixpath.commonprefix(names))}/"
-        if f"/{prefix}".endswith(f"/{directory_name}/"):  # All files of `directory` itself are missing.
-            return directory, prefix
+        common_directory = posixpath.dirname(posixpath.commonprefix(names))
+        start, separator, subdirectory = f"/{common_directory}/".rpartition(f"/{directory_name}/")
+        own_prefix = (start + separator)[1:]
+        if not subdirectory:  # All files of `directory` itself are missing.
+            return directory, own_prefix
         prefix = _find_name_prefix(names, parent, entries, sorted_paths)
         if any(_has_stem(sorted_paths, path) for path in _resolve_names(names, parent, prefix)):
             return parent, prefix  # As after `sha256sum *.csv > checksums/SHA256SUMS`.
+        if separator:  # All files of one subdirectory are missing.
+            return directory, own_prefix
     return directory, _find_name_prefix(names, directory, entries, sorted_paths)
 
 
@@ -263,12 +274,12 @@ def _has_prefix(sorted_paths: list[str], prefix: str) -> bool:
 
 
 def _verify_checksum(checksum: Checksum, reader: _BlockReader) -> None:
-    _, entry, source, algorithm, digest = checksum
+    _, entry, source, algorithm, digest, restored_digest = checksum
     with convert_file_errors(entry.path):
         if algorithm == "crc":
             is_intact = _matches_hadoop_checksums(reader, entry, source)
         else:
-            is_intact = reader.compute_digest(entry, algorithm) == digest.lower()
+            is_intact = reader.compute_digest(entry, algorithm) in (digest.lower(), restored_digest)
     if not is_intact:
         raise InputError(
             f"{entry.path}: the file does not match its {algorithm} checksum in {source.path}; "

@@ -234,7 +234,8 @@ class _ListingBuilder:
             if entry := entries.get(
                 marker_entry.path.removesuffix(MARKER_FILE_NAME) + posixpath.normpath(name)
             ):
-                self.listing.checksums.append(Checksum(store, entry, marker_entry, "sha256", digest))
+                digests = digest, marker.restored_digests.get(name, "")
+                self.listing.checksums.append(Checksum(store, entry, marker_entry, "sha256", *digests))
         return marker
 
     def _add_entry(self, store: Store, entry: FileEntry, named_path: str) -> None:

@@ -28,6 +28,8 @@ class Marker(msgspec.Struct, frozen=True):
     parts: tuple[str, ...] | None = msgspec.field(default=None, name=_PARTS_FIELD)
     # By path, for any of those files. OutcomeWriter lists the parts that an upload could still replace.
     sha256_digests: dict[str, str] = msgspec.field(default_factory=dict, name=_DIGESTS_FIELD)
+    # Of the same parts, after OutcomeWriter has undone a late replacement, which gives them another nonce.
+    restored_digests: dict[str, str] = msgspec.field(default_factory=dict, name="egressgate_restored_sha256")
 
 
 def check_base_version(base_version: object) -> None:
