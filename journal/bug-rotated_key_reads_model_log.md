@@ -1,4 +1,4 @@
-# A rotated key reads the model log until the next merge (open)
+# A rotated key reads the model log until the next merge (open while its shard is unreachable)
 
 **Found by.** An independent tester (a model), by reading the manual.
 
@@ -6,8 +6,14 @@
 
 **Cause.** The model log learns a site's newest roster only from a merge.
 
-**Fix.** None, and none was tried.
+**Fix.** Before it serves a site's signed request, a replica asks a majority of the site's shard for its chain, and follows moves. That needs nothing from the site,
+so it also covers owners and shards of 0.3.0, and a restored model log. A registration by the owner would cover none of these.
 
-**Test.** `test_model_log_refuses_a_rotated_key_before_the_next_merge` is expected to fail.
+**Still open.** Without an answer within 1 s, the replica uses the last answer that it has in memory, and the last merge. Refusing instead would stop every model download
+of a shard's sites during its outage: without the shard, a rotated key's request has the bytes of a valid one. A flood of queries for the site can also make the shard refuse to answer.
 
-**Cost.** None.
+**Test.** `test_model_log_refuses_a_rotated_key_before_the_next_merge`, `test_model_log_finds_a_rotation_on_the_shard_that_a_site_moved_to`.
+`test_model_log_refuses_a_rotated_key_while_the_shard_is_down` is expected to fail.
+
+**Cost.** Two requests to a shard for each page of lineage, model download and registered withdrawal, and none for a poll of the head. Up to 1 s more if the shard hangs.
+The model log needs a path to every shard, and keeps one chain in memory for each site. Speed: not measured.

@@ -511,9 +511,6 @@ def test_former_shard_learns_of_the_move_from_a_successor(tmp_path: Path) -> Non
         assert cluster.run_as("auditor", "audit")["violations"] == []
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="journal/bug-stale_registry_restores_cancelled_move.md"
-)
 def test_recovery_with_an_outdated_registry_restores_no_cancelled_move(tmp_path: Path) -> None:
     with provision_machines(tmp_path, [DEFAULT_PLAN]) as cluster:
         cluster.restart_nodes()
@@ -527,5 +524,4 @@ def test_recovery_with_an_outdated_registry_restores_no_cancelled_move(tmp_path:
         archive_file.write_bytes(backup)
         assert list_proposals(cluster) == {}
         cluster.run_as("operator", "model", "recover")
-        if list_proposals(cluster):  # A failed command raises AssertionError.
-            pytest.fail("the owner is offered the cancelled move")
+        assert list_proposals(cluster) == {}

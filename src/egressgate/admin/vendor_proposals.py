@@ -93,7 +93,8 @@ class _ServiceProposer:
             record = self._build_record(chain, previous_records.get(slot))
             if describe_roster_changes(proposal := record.parse_proposal(), chain):
                 result.pending_sites[enrolment.site] = proposal.compute_sha256()
-            if record != previous_records.get(slot):
+            # Without a serial, the registry may hold another proposal, which this one must replace.
+            if record != previous_records.get(slot) or not record.serial:
                 records[slot] = record
         await publish_service_proposals(session, records)
         return result
@@ -112,6 +113,7 @@ class _ServiceProposer:
         return ArchivedServiceProposal(
             note=note,
             replaced_digests=tuple(sorted(digests - {compute_digest(note.encode())})),
+            serial=previous.serial if previous else 0,
             changes_roster=bool(describe_roster_changes(proposal, chain)),
             site_has_model_log_urls=known_urls == proposal.model_log_urls,
         )

@@ -19,6 +19,7 @@ _PAGE_FILE_NAME = "services-{}.json"
 class ArchivedServiceProposal(msgspec.Struct, frozen=True, kw_only=True):
     note: str
     replaced_digests: tuple[str, ...] = ()  # Of the notes that were proposed to the site earlier.
+    serial: int = 0  # As in `ProposalSerials`, or 0 if it is unknown.
     # What was known at the time of the proposal. A site's log does not show its URLs of the model log.
     changes_roster: bool = False
     site_has_model_log_urls: bool = False

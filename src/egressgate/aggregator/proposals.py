@@ -9,6 +9,7 @@ from typing import Literal
 from urllib.parse import urlsplit
 
 import msgspec
+from msgspec.structs import replace
 
 from egressgate.aggregator.fleet import fetch_fleet_status
 from egressgate.aggregator.inventory import (
@@ -74,7 +75,7 @@ async def restore_service_proposals(session: Session) -> None:
 async def _reconcile_page(
     session: Session, index: int, *, is_recovery: bool
 ) -> dict[int, ArchivedServiceProposal]:
-    """Overwrite a replaced note only if `is_recovery`: it may have been proposed again after a backup."""
+    """Overwrite a replaced note only if `is_recovery`, and if it was not proposed again after a backup."""
     group, request = (
         GroupClient(session.http, session.model_log_urls),
         proposals.ProposalPageRequest(index=index),
@@ -84,11 +85,20 @@ async def _reconcile_page(
     except NotFoundError:
         raise UpgradeNeededError("upgrade needed: the model log does not store proposals") from None
     records = ProposalArchive(session.config).read_page(index)
+    serials: Mapping[int, int] = {}
+    if is_recovery:
+        serials = await _raise_serials(
+            session, group, index, {slot: each.serial for slot, each in records.items()}
+        )
     lost_notes = {
         slot: record.note
         for slot, record in records.items()
         if slot not in notes
-        or (is_recovery and compute_digest(notes[slot].encode()) in record.replaced_digests)
+        or (
+            is_recovery
+            and serials.get(slot, 0) <= record.serial
+            and compute_digest(notes[slot].encode()) in record.replaced_digests
+        )
     }
     if lost_notes:
         page = proposals.ProposalPage(index=index, proposals=lost_notes)
@@ -103,9 +113,27 @@ async def publish_service_proposals(session: Session, records: Mapping[int, Arch
     """Replace the proposal of each slot in `records`."""
     group, archive = GroupClient(session.http, session.model_log_urls), ProposalArchive(session.config)
     for index, slots in itertools.groupby(sorted(records), lambda slot: slot // proposals.PAGE_SLOT_COUNT):
-        page = proposals.ProposalPage(index=index, proposals={slot: records[slot].note for slot in slots})
+        archived, serials = archive.read_page(index), await _raise_serials(session, group, index, {})
+        serials = {
+            slot: 1 + max(serials.get(slot, 0), archived[slot].serial if slot in archived else 0)
+            for slot in slots
+        }
+        # The serials go first, so that no published note can pass for one that an older copy has replaced.
+        await _raise_serials(session, group, index, serials)
+        page = proposals.ProposalPage(index=index, proposals={slot: records[slot].note for slot in serials})
         await group.call(proposals.UPDATE_PROPOSAL_PAGE, page, session.timeout_seconds)
-        archive.write_page(index, archive.read_page(index) | {slot: records[slot] for slot in page.proposals})
+        archived |= {slot: replace(records[slot], serial=serial) for slot, serial in serials.items()}
+        archive.write_page(index, archived)
+
+
+async def _raise_serials(
+    session: Session, group: GroupClient, index: int, serials: dict[int, int]
+) -> dict[int, int]:
+    request = proposals.ProposalSerials(index=index, serials=serials)
+    try:
+        return (await group.call(proposals.RAISE_PROPOSAL_SERIALS, request, session.timeout_seconds)).serials
+    except NotFoundError:  # A replica of 0.3.0.
+        return {}
 
 
 async def fetch_acceptances(

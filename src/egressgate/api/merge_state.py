@@ -20,10 +20,11 @@ def list_roster_digests(chain: RosterChain) -> tuple[str, ...]:
 class RegisteredWithdrawal(Message, frozen=True, kw_only=True):
     position: tuple[Count, Count] = (0, 0)  # As in `Positions`. The default means no withdrawal.
     roster_digests: tuple[Digest, ...] = ()  # Of the roster chain in its proof, by epoch.
+    stored_bytes: Count = 0  # Of the site's earlier registrations.
 
-    def is_forked_from(self, chain: RosterChain) -> bool:
-        """A rotated owner key can sign a fork, which the model log accepts until a merge has seen `chain`."""
-        pairs = zip(self.roster_digests, list_roster_digests(chain), strict=False)
+    def is_forked_from(self, chain: RosterChain, link_count: int | None = None) -> bool:
+        """Compare `link_count` links, or all. A rotated owner key can sign a fork."""
+        pairs = zip(self.roster_digests[:link_count], list_roster_digests(chain), strict=False)
         return any(digest != other_digest for digest, other_digest in pairs)
 
 

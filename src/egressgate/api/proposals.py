@@ -29,6 +29,17 @@ class ProposalPage(Message, frozen=True, kw_only=True):
     proposals: Annotated[dict[int, str], msgspec.Meta(max_length=PAGE_SLOT_COUNT)]  # By slot.
 
 
+class ProposalSerials(Message, frozen=True, kw_only=True):
+    """A note that is proposed again has the same bytes, so a serial beside it orders a slot's proposals."""
+
+    index: Count
+    serials: Annotated[dict[int, Count], msgspec.Meta(max_length=PAGE_SLOT_COUNT)]  # By slot.
+
+    def __post_init__(self) -> None:
+        if any(slot // PAGE_SLOT_COUNT != self.index for slot in self.serials):
+            raise ValueError(f"serials has a slot outside page {self.index}")
+
+
 class ProbeRequest(Message, frozen=True, kw_only=True):
     proposal: str  # A vendor-signed `ServiceProposal`, so that the gate connects to no other destination.
 
@@ -46,3 +57,5 @@ READ_SERVICE_PROPOSAL = Endpoint("/v1/service-proposal", SiteProposalRequest, Si
 READ_PROPOSAL_PAGE = Endpoint("/v1/service-proposals", ProposalPageRequest, ProposalPage)
 # Role operator. Idempotent. The page's other slots keep their proposals.
 UPDATE_PROPOSAL_PAGE = Endpoint("/v1/publish-service-proposals", ProposalPage, Empty, 2**20)
+# Role operator. Idempotent, because no serial decreases. The reply has all serials of the page.
+RAISE_PROPOSAL_SERIALS = Endpoint("/v1/raise-proposal-serials", ProposalSerials, ProposalSerials)

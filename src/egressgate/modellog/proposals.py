@@ -6,7 +6,7 @@ import msgspec
 
 from egressgate.api import proposals
 from egressgate.api.log import Empty
-from egressgate.api.proposals import PAGE_SLOT_COUNT, ProposalPage, ProposalPageRequest
+from egressgate.api.proposals import PAGE_SLOT_COUNT, ProposalPage, ProposalPageRequest, ProposalSerials
 from egressgate.api.vendor import OPERATOR_ROLES
 from egressgate.errors import InputError
 from egressgate.ledger.service_proposal import ServiceProposal
@@ -18,6 +18,7 @@ from egressgate.transport.router import Router
 
 # The value is compressed, because the proposals of one page repeat the same keys and URLs.
 _PAGE_SETTING = "service-proposals/1/{}"
+_SERIALS_SETTING = "service-proposal-serials/1/{}"
 
 
 class ProposalEndpoints:
@@ -28,6 +29,7 @@ class ProposalEndpoints:
         router.add_endpoint(proposals.READ_SERVICE_PROPOSAL, self._read_proposal, None)
         router.add_endpoint(proposals.READ_PROPOSAL_PAGE, self._read_page, OPERATOR_ROLES)
         router.add_endpoint(proposals.UPDATE_PROPOSAL_PAGE, self._update_page, OPERATOR_ROLES)
+        router.add_endpoint(proposals.RAISE_PROPOSAL_SERIALS, self._raise_serials, OPERATOR_ROLES)
 
     async def _read_proposal(
         self, request: proposals.SiteProposalRequest, _: Request
@@ -52,6 +54,14 @@ class ProposalEndpoints:
         value = zlib.compress(msgspec.msgpack.encode(notes | page.proposals))
         await self._log.commit_setting(_PAGE_SETTING.format(page.index), value)
         return Empty()
+
+    async def _raise_serials(self, request: ProposalSerials, _: Request) -> ProposalSerials:
+        await self._log.confirm_leadership()
+        value = self._log.store.settings.get(name := _SERIALS_SETTING.format(request.index))
+        serials = msgspec.msgpack.decode(value, type=dict[int, int]) if value else {}
+        if raised := {slot: each for slot, each in request.serials.items() if each > serials.get(slot, 0)}:
+            await self._log.commit_setting(name, msgspec.msgpack.encode(serials | raised))
+        return ProposalSerials(index=request.index, serials=serials | raised)
 
     async def _load_notes(self, page_index: int) -> dict[int, str]:
         await self._log.confirm_leadership()

@@ -17,7 +17,7 @@ from egressgate.api.merge_state import (
     REGISTER_WITHDRAWAL,
     STORE_MERGE_REPORT,
 )
-from egressgate.api.proposals import UPDATE_PROPOSAL_PAGE
+from egressgate.api.proposals import RAISE_PROPOSAL_SERIALS, UPDATE_PROPOSAL_PAGE
 from egressgate.api.serial_reports import REPORT_SERIALS
 from egressgate.errors import AuthorizationError, ConflictError, NotFoundError, UnavailableError
 from egressgate.ledger.canonical import encode_canonical
@@ -34,6 +34,7 @@ from egressgate.lineage.model_ledger import (
 from egressgate.lineage.site_lineage import LineageItem
 from egressgate.modellog.merge_reports import read_report, store_report
 from egressgate.modellog.mirror import GENERATION, ModelMirror
+from egressgate.modellog.mirrored_chains import MirroredChains
 from egressgate.modellog.proposals import ProposalEndpoints
 from egressgate.modellog.slots import reserve_slot
 from egressgate.modellog.withdrawals import WITHDRAWAL_FEATURE, WithdrawalRegistry
@@ -63,7 +64,8 @@ class ModelLogService:
         interval_seconds = min(settings.recheck_interval_seconds, FIRST_RECHECK_SECONDS)
         settings = dataclasses.replace(settings, recheck_interval_seconds=interval_seconds)
         self.log = SignedLog(settings, ModelLedger, environment, peers, [WITHDRAWAL_FEATURE])
-        self._withdrawals = WithdrawalRegistry(self.log, self._verify_site_chain)
+        self._withdrawals = WithdrawalRegistry(self.log, self._verify_site_chain, self._confirm_site_chain)
+        self._mirrored_chains = MirroredChains(environment)
         self._mirror = ModelMirror(self.log)
         self._first_chain = verify_chain(settings.bootstrap.roster_notes)
         self._admission = SiteAdmission(
@@ -81,6 +83,7 @@ class ModelLogService:
                 vendor.RECOVER_MODEL_LOG,
                 CHANGE_ROSTER,
                 UPDATE_PROPOSAL_PAGE,
+                RAISE_PROPOSAL_SERIALS,
                 REGISTER_WITHDRAWAL,
                 STORE_MERGE_REPORT,
             ),
@@ -211,8 +214,8 @@ class ModelLogService:
     async def _read_lineage(
         self, request: model_log.LineageRequest, signer: VerifierKey
     ) -> model_log.LineagePage:
+        slot = await self._confirm_reader(request.roster_notes, signer)
         checkpoint = self._get_checkpoint()
-        slot = self._authorize_site(request.roster_notes, signer)
         if request.start >= checkpoint.size:
             raise UnavailableError(f"this replica has {checkpoint.size} witnessed entries")
         versions = self._index_versions(checkpoint)
@@ -225,8 +228,7 @@ class ModelLogService:
         return model_log.LineagePage(items=list(items.values()))
 
     async def _read_model(self, request: model_log.ModelRequest, signer: VerifierKey) -> model_log.Model:
-        self.log.check_serving()
-        self._authorize_site(request.roster_notes, signer)
+        await self._confirm_reader(request.roster_notes, signer)
         # A reply needs several copies of the model, so one is built at a time, with heartbeats in between.
         async with self._model_read_lock:
             payload = self._read_payload(self._find_version(request.version).index)
@@ -235,6 +237,20 @@ class ModelLogService:
 
     async def _require_service(self) -> None:
         self.log.check_serving()
+
+    async def _confirm_reader(self, roster_notes: RosterNotes, signer: VerifierKey) -> int:
+        """Like `_authorize_site`, but also apply the newest roster that the site's shard holds."""
+        self.log.check_serving()
+        slot, chain = self._authorize_site(roster_notes, signer), verify_chain(roster_notes)
+        chain.select_longer(await self._mirrored_chains.check_chain(chain) or chain).authorize_reader(signer)
+        return slot
+
+    async def _confirm_site_chain(self, chain: RosterChain) -> int:
+        """Return how many links of `chain` the site's shard or a merge has seen."""
+        mirrored = await self._mirrored_chains.check_chain(chain)
+        usage = self.log.store.state.find_site(chain.enrolment.slot or 0)
+        merged_count = usage.roster_head.epoch + 1 if usage and usage.roster_head else 0
+        return min(len(chain.notes), max(merged_count, len(mirrored.notes) if mirrored else 0))
 
     def _authorize_site(self, roster_notes: RosterNotes, signer: VerifierKey) -> int:
         """Return the slot of the site whose current auditor or replica is `signer`."""

@@ -5,13 +5,13 @@ is behind, whichever witnesses the site has.
 """
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 
 import msgspec
 
 from egressgate.api.log import Acknowledgement, Empty
 from egressgate.api.merge_state import RegisteredWithdrawal, WithdrawalPositions, list_roster_digests
-from egressgate.errors import ConflictError, InputError, UnavailableError
+from egressgate.errors import ConflictError, InputError, RefusedError, UnavailableError
 from egressgate.ledger.chain import RosterChain, RosterNotes
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.lineage.model_ledger import ModelLedger
@@ -25,18 +25,24 @@ from egressgate.transport.interfaces import Request
 
 # Until every replica has it, a later leader may not check versions against the positions.
 WITHDRAWAL_FEATURE = "withdrawal-positions"
+MAX_SITE_REGISTRATION_BYTES = 256 * 2**20  # The replicas' logs keep every change of a setting.
+_RECORD_OVERHEAD_BYTES = 256
 _SETTING_PREFIX = "withdrawal-position/1/"
 _decode_withdrawal = msgspec.msgpack.Decoder(RegisteredWithdrawal).decode
 
 
 class WithdrawalRegistry:
     def __init__(
-        self, log: SignedLog[ModelLedger], verify_site_chain: Callable[[RosterNotes], RosterChain]
+        self,
+        log: SignedLog[ModelLedger],
+        verify_site_chain: Callable[[RosterNotes], RosterChain],
+        confirm_site_chain: Callable[[RosterChain], Awaitable[int]],
     ) -> None:
         # Held from `check_version` until that version is committed, and while a position is committed.
         self.commit_lock = asyncio.Lock()
         self._log = log
         self._verify_site_chain = verify_site_chain
+        self._confirm_site_chain = confirm_site_chain
         self._share = FairShare()
 
     async def register_withdrawal(self, proof: Acknowledgement, request: Request) -> Empty:
@@ -49,18 +55,12 @@ class WithdrawalRegistry:
         verify_inclusion(proof.index, checkpoint.size, hash_leaf(proof.entry), proof.proof, checkpoint.root)
         if find_withdrawal(SiteLedger.decode_entry(proof.entry)) is None:
             raise InputError(f"entry {proof.index} is not a withdrawal")
+        confirmed_link_count = await self._confirm_site_chain(chain)
 
         # 2. Every later version is checked against it. This needs neither the witnesses nor the mirror.
-        name, position = _SETTING_PREFIX + chain.enrolment.origin, (chain.roster.generation, proof.index + 1)
         async with self.commit_lock:
             await log.confirm_leadership()
-            value = log.store.settings.get(name)
-            previous = _decode_withdrawal(value) if value else RegisteredWithdrawal()
-            if previous.position < position or previous.is_forked_from(chain):
-                withdrawal = RegisteredWithdrawal(
-                    position=position, roster_digests=list_roster_digests(chain)
-                )
-                await log.commit_setting(name, msgspec.msgpack.encode(withdrawal))
+            await self._store_position(chain, confirmed_link_count, proof.index + 1)
         await log.features.require_feature(WITHDRAWAL_FEATURE)
 
         # 3. Every earlier version is witnessed, so an audit that starts after the reply shows it.
@@ -69,6 +69,30 @@ class WithdrawalRegistry:
         if versions := log.store.state.versions:
             await log.acknowledge_leaf(versions[-1].index)
         return Empty()
+
+    async def _store_position(self, chain: RosterChain, confirmed_link_count: int, size: int) -> None:
+        site, position = chain.enrolment.site, (chain.roster.generation, size)
+        value = self._log.store.settings.get(name := _SETTING_PREFIX + chain.enrolment.origin)
+        previous = _decode_withdrawal(value) if value else RegisteredWithdrawal()
+        digests = list_roster_digests(chain)
+        if not previous.is_forked_from(chain):
+            if position <= previous.position:
+                return
+            digests = max(digests, previous.roster_digests, key=len)
+        elif not previous.is_forked_from(chain, confirmed_link_count):
+            raise UnavailableError(
+                f"{site} has a withdrawal on another roster chain, and its shard has not confirmed this one"
+            )
+        # A record holds the setting's old and new value.
+        stored_bytes = previous.stored_bytes + 2 * len(value or b"") + _RECORD_OVERHEAD_BYTES
+        if stored_bytes > MAX_SITE_REGISTRATION_BYTES:
+            raise RefusedError(
+                f"the withdrawals of {site} have used their {MAX_SITE_REGISTRATION_BYTES:,} bytes"
+            )
+        withdrawal = RegisteredWithdrawal(
+            position=position, roster_digests=digests, stored_bytes=stored_bytes
+        )
+        await self._log.commit_setting(name, msgspec.msgpack.encode(withdrawal))
 
     async def read_positions(self, _message: Empty, _request: Request) -> WithdrawalPositions:
         await self._log.confirm_leadership()

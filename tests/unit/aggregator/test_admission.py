@@ -34,7 +34,7 @@ from egressgate.transport.rpc import Endpoint
 from egressgate.transport.signed import Credentials, sign_request
 from tests.simulation.runtime.host import Host
 from tests.simulation.runtime.loop import wait_until
-from tests.support.site_log import SHARD_KEY, WITNESS_KEYS, SiteLogBuilder, derive_key
+from tests.support.site_log import SHARD_KEY, VENDOR_KEY, WITNESS_KEYS, SiteLogBuilder, derive_key
 from tests.unit.aggregator.vendor import (
     SimulatedVendor,
     build_delivery,
@@ -299,9 +299,6 @@ async def deliver_after_oversized_log(vendor: SimulatedVendor) -> None:
     assert (await vendor.deliver_log(other_site)).size == len(other_site.leaves)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="journal/bug-rotated_key_reads_model_log.md"
-)
 @simulate_vendor()
 async def test_model_log_refuses_a_rotated_key_before_the_next_merge(vendor: SimulatedVendor) -> None:
     site = vendor.sites[0]
@@ -309,5 +306,40 @@ async def test_model_log_refuses_a_rotated_key_before_the_next_merge(vendor: Sim
     site.append_roster(auditor_keys=(derive_key("replacement").verifier.encode(),))
     site.append_handover()
     await vendor.deliver_log(site)
+    with pytest.raises(AuthorizationError):
+        await vendor.read_lineage(site, site.auditor_key, old_notes)
+    assert await vendor.read_lineage(site, site.replica_keys[0], old_notes) == []  # That key is still valid.
+
+
+@simulate_vendor(shard_count=2)
+async def test_model_log_finds_a_rotation_on_the_shard_that_a_site_moved_to(vendor: SimulatedVendor) -> None:
+    site = vendor.sites[0]
+    old_notes, enrolment = site.ledger.roster_notes, replace(vendor.enrolments[0], mirror=vendor.mirrors[1])
+    await vendor.deliver_log(site)
+    start = len(site.leaves)
+    site.append_roster(enrolment=enrolment.sign_note(VENDOR_KEY))
+    site.append_handover()
+    with pytest.raises(AuthorizationError, match="not enrolled"):  # The former shard has stored the move.
+        await vendor.call_shard(site, shard.DELIVER, build_delivery(site, start), mirror=vendor.mirrors[0])
+    site.append_roster(auditor_keys=(derive_key("replacement").verifier.encode(),))
+    site.append_handover()
+    await vendor.deliver_log(site)
+    with pytest.raises(AuthorizationError):
+        await vendor.read_lineage(site, site.auditor_key, old_notes)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bug-rotated_key_reads_model_log.md"
+)
+@simulate_vendor()
+async def test_model_log_refuses_a_rotated_key_while_the_shard_is_down(vendor: SimulatedVendor) -> None:
+    site, new_key = vendor.sites[0], derive_key("replacement")
+    old_notes = site.ledger.roster_notes
+    site.append_roster(auditor_keys=(new_key.verifier.encode(),))
+    site.append_handover()
+    await vendor.deliver_log(site)
+    for host in vendor.shards[0]:
+        host.kill_process()
+    assert await vendor.read_lineage(site, new_key) == []
     with pytest.raises(AuthorizationError):
         await vendor.read_lineage(site, site.auditor_key, old_notes)

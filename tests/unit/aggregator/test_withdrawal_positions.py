@@ -2,6 +2,7 @@
 
 import asyncio
 import copy
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -10,8 +11,15 @@ from egressgate.aggregator.inspection import list_versions
 from egressgate.aggregator.versions import merge_preview, merge_releases, preview_merge
 from egressgate.api.log import Acknowledgement
 from egressgate.api.merge_state import REGISTER_WITHDRAWAL, STORE_MERGE_REPORT
-from egressgate.errors import AuthorizationError, InputError, UnavailableError, VerificationError
+from egressgate.errors import (
+    AuthorizationError,
+    InputError,
+    RefusedError,
+    UnavailableError,
+    VerificationError,
+)
 from egressgate.ledger.commands import Pause, Withdraw
+from egressgate.modellog import withdrawals
 from egressgate.tlog.merkle import build_inclusion_proof
 from egressgate.transport.group_client import GroupClient
 from egressgate.transport.interfaces import Request
@@ -21,6 +29,7 @@ from tests.unit.aggregator.vendor import (
     SimulatedVendor,
     change_enrolment,
     intercept_requests,
+    run_scenario,
     simulate_vendor,
     start_successor,
 )
@@ -158,19 +167,38 @@ async def test_only_a_witnessed_withdrawal_of_an_enrolled_site_is_registered(ven
     assert (await merge_releases(vendor.session, "week")).release_count == 4
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-rotated_owner_key_defers_site_permanently.md"
+@pytest.mark.parametrize(
+    ("is_shard_up", "error_type"), [(True, AuthorizationError), (False, UnavailableError)]
 )
+def test_former_owner_key_cannot_replace_a_registered_withdrawal(
+    is_shard_up: bool, error_type: type[Exception]
+) -> None:
+    async def register_fork(vendor: SimulatedVendor) -> None:
+        site = vendor.sites[0]
+        fork = copy.copy(site)
+        start_successor(fork)
+        fork.append_command(Withdraw())
+        site.append_roster()
+        site.append_handover()
+        await vendor.deliver_updates()
+        site.append_command(Withdraw())  # Neither the mirror nor a witness of the vendor has it.
+        for host in (stopped_hosts := [] if is_shard_up else vendor.shards[0]):
+            host.kill_process()
+        await register_proof(vendor, prove_last_entry(site))
+        with pytest.raises(error_type, match="roster chain"):
+            await register_proof(vendor, prove_last_entry(fork))
+        await vendor.start_hosts(stopped_hosts)
+        assert "site-0000" in (await merge_releases(vendor.session, "first")).deferred_sites
+
+    run_scenario(register_fork)
+
+
 @simulate_vendor()
-async def test_former_owner_key_cannot_replace_a_registered_withdrawal(vendor: SimulatedVendor) -> None:
-    site = vendor.sites[0]
-    fork = copy.copy(site)
-    start_successor(fork)
-    fork.append_command(Withdraw())
-    site.append_roster()
-    site.append_handover()
+async def test_registrations_of_one_site_take_bounded_storage(vendor: SimulatedVendor) -> None:
     await vendor.deliver_updates()
-    site.append_command(Withdraw())  # Neither the mirror nor a witness of the vendor has it.
-    for log in (site, fork):
-        await register_proof(vendor, prove_last_entry(log))
-    assert "site-0000" in (await merge_releases(vendor.session, "first")).deferred_sites
+    with mock.patch.object(withdrawals, "MAX_SITE_REGISTRATION_BYTES", 1000):
+        for _ in range(2):
+            await withdraw_releases(vendor, Withdraw(queries=("other",)))
+        with pytest.raises(RefusedError, match="1,000 bytes"):
+            await withdraw_releases(vendor, Withdraw())
+    assert (await merge_releases(vendor.session, "week")).exclusion_counts == {"withdrawn": 2}
