@@ -11,7 +11,8 @@ alert.
 refusal is what shows that the same file's `1.234` is misread, so it needs `decimal_mark`.
 
 **Still open.** The other three cases. An empty table must leave. Add unreadable units one at a time, and any rule that holds the full table
-back has a step at which one unit decides whether the vendor gets a day.
+back has a step at which one unit decides whether the vendor gets a day. Nor can ambiguous labels count: if they are two units, then
+merging them, or using only one spelling, lets one unit reverse the other's contribution, which doubles the sensitivity.
 
 **Test.** `test_grouped_digits_are_read_only_if_the_cell_is_unambiguous`. `test_day_without_a_readable_value_is_not_spent_on_noise` is
 expected to fail.

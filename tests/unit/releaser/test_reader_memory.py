@@ -175,10 +175,7 @@ def test_parquet_cell_that_exceeds_the_memory_limit_skips_only_its_row(
     assert compute_totals(LABEL_PLAN, path, is_unattended=True).diagnostics.queries["q"].used_row_count == 1
 
 
-_MEMORY_FAILURE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/outcome-files.md#memory")
-
-
-@_MEMORY_FAILURE
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-many_files_exceed_memory_limit.md")
 def test_listing_of_300_000_files_and_the_sums_fit_the_limit() -> None:
     overhead_bytes = estimate_overhead(300_000, [], page_memory_bytes=0, thread_count=1)
     assert BASE_SIZE_BYTES + overhead_bytes + divide_memory(512, 1, overhead_bytes).sums_bytes <= 512 * 2**20
@@ -194,20 +191,72 @@ def test_long_unit_labels_have_short_and_distinct_keys(tmp_path: Path) -> None:
         assert totals.diagnostics.queries["q"].unit_count == unit_count
 
 
-@_MEMORY_FAILURE
-def test_arrow_segment_states_the_memory_of_its_dictionary(tmp_path: Path) -> None:
-    path = write_table(tmp_path / "a.arrow", {"unit": pa.array(["y" * 2**21]).dictionary_encode()})
-    [segment] = list_plan_segments(COUNT_PLAN, path)
-    assert segment.page_memory_bytes >= 2**21
+@pytest.mark.parametrize("data_type", [pa.dictionary(pa.int32(), pa.string()), pa.string_view()])
+def test_arrow_segment_states_the_memory_of_its_dictionary_or_views(
+    tmp_path: Path, data_type: pa.DataType
+) -> None:
+    path = write_table(tmp_path / "a.arrow", {"unit": [1], "x": pa.array(["y" * 2**21], data_type)})
+    assert [segment.page_memory_bytes for segment in list_plan_segments(COUNT_PLAN, path)] == [0]
+    [segment] = list_plan_segments(LABEL_PLAN, path)
+    assert segment.page_memory_bytes == pytest.approx(2**21, rel=0.01)
 
 
-@pytest.mark.parametrize("null_count", [0, pytest.param(2**11, marks=_MEMORY_FAILURE)])
-def test_segment_states_the_memory_of_a_huge_vector_beside_null_vectors(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, null_count: int
+def test_remote_arrow_segment_states_the_memory_of_its_record_batch(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    files = find_outcome_files(write_table(tmp_path / "a.arrow", {"unit": [1], "unused": ["y" * 2**21]}))
+    monkeypatch.setattr(f"{READERS}.arrow._MAX_UNSCANNED_SIZE_BYTES", 2**20, raising=False)
+    monkeypatch.setattr(LocalStore, "has_latency", lambda *_: True)
+    monkeypatch.setattr(LocalStore, "is_local", False)
+    [segment] = list_segments(files, compile_layout(encode_plan(COUNT_PLAN), frozenset()))
+    assert segment.page_memory_bytes == pytest.approx(2**21, rel=0.01)
+
+
+@pytest.mark.usefixtures("choose_latency")
+@pytest.mark.parametrize("other_cell", [None, [0]])
+@pytest.mark.parametrize(("version", "compression"), [("1.0", "none"), ("1.0", "snappy"), ("2.0", "zstd")])
+def test_segment_states_the_memory_of_a_huge_vector_beside_null_or_short_vectors(
+    tmp_path: Path,
+    monkeypatch: pytest.MonkeyPatch,
+    other_cell: list[int] | None,
+    version: str,
+    compression: str,
 ) -> None:
     monkeypatch.setattr(f"{READERS}.parquet_pages._MAX_UNSCANNED_GROUP_SIZE_BYTES", 2**20)
-    vector = pa.ListArray.from_arrays([0, 2**21], pa.repeat(0, 2**21))
-    cells = pa.concat_arrays([vector, pa.nulls(null_count, vector.type)])
-    path = write_table(tmp_path / "a.parquet", {"unit": range(len(cells)), "x": cells})
-    [segment] = list_plan_segments(build_vector_plan(2**10), path)
-    assert segment.page_memory_bytes >= vector.nbytes
+    for length in (2**21, 2**10):
+        vectors = pa.ListArray.from_arrays(range(0, 2**21 + 1, length), pa.repeat(0, 2**21))
+        cells = pa.concat_arrays([vectors, pa.array([other_cell] * 3000, vectors.type)])
+        table = pa.table({"unit": range(len(cells)), "x": cells})
+        pq.write_table(table, tmp_path / "a.parquet", compression=compression, data_page_version=version)
+        [segment] = list_plan_segments(build_vector_plan(2**10), tmp_path)
+        assert (segment.page_memory_bytes >= vectors.nbytes) == (length == 2**21)
+
+
+@pytest.mark.usefixtures("choose_latency")
+@pytest.mark.parametrize(("is_list", "use_dictionary"), [(False, False), (False, True), (True, False)])
+def test_segment_states_the_memory_of_a_huge_cell_outside_the_first_data_page(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_list: bool, use_dictionary: bool
+) -> None:
+    monkeypatch.setattr(f"{READERS}.parquet_pages._MAX_UNSCANNED_GROUP_SIZE_BYTES", 2**18)
+    cells = [[1]] * 300 + [[1] * 2**18] if is_list else ["a"] * 300 + ["y" * 2**21]
+    table = pa.table({"unit": range(301), "x": cells})
+    options = {"compression": "none", "use_dictionary": use_dictionary, "max_rows_per_page": 100}
+    pq.write_table(table, tmp_path / "a.parquet", **options)
+    [segment] = list_plan_segments(build_vector_plan(1), tmp_path)
+    assert segment.page_memory_bytes >= 3 * 2**21
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-k15_parquet_cell_exceeds_memory_limit.md"
+)
+def test_remote_segment_states_the_memory_of_a_huge_vector_beside_short_vectors(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(f"{READERS}.parquet_pages._MAX_UNSCANNED_GROUP_SIZE_BYTES", 2**18)
+    monkeypatch.setattr(LocalStore, "has_latency", lambda *_: True)
+    table = pa.table({"unit": range(601), "x": [[1]] * 600 + [[1] * 2**18]})
+    pq.write_table(
+        table, tmp_path / "a.parquet", compression="none", use_dictionary=False, max_rows_per_page=100
+    )
+    [segment] = list_plan_segments(build_vector_plan(2**10), tmp_path)
+    assert segment.page_memory_bytes >= 3 * 2**21

@@ -2,6 +2,7 @@
 
 from bisect import bisect_right
 from collections.abc import Iterable, Iterator, Mapping
+from dataclasses import dataclass
 from functools import partial
 
 import pyarrow as pa
@@ -14,7 +15,6 @@ from egressgate.releaser.readers.arrow_messages import FileRange, IpcMessage, re
 from egressgate.releaser.readers.base import (
     Batches,
     DamagedFileError,
-    Segment,
     build_index_columns,
     build_partition_columns,
     check_decoded_size,
@@ -24,6 +24,7 @@ from egressgate.releaser.readers.base import (
     get_batch_row_count,
     get_columns,
 )
+from egressgate.releaser.readers.flatbuffers import FlatBufferTable
 from egressgate.releaser.readers.validation import validate_structure
 from egressgate.releaser.readers.workers import Workers
 from egressgate.releaser.sources.outcome_file import OutcomeFile
@@ -31,13 +32,65 @@ from egressgate.releaser.sums.batches import EncodedBatch, encode_anomalies, enc
 from egressgate.releaser.sums.layout import Layout
 
 _DICTIONARY_ID, _DICTIONARY_DATA, _DICTIONARY_IS_DELTA = range(3)  # As in Arrow's Message.fbs.
+_MAX_UNSCANNED_SIZE_BYTES = 128 * 2**20  # Of a file with latency, for which each header costs a request.
 
 # By ID: a dictionary and its deltas so far.
 _Dictionaries = Mapping[int, list[pa.Array]]
 
 
-def list_segments(file: OutcomeFile, layout: Layout) -> list[Segment]:
-    return [partial(_encode_batches, file, layout)]
+@dataclass(frozen=True, slots=True)
+class ArrowSegment:
+    file: OutcomeFile
+    layout: Layout
+    memory_bytes: int
+
+    def __call__(self, workers: Workers) -> Batches:
+        return workers.map_items(
+            partial(encode_record_batch, self.layout), _read_file(self.file, self.layout)
+        )
+
+
+def list_segments(file: OutcomeFile, layout: Layout) -> list[ArrowSegment]:
+    is_scanned = file.prefetched is None or file.size_bytes > _MAX_UNSCANNED_SIZE_BYTES
+    return [ArrowSegment(file, layout, _forecast_memory(file, layout) if is_scanned else file.size_bytes)]
+
+
+def _forecast_memory(file: OutcomeFile, layout: Layout) -> int:
+    """Return the memory for what is decoded whole. With latency, the first record batch stands for all."""
+
+    def count_bytes(header: FlatBufferTable, fields: list[Field], indexes: list[int]) -> int:
+        _, columns = open_columns(header, message.body, fields, partial(_get_dictionary, {}), layout)
+        return sum(columns[index].count_bytes() for index in indexes)
+
+    with file.open_random_access() as source:
+        schema, field_tables, is_big_endian, messages = read_messages(FileRange(source, 0, file.size_bytes))
+        fields = list(map(partial(describe_field, is_big_endian), schema.types, field_tables))
+        indexes = [
+            index for index, name in enumerate(schema.names) if normalize_label(name) in layout.column_names
+        ]
+        value_fields = _index_value_fields(fields[index] for index in indexes)
+        view_indexes = [index for index in indexes if fields[index].has_views]
+        if not (value_fields or view_indexes or file.prefetched):
+            return 0
+        batch_sizes: list[int] = []
+        dictionary_sizes = {dictionary_id: [0] for dictionary_id in value_fields}
+        for message in messages:
+            if not message.is_dictionary:
+                batch_sizes.append(count_bytes(message.header, fields, view_indexes) if view_indexes else 0)
+                if file.prefetched:
+                    has_more_batches = 1.5 * message.body.size_bytes < file.size_bytes
+                    batch_sizes = [batch_sizes[0] + message.body.size_bytes] * (1 + has_more_batches)
+                    break
+            elif field := value_fields.get(
+                dictionary_id := message.header.read_integer(_DICTIONARY_ID, "<q")
+            ):
+                sizes = dictionary_sizes[dictionary_id]
+                base_size_bytes = sizes[-1] if message.header.read_integer(_DICTIONARY_IS_DELTA, "B") else 0
+                sizes.append(
+                    base_size_bytes + count_bytes(message.header.read_table(_DICTIONARY_DATA), [field], [0])
+                )
+    # Rows that are still being encoded keep the previous batch or dictionary.
+    return sum(sum(sorted(sizes)[-2:]) for sizes in (batch_sizes, *dictionary_sizes.values()))
 
 
 def read_small_file(file: OutcomeFile, layout: Layout, anomalies: list[Anomaly]) -> Iterator[pa.Table]:
@@ -52,10 +105,6 @@ def encode_table(
     table: pa.Table, file: OutcomeFile, layout: Layout, anomalies: list[Anomaly]
 ) -> EncodedBatch:
     return encode_batch(get_columns(table), layout, anomalies)
-
-
-def _encode_batches(file: OutcomeFile, layout: Layout, workers: Workers) -> Batches:
-    return workers.map_items(partial(encode_record_batch, layout), _read_file(file, layout))
 
 
 def encode_record_batch(layout: Layout, item: pa.RecordBatch | Anomaly) -> EncodedBatch:
@@ -138,11 +187,7 @@ def _attach_dictionaries(
     Concatenating a dictionary for each delta would take quadratic time. A delta only appends, so batches
     wait for further deltas until they are as large as the dictionaries that must be concatenated.
     """
-    value_fields = {
-        each.dictionary_id: each.get_value_field()
-        for field in fields
-        for each in field.list_dictionary_fields()
-    }
+    value_fields = _index_value_fields(fields)
     dictionaries: dict[int, list[pa.Array]] = {}
     waiting: list[tuple[IpcMessage, _Dictionaries]] = []
     waiting_size_bytes = 0
@@ -167,6 +212,14 @@ def _attach_dictionaries(
             else:
                 dictionaries[dictionary_id] = [values]
     yield from waiting
+
+
+def _index_value_fields(fields: Iterable[Field]) -> dict[int | None, Field]:
+    return {
+        each.dictionary_id: each.get_value_field()
+        for field in fields
+        for each in field.list_dictionary_fields()
+    }
 
 
 def _get_chunks(dictionaries: _Dictionaries, dictionary_id: int) -> list[pa.Array]:

@@ -57,6 +57,17 @@ class Field(NamedTuple):
     def get_value_field(self) -> "Field":
         return self._replace(data_type=self.storage_type.value_type, dictionary_id=None)
 
+    @property
+    def is_view(self) -> bool:
+        return self.storage_type.has_variadic_buffers or type(self.storage_type) in _VIEW_OFFSET_TYPES
+
+    @property
+    def has_views(self) -> bool:
+        """Of the record batches, and so not of a dictionary."""
+        return self.dictionary_id is None and (
+            self.is_view or any(child.has_views for child in self.children)
+        )
+
     def list_dictionary_fields(self) -> Iterator["Field"]:
         if self.dictionary_id is not None:
             yield self
@@ -181,7 +192,7 @@ class ColumnReader:
     def measure_rows(self, start: int, end: int, limit_bytes: int) -> int:
         """Return the decoded size of the rows, or else a size above `limit_bytes`. Shared values are free."""
         size_bytes = (end - start) * _VALUE_SIZE_BYTES
-        if not 0 < size_bytes <= limit_bytes or self._is_view:
+        if not 0 < size_bytes <= limit_bytes or self.field.is_view:
             return size_bytes
         first, last = self._locate_values(start, end)
         if self.field.storage_type.id in _OFFSET_TYPES and not self.children:
@@ -191,7 +202,7 @@ class ColumnReader:
     def read_rows(self, start: int, end: int) -> pa.Array:
         if not 0 <= start <= end <= self.length:
             raise DamagedFileError("an offset of a record batch is outside its array")
-        rows = self._views[start:end] if self._is_view else self._read_storage(start, end)
+        rows = self._views[start:end] if self.field.is_view else self._read_storage(start, end)
         data_type = self.field.data_type
         if isinstance(data_type, pa.BaseExtensionType) and rows.type == data_type.storage_type:
             return data_type.wrap_array(rows)
@@ -200,11 +211,6 @@ class ColumnReader:
     def read_all_rows(self) -> pa.Array:
         self._check_size()
         return self.read_rows(0, self.length)
-
-    @property
-    def _is_view(self) -> bool:
-        data_type = self.field.storage_type
-        return data_type.has_variadic_buffers or type(data_type) in _VIEW_OFFSET_TYPES
 
     @cached_property
     def _buffers(self) -> list[_BufferReader]:
@@ -234,11 +240,11 @@ class ColumnReader:
         return take_values(views, pa.arange(0, self.length)) if self.has_nulls and not children else views
 
     def _check_size(self) -> None:
-        check_decoded_size("a dictionary or a column of views", self._count_bytes(), self.batch.layout)
+        check_decoded_size("a dictionary or a column of views", self.count_bytes(), self.batch.layout)
 
-    def _count_bytes(self) -> int:
+    def count_bytes(self) -> int:
         return sum(buffer.size_bytes for buffer in self._buffers) + sum(
-            map(ColumnReader._count_bytes, self.children)
+            map(ColumnReader.count_bytes, self.children)
         )
 
     def _read_storage(self, start: int, end: int) -> pa.Array:

@@ -24,7 +24,7 @@ _NO_STRUCTS, _ONE_STRUCT = b"\x0c", b"\x1c"  # The headers of such lists.
 _FILE_ROW_COUNT, _FILE_ROW_GROUPS, _FILE_KEY_VALUES, _KEY, _VALUE = 3, 4, 5, 1, 2
 _GROUP_COLUMNS, _GROUP_ROW_COUNT, _CHUNK_METADATA = 1, 3, 3
 _TYPE, _CODEC, _VALUE_COUNT, _SIZE, _STORED_SIZE, _DATA_OFFSET, _DICTIONARY_OFFSET = 1, 4, 5, 6, 7, 9, 11
-_BYTE_ARRAY, _UNCOMPRESSED = 6, 0
+_STATISTICS, _NULL_COUNT, _BYTE_ARRAY = 12, 3, 6
 
 
 class ColumnChunk(NamedTuple):
@@ -34,7 +34,8 @@ class ColumnChunk(NamedTuple):
     size_bytes: int  # Without compression.
     stored: range
     data_offset: int  # Of the first page that is not a dictionary.
-    is_compressed: bool
+    codec: int  # 0 without compression.
+    null_count: int  # Of elements and lists, which include empty lists. 0 without statistics.
 
 
 class RowGroup(NamedTuple):
@@ -113,11 +114,13 @@ def parse_row_group(data: bytes, leaves: Sequence[tuple[int, str]]) -> RowGroup:
     for index, name in leaves:
         if index >= len(spans):
             raise DamagedFileError("a row group has fewer columns than the schema")
-        chunk = get_field(read_struct(data, spans[index].start, depth=2)[0], _CHUNK_METADATA, dict)
+        chunk = get_field(read_struct(data, spans[index].start, depth=3)[0], _CHUNK_METADATA, dict)
         data_offset = get_field(chunk, _DATA_OFFSET, int)
         start = min(get_field(chunk, _DICTIONARY_OFFSET, int, 0) or data_offset, data_offset)
         stored = range(start, start + get_field(chunk, _STORED_SIZE, int))
         counts = get_field(chunk, _VALUE_COUNT, int), get_field(chunk, _SIZE, int)
-        is_text, is_compressed = chunk.get(_TYPE) == _BYTE_ARRAY, chunk.get(_CODEC) != _UNCOMPRESSED
-        chunks.append(ColumnChunk(name, is_text, *counts, stored, data_offset, is_compressed))
+        is_text, codec = chunk.get(_TYPE) == _BYTE_ARRAY, get_field(chunk, _CODEC, int)
+        null_count = get_field(chunk, _STATISTICS, dict, {}).get(_NULL_COUNT)
+        null_count = null_count if isinstance(null_count, int) else 0
+        chunks.append(ColumnChunk(name, is_text, *counts, stored, data_offset, codec, null_count))
     return RowGroup(get_field(fields, _GROUP_ROW_COUNT, int), chunks)

@@ -11,15 +11,18 @@ from typing import NamedTuple
 
 import pyarrow as pa
 
-from egressgate.releaser.readers.base import BATCH_VALUE_COUNT
+from egressgate.releaser.readers.base import BATCH_VALUE_COUNT, check_decoded_size
+from egressgate.releaser.readers.parquet_levels import measure_longest_list
 from egressgate.releaser.readers.parquet_metadata import ColumnChunk, RowGroup
 from egressgate.releaser.readers.thrift import Struct, get_field, read_struct
 from egressgate.releaser.sums.layout import Layout
 
 # Numbers and field ids are those of parquet.thrift.
-DICTIONARY_PAGE = 2
+DICTIONARY_PAGE, _V2_PAGE = 2, 3
 PAGE_TYPE, UNCOMPRESSED_SIZE, COMPRESSED_SIZE, _VALUE_COUNT = 1, 2, 3, 1
-DETAIL_IDS_BY_PAGE_TYPE = {0: 5, DICTIONARY_PAGE: 7, 3: 8}
+DETAIL_IDS_BY_PAGE_TYPE = {0: 5, DICTIONARY_PAGE: 7, _V2_PAGE: 8}
+_V2_LEVELS_SIZE = 6
+_CODEC_NAMES = {1: "snappy", 2: "gzip", 4: "brotli", 6: "zstd", 7: "lz4_raw"}  # Those of `pa.decompress`.
 
 _HEADER_SIZE_BYTES, _MAX_HEADER_SIZE_BYTES = 2**8, 2**24  # The statistics of a page may hold two cells.
 _BATCH_TEXT_SIZE_BYTES = 8 * 2**20
@@ -114,11 +117,15 @@ class Forecaster:
             total_excess_count += excess_count
             if excess_count % group.row_count == 0:
                 excess_count //= group.row_count  # Most likely, all vectors have another dimension.
-            if chunk.size_bytes + excess_count <= _MAX_UNSCANNED_CHUNK_SIZE_BYTES:
+            if chunk.size_bytes + excess_count <= _MAX_UNSCANNED_CHUNK_SIZE_BYTES and not _may_hide_list(
+                chunk, group.row_count, width
+            ):
                 continue
-            pages, is_sample = self._list_pages(chunk)
+            pages, is_sample = self._list_pages(chunk, excess_count)
+            if not is_sample and _may_hide_list(chunk, group.row_count, width):
+                excess_count = max([excess_count, *(self._measure_list(chunk, page) for page in pages)])
             memory_bytes += _estimate_page_memory(chunk, pages, width, excess_count)
-            if is_sample and not chunk.is_compressed:  # Prefetched pages are copied, one at a time.
+            if is_sample and not chunk.codec:  # Prefetched pages are copied, one at a time.
                 copy_size_bytes = max(
                     [copy_size_bytes, *(min(page.size_bytes, chunk.size_bytes) for page in pages)]
                 )
@@ -134,16 +141,65 @@ class Forecaster:
             text_sizes,
         )
 
-    def _list_pages(self, chunk: ColumnChunk) -> tuple[list[Page], bool]:
+    def _list_pages(self, chunk: ColumnChunk, excess_count: int) -> tuple[list[Page], bool]:
         """Return the pages, and whether they are only a sample."""
         if not self._has_latency:
             return list(iterate_pages(self._source, chunk.stored, chunk.value_count)), False
         if len(chunk.stored) <= _MAX_UNSCANNED_CHUNK_SIZE_BYTES and not is_small([chunk]):
             source = pa.BufferReader(self._source.read_at(len(chunk.stored), chunk.stored.start))
-            return list(iterate_pages(source, range(len(chunk.stored)), chunk.value_count)), False
+            pages, start = (
+                iterate_pages(source, range(len(chunk.stored)), chunk.value_count),
+                chunk.stored.start,
+            )
+            return [
+                page._replace(stored=range(start + page.stored.start, start + page.stored.stop))
+                for page in pages
+            ], False
+        if self._may_have_huge_cell(chunk, excess_count):
+            return list(iterate_pages(self._source, chunk.stored, chunk.value_count)), False
         pages = iterate_pages(self._source, range(chunk.data_offset, chunk.stored.stop), chunk.value_count)
         self._sample = self._sample or list(islice(pages, 1))
         return self._sample, True
+
+    def _may_have_huge_cell(self, chunk: ColumnChunk, excess_count: int) -> bool:
+        """The headers of a text chunk are read until pages like the last one would fill the rest."""
+        limit_bytes = 2 * _MAX_UNSCANNED_GROUP_SIZE_BYTES
+        if not chunk.is_text or chunk.size_bytes <= limit_bytes:
+            return 8 * excess_count > limit_bytes
+        size_bytes, value_count = chunk.size_bytes, chunk.value_count
+        for page in iterate_pages(self._source, chunk.stored, chunk.value_count):
+            if page.size_bytes > limit_bytes:
+                return True
+            size_bytes -= page.size_bytes
+            if not page.is_dictionary:
+                value_count -= page.value_count
+                if size_bytes - value_count * page.size_bytes // max(1, page.value_count) <= limit_bytes:
+                    break
+        return 8 * excess_count > limit_bytes
+
+    def _measure_list(self, chunk: ColumnChunk, page: Page) -> int:
+        """Return about the length of the longest list, or 0 if `page` is too small for that to matter."""
+        if page.is_dictionary or 8 * page.value_count <= _MAX_UNSCANNED_GROUP_SIZE_BYTES:
+            return 0
+        stream = self._source.get_stream(page.stored.start, min(len(page.stored), len(chunk.stored)))
+        if page.header[PAGE_TYPE] == _V2_PAGE:  # Its levels are not compressed.
+            details = page.header[DETAIL_IDS_BY_PAGE_TYPE[_V2_PAGE]]
+            return measure_longest_list(
+                stream.read(get_field(details, _V2_LEVELS_SIZE, int)), page.value_count
+            )
+        if chunk.codec and chunk.codec not in _CODEC_NAMES:
+            return 0
+        check_decoded_size("a page", page.size_bytes + len(page.stored) * bool(chunk.codec), self._layout)
+        data = stream.read_buffer(len(page.stored))
+        data = pa.decompress(data, page.size_bytes, _CODEC_NAMES[chunk.codec]) if chunk.codec else data
+        return measure_longest_list(bytes(data[4 : 4 + int.from_bytes(data[:4], "little")]), page.value_count)
+
+
+def _may_hide_list(chunk: ColumnChunk, row_count: int, width: int) -> bool:
+    """Return whether null or short lists may offset a huge one. A few must not slow the listing."""
+    regular_count = chunk.null_count + (row_count - chunk.null_count) * width
+    is_irregular = 8 * abs(chunk.value_count - regular_count) > _MAX_UNSCANNED_GROUP_SIZE_BYTES
+    return is_irregular and width > 1 and chunk.value_count not in (row_count, row_count * width)
 
 
 def _estimate_page_memory(chunk: ColumnChunk, pages: list[Page], width: int, excess_count: int) -> int:
@@ -156,7 +212,7 @@ def _estimate_page_memory(chunk: ColumnChunk, pages: list[Page], width: int, exc
         )
         return (
             size_bytes * (1 + page.is_dictionary)
-            + min(len(page.stored), len(chunk.stored)) * chunk.is_compressed
+            + min(len(page.stored), len(chunk.stored)) * bool(chunk.codec)
             + text_size_bytes * _BYTES_PER_TEXT_BYTE
             + min(page.value_count, excess_count) * _BYTES_PER_ELEMENT
         )

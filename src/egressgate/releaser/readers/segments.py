@@ -193,7 +193,8 @@ def _list_file_segments(file: OutcomeFile, layout: Layout) -> list[FileSegment]:
 
     def describe_segment(segment: Segment) -> FileSegment:
         if not isinstance(segment, parquet.RowGroupSegment):
-            return FileSegment(partial(read_segment, segment), file.forecast_ranges())
+            memory_bytes = segment.memory_bytes if isinstance(segment, arrow.ArrowSegment) else 0
+            return FileSegment(partial(read_segment, segment), file.forecast_ranges(), memory_bytes)
         ranges = file.forecast_ranges(segment.stored_ranges)
         return FileSegment(
             partial(read_segment, segment),
