@@ -42,6 +42,8 @@ class MemoryFile:
     def read(self, offset: int, size_bytes: int) -> bytes:
         return self.data[offset : offset + size_bytes]
 
+    read_with_zero_fill = read
+
     def append(self, data: bytes) -> None:
         self.disk.count_operation()
         self.data += data
