@@ -1,13 +1,22 @@
-# A false `--disk-destroyed` leaves two nodes with one key (open)
+# A false `--disk-destroyed` left two nodes with one key
 
 **Found by.** An independent tester (a model).
 
-**How it showed.** A witness was moved as destroyed while its machine was only down. The machine returned, and both copies ran.
+**How it showed.** A witness was moved as destroyed while its machine was only down. The machine returned, and both copies ran. A replica's peers
+likewise accepted links from its old copy.
 
 **Cause.** A move keeps the signing key, so that no site's roster changes. The command can check only that the old address accepts no connection, which a machine that is down and one that is destroyed have in common.
 
-**Fix.** None yet, and none was built. A new key would fence the old copy, but needs every owner's consent; that is `vendor replace-witness`. A fence by certificate serial, which peers would report to a returning copy, is untried.
+**Fix.** A move replaces the TLS key, so that key identifies a copy, and the command records it in `destroyed-copies`. A replica's peers refuse links with it. A witness's new copy
+gives its peers a token for it, and the old copy stops for good once it receives that token. A peer cannot forge one.
 
-**Test.** The expected failure in `tests/integration/test_unfenced_move.py`.
+Two designs were rejected without being built. A new signing key needs every owner's consent, and is `vendor replace-witness`. A higher certificate serial means
+a replacement to the roster and to releasers, and an unfinished replacement relies on the former copy's links.
 
-**Cost.** None so far.
+**Still open.** An old witness runs until it reaches a peer that has the token. Until then its inputs equal those of a witness that was never moved and whose peers are
+unreachable. Only a lease from the peers would stop it, and that would also stop a healthy witness that its gates can still reach. Anyone can displace the peers' tokens,
+and 0.3.0 ignores them. A replica is refused only by peers that were restarted with the file, and not if another authority issued its certificate, because its new copy may keep the TLS key.
+
+**Test.** `tests/integration/test_unfenced_move.py`. `test_old_copy_of_a_witness_that_reaches_no_peer_does_not_start` is expected to fail.
+
+**Cost.** A new endpoint. A witness sends each peer one small request a minute, or one an hour if it is a site's own, and more in the time after its start.

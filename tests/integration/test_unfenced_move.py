@@ -1,18 +1,86 @@
 """A node that is moved as destroyed, although its old machine returns."""
 
+import contextlib
 import shutil
+import subprocess
+import sys
+from collections.abc import Iterator
+from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from egressgate.admin.moves import move_node
-from egressgate.transport.config import load_signing_key
-from tests.integration.test_deployment_changes import allocate_addresses
+from tests.support.cluster import run_cli, wait_until
+from tests.support.machines import MachineCluster, allocate_addresses, provision_machines
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a move keeps the witness's signing key")
-def test_witness_that_is_moved_as_destroyed_shares_no_key_with_its_old_copy(cluster, tmp_path):
-    cluster.kill_nodes("witness-0")
-    key_file = cluster.directory / "vendor/witness-0/keys/witness.key"
-    old_key_file = shutil.copyfile(key_file, tmp_path / "witness.key")
-    move_node(cluster.operator_config, "witness-0", allocate_addresses(1)[0], None, allows_direct_sites=True)
-    assert load_signing_key(key_file).verifier != load_signing_key(old_key_file).verifier
+@pytest.fixture
+def cluster(tmp_path: Path) -> Iterator[MachineCluster]:
+    with provision_machines(tmp_path, []) as machines:
+        yield machines
+
+
+def move_as_destroyed(cluster: MachineCluster, name: str) -> Path:
+    """Move and install the stopped node, and copy the changed files. Return the old copy's `node.toml`."""
+    (old,), (address,) = cluster.topology.select_by_name([name]), allocate_addresses(15)
+    for path in move_node(cluster.operator_config, name, address, None).changed_files:
+        node_name, *parts = path.relative_to(cluster.operator_config.parent).parts
+        if parts:
+            shutil.copy(path, Path(cluster.get_node(node_name).config_file).parent.joinpath(*parts))
+    metrics_address = address.format_socket(2, "127.0.0.1")
+    cluster.install_node(replace(old, host=address.host, url=address.url, metrics_address=metrics_address))
+    old_file, runtime_directory = cluster.directory / old.config_file, str(old.runtime_directory)
+    old_file.write_text(old_file.read_text().replace(runtime_directory, f"{runtime_directory}-old"))
+    return old_file
+
+
+def test_old_copy_of_a_witness_stops_and_stays_stopped(cluster: MachineCluster) -> None:
+    command = ("witness", "serve", "--config", old_file := move_as_destroyed(cluster, "witness-0"))
+    cluster.start_nodes(["witness-1"])
+    cluster.start_nodes(["witness-0"])
+    assert "--disk-destroyed" in run_cli(*command, expected_exit_code=2).stderr
+    assert cluster.read_metrics("witness-0")
+    cluster.kill_nodes("witness-0", "witness-1")
+    assert "--disk-destroyed" in run_cli(*command, expected_exit_code=2).stderr
+    shutil.copytree(old_file.parent / "data", cluster.get_node("witness-0").data_dir, dirs_exist_ok=True)
+    cluster.start_nodes(["witness-0"])
+    assert cluster.read_metrics("witness-0")
+
+
+@contextlib.contextmanager
+def run_old_copy(command: str, config_file: Path) -> Iterator[Path]:
+    """Yield its log file."""
+    arguments = [sys.executable, "-m", "egressgate", command, "serve", "--config", config_file]
+    log_file = config_file.with_name("log")
+    with log_file.open("w") as log, subprocess.Popen(arguments, stderr=log) as process:
+        try:
+            yield log_file
+        finally:
+            process.kill()
+
+
+def test_peer_links_only_with_the_new_copy_of_a_replica(cluster: MachineCluster) -> None:
+    old_file = move_as_destroyed(cluster, "shard-0-0")
+    cluster.start_nodes(["shard-0-1"])
+    peer_log = Path(cluster.get_node("shard-0-1").log_file)
+
+    def count_links() -> float:
+        return cluster.read_metrics("shard-0-1")["peers_connected"]
+
+    with run_old_copy("aggregator", old_file):
+        wait_until(lambda: count_links() or "--disk-destroyed" in peer_log.read_text())
+        assert count_links() == 0
+        cluster.start_nodes(["shard-0-0"])
+        wait_until(count_links)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-k28c_disk_destroyed_leaves_two_copies.md"
+)
+def test_old_copy_of_a_witness_that_reaches_no_peer_does_not_start(cluster: MachineCluster) -> None:
+    old_file = move_as_destroyed(cluster, "witness-0")
+    cluster.start_nodes(["witness-0"])
+    with run_old_copy("witness", old_file) as log_file:
+        wait_until(lambda: any(text in log_file.read_text() for text in ("listening on", "--disk-destroyed")))
+        assert "listening on" not in log_file.read_text()

@@ -33,6 +33,11 @@ from egressgate.releaser.config import ReleaserConfig
 from egressgate.shard.config import ShardConfig
 from egressgate.transport import certificates
 from egressgate.transport.config import NodeConfig, TlsConfig, load_config, parse_address
+from egressgate.transport.retirement_code import (
+    DESTROYED_CODES_FILE_NAME,
+    add_destroyed_code,
+    compute_retirement_code,
+)
 from egressgate.witness.config import WitnessConfig
 
 _CONFIG_TYPES: dict[NodeRole, type[NodeConfig]] = {
@@ -127,6 +132,8 @@ def move_node(
         else:
             editor.write_changes()
             _write_site_layout(organisation.directory, layout, new)
+        if retirement_code is None:
+            changed_files += _fence_old_copy(organisation, new, old_tls, is_built_in=is_built_in)
 
         # 3. The new TLS key is last, because it invalidates `retirement_code`.
         if is_built_in:
@@ -148,6 +155,26 @@ def move_node(
         direct_sites=direct_sites,
         needs_certificate=not is_built_in,
     )
+
+
+def _fence_old_copy(
+    organisation: Organisation, node: NodeLayout, old_tls: TlsConfig, *, is_built_in: bool
+) -> list[Path]:
+    """Record the code of the destroyed copy, in case it returns. Return the changed files of other nodes."""
+    code = compute_retirement_code(old_tls)
+    if node.role == "witness":
+        add_destroyed_code(organisation.get_witness_key_file(node), code)
+        return []
+    if not is_built_in:  # The new copy may keep the TLS key, and its peers would then refuse it too.
+        return []
+    key_files = [
+        organisation.get_tls_config(peer.directory_name).key_file
+        for peer in organisation.layout.list_nodes()
+        if peer.group == node.group and peer.name != node.name and organisation.get_config_file(peer).exists()
+    ]
+    for key_file in key_files:
+        add_destroyed_code(key_file, code)
+    return [key_file.with_name(DESTROYED_CODES_FILE_NAME) for key_file in key_files]
 
 
 def _find_node(layout: SiteLayout | VendorLayout, name: str) -> NodeLayout:

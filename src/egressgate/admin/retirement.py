@@ -5,21 +5,17 @@ Two witnesses with one key could cosign both branches of a fork, and two copies 
 """
 
 import asyncio
-import hashlib
 from pathlib import Path
 
 import msgspec
-from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
 from egressgate.admin.doctor_checks import check_peer_port
 from egressgate.errors import InputError, RefusedError
 from egressgate.node.disk import lock_directory
 from egressgate.provision.layout import NodeLayout
 from egressgate.storage.files import sync_directory
-from egressgate.transport.certificates import load_certificates
 from egressgate.transport.config import TlsConfig
-
-_CODE_LENGTH = 12
+from egressgate.transport.retirement_code import compute_retirement_code
 
 
 class NodeFilesConfig(msgspec.Struct, frozen=True):
@@ -41,7 +37,7 @@ def retire_node(config: NodeFilesConfig) -> str:
         if config.tls.key_file.exists():
             config.tls.key_file.rename(get_retired_key_file(config.tls))
             sync_directory(config.tls.key_file.parent)
-    return _compute_retirement_code(config.tls)
+    return compute_retirement_code(config.tls)
 
 
 def check_retirement(node: NodeLayout, tls: TlsConfig, retirement_code: str | None) -> None:
@@ -53,7 +49,7 @@ def check_retirement(node: NodeLayout, tls: TlsConfig, retirement_code: str | No
                 f"{address} accepts connections, so {node.name} may be running; stop it, and run "
                 "`egressgate node retire` on its machine"
             )
-    elif retirement_code != _compute_retirement_code(tls):
+    elif retirement_code != compute_retirement_code(tls):
         raise RefusedError(
             f"the retirement code {retirement_code!r} is not that of {node.name} at {address}; run "
             "`egressgate node retire` on that machine"
@@ -62,10 +58,3 @@ def check_retirement(node: NodeLayout, tls: TlsConfig, retirement_code: str | No
 
 def get_retired_key_file(tls: TlsConfig) -> Path:
     return tls.key_file.with_name(f"{tls.key_file.name}.retired")
-
-
-def _compute_retirement_code(tls: TlsConfig) -> str:
-    """A renewal keeps the TLS key and a move replaces it, so a code permits one move of one node."""
-    public_key = load_certificates(tls.certificate_file)[0].public_key()
-    encoded = public_key.public_bytes(Encoding.DER, PublicFormat.SubjectPublicKeyInfo)
-    return hashlib.sha256(encoded).hexdigest()[:_CODE_LENGTH]

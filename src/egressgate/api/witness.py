@@ -21,6 +21,7 @@ ADD_CHECKPOINT_PATH = "/add-checkpoint"
 ROSTER_EPOCH_HEADER = "egressgate-roster-epoch"
 MAX_LOG_SIZE_COUNT = 32
 MAX_BATCHED_LOG_COUNT = 256
+MAX_FENCING_TOKEN_COUNT = 256
 MAX_BATCHED_LOG_BYTES = 32 * 2**10  # Bounds the reply to an unauthenticated request.
 
 
@@ -77,6 +78,13 @@ class LongerLogs(Message, frozen=True, kw_only=True):
     indexes: list[Count]  # Of the logs that have a larger checkpoint or a later generation at this witness.
 
 
+class FencingTokens(Message, frozen=True, kw_only=True):
+    tokens: Annotated[
+        list[Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]],
+        msgspec.Meta(max_length=MAX_FENCING_TOKEN_COUNT),
+    ]
+
+
 # Needs no request signature, because the owner signed the chain. Idempotent, and durable before the reply.
 ADD_ROSTER = Endpoint("/v1/add-roster", AddRoster, Empty, MAX_ROSTER_CHAIN_BYTES)
 # Signed by any key; the audience is the name of the witness's key, which signs the reply. It reports only
@@ -89,3 +97,5 @@ READ_KNOWN_CHECKPOINTS = Endpoint("/v1/known-checkpoints", LogQuery, KnownCheckp
 READ_KNOWN_CHECKPOINTS_BATCH = Endpoint("/v1/known-checkpoints-batch", LogQueryBatch, KnownCheckpointsBatch)
 # Unsigned, for the vendor's operator, which then gets the proof for each from `READ_KNOWN_CHECKPOINTS`.
 FIND_LONGER_LOGS = Endpoint("/v1/longer-logs", LogSizes, LongerLogs)
+# Unsigned, between witnesses. The reply has every token that the server holds. Servers of 0.3.0 answer 404.
+EXCHANGE_FENCING_TOKENS = Endpoint("/v1/fencing-tokens", FencingTokens, FencingTokens)

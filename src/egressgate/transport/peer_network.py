@@ -23,6 +23,8 @@ from dataclasses import dataclass, field
 from functools import partial
 from typing import cast
 
+from cryptography import x509
+
 from egressgate.errors import AuthorizationError, EgressGateError, FormatError, InputError, UpgradeNeededError
 from egressgate.storage.group_identity import GroupIdentity
 from egressgate.transport.certificates import read_identity
@@ -30,6 +32,7 @@ from egressgate.transport.config import ReplicaConfig, parse_address
 from egressgate.transport.frame_parser import MAX_FRAME_BYTES, FrameParser, encode_frame, encode_frame_header
 from egressgate.transport.interfaces import PeerIdentity, PeerReceiver
 from egressgate.transport.resolver import Resolver
+from egressgate.transport.retirement_code import compute_certificate_code, read_destroyed_codes
 from egressgate.transport.sliced_write import write_message
 from egressgate.transport.sockets import (
     create_listener,
@@ -140,6 +143,7 @@ class _Link(asyncio.Protocol):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self.transport = cast(asyncio.Transport, transport)
         try:
+            self._network.refuse_destroyed_copy(transport)
             self.member_id, self.serial = self._network.authorize_link(self, get_peer_identity(transport))
             self._socket = transport.get_extra_info("socket")
         except (AuthorizationError, OSError) as error:
@@ -234,6 +238,7 @@ class TlsPeerNetwork:
         self._group = group
         self._config = config
         self._role = identity.role
+        self._destroyed_codes = read_destroyed_codes(config.tls.key_file)
         self._peers = {index: _Peer() for index in range(len(config.peer_names)) if index != config.member_id}
         self._receiver: PeerReceiver | None = None
         self._resolver = Resolver()
@@ -299,6 +304,14 @@ class TlsPeerNetwork:
     async def wait_for_failure(self) -> None:
         """Raise the first exception of the receiver. Its state is then unknown, so the node must stop."""
         await self._failure
+
+    def refuse_destroyed_copy(self, transport: asyncio.BaseTransport) -> None:
+        if self._destroyed_codes:
+            encoded = transport.get_extra_info("ssl_object").getpeercert(binary_form=True)
+            if compute_certificate_code(x509.load_der_x509_certificate(encoded)) in self._destroyed_codes:
+                raise AuthorizationError(
+                    "the certificate is of a copy that `node move --disk-destroyed` replaced"
+                )
 
     def authorize_link(self, link: _Link, identity: PeerIdentity | None) -> tuple[int, int]:
         """Return the member ID and serial of the peer that has `identity`."""

@@ -8,8 +8,8 @@ from egressgate.node.runner import reduce_collections, run_node
 from egressgate.tlog.ed25519 import resize_result_cache
 from egressgate.transport.config import load_config, load_signing_key
 from egressgate.witness.config import WitnessConfig
+from egressgate.witness.fencing import FencedWitnessService
 from egressgate.witness.identity import create_witness_binding
-from egressgate.witness.service import WitnessService
 
 # An idle gate submits the same three signatures at every recheck. A full cache takes about 25 MiB.
 CACHED_SIGNATURE_COUNT = 2**16
@@ -23,7 +23,7 @@ def serve_witness(config_path: Path, get_time_seconds: Callable[[], float] = tim
     resize_result_cache(CACHED_SIGNATURE_COUNT)
     run_node(
         config,
-        lambda environment, _peers: WitnessService(config, key, environment),
+        lambda environment, _peers: FencedWitnessService(config, key, environment),
         binding=create_witness_binding(key.verifier),
         require_client_certificate=False,
         get_time_seconds=get_time_seconds,

@@ -1,0 +1,38 @@
+"""The code that tells one copy of a node from another with the same signing keys."""
+
+import hashlib
+from pathlib import Path
+
+from cryptography import x509
+from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
+
+from egressgate.storage.files import read_bounded_text, write_file
+from egressgate.transport.certificates import load_certificates
+from egressgate.transport.config import TlsConfig
+
+DESTROYED_CODES_FILE_NAME = "destroyed-copies"  # One code on each line.
+_CODE_LENGTH = 12
+
+
+def compute_retirement_code(tls: TlsConfig) -> str:
+    """A renewal keeps the TLS key and a move replaces it, so a code permits one move of one node."""
+    return compute_certificate_code(load_certificates(tls.certificate_file)[0])
+
+
+def compute_certificate_code(certificate: x509.Certificate) -> str:
+    encoded = certificate.public_key().public_bytes(Encoding.DER, PublicFormat.SubjectPublicKeyInfo)
+    return hashlib.sha256(encoded).hexdigest()[:_CODE_LENGTH]
+
+
+def read_destroyed_codes(key_file: Path) -> list[str]:
+    """Return the codes of the copies that were declared destroyed, oldest first.
+
+    A witness has its own beside its signing key, and a replica has its group's beside its TLS key.
+    """
+    path = key_file.with_name(DESTROYED_CODES_FILE_NAME)
+    return read_bounded_text(path, "list of retirement codes").split() if path.exists() else []
+
+
+def add_destroyed_code(key_file: Path, code: str) -> None:
+    codes = dict.fromkeys([*read_destroyed_codes(key_file), code])
+    write_file(key_file.with_name(DESTROYED_CODES_FILE_NAME), "".join(f"{each}\n" for each in codes).encode())
