@@ -18,5 +18,6 @@ unreachable. Only a lease from the peers would stop it, and that would also stop
 and 0.3.0 ignores them. A replica is refused only by peers that were restarted with the file, and not if another authority issued its certificate, because its new copy may keep the TLS key.
 
 **Test.** `tests/integration/test_unfenced_move.py`. `test_old_copy_of_a_witness_that_reaches_no_peer_does_not_start` is expected to fail.
+The fault injector does not count the new periodic request as a step, so the crash tests keep exactly their former steps.
 
 **Cost.** A new endpoint. A witness sends each peer one small request a minute, or one an hour if it is a site's own, and more in the time after its start.

@@ -21,6 +21,7 @@ from typing import Any, Literal
 
 import msgspec
 
+from egressgate.api.witness import EXCHANGE_FENCING_TOKENS
 from egressgate.cluster.clock import create_node_clock
 from egressgate.cluster.processes import get_log_file
 from egressgate.cluster.topology import Node
@@ -72,11 +73,11 @@ class _Injector:
         self.faults = Faults()
         self._step_count = 0
 
-    def take_step(self, description: str, can_fail: bool = False) -> None:
+    def take_step(self, description: str, can_fail: bool = False, is_counted: bool = True) -> None:
         faults = msgspec.json.decode((self.directory / "settings.json").read_bytes(), type=Faults)
         self._step_count = self._step_count if faults == self.faults else 0
         self.faults = faults
-        if faults.step_count is None or (faults.action == "fail" and not can_fail):
+        if not is_counted or faults.step_count is None or (faults.action == "fail" and not can_fail):
             return
         self._step_count += 1
         if self._step_count == faults.step_count + 1:
@@ -157,12 +158,14 @@ class _FaultyHttpClient:
         self._injector = injector
 
     async def send_request(self, base_url: str, request: Any, timeout_seconds: float) -> Response:
-        self._injector.take_step(f"before {request.path}")
+        # A timer sends this request, so it would shift the steps of the operation under test.
+        is_step = request.path != EXCHANGE_FENCING_TOKENS.path
+        self._injector.take_step(f"before {request.path}", is_counted=is_step)
         if self._injector.faults.is_outside_blocked:
             await asyncio.sleep(timeout_seconds)
             raise UnavailableError(f"{base_url} did not reply in {timeout_seconds} seconds")
         response = await self._http.send_request(base_url, request, timeout_seconds)
-        self._injector.take_step(f"after {request.path}")
+        self._injector.take_step(f"after {request.path}", is_counted=is_step)
         return response
 
 

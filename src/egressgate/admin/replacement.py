@@ -19,6 +19,7 @@ from egressgate.provision.organisation import Organisation, get_replica_config_t
 from egressgate.storage.files import sync_directory, write_file
 from egressgate.transport.certificates import is_issued_by, load_certificates, read_host_names, read_identity
 from egressgate.transport.config import TlsConfig, load_config, load_signing_key, write_config
+from egressgate.transport.retirement_code import add_destroyed_code, read_destroyed_codes
 from egressgate.transport.timing import PEER_TIMEOUT_SECONDS
 from egressgate.transport.tls import create_client_context, parse_identity
 
@@ -91,6 +92,9 @@ def write_replacement(
     for path in filter(Path.is_file, settings_link.glob("*")):
         write_file(config_file.parent / path.name, path.read_bytes(), is_secret=True)
         shutil.copymode(path, config_file.parent / path.name)
+    key_file = organisation.get_tls_config(node.directory_name).key_file
+    for code in read_destroyed_codes(settings_link / key_file.relative_to(config_file.parent)):
+        add_destroyed_code(key_file, code)
 
     config = load_config(config_file, config_type)
     new_config = replace(

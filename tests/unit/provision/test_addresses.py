@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from egressgate.admin import moves, renewal
 from egressgate.admin.public_url import set_public_url
+from egressgate.admin.replacement import write_replacement
 from egressgate.admin.retirement import NodeFilesConfig, retire_node
 from egressgate.admin.roster_changes import RosterEditor
 from egressgate.admin.vendor_witnesses import replace_witness
@@ -231,6 +232,16 @@ def test_move_keeps_the_tls_files_of_another_authority(tmp_path: Path) -> None:
     result = moves.move_node(config_file, "gate-1", allocate_addresses(25)[0], None)
     assert read_files(directory) == files
     assert "certificate for 127.0.0.25" in describe_steps(result)
+    assert not list(config_file.parent.glob("*/tls/destroyed-copies"))
+
+
+def test_replacement_still_refuses_the_destroyed_copy_of_a_peer(tmp_path: Path) -> None:
+    _, config_file = provision_directories(tmp_path, None)
+    moves.move_node(config_file, "gate-1", allocate_addresses(25)[0], None)
+    codes = (path := config_file.parent / "gate-0/tls/destroyed-copies").read_text()
+    organisation = RosterEditor(config_file).organisation
+    write_replacement(organisation, organisation.layout.list_replicas()[0], 1, 0)
+    assert path.read_text() == codes
 
 
 @pytest.mark.parametrize(("is_external", "trusts_built_in"), [(False, True), (True, False), (True, True)])
