@@ -268,6 +268,16 @@ def test_read_under_a_later_epoch_is_undecided_until_the_log_has_that_epoch(site
     assert site.run_audit().state == state
 
 
+@pytest.mark.parametrize(
+    ("url", "state"), [("https://new.example", "ok"), ("https://other.example", "violation")]
+)
+def test_checkpoint_under_a_later_epoch_is_undecided_until_the_log_has_that_epoch(site, url, state):
+    journal_checkpoint(site, "https://new.example", epoch=1)
+    assert site.run_audit().state == "lagging"
+    move_last_witness(site, url)
+    assert site.run_audit().state == state
+
+
 def journal_checkpoint(site, url, **fields):
     head = site.log.ledger.build_checkpoint()
     site.journal_request(f"{url}/add-checkpoint", b"x", tree_size=head.size, root=head.root, **fields)

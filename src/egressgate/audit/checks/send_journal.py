@@ -9,6 +9,7 @@ the replicas' signatures then justify the requests that used them.
 
 import hashlib
 import re
+from collections.abc import Iterator
 from contextlib import suppress
 
 import msgspec
@@ -135,10 +136,8 @@ class SendChecker:
         self._paths_by_url = {
             base_url + path: path for url, path in destinations for base_url in (url, url.rstrip("/"))
         }
-        self._fixed_digests = {
-            (path, hashlib.sha256(msgspec.msgpack.encode(message)).digest())
-            for path, message in _list_fixed_requests(chain)
-        }
+        self._fixed_digests: set[tuple[str, bytes]] = set()
+        self._unhashed_requests = _iterate_fixed_requests(chain)
 
     def apply_page(self, state: JournalState, page: JournalReply) -> bool:
         """Advance `state` over one page. Return whether the journal may have more records."""
@@ -284,8 +283,16 @@ class SendChecker:
             request = shard.MirrorReadRequest(roster_notes=self._chain.notes, generation=0, start=0)
             is_expected = record.size_bytes <= len(msgspec.msgpack.encode(request)) + MAX_START_ENCODING_BYTES
         else:
-            is_expected = (path, record.sha256) in self._fixed_digests
+            is_expected = self._is_fixed_request(path, record.sha256)
         return is_expected or self._defer_for_chain(record, "the body is not one that this endpoint needs")
+
+    def _is_fixed_request(self, path: str, sha256: bytes) -> bool:
+        """Hash only as many requests as needed: their total size is quadratic in the chain's length."""
+        while (path, sha256) not in self._fixed_digests:
+            if (request := next(self._unhashed_requests, None)) is None:
+                return False
+            self._fixed_digests.add((request[0], hashlib.sha256(msgspec.msgpack.encode(request[1])).digest()))
+        return True
 
     def _verify_tree(self, record: SendRecord, *, is_witnessed: bool, is_signed: bool = False) -> bool:
         if record.tree_size is None or record.root is None or record.tree_size < 1:
@@ -345,7 +352,9 @@ class SendChecker:
     def _defer_for_chain(self, record: SendRecord, reason: str) -> bool:
         # A log that has lost only an unwitnessed roster does not halt, so only the record's epoch shows that.
         has_roster = self._is_log_complete and (record.epoch or 0) < len(self._chain.notes)
-        if self._is_chain_final and (has_roster or not record.url.endswith(_RECOVERY_PATHS)):
+        # Only a recovery's offer to a standard witness journals a checkpoint with an epoch.
+        is_offer = record.epoch is not None and record.url.endswith(witness.ADD_CHECKPOINT_PATH)
+        if self._is_chain_final and (has_roster or not (is_offer or record.url.endswith(_RECOVERY_PATHS))):
             raise VerificationError("journal", reason)
         self.needs_newer_chain = True
         return False
@@ -358,15 +367,14 @@ def _get_claim(record: SendRecord) -> tuple[object, ...]:
     return (record.url, record.generation, record.tree_size, record.root, record.checkpoint and record.sha256)
 
 
-def _list_fixed_requests(chain: RosterChain) -> list[tuple[str, msgspec.Struct]]:
-    """Return each request whose body depends only on a prefix of `chain`."""
-    requests: list[tuple[str, msgspec.Struct]] = []
-    for roster in chain.rosters:
+def _iterate_fixed_requests(chain: RosterChain) -> Iterator[tuple[str, msgspec.Struct]]:
+    """Yield each request whose body depends only on a prefix of `chain`, from the longest prefix."""
+    for roster in reversed(chain.rosters):
         notes = chain.notes[: roster.epoch + 1]
-        requests.append((witness.ADD_ROSTER.path, witness.AddRoster(roster_notes=notes)))
-        requests.append((witness.REPORT_LOG.path, witness.LogQuery(origin=roster.origin)))
+        yield witness.ADD_ROSTER.path, witness.AddRoster(roster_notes=notes)
+        yield witness.REPORT_LOG.path, witness.LogQuery(origin=roster.origin)
         # Before an override, a gate also asks whether the mirror has a successor that it has lost.
         for generation in range(roster.generation + 2):
             request = shard.MirrorRequest(roster_notes=notes, generation=generation)
-            requests += [(shard.READ_MIRROR_HEAD.path, request), (shard.READ_PROPOSAL.path, request)]
-    return requests
+            yield shard.READ_MIRROR_HEAD.path, request
+            yield shard.READ_PROPOSAL.path, request
