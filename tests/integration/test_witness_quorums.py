@@ -54,11 +54,13 @@ def test_withdrawal_under_four_of_six_witnesses_binds_after_the_shard_is_restore
 def test_override_follows_an_unwitnessed_roster_of_the_model_log(cluster):
     cluster.run_as("operator", "model", "merge", "--label", "first")
     witnesses = deployment.get_spare_witnesses(cluster)
-    cluster.kill_nodes("witness-4", "witness-5")
+    cluster.kill_nodes("witness-0", "witness-1")
     editor = RosterEditor(cluster.operator_config)
     former_witnesses = editor.get_chain().roster.witnesses
     with pytest.raises(UnavailableError):
         RosterEditor(cluster.operator_config, 3).set_witnesses(witnesses)
+    cluster.kill_nodes("witness-4", "witness-5")
+    cluster.start_nodes(["witness-0", "witness-1"])
     editor.set_witnesses(former_witnesses, is_override=True)
     assert cluster.run_as("operator", "model", "merge", "--label", "second")["version"] == 2
     history = run_operation(cluster.operator_config, lambda session: session.model_log_client.fetch_history())

@@ -7,6 +7,7 @@ from typing import Any
 import msgspec
 
 from egressgate.errors import UnavailableError
+from egressgate.ledger.roster import Roster
 from egressgate.raft.node import RaftNode
 from egressgate.signedlog.keyring import Keyring
 from egressgate.signedlog.member_calls import CallDispatcher
@@ -22,12 +23,19 @@ class _MissingKeyRequest(msgspec.Struct, frozen=True, array_like=True, tag="miss
     """The reply is a verifier key whose private half the member lacks, `_CATCHING_UP`, or empty."""
 
 
+class _KeysRequest(msgspec.Struct, frozen=True, array_like=True, tag="has-keys/1"):
+    """The reply has one byte for each of `vkeys`: 1 if the member has its private half, and otherwise 0."""
+
+    vkeys: tuple[str, ...]
+
+
 class KeyCheck:
     def __init__(self, node: RaftNode, store: LogStore[Any], keyring: Keyring, calls: CallDispatcher) -> None:
         self._node = node
         self._store = store
         self._keyring = keyring
         calls.add_handler(_MissingKeyRequest, self._report_missing_key)
+        calls.add_handler(_KeysRequest, self._report_keys)
 
     def find_missing_key(self) -> str | None:
         """Return a key that this replica would need as the leader, and that its `key_directory` lacks."""
@@ -52,6 +60,34 @@ class KeyCheck:
                 logger.warning("transferring leadership: key_directory of this member lacks %s", vkey)
                 await self._node.transfer_leadership(follower_ids[missing_keys.index(reply)])
                 return
+
+    async def require_roster_keys(self, current: Roster, roster: Roster) -> None:
+        """Raise if the members lack new keys that the handover from `current` to `roster` needs."""
+        if roster.internal_keys == current.internal_keys:
+            return
+
+        async def fetch_keys(member_id: int) -> bytes:
+            request = _KeysRequest((roster.log_key, roster.replicas[member_id].key))
+            if member_id == self._node.member_id:
+                return await self._report_keys(member_id, request)
+            try:
+                return await self._node.call_member(
+                    member_id, msgspec.msgpack.encode(request), PEER_TIMEOUT_SECONDS
+                )
+            except UnavailableError:
+                # A member of 0.3.0 may have both keys. An absent one cannot lead, but may be a replacement.
+                return bytes([self._node.has_link(member_id), True])
+
+        replies = await asyncio.gather(*map(fetch_keys, range(len(roster.replicas))))
+        prefix = "the roster is not logged, because key_directory of"
+        if not any(has_log_key for has_log_key, _ in replies):
+            raise UnavailableError(f"{prefix} each running member lacks the log key {roster.log_key}")
+        missing_ids = [str(member_id) for member_id, (_, has_key) in enumerate(replies) if not has_key]
+        if len(replies) - len(missing_ids) < roster.replica_majority:
+            raise UnavailableError(f"{prefix} members {', '.join(missing_ids)} lacks their replica keys")
+
+    async def _report_keys(self, _leader_id: int, request: _KeysRequest) -> bytes:
+        return bytes(self._keyring.find_key(vkey) is not None for vkey in request.vkeys)
 
     async def _fetch_missing_key(self, member_id: int) -> bytes | None:
         request = msgspec.msgpack.encode(_MissingKeyRequest())

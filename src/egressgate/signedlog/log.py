@@ -7,7 +7,6 @@ from collections.abc import AsyncIterator, Callable, Collection, Coroutine, Iter
 from typing import Any, Generic
 
 import msgspec
-from msgspec.structs import replace
 
 from egressgate.api.gate import JournalReply
 from egressgate.api.log import MAX_ROSTER_CHAIN_BYTES, Acknowledgement
@@ -25,7 +24,7 @@ from egressgate.errors import (
     UnavailableError,
     VerificationError,
 )
-from egressgate.ledger.chain import MAX_EPOCH_COUNT, RosterNotes
+from egressgate.ledger.chain import MAX_EPOCH_COUNT, RosterChain, RosterNotes, verify_chain
 from egressgate.ledger.log_state import Leaf, RosterEntry, build_genesis_leaf
 from egressgate.ledger.roster import Roster, TreeHead, Witness
 from egressgate.ledger.statement import parse_statement
@@ -42,6 +41,7 @@ from egressgate.signedlog.records import StoreSetting
 from egressgate.signedlog.refill import Refiller
 from egressgate.signedlog.replica import LogReplica, ReplicaSettings
 from egressgate.signedlog.rollback_check import describe_recovery
+from egressgate.signedlog.roster_check import changes_only_witness_urls, require_witness_connections
 from egressgate.signedlog.transfer_fallback import monitor_vendor_path
 from egressgate.signedlog.view import LogView
 from egressgate.tlog.keys import SigningKey, VerifierKey, parse_verifier_key
@@ -326,13 +326,12 @@ class SignedLog(Generic[State]):
                     f"{MAX_SHORT_EPOCH_COUNT}, with a command of version 0.4.0 or later"
                 )
             await self.admit_chain((*state.roster_notes, roster_note), roster)
-            if roster.last_witnessed is not None or self._needs_witness_urls(roster):
+            if roster.last_witnessed is not None:
                 await self._commit_without_witnesses(roster_note, roster.last_witnessed)
             else:
-                async with self.open_draft(is_time_required=False) as draft:
-                    if roster_note not in draft.state.roster_notes:  # A duplicate may have had the lock.
-                        with refuse_invalid_entry():
-                            draft.add_entry(RosterEntry(time=draft.time_seconds, roster=roster_note))
+                with refuse_invalid_entry():
+                    chain = verify_chain((*state.roster_notes, roster_note))
+                await self._commit_for_handover(chain)
         index = self.store.find_roster_index(roster.epoch)
         if index is None:
             raise ConflictError(f"roster epoch {roster.epoch} belongs to an earlier log")
@@ -355,18 +354,24 @@ class SignedLog(Generic[State]):
         if len(self.store.state.roster_notes) <= MAX_SHORT_EPOCH_COUNT < len(roster_notes):
             await self.features.require_feature(LONG_CHAIN_FEATURE)
 
-    def _needs_witness_urls(self, roster: Roster) -> bool:
-        """Whether `roster` changes only witnesses' URLs, without which the rollback check may never pass."""
-        current = self.store.state.chain.roster
-        urls = {witness.key: witness.url for witness in roster.witnesses}
-        expected = replace(
-            current,
-            epoch=roster.epoch,
-            previous_sha256=roster.previous_sha256,
-            last_witnessed=None,
-            witnesses=tuple(replace(each, url=urls.get(each.key, each.url)) for each in current.witnesses),
-        )
-        return not self.is_checked and self.store.state.outgoing_epoch is None and roster == expected
+    async def _commit_for_handover(self, chain: RosterChain) -> None:
+        """Append the last roster of `chain`, unless its own keys or URLs would prevent its handover."""
+        (current, roster), roster_note = chain.rosters[-2:], chain.notes[-1]
+        if roster_note not in self.refiller.archived_notes:  # Even an override must follow an archived link.
+            await self._replica.key_check.require_roster_keys(current, roster)
+            await require_witness_connections(self.environment, current, roster)
+        if changes_only_witness_urls(current, roster):
+            # Without these URLs, neither the previous handover nor the rollback check may ever finish.
+            if self.store.state.outgoing_epoch is not None:
+                with self._replica.outbound.use_witness_urls(chain):
+                    await self.request_round()
+            elif not self.is_checked:
+                await self._commit_without_witnesses(roster_note, None)
+                return
+        async with self.open_draft(is_time_required=False) as draft:
+            if roster_note not in draft.state.roster_notes:  # A duplicate may have had the lock.
+                with refuse_invalid_entry():
+                    draft.add_entry(RosterEntry(time=draft.time_seconds, roster=roster_note))
 
     async def _commit_without_witnesses(self, roster_note: str, last_witnessed: TreeHead | None) -> None:
         """Append a roster that restores the witness quorum. Nothing is signed before the rollback check."""

@@ -108,6 +108,21 @@ class Outbound:
         self._history = CallHistory(environment.random)
         self._negotiator = CodingNegotiator(shard.DELIVER.path)
         self.relays: Relays | None = None
+        self._next_chain: RosterChain | None = None
+
+    @contextlib.contextmanager
+    def use_witness_urls(self, next_chain: RosterChain) -> Iterator[None]:
+        """Reach the witnesses at the URLs in the owner's next roster, which changes nothing else."""
+        self._next_chain = next_chain
+        try:
+            yield
+        finally:
+            self._next_chain = None
+
+    def _get_approving_chain(self) -> RosterChain:
+        """Return the chain whose last roster approves the present destinations."""
+        chain, next_chain = self._get_chain(), self._next_chain
+        return next_chain if next_chain is not None and next_chain.notes[:-1] == chain.notes else chain
 
     def count_hedges(self) -> int:
         return self._history.hedge_count
@@ -152,6 +167,8 @@ class Outbound:
         straggler_seconds: float | None = None,
     ) -> Answers[str, None]:
         """Run `send` for each witness of `rosters` until `is_enough()`. The rest continue in `spawn`."""
+        if (chain := self._get_approving_chain()) is self._next_chain:
+            rosters = [*rosters, chain.roster]
         witnesses = {each.key: each for roster in rosters for each in roster.witnesses}.values()
 
         async def send_request(attempt: WitnessAttempt) -> None:
@@ -349,7 +366,9 @@ class Outbound:
     def _create_client(self, via: int | None, **description: Any) -> HttpClient:
         """`description` has the fields of a `SendRecord` that say what the requests carry."""
         if via is None or self.relays is None:
-            return _JournalledClient(self._environment, self.journal, self._get_chain, **description)
+            return _JournalledClient(
+                self._environment, self.journal, self._get_approving_chain, **description
+            )
         return self.relays.create_client(via, **description)
 
     def _create_credentials(self, chain: RosterChain, audience: str, reply_key: str) -> Credentials:

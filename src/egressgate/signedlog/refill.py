@@ -13,7 +13,7 @@ from egressgate.errors import (
     UnavailableError,
     VerificationError,
 )
-from egressgate.ledger.chain import MAX_EPOCH_COUNT, RosterChain, verify_chain
+from egressgate.ledger.chain import MAX_EPOCH_COUNT, RosterChain, RosterNotes, verify_chain
 from egressgate.ledger.log_state import LogState
 from egressgate.ledger.roster import Mirror
 from egressgate.signedlog.draft import Draft
@@ -44,6 +44,7 @@ class Refiller:
         self._replica = replica
         self._get_publisher = get_publisher
         self._get_mirror = get_mirror
+        self.archived_notes: RosterNotes = ()  # Of the last recovery. The owner logs the lost ones again.
 
     def add_archive(self, source: str, chain: RosterChain) -> None:
         """Halt the log if `chain` has rosters that it lacks. The caller has confirmed its leadership."""
@@ -55,6 +56,7 @@ class Refiller:
         Return their reports, and why those form no quorum, if they do not.
         """
         replica, publisher = self._replica, self._get_publisher()
+        self.archived_notes = archived.notes
         while True:  # Each pass has a longer chain.
             chain = self.select_chain(archived)
             probe_note = await self._build_probe_note(chain)

@@ -47,11 +47,20 @@ async def test_key_that_no_replica_has_causes_no_election(site: SimulatedSite) -
     (error,) = await asyncio.gather(rotate_log_key(site), return_exceptions=True)
     assert "lacks the log key" in str(error)
     assert site.gates[0].program.log._replica.node.term == 1
+    assert list_statuses(await site.release_window()) == ["delivered"] * 2
+
+
+@simulate_site()
+async def test_replica_keys_that_a_majority_lacks_are_not_logged(site: SimulatedSite) -> None:
+    withhold_new_keys(site, 0, 1)
+    (error,) = await asyncio.gather(replace_replica_keys(site, member_count=2), return_exceptions=True)
+    assert "members 0, 1 lacks their replica keys" in str(error)
+    assert list_statuses(await site.release_window()) == ["delivered"] * 2
 
 
 @simulate_site()
 async def test_unverified_follower_gets_no_leadership(site: SimulatedSite) -> None:
-    withhold_new_keys(site, 0, 1, 2)
+    withhold_new_keys(site, 0, 2)
     site.gates[1].program.log._replica.key_check._node = SimpleNamespace(is_verified=False, member_id=1)
     (error,) = await asyncio.gather(rotate_log_key(site), return_exceptions=True)
     assert site.gates[0].program.log._replica.node.term == 1

@@ -1,6 +1,7 @@
 """Sites that are restored from a backup, and changes of keys and witnesses."""
 
 import asyncio
+import dataclasses
 
 import pytest
 from msgspec.structs import replace
@@ -390,3 +391,39 @@ async def test_successor_needs_a_quorum_of_standard_witnesses(site):
         host.start_process()
     with pytest.raises(UnavailableError):
         await site.call_gate("owner", gate.RECOVER, Empty())
+
+
+def sign_witness_url(site, chain, url: str) -> RosterChange:
+    first, *others = chain.roster.witnesses
+    witnesses = (replace(first, url=url, is_mandatory=True), *others)
+    roster = build_next_roster(chain, witnesses=witnesses, witness_threshold=2)
+    return RosterChange(roster=roster.sign_note(site.keys.owner_key))
+
+
+@simulate_site()
+async def test_new_witness_url_completes_the_previous_handover(site):
+    change = sign_witness_url(site, site.keys.ledger.chain, site.create_witness(derive_key("down")).url)
+    with pytest.raises(UnavailableError):
+        await site.call_gate("owner", CHANGE_ROSTER, change, timeout_seconds=10)
+    change = sign_witness_url(site, (await site.fetch_ledger()).chain, site.witnesses[0].url)
+    assert len((await site.call_gate("owner", CHANGE_ROSTER, change)).roster_notes) == 3
+    assert list_statuses(await site.release_window()) == ["delivered"] * 2
+
+
+@simulate_site()
+async def test_roster_whose_witness_quorum_is_unreachable_is_not_logged(site):
+    async def refuse_connection(url, _timeout_seconds):
+        raise UnavailableError(f"the connection to {url} failed")
+
+    log = site.find_leader().program.log
+    log.environment = dataclasses.replace(log.environment, check_connection=refuse_connection)
+    change = sign_witness_url(site, site.keys.ledger.chain, site.create_witness(derive_key("wrong")).url)
+    with pytest.raises(UnavailableError, match=r"not logged.*wrong\.example"):
+        await site.call_gate("owner", CHANGE_ROSTER, change, timeout_seconds=10)
+    assert list_statuses(await site.release_window()) == ["delivered"] * 2
+
+    notes = (*site.keys.ledger.roster_notes, change.roster)  # A link that a restore has lost is exempt.
+    await site.call_gate("owner", gate.RECOVER_FROM_CHAIN, gate.ChainRecoveryRequest(roster_notes=notes))
+    with pytest.raises(UnavailableError):
+        await site.call_gate("owner", CHANGE_ROSTER, change, timeout_seconds=10)
+    assert (await site.fetch_ledger()).roster_notes == notes
