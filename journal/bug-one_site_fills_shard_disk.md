@@ -11,9 +11,11 @@ the largest plan delivers 15 GiB at once, so a fixed quota must exceed a small d
 could never finish catching up. An allowance for each day was rejected, because a site chooses its entries' times.
 
 A refused delivery may hold a withdrawal, so the shard names the site in `/v1/site-logs`, and merges defer it. A replica forgets a refusal for lack of space when it restarts,
-until the gate's next retry. The witnesses and the registered position cover that interval, as they do after any outage of a shard.
+until the gate's next retry. Only the vendor's witnesses cover that interval, as after any outage of a shard, and `policy withdraw` has exited with 75.
 
 **Test.** `test_valid_log_of_one_site_leaves_disk_space_for_another`, whose simulated disks now report their capacity, and `tests/unit/shard/test_quota.py`.
+
+On real processes with disks of 16 MiB, a site was refused at 13.8 MiB, and the other site delivered and was merged.
 
 **Cost.** One `fstatvfs` for each delivery; not measured. An honest site waits once the disk has less than an eighth of its log's size free, and not only when the disk is full.
 Several sites together can still take most of a disk that is smaller than their quotas. A derived row has one more field, which 0.3.0 ignores.

@@ -525,3 +525,11 @@ def test_recovery_with_an_outdated_registry_restores_no_cancelled_move(tmp_path:
         assert list_proposals(cluster) == {}
         cluster.run_as("operator", "model", "recover")
         assert list_proposals(cluster) == {}
+
+        # A higher serial in the registry is the state after a restore of the model log.
+        for serial, is_cancelled in ((10, True), (20, False)):
+            archive_file.write_bytes(backup.replace(b'"serial":2', b'"serial":%d' % serial))
+            if is_cancelled:
+                propose_services(cluster, "--site", SITE, "--shard", "shard-0")
+            cluster.run_as("operator", "model", "recover")
+            assert len(list_proposals(cluster)) == (0 if is_cancelled else 1)
