@@ -69,7 +69,11 @@ def release_outcomes(
             try:
                 if is_dry_run:
                     return await client.dry_run(
-                        outcomes, window_date, query_names=names, timeout_seconds=timeout_seconds
+                        outcomes,
+                        window_date,
+                        query_names=names,
+                        base_version=base_version,
+                        timeout_seconds=timeout_seconds,
                     )
                 return await client.release(
                     outcomes,

@@ -51,6 +51,7 @@ from egressgate.transport.site_config import read_time_seconds
 from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
 
 DEFAULT_TIMEOUT_SECONDS = 60.0
+_REPEAT_CHECK_TIMEOUT_SECONDS = 2.0  # It delays an input error if the gate is down.
 _ANNOUNCEMENT_TIMEOUT_SECONDS = 2.0
 _MAX_PLAN_ATTEMPT_COUNT = 3
 _MIN_POLL_INTERVAL_SECONDS = 0.05
@@ -187,10 +188,40 @@ class ReleaseClient:
         Raises InputError for bad input, and UnavailableError if the gate does not return its plan in time.
         Once the totals are submitted, refusals and timeouts are statuses in the report.
         """
-        loop = asyncio.get_running_loop()
         query_names = tuple(query_names)  # An exhausted iterator would select every query.
         check_base_version(base_version)
-        calls = ClientCalls()
+        try:
+            return await self._release_files(
+                outcomes, window, query_names, base_version, wait_for, timeout_seconds
+            )
+        except InputError as error:
+            # A repeat needs no files, because the gate returns each original without its totals.
+            _check_window(window)
+            try:
+                ledger = await self.fetch_ledger(min(timeout_seconds, _REPEAT_CHECK_TIMEOUT_SECONDS))
+                encoded_plan = _require_plan(ledger.plan)
+            except EgressGateError:
+                raise error from None
+            names = query_names or decode_plan(encoded_plan).queries_by_name
+            if not all(ledger.is_released(window, name) for name in names):
+                raise
+            warning = f"these are the original releases, and the files are now refused: {error}"
+        totals, attempt_id = dict.fromkeys(names, b""), self._random.randbytes(16)
+        request = _build_request(encoded_plan, totals, window, base_version, wait_for, attempt_id)
+        deadline = asyncio.get_running_loop().time() + timeout_seconds
+        report = await self._submit_request(request, encoded_plan, deadline)
+        return msgspec.structs.replace(report, warnings=[warning])
+
+    async def _release_files(
+        self,
+        outcomes: Location | Iterable[Location],
+        window: datetime.date,
+        query_names: Collection[str],
+        base_version: int | None,
+        wait_for: WaitFor,
+        timeout_seconds: float,
+    ) -> ReleaseReport:
+        loop, calls = asyncio.get_running_loop(), ClientCalls()
         files = await calls.close_if_cancelled(asyncio.to_thread(find_outcome_files, outcomes, calls))
         base_version = files.choose_base_version(base_version)
         attempt_id = self._random.randbytes(16)
@@ -258,11 +289,14 @@ class ReleaseClient:
         window: datetime.date,
         *,
         query_names: Collection[str] = (),
+        base_version: int | None = None,
         timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
     ) -> DryRunReport:
         """Read the outcomes and report skipped rows and cost. The totals are discarded, not sent."""
+        check_base_version(base_version)
         calls = ClientCalls()
         files = await calls.close_if_cancelled(asyncio.to_thread(find_outcome_files, outcomes, calls))
+        files.choose_base_version(base_version)
         ledger = await self.fetch_ledger(timeout_seconds)
         time_seconds = max(ledger.time, int(read_time_seconds(self.config.clock_file)))
         ledger = advance_ledger(ledger, time_seconds)

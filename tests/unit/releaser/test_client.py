@@ -184,3 +184,29 @@ def test_base_version_is_that_of_the_marker(outcomes: Path, name: str) -> None:
 
     (outcomes / "_SUCCESS").write_text('{"base_version": 3}')
     run_scenario(scenario)
+
+
+def test_repeat_returns_the_original_even_if_the_files_are_now_refused(outcomes: Path) -> None:
+    async def scenario(site: ClientSite) -> None:
+        client = site.create_client()
+        (original,) = (await client.release(outcomes, START_DATE, query_names=["tasks"])).releases
+        (outcomes / "late.log").touch()
+        for location in (outcomes, outcomes / "absent"):
+            report = await client.release(location, START_DATE, query_names=["tasks"])
+            assert [(each.duplicate, each.values) for each in report.releases] == [(True, original.values)]
+            assert str(location) in report.warnings[0]
+        with pytest.raises(InputError, match="unknown format"):
+            await client.release(outcomes, START_DATE)
+        await client.release(outcomes / "a.csv", START_DATE)
+        assert (await client.release(outcomes, START_DATE)).exit_code == 0
+
+    run_scenario(scenario)
+
+
+def test_dry_run_refuses_a_base_version_that_contradicts_the_marker(outcomes: Path) -> None:
+    async def scenario(site: ClientSite) -> None:
+        with pytest.raises(InputError, match="has base_version 1"):
+            await site.create_client().dry_run(outcomes, START_DATE, base_version=2)
+
+    (outcomes / "_SUCCESS").write_text('{"base_version": 1}')
+    run_scenario(scenario)

@@ -224,7 +224,7 @@ def test_cancelled_operation_leaves_no_thread_waiting_for_the_store(root: Path, 
         if operation == "serve":
             coroutine = Scheduler(ScheduleConfig(uri=url), mock.Mock(), lambda: 0).run()
         else:
-            coroutine = getattr(ReleaseClient, operation)(mock.Mock(), url, WINDOW)
+            coroutine = getattr(object.__new__(ReleaseClient), operation)(url, WINDOW)
         task = asyncio.create_task(coroutine)
         assert await asyncio.to_thread(has_request.wait, TIMEOUT_SECONDS) and task.cancel()
 

@@ -44,19 +44,23 @@ class Server(NamedTuple):
 @pytest.fixture
 def server(tmp_path: Path) -> Iterator[Server]:
     """It also stands in for the token services. Changes to `os.environ` end with it."""
-    requests = []
+    requests, is_finished = [], threading.Event()
 
     def intercept(request: StoreRequest) -> StoreResponse | None:
         requests.append(request)
         is_token_request = request.path.endswith("token") or "resource" in request.query
         if request.path == "unsteady-token" and len(requests) == 1:
             return StoreResponse(503)
+        if request.path == "stalled-token" and len(requests) == 1:
+            is_finished.wait(30)
+            return StoreResponse(400)
         return StoreResponse(200, TOKEN_REPLY) if is_token_request else None
 
     with serve_object_store(tmp_path, intercept):
         host = os.environ["GCE_METADATA_HOST"]
         os.environ |= {"HOME": str(tmp_path), "AWS_ENDPOINT_URL": f"http://{host}"}
         yield Server(host, requests)
+        is_finished.set()
 
 
 def test_keys_in_the_url_replace_those_in_the_environment(server: Server) -> None:
@@ -80,13 +84,17 @@ def test_aws_profile_supplies_the_keys(server: Server, tmp_path: Path) -> None:
     assert "Credential=SITE/" in server.fetch_headers("s3://bucket/a")["authorization"]
 
 
-def test_federated_google_credentials_are_exchanged_for_a_token(server: Server, tmp_path: Path) -> None:
+@pytest.mark.parametrize("token_path", ["unsteady-token", "stalled-token"])
+def test_federated_google_credentials_are_exchanged_for_a_token(
+    server: Server, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, token_path: str
+) -> None:
+    monkeypatch.setattr("egressgate.releaser.sources.credentials._TOKEN_TIMEOUT_SECONDS", 1)
     (tmp_path / "subject").write_text("SUBJECT")
     description = {
         "type": "external_account",
         "audience": "dummy",
         "subject_token_type": "urn:ietf:params:oauth:token-type:jwt",
-        "token_url": f"http://{server.host}/unsteady-token",
+        "token_url": f"http://{server.host}/{token_path}",
         "credential_source": {"file": str(tmp_path / "subject")},
     }
     (tmp_path / "google.json").write_text(json.dumps(description))

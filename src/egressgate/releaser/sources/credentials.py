@@ -7,6 +7,7 @@ library takes up to 0.2 s to import, so it is loaded only for a source that need
 import os
 import shutil
 from datetime import UTC, datetime, timedelta
+from functools import partial
 from itertools import filterfalse
 from pathlib import Path
 from typing import Any
@@ -17,6 +18,7 @@ _GOOGLE_DEFAULT_PATH = "~/.config/gcloud/application_default_credentials.json"
 _AWS_PROFILE_PATHS = {"AWS_SHARED_CREDENTIALS_FILE": "~/.aws/credentials", "AWS_CONFIG_FILE": "~/.aws/config"}
 # The client is told the first of these that the keys outlast, and asks again from 5 minutes before its end.
 _AWS_KEY_LIFETIMES_SECONDS = (600, 1)
+_TOKEN_TIMEOUT_SECONDS = 10  # Of each attempt. The default of google-auth is 120.
 
 
 def choose_aws_credentials(access_key_id: str, secret_access_key: str) -> dict[str, Any]:
@@ -80,7 +82,7 @@ def choose_google_credentials(is_anonymous: bool) -> dict[str, Any]:
         with Session() as session:
             session.mount("https://", adapter := HTTPAdapter(max_retries=retry))
             session.mount("http://", adapter)
-            source.refresh(Request(session))
+            source.refresh(partial(Request(session), timeout=_TOKEN_TIMEOUT_SECONDS))
         return {"token": source.token, "expires_at": source.expiry.replace(tzinfo=UTC)}
 
     try:
