@@ -6,10 +6,13 @@
 
 **Cause.** The scheduler compared a day that it had not sent with its first listing after the day became due.
 
-**Fix.** It also watches released days that are not yet due. With a `[schedule]` table, `release` records its files in `manual-days.json`,
+**Fix.** It also watches released days that are not yet due. With a `[schedule]` table, `release` records its files in `manual-days-SITE.json`,
 which covers the time until the next attempt. Comparing with the last listing before the release was rejected: it would alert whenever an
 operator repairs a file and then releases. A release from another host leaves no record. A file in the next listing is then reported if it
 was modified more than the clock tolerance, 300 s, after the log's last entry, and not in the future.
+
+The file is named after the site, because two sites with one directory for `tls.ca_file` would take each other's records for their own.
+They still share `sent-days.json`, as in 0.3.0, unless each has a `--state-directory`.
 
 **Still open.** Without a record, a file is missed if its modification time is earlier than that. The log says nothing about files, and a
 smaller margin would alert for a correct release on a file server whose clock is ahead.

@@ -253,7 +253,7 @@ class ReleaseClient:
             if self.config.schedule and any(
                 each.index is not None and not each.duplicate for each in report.releases
             ):
-                path = get_manual_days_file(self.config.tls)
+                path = get_manual_days_file(self.config)
                 await asyncio.to_thread(
                     record_manual_release, path, self.config.schedule, window, files.entries
                 )

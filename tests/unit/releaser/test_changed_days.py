@@ -15,9 +15,10 @@ from egressgate.ledger.commands import Pause, Resume, Withdraw
 from egressgate.privacy.payload import decode_values
 from egressgate.privacy.plan import decode_plan
 from egressgate.releaser.client import ReleaseClient
-from egressgate.releaser.config import ScheduleConfig
+from egressgate.releaser.config import ReleaserConfig, ScheduleConfig
 from egressgate.releaser.options import ReadOptions
 from egressgate.releaser.sending.sent_days import get_manual_days_file
+from egressgate.transport.config import TlsConfig
 from tests.support.site_log import START_DATE
 from tests.unit.releaser.outcomes import rewrite_in_place
 from tests.unit.releaser.site import CSV, ClientSite, run_scenario
@@ -189,7 +190,7 @@ def test_file_that_a_manual_release_lacks_is_reported(
         if has_schedule:
             client.config = replace(client.config, schedule=ScheduleConfig(directory=tmp_path))
         async with run_scheduler(
-            site, tmp_path, manual_days_file=get_manual_days_file(client.config.tls)
+            site, tmp_path, manual_days_file=get_manual_days_file(client.config)
         ) as scheduler:
             await list_released_ages(site, 0)
             CHANGES["replaced"](day_directory)
@@ -224,13 +225,22 @@ def test_file_that_was_modified_after_an_unrecorded_release_is_reported(
     run_scenario(scenario)
 
 
+def test_sites_with_one_tls_directory_have_their_own_records_of_manual_releases(tmp_path: Path) -> None:
+    tls = TlsConfig(ca_file=tmp_path / "ca.pem", certificate_file=tmp_path, key_file=tmp_path)
+    configs = (
+        ReleaserConfig(site=site, gate_urls=("https://127.0.0.1:1",), tls=tls, trust_file=tmp_path)
+        for site in "ab"
+    )
+    assert len(set(map(get_manual_days_file, configs))) == 2
+
+
 def test_file_that_only_the_scheduler_read_is_reported_once_after_a_manual_release(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, caplog: pytest.LogCaptureFixture
 ) -> None:
     async def scenario(site: ClientSite) -> None:
         client = site.create_client()
         client.config = replace(client.config, schedule=ScheduleConfig(directory=tmp_path))
-        async with run_scheduler(site, tmp_path, manual_days_file=get_manual_days_file(client.config.tls)):
+        async with run_scheduler(site, tmp_path, manual_days_file=get_manual_days_file(client.config)):
             await sleep_until_offset(site, -8)
             await client.release(day_directory / "a.csv", START_DATE - datetime.timedelta(days=1))
             await list_released_ages(site, 3)

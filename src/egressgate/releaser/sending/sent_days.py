@@ -9,18 +9,17 @@ from collections.abc import Collection, Mapping
 from contextlib import suppress
 from pathlib import Path
 from typing import Literal
+from urllib.parse import quote
 
 import msgspec
 
 from egressgate.errors import InputError
-from egressgate.releaser.config import ScheduleConfig
+from egressgate.releaser.config import ReleaserConfig, ScheduleConfig
 from egressgate.releaser.sources.day_directories import DayDirectories, FileVersions
 from egressgate.releaser.sources.store import FileEntry
 from egressgate.storage.files import write_file
-from egressgate.transport.config import TlsConfig
 
 SENT_DAYS_FILE_NAME = "sent-days.json"
-_MANUAL_DAYS_FILE_NAME = "manual-days.json"  # The same format, written by `egressgate release`.
 
 logger = logging.getLogger(__name__)
 
@@ -83,8 +82,9 @@ class SentDays:
                 logger.warning("cannot write %s, so its records end with the process: %s", self._path, error)
 
 
-def get_manual_days_file(tls: TlsConfig) -> Path:
-    return tls.ca_file.with_name(_MANUAL_DAYS_FILE_NAME)
+def get_manual_days_file(config: ReleaserConfig) -> Path:
+    """`egressgate release` writes it, in the same format. Several sites may share its directory."""
+    return config.tls.ca_file.with_name(f"manual-days-{quote(config.site, safe='')}.json")
 
 
 def record_manual_release(

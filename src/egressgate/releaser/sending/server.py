@@ -45,7 +45,7 @@ async def _run_schedule(config: ReleaserConfig, schedule: ScheduleConfig, sent_d
         partial(read_time_seconds, config.clock_file),
         config.get_read_options(),
         sent_days_file,
-        get_manual_days_file(config.tls),
+        get_manual_days_file(config),
     )
     async with AsyncExitStack() as stack:
         async with ReleaseClient(config):
