@@ -22,7 +22,7 @@ to refuse, so these have rules on the cell, which are the same in every format:
 | 16 bytes that are no text, as Polars stores a UUID | That UUID |
 | pandas' `b'\xffA'` | Those bytes |
 | A time with nanoseconds | Its usual text |
-| A timestamp without a zone, as in INT96, and the same time in UTC | Ambiguous. fastparquet kept the zone, and never split |
+| A timestamp without a zone, as in INT96, and the same time in UTC | [One unit](bug-spark_timestamp_unit_counts_twice.md). fastparquet kept the zone, and never split |
 | The decimal 0.0000001 and `1E-7` | Ambiguous, as `1.0E-7` was, because a float or a label has that text too |
 
 **Still open.** An exporter that turns the unit into a valid other unit: epoch milliseconds from pandas' `to_json`, base64, grouped digits,

@@ -75,7 +75,7 @@ static bool convert_to_utc(char *timestamp, int offset_minutes) {
     return true;
 }
 
-Span canonicalize_time(Span text, bool is_normalized, char *output) {
+Span canonicalize_time(Span text, char *output) {
     const char *start = text.start, *end = start + text.size_bytes, *trimmed_end;
     if (starts_with_pattern(start, end, "00:00:00"))
         return skip_fraction(start + TIME_SIZE_BYTES, end, &trimmed_end) == end ? make_span(start, trimmed_end) : text;
@@ -90,8 +90,6 @@ Span canonicalize_time(Span text, bool is_normalized, char *output) {
     if (zone != end) {
         int offset_minutes;
         if (!read_utc_offset(zone, end, &offset_minutes) || !convert_to_utc(output, offset_minutes)) return text;
-        memcpy(output + size_bytes, "+00:00", 6);
-        if (!is_normalized) return (Span){output, size_bytes + 6};
     }
     /* pandas omits the time if every timestamp of a file is at midnight. */
     Span time = make_span(output + DATE_SIZE_BYTES, output + size_bytes);

@@ -5,7 +5,6 @@
 
 /* Return the canonical text, which is a part of `text` or is written to `output`. Any other text is unchanged.
  *
- * A fraction loses its trailing zeros, a timestamp with an offset is converted to UTC, and midnight without an
- * offset is its date. If `is_normalized`, UTC has no offset, because types such as Parquet's INT96 store none.
- * The result is at most 5 bytes longer than `text`. */
-Span canonicalize_time(Span text, bool is_normalized, char *output);
+ * A fraction loses its trailing zeros, and midnight is its date. A timestamp with an offset is converted to UTC and
+ * loses the offset, as it does in Parquet's INT96. The result is no longer than `text`. */
+Span canonicalize_time(Span text, char *output);

@@ -89,7 +89,9 @@ Span decode_blob_text(Span text, char *output) {
 
 bool is_binary_uuid(Span label) {
     const uint8_t *bytes = (const uint8_t *)label.start;
-    if (bytes[0] == 0 || !is_utf8(label)) return true;
+    uint8_t all_bits = 0; /* This loop is vectorised, unlike that of `is_utf8`. */
+    for (size_t index = 0; index < UUID_SIZE_BYTES; index++) all_bits |= bytes[index];
+    if (bytes[0] == 0 || (all_bits >= 0x80 && !is_utf8(label))) return true;
     if ((bytes[8] & 0xc0) != 0x80) return false; /* The variant of RFC 9562, which no ASCII text has. */
     for (size_t index = 0; index < UUID_SIZE_BYTES; index++) {
         if (bytes[index] < ' ') return true;
@@ -177,7 +179,7 @@ bool canonicalize_text(Span *text, bool is_normalized, char *output) {
     const char *end = text->start + text->size_bytes, *digit = text->start + (*text->start == '-');
     const char *point = skip_digits(digit, end);
     if (point < end && (*point == '-' || *point == ':')) {
-        *text = canonicalize_time(*text, is_normalized, output);
+        *text = canonicalize_time(*text, output);
         return true;
     }
     if (point == digit || (*digit == '0' && point > digit + 1)) return true;
