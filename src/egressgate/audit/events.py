@@ -49,6 +49,7 @@ class _Cursor(msgspec.Struct, kw_only=True):
     state: str | None = None  # Of the newest verdict, whether written or pending, like `checks`.
     checks: list[str] = []
     proposal_digests: list[str] = []  # Of the pending proposals that have an event.
+    proposal_counts: dict[str, int] = {}  # The events of each proposal, by digest.
     pending_verdicts: list[Event] = []  # Oldest first.
 
 
@@ -81,6 +82,8 @@ class EventStream:
             self._unwritten_cursor = cursor
             if not self._flush_batch():
                 return False
+        if cursor != self._read_cursor():  # A proposal ends without an event.
+            write_file(self._cursor_file, msgspec.json.encode(cursor))
         return True
 
     async def drain_batch(self) -> None:
@@ -260,9 +263,13 @@ def _list_proposal_events(summary: AuditReport, cursor: _Cursor) -> Iterator[Eve
     for proposal in summary.proposals:
         if proposal.sha256 not in cursor.proposal_digests:
             cursor.proposal_digests.append(proposal.sha256)
+            count = cursor.proposal_counts[proposal.sha256] = (
+                cursor.proposal_counts.get(proposal.sha256, 0) + 1
+            )
             yield {
                 "type": "proposal",
-                # The vendor may propose the same again after a later change of the policy or the roster.
-                "id": f"{summary.origin}/proposal/{proposal.sha256}/{len(summary.policy_changes)}",
+                # The vendor may propose the same again, after another proposal or a change of the policy.
+                "id": f"{summary.origin}/proposal/{proposal.sha256}/{len(summary.policy_changes)}"
+                + f"/{count}" * (count > 1),
                 "time": datetime.datetime.now(datetime.UTC).replace(microsecond=0),
             } | msgspec.structs.asdict(proposal)

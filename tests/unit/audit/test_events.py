@@ -10,8 +10,10 @@ from pathlib import Path
 from typing import Any
 
 import pytest
+from msgspec.structs import replace
 
 from egressgate.audit import events
+from egressgate.audit.findings import PendingProposal
 from egressgate.errors import InputError, UpgradeNeededError
 from egressgate.ledger.commands import Pause, Resume, SetBudget
 from tests.support.audit_site import MODEL_URL, TIMEOUT_SECONDS, FakeSite
@@ -170,3 +172,17 @@ def test_verdict_that_ends_while_the_pipe_is_full_is_an_event(
         stream.write_new_events(auditor.records, auditor.build_summary())
         verdicts = [json.loads(line).get("verdict") for line in reader.read().splitlines()]
         assert list(filter(None, verdicts)) == ["proven", "incomplete", "proven"]
+
+
+@pytest.mark.parametrize("digests", [("a", "b", "a", "a"), ("a", None, "a", "b")])
+def test_renewed_proposal_has_an_event_with_a_new_id(
+    site: FakeSite, tmp_path: Path, digests: tuple[str | None, ...]
+) -> None:
+    stream = events.EventStream(path := tmp_path / "events", site.config.state_directory)
+    with site.open_auditor() as auditor:
+        asyncio.run(auditor.cross_check(TIMEOUT_SECONDS))
+        for digest in digests:
+            proposals = [PendingProposal("plan", digest, [], "")] if digest else []
+            stream.write_new_events(auditor.records, replace(auditor.build_summary(), proposals=proposals))
+    ids = [event["id"] for event in read_events(path) if event["type"] == "proposal"]
+    assert len(ids) == len(set(ids)) == 3
