@@ -19,6 +19,8 @@ from egressgate.transport.rpc import Endpoint
 MAX_DELIVERY_LEAF_COUNT = 2**17
 # No valid entry is shorter. The bound keeps the work on a delivery proportional to its size.
 MIN_ENTRY_BYTES = 64
+# With the roster chain and the checkpoint, a range of this size fits nginx's default body limit of 1 MiB.
+MAX_RANGE_BYTES = 896 * 2**10
 
 
 class MirrorRequest(Message, frozen=True, kw_only=True):

@@ -3,7 +3,7 @@
 import logging
 
 from egressgate.api.log import MAX_BATCH_BYTES
-from egressgate.api.shard import MirrorHead
+from egressgate.api.shard import MAX_RANGE_BYTES, MirrorHead
 from egressgate.errors import (
     CorruptStateError,
     EgressGateError,
@@ -16,7 +16,6 @@ from egressgate.gate.periods import GateLog
 from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.roster import Mirror
 from egressgate.node.backoff import Backoff
-from egressgate.signedlog.publisher import MAX_RANGE_BYTES
 from egressgate.signedlog.records import StoreCheckpoint
 from egressgate.transport.throttling import RequestTooLargeError
 from egressgate.transport.timing import LIVE_SERVER_OVERDUE_SECONDS

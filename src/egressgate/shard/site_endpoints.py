@@ -167,13 +167,16 @@ class SiteEndpoints:
         return self._build_head(mirror)
 
     async def _read_page(self, request: shard.MirrorReadRequest, signer: VerifierKey) -> shard.MirrorPage:
-        mirror, _ = await self._read_mirror(request, signer)
+        mirror, chain = await self._read_mirror(request, signer)
+        # A refilled log keeps one checkpoint of each page, so each may have to fit one delivery later.
+        is_replica = signer in chain.roster.list_replica_keys()
+        max_size_bytes = shard.MAX_RANGE_BYTES if is_replica else PAGE_SIZE_BYTES
         leaves: list[Leaf] = []
         receipts: list[str] = []
         checkpoint, size_bytes = None, 0
         for segment in self._store.segments.iterate_segments(mirror, request.start) if mirror else ():
             size_bytes += segment.record_size_bytes
-            if leaves and size_bytes > PAGE_SIZE_BYTES:
+            if leaves and size_bytes > max_size_bytes:
                 break
             record = self._store.segments.read_segment(segment)
             leaves += record.leaves[max(request.start - record.start, 0) :]

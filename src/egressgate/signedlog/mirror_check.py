@@ -29,7 +29,7 @@ from egressgate.tlog.checkpoint import Checkpoint, parse_checkpoint
 from egressgate.tlog.merkle import compute_root
 from egressgate.tlog.note import parse_note
 
-_MAX_SEARCHED_PAGE_COUNT = 4096
+_MAX_SEARCHED_PAGE_COUNT = 2**16
 _MAX_EMPTY_GENERATION_COUNT = 16
 # The last proven head with its roster notes. It halts later leaders, which may be unable to reach the mirror.
 _PROOF_SETTING = "mirror-proof/1"

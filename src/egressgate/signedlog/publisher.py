@@ -5,6 +5,7 @@ from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from typing import Generic
 
+from egressgate.api.shard import MAX_RANGE_BYTES
 from egressgate.errors import NotLeaderError, UnavailableError
 from egressgate.ledger.log_state import HandoverEntry, LogState
 from egressgate.ledger.roster import CLOCK_TOLERANCE_SECONDS
@@ -19,9 +20,6 @@ from egressgate.signedlog.witness_signing import WitnessClient
 
 # Finishes what must precede the witnesses' cosignatures of a state, or raises `UnavailableError`.
 PrepareWitnessing = Callable[[LogState], Awaitable[None]]
-
-# With the roster chain and the checkpoint, a range of this size fits nginx's default body limit of 1 MiB.
-MAX_RANGE_BYTES = 896 * 2**10
 
 logger = logging.getLogger(__name__)
 

@@ -7,6 +7,7 @@ import pytest
 
 from egressgate.aggregator.fleet import fetch_fleet_status
 from egressgate.aggregator.versions import merge_releases
+from egressgate.api import shard
 from egressgate.api import vendor as vendor_api
 from egressgate.errors import VerificationError
 from egressgate.shard import operator_endpoints, site_endpoints
@@ -101,3 +102,16 @@ async def test_operator_names_a_diverged_site_and_reads_the_others(vendor):
     assert [status.state for status in statuses] == ["unknown", "delivered"]
     assert result.release_count == 2
     assert "conflicting branches" in result.deferred_sites["site-0000"]
+
+
+@simulate_vendor()
+async def test_page_for_a_refill_fits_one_delivery(vendor):
+    site = vendor.sites[0]
+    first_size = (await vendor.deliver_log(site)).size
+    await vendor.deliver_updates()
+    request = shard.MirrorReadRequest(roster_notes=site.ledger.roster_notes, generation=0, start=0)
+    with mock.patch.object(shard, "MAX_RANGE_BYTES", 1):
+        for key, expected_size in ((site.replica_keys[0], first_size), (site.auditor_key, len(site.leaves))):
+            assert (
+                len((await vendor.call_shard(site, shard.READ_MIRROR, request, key)).leaves) == expected_size
+            )
