@@ -9,6 +9,7 @@
 **Fix.** The change is built and compared again on the ledger whose sequence number is signed. A weakening that was not confirmed ends the
 command with exit code 2.
 
-**Test.** `integration/test_owner_controls.py`: `test_stale_or_refused_budget_change_logs_nothing`.
+**Test.** `integration/test_owner_controls.py`: `test_stale_or_refused_budget_change_logs_nothing` and
+`test_plan_that_was_compared_with_a_stale_policy_is_not_logged`.
 
 **Cost.** None.

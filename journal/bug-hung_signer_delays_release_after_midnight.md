@@ -11,6 +11,6 @@ date. Only the timeout of the whole call limited that wait.
 **Fix.** Once a quorum is within tolerance, the round waits at most 1.5 s for the date. Both releases then took about 2.5 s.
 
 **Test.** `test_hung_signer_and_a_slow_clock_do_not_stall_a_release_after_midnight`.
-`test_slow_clock_beside_a_stopped_replica_does_not_decide_the_date` is expected to fail.
 
-**Cost.** A signer that is over 1.5 s later than the quorum counts as down in that round, so a slow clock can then decide the date.
+**Cost.** A signer that is over 1.5 s later than the quorum counts as down in that round, so a slow clock can then decide the date,
+except [that of a withdrawal](bug-slow_clock_beside_stopped_replica.md).

@@ -13,6 +13,10 @@ A holder who alters the program can omit the header. Demanding recent cosignatur
 which a releaser without state must accept. `replica-serials.json` remains the defence against that. A client that has no reply yet, as in a
 direct call of `submit_totals`, also starts with empty totals.
 
+A running copy of a majority, which passed its check before the replacement, gets totals until its next round. The simulator shows that
+in the expected failure `test_running_copy_of_a_gate_gets_no_totals_after_its_replacement`. Only a witness round between every request
+for the plan and its totals would tell it from an idle gate. That would slow every nightly run, and was not built.
+
 The script takes a queued request as a leak, so it first failed on the empty ones. Only those now wait outside the queue; real totals still
 show there. An independent tester (a model) agreed that it passes for a real reason: with a releaser of 0.3.0 it still reports 3 leaks in
 3 runs. For 32,768 values, relays counted at most 28 kB to the old replicas, against 1,057 kB from that releaser.

@@ -7,11 +7,7 @@ its own gate and exited with 3. With 0.3.0 it is delivered.
 
 **Cause.** The record of a pause named no site, so the other gate took it for a stop that it had lost.
 
-**Fix.** The file's name holds a digest of the site's trust anchor. `replica-serials.json`, in the same directory, still names no site, as
-in 0.3.0.
-
-**Still open.** After one site replaces a replica, the other site's releaser refuses its own replica with that member ID.
-`test_replacement_revokes_no_replica_of_another_site_in_the_same_directory` is expected to fail.
+**Fix.** The file's name holds a digest of the site's trust anchor. `replica-serials.json` had [the same fault](bug-serials_file_shared_between_sites.md).
 
 **Test.** `test_releaser_stores_a_pause_until_it_sees_the_resume`.
 

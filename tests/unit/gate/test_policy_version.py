@@ -223,6 +223,20 @@ def test_first_request_has_no_totals_for_replicas_from_before_a_replacement(
     run_scenario()
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-k08_second_releaser_leaks_totals.md"
+)
+@simulate_site()
+async def test_running_copy_of_a_gate_gets_no_totals_after_its_replacement(site: SimulatedSite) -> None:
+    chain = site.keys.ledger.chain
+    replicas = tuple(msgspec.structs.replace(each, serial=1) for each in chain.roster.replicas)
+    for host in site.witnesses:  # The original gate has logged this roster.
+        host.program._logs.add_chain((*chain.notes, site.keys.sign_roster(replicas=replicas)))
+    with record_requests(site, gate.RELEASE.path) as requests:
+        await asyncio.gather(release_window(site, create_releaser(site)), return_exceptions=True)
+    assert not any(any(msgspec.msgpack.decode(each.body)["totals"].values()) for each in requests)
+
+
 @simulate_site()
 async def test_leader_gets_no_totals_before_the_witnesses_confirm_its_log(site: SimulatedSite) -> None:
     releaser = create_releaser(site)
