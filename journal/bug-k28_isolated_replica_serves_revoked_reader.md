@@ -11,6 +11,8 @@ every reader was rejected: audits must read from a lone replica.
 
 That left a shard outage, the first seconds after a start, and a restored gate. So a read now also makes a replica ask the witnesses, or
 else the mirror, and waits up to 1 s for them. That happens after each start until it succeeds, and at most once a second without a leader.
+A read of the send journal does not wait. When it did, an audit skipped the journal of a follower without a path to the vendor, which
+`test_releaser_misses_the_leader_while_replicas_miss_the_vendor` caught.
 
 **Still open.** A replica that gets no answer in that second serves the entries from before the revocation. It cannot tell that case from
 an outage without a revocation, in which it must serve.

@@ -28,7 +28,7 @@ class MissedRosters:
         """Return the log's chain, or that of a witness or the mirror if it is longer."""
         return max(self._log.store.state.roster_notes, self._roster_notes, key=len)
 
-    async def wait_for_check(self) -> None:
+    async def request_check(self, *, waits_for_result: bool) -> None:
         """Call it before serving a reader. A process's first check covers a restore from a backup."""
         log = self._log
         is_current = log.is_checked or (self._has_check_succeeded and not self._is_isolated())
@@ -37,7 +37,8 @@ class MissedRosters:
         if asyncio.get_running_loop().time() >= self._next_check_time:
             self._is_check_pending = True
             self._changes.notify_waiters()
-            if self._has_check_succeeded is not False:  # An outage delays only its first readers.
+            # An outage delays only its first readers.
+            if waits_for_result and self._has_check_succeeded is not False:
                 await self._changes.wait_until(lambda: not self._is_check_pending, _CHECK_TIMEOUT_SECONDS)
 
     async def check_forever(self) -> None:

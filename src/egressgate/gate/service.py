@@ -149,7 +149,8 @@ class GateService:
     async def _handle_locally(self, request: Request) -> Response:
         is_reader = request.peer is not None and request.peer.role in READER_ROLES
         if is_reader and (is_read_path(request.path) or self.log.halt_reason is not None):
-            await self._missed_rosters.wait_for_check()
+            # An audit skips a late journal, which no other replica can serve. It holds no entries.
+            await self._missed_rosters.request_check(waits_for_result=request.path != gate.READ_JOURNAL.path)
         # Checked again: the body may have arrived slowly, or through a follower with a stale roster.
         check_client_certificate(self.log, self._missed_rosters.get_roster_notes(), request)
         response = await self._router.handle_request(request)
