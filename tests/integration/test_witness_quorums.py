@@ -11,6 +11,7 @@ from egressgate.aggregator.session import run_operation
 from egressgate.errors import UnavailableError
 from egressgate.transport.config import load_config, write_config
 from tests.integration import test_deployment_changes as deployment
+from tests.support.cluster import wait_until
 
 cluster, directory = deployment.cluster, deployment.directory
 
@@ -65,3 +66,29 @@ def test_override_follows_an_unwitnessed_roster_of_the_model_log(cluster):
     assert cluster.run_as("operator", "model", "merge", "--label", "second")["version"] == 2
     history = run_operation(cluster.operator_config, lambda session: session.model_log_client.fetch_history())
     assert {witness.url for witness in witnesses} <= set(history.former_witness_urls)
+
+
+def test_model_log_recovers_without_a_roster_that_was_never_mirrored(cluster):
+    cluster.run_as("operator", "model", "merge", "--label", "first")
+    editor, members = RosterEditor(cluster.operator_config), cluster.list_members("model-log")
+    key_pattern, vendor_directory = "model-log-*/keys/*.key", cluster.operator_config.parent
+    former_files = set(vendor_directory.glob(key_pattern))
+    rotation = ("operator", "roster", "rotate-key", "replica", "--member", 1)
+    epoch = cluster.run_as(*rotation, "--prepare")["roster"]["epoch"]
+    key_files = set(vendor_directory.glob(key_pattern)) - former_files
+    for path in key_files:
+        path.rename(path.with_suffix(".absent"))
+    cluster.kill_nodes("model-log-2")  # The others can commit the roster, but not sign it for the mirror.
+
+    def commit_rotation() -> bool:
+        cluster.run_as(*rotation, "--timeout", 2, expected_exit_code=75)
+        return editor.get_chain().roster.epoch == epoch
+
+    wait_until(commit_rotation)
+    cluster.erase_disks(*members)
+    for path in key_files:
+        path.with_suffix(".absent").rename(path)
+    cluster.start_nodes(members)
+    cluster.run_as("operator", "model", "recover")
+    assert cluster.run_as("operator", "model", "merge", "--label", "second")["version"] == 2
+    assert cluster.run_as(*rotation)["roster"]["epoch"] == epoch

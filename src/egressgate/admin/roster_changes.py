@@ -36,7 +36,7 @@ from egressgate.errors import (
     VerificationError,
 )
 from egressgate.ledger.canonical import compute_digest, encode_canonical
-from egressgate.ledger.chain import MAX_EPOCH_COUNT, RosterChain
+from egressgate.ledger.chain import MAX_EPOCH_COUNT, RosterChain, verify_chain
 from egressgate.ledger.revocation import (
     ClientRole,
     compute_minimum_serials,
@@ -112,8 +112,7 @@ class RosterEditor:
 
     def get_chain(self) -> RosterChain:
         """Return the log's chain, or the owner's copy of it if the log does not answer."""
-        self._client.run_operation(self._refresh_chain)
-        return self.read_archived_chain()
+        return self._client.run_operation(self._refresh_chain)[0]
 
     def read_archived_chain(self) -> RosterChain:
         return self._client.archive.read_chain()
@@ -284,10 +283,10 @@ class RosterEditor:
         self, description: str, prepare: _Prepare, is_prepare_only: bool, *, is_override: bool = False
     ) -> RosterResult:
         async def run_change(session: LogSession) -> RosterResult:
-            last_witnessed = await self._refresh_chain(session)
+            chain, last_witnessed = await self._refresh_chain(session)
             if is_override and not self._is_model_log:
                 await _check_no_command_is_lost(session)
-            chain, pending = session.archive.read_chain(), self._read_pending_change()
+            pending = self._read_pending_change()
             if pending is not None and pending.description != description:
                 if pending.roster.epoch >= len(chain.notes) and not is_override:
                     raise ConflictError(
@@ -321,23 +320,25 @@ class RosterEditor:
         self._pending_file.unlink()
         return acknowledgement.index
 
-    async def _refresh_chain(self, session: LogSession) -> TreeHead | None:
-        """Archive the log's chain and return its last witnessed checkpoint, if it answers soon."""
+    async def _refresh_chain(self, session: LogSession) -> tuple[RosterChain, TreeHead | None]:
+        """Update the archive, and return the log's chain and last witnessed checkpoint if it answers soon."""
         # A group that lacks a quorum may need its replacement replica to regain one. The owner's copy of the
         # chain then applies.
         session = session.limit_time(CALL_TIMEOUT_SECONDS)
         with contextlib.suppress(UnavailableError):
             if not self._is_model_log:
-                return (await fetch_policy(session)).last_witnessed or TreeHead(0, EMPTY_ROOT.hex())
+                last_witnessed = (await fetch_policy(session)).last_witnessed
+                return session.archive.read_chain(), last_witnessed or TreeHead(0, EMPTY_ROOT.hex())
             request = ModelHeadRequest(origin=session.archive.anchor.origin, is_linearizable=True)
             head = await session.call_endpoint(READ_MODEL_HEAD, request)
-            session.archive.extend_chain(head.roster_notes)
+            chain = session.archive.extend_chain(head.roster_notes)
             with contextlib.suppress(NotFoundError):  # A replica of 0.3.0 shows only witnessed rosters.
                 committed = await session.call_endpoint(READ_COMMITTED_CHAIN, Empty())
-                session.archive.extend_chain(committed.roster_notes)
+                # It is not archived, because `model recover` requires every archived roster from the mirror.
+                chain = chain.select_longer(verify_chain(committed.roster_notes))
             checkpoint = parse_checkpoint(parse_note(head.checkpoint).text)
-            return TreeHead(checkpoint.size, checkpoint.root.hex())
-        return None
+            return chain, TreeHead(checkpoint.size, checkpoint.root.hex())
+        return session.archive.read_chain(), None
 
     def _prepare_rotation(
         self, chain: RosterChain, kind: KeyKind, member_id: int | None, new_owner_key: str | None
