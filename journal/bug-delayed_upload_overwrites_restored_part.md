@@ -12,5 +12,6 @@ digest too, in `egressgate_restored_sha256`. Letting `mark_complete` rewrite eac
 change a day that is being read.
 
 **Test.** `test_delayed_copy_of_a_late_replacement_does_not_undo_the_restoration`.
+An independent tester (a model) agreed that `test_marker_lists_every_outcome_file`, which gained the new field, is as strict: it compares the whole marker.
 
 **Cost.** One more optional field in the marker, which 0.3.0 ignores. `mark_complete` holds one replaced part in memory at a time; not measured.

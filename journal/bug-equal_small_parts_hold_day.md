@@ -18,5 +18,7 @@ Holding it back is the lesser harm: the operator is told, and can rename the fil
 **Test.** `test_correct_day_whose_parts_all_have_an_equal_part_is_read`. Its case with the names of runs is expected to fail.
 `test_small_parts_are_refused_only_if_every_file_has_a_copy` had the names `a0` and `b0`, which are those of the correct day, and now has five
 kinds of names of runs. The parts of under 10 units in `test_repeated_export_counts_the_distinct_units_of_all_its_parts` are renamed likewise.
+An independent tester (a model) agreed that both changes are justified, but not that they are as strict: the thresholds are the same, and small
+copies under unrelated names no longer need to be refused, which is the cost below.
 
 **Cost.** A repeated export in parts of 3 to 9 units under unrelated names is summed twice, with an alert, as in 0.3.0.

@@ -12,7 +12,8 @@ operator repairs a file and then releases. A release from another host leaves no
 was modified more than the clock tolerance, 300 s, after the log's last entry, and not in the future.
 
 The file is named after the site, because two sites with one directory for `tls.ca_file` would take each other's records for their own.
-They still share `sent-days.json`, as in 0.3.0, unless each has a `--state-directory`.
+So is `sent-days-SITE.json`. The first site to start renames the `sent-days.json` of 0.3.0
+(`test_sites_with_one_directory_have_their_own_records_of_sent_days`).
 
 **Still open.** Without a record, a file is missed if its modification time is earlier than that. The log says nothing about files, and a
 smaller margin would alert for a correct release on a file server whose clock is ahead.

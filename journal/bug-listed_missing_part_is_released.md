@@ -15,5 +15,6 @@ Nor is a listed file in another format, such as `a.tsv` for `a.csv`. One that di
 unlisted one: that directory is exactly the result of a conversion after the list was written.
 
 **Test.** `test_listed_file_does_not_replace_a_missing_one` and `test_partition_that_has_only_its_list_is_refused`.
+`test_unlisted_file_in_another_format_does_not_replace_a_missing_one` is expected to fail.
 
 **Cost.** An exporter that writes its list between a conversion and the removal of the input must write it afterwards. Two sets for each list. Speed was not measured.

@@ -17,5 +17,6 @@ results of a complete, smaller day in a store without ListObjectsV2.
 **Test.** `test_full_page_without_a_continuation_token_is_accepted_only_if_no_key_follows`, which now expects the later key in the listing instead of
 a refusal, `test_listing_that_lacks_the_marker_is_refused` and `test_short_listing_that_is_truncated_after_an_empty_marker_is_continued`.
 `test_short_listing_that_is_truncated_after_an_empty_marker_is_refused` is expected to fail.
+An independent tester (a model) agreed that the changed test is as strict: it requires all 1,001 keys, and still a refusal if `start-after` is ignored.
 
 **Cost.** One concurrent HEAD request, and one more round trip for each S3 listing that is not empty (not measured).

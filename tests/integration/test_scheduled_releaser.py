@@ -46,7 +46,7 @@ def test_state_directory_keeps_sent_days_across_a_restart(cluster: RunningCluste
     (writer.directory / "late.csv").write_text("contract_id\na\n")
     with run_releaser(cluster, "", *arguments, directory=directory) as releaser:
         wait_until(lambda: releaser.read_metrics()["releaser_days_changed"])
-    assert not list(releaser.config_file.parent.rglob("sent-days.json"))
+    assert not list(releaser.config_file.parent.rglob("sent-days*.json"))
 
 
 def test_releases_from_an_object_store_and_logs_no_credential(

@@ -16,7 +16,7 @@ app = create_app("Release each completed day on a schedule.")
 def run_server(
     config: ConfigOption,
     state_directory: Annotated[
-        Path | None, typer.Option(help="Stores sent-days.json. Default: the directory of tls.ca_file.")
+        Path | None, typer.Option(help="Stores sent-days-SITE.json. Default: the directory of tls.ca_file.")
     ] = None,
 ) -> None:
     """Release each day that has a completion marker at the set time, until SIGTERM or SIGINT.

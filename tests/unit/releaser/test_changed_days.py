@@ -17,7 +17,7 @@ from egressgate.privacy.plan import decode_plan
 from egressgate.releaser.client import ReleaseClient
 from egressgate.releaser.config import ReleaserConfig, ScheduleConfig
 from egressgate.releaser.options import ReadOptions
-from egressgate.releaser.sending.sent_days import get_manual_days_file
+from egressgate.releaser.sending.sent_days import get_manual_days_file, prepare_sent_days_file
 from egressgate.transport.config import TlsConfig
 from tests.support.site_log import START_DATE
 from tests.unit.releaser.outcomes import rewrite_in_place
@@ -232,6 +232,14 @@ def test_sites_with_one_tls_directory_have_their_own_records_of_manual_releases(
         for site in "ab"
     )
     assert len(set(map(get_manual_days_file, configs))) == 2
+
+
+def test_sites_with_one_directory_have_their_own_records_of_sent_days(tmp_path: Path) -> None:
+    (old_path := tmp_path / "sent-days.json").write_text("first")
+    assert prepare_sent_days_file(tmp_path, "a").read_text() == "first"
+    assert not prepare_sent_days_file(tmp_path, "b").exists()
+    old_path.write_text("from a site that still has 0.3.0")
+    assert prepare_sent_days_file(tmp_path, "a").read_text() == "first"
 
 
 def test_file_that_only_the_scheduler_read_is_reported_once_after_a_manual_release(

@@ -20,7 +20,7 @@ from egressgate.releaser.sources.files import find_outcome_files
 from egressgate.releaser.sources.local_store import LOCAL_STORE
 from egressgate.releaser.sources.store import FileEntry
 from egressgate.releaser.totals import compute_file_totals
-from tests.support.object_store import StoreRequest, serve_object_store
+from tests.support.object_store import StoreRequest, StoreResponse, serve_object_store
 from tests.unit.releaser.outcomes import build_plan, compute_values
 
 PLAN = build_plan(Query(name="rows", kind="count", clip_norm=1000))
@@ -223,3 +223,61 @@ def test_named_file_is_not_compared_with_the_checksum_of_another(tmp_path: Path)
     }.items():
         (tmp_path / name).write_text(text)
     assert compute_values(PLAN, tmp_path / "a.csv") == {"rows": [1]}
+
+
+@pytest.mark.parametrize("name", [".a.csv.crc", "_SUCCESS", "a.csv.md5"])
+def test_named_file_needs_no_permission_for_the_files_beside_it(tmp_path: Path, name: str) -> None:
+    def deny_download(request: StoreRequest) -> StoreResponse | None:
+        return StoreResponse(403) if (request.method, request.path) == ("GET", f"bucket/{name}") else None
+
+    (tmp_path / "bucket").mkdir()
+    for file_name in ("a.csv", name):
+        (tmp_path / "bucket" / file_name).write_bytes(DATA)
+    with serve_object_store(tmp_path, deny_download) as template:
+        files = find_outcome_files(template.format("bucket/a.csv"))
+        assert compute_file_totals(encode_plan(PLAN), files).diagnostics.row_count == 400
+
+
+@pytest.mark.parametrize("list_name", ["MD5SUMS", "checksums.md5"])
+@pytest.mark.parametrize(
+    ("fields", "name"),
+    [
+        ("\t1205\ta.csv", "a.csv"),
+        (" 1205 a.csv", "a.csv"),
+        ("  a.csv  1205", "a.csv"),
+        ("  1 a.csv", "1 a.csv"),
+    ],
+)
+def test_size_in_a_list_is_not_part_of_the_name(
+    tmp_path: Path, list_name: str, fields: str, name: str
+) -> None:
+    (tmp_path / name).write_bytes(DATA)
+    (tmp_path / list_name).write_text(f"{MD5}{fields}\n")
+    assert compute_values(PLAN, tmp_path) == {"rows": [400]}
+    (tmp_path / name).write_bytes(DATA[:512])
+    with pytest.raises(InputError, match="does not match"):
+        compute_values(PLAN, tmp_path)
+
+
+@pytest.mark.parametrize(
+    "input_name",
+    [
+        "a.jsonl",
+        pytest.param(
+            "a.csv",
+            marks=pytest.mark.xfail(strict=True, raises=InputError, reason="it looks like a damaged copy"),
+        ),
+    ],
+)
+def test_list_of_the_exporters_inputs_is_ignored(tmp_path: Path, input_name: str) -> None:
+    (tmp_path / "a.csv").write_bytes(DATA)
+    (tmp_path / "inputs.md5").write_text(f"{'0' * 32}  /raw/{input_name}\n{'1' * 32}  /raw/b.csv\n")
+    assert compute_values(PLAN, tmp_path) == {"rows": [400]}
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a conversion leaves the same directory")
+def test_unlisted_file_in_another_format_does_not_replace_a_missing_one(tmp_path: Path) -> None:
+    (tmp_path / "a.tsv").write_text("unit\nother\n")
+    (tmp_path / "MD5SUMS").write_text(f"{MD5}  a.csv\n")
+    with pytest.raises(InputError, match="it is missing"):
+        compute_values(PLAN, tmp_path)

@@ -17,6 +17,7 @@ from egressgate.privacy.plan import Query
 from egressgate.releaser.sources.files import find_outcome_files, list_outcome_files
 from egressgate.releaser.sources.local_store import LOCAL_STORE
 from egressgate.releaser.totals import compute_totals
+from tests.support.object_store import serve_object_store
 from tests.unit.releaser.outcomes import build_plan, compute_values, write_table
 
 PLAN = build_plan(Query(name="rows", kind="count", clip_norm=100))
@@ -195,6 +196,32 @@ def test_data_file_of_a_table_is_refused_by_its_path(tmp_path: Path, name: str, 
         with pytest.raises(InputError, match=message):
             find_outcome_files(location)
     assert len(find_outcome_files(tmp_path / "plain")) == 2
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        "000000_0",
+        "000012_0_copy_1",
+        pytest.param(
+            "a.parquet",
+            marks=pytest.mark.xfail(
+                strict=True, raises=pytest.fail.Exception, reason="an export may have this name"
+            ),
+        ),
+    ],
+)
+def test_named_file_from_before_a_hive_table_became_transactional_is_refused(
+    tmp_path: Path, name: str
+) -> None:
+    write_files(tmp_path, f"bucket/table/{name}", "bucket/table/base_20270210/a", text="PAR1")
+    with serve_object_store(tmp_path) as template:
+        locations = [str(tmp_path / "bucket/table" / name), template.format(f"bucket/table/{name}")]
+        assert len(find_outcome_files(locations)) == 2
+        write_files(tmp_path, "bucket/table/base_0000002/000000_0")
+        for location in locations:
+            with pytest.raises(InputError, match="Hive transactional"):
+                find_outcome_files(location)
 
 
 def test_databricks_files_must_be_those_that_were_committed(tmp_path: Path) -> None:

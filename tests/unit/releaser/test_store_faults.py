@@ -7,6 +7,7 @@ import itertools
 import subprocess
 import sys
 import threading
+import time
 from fnmatch import fnmatch
 from pathlib import Path
 from unittest import mock
@@ -348,3 +349,71 @@ def test_data_file_of_a_table_is_refused_if_the_table_check_is_forbidden(root: P
         is_forbidden = True
         with pytest.raises(InputError, match="superseded and deleted rows"):
             find_outcome_files(template.format("bucket/data"))
+
+
+@pytest.mark.parametrize("stem", ["outcomes_2027-02-10", "outcomes_10-02-2027", f"{UUID}_2027-02-10"])
+def test_dated_export_is_read_if_the_table_check_is_forbidden(root: Path, stem: str) -> None:
+    def forbid_table_check(request: StoreRequest) -> StoreResponse | None:
+        return StoreResponse(403) if request.query.get("prefix") == ".hoodie/" else None
+
+    (root / f"bucket/day/{stem}_20270211010000.parquet").write_bytes(b"PAR1")
+    with serve_object_store(root, forbid_table_check) as template:
+        assert len(find_outcome_files(template.format("bucket/day"))) == 2
+
+
+@pytest.mark.parametrize("status", [400, 501])
+def test_store_that_rejects_start_after_is_refused_only_after_a_full_page(root: Path, status: int) -> None:
+    def reject_offset(request: StoreRequest) -> StoreResponse | None:
+        if "start-after" not in request.query:
+            return replace_listing(objects)(request)
+        return StoreResponse(status if time.monotonic() < deadline else 403)
+
+    objects, deadline = {"day/a.csv": DATA}, time.monotonic() + TIMEOUT_SECONDS
+    assert count_rows(root, reject_offset, "&retry_limit_seconds=600") == 2
+    objects = {f"day/{index:03}.csv": DATA for index in range(1000)}
+    with pytest.raises(InputError, match="the listing ended after 1000 keys"):
+        count_rows(root, reject_offset)
+
+
+@pytest.mark.parametrize("is_ordered", [False, True])
+def test_hedge_does_not_replace_a_page_that_only_a_continuation_token_reaches(
+    root: Path, is_ordered: bool
+) -> None:
+    def list_page(request: StoreRequest) -> StoreResponse | None:
+        if request.query.get("prefix") != "day/":
+            return None
+        if start_after := request.query.get("start-after"):
+            later_objects = {key: DATA for key in keys if key > start_after}
+            return StoreResponse(400) if is_ordered else replace_listing(later_objects)(request)
+        if "continuation-token" in request.query:
+            time.sleep(1)
+            return replace_listing({keys[1000]: DATA})(request)
+        contents = "".join(describe_object(key, DATA) for key in keys[:1000])
+        token = "<NextContinuationToken>1</NextContinuationToken>"
+        return StoreResponse(200, f"<ListBucketResult>{contents}{token}</ListBucketResult>".encode())
+
+    keys = sorted((f"day/{index:04}.csv" for index in range(1001)), reverse=not is_ordered)
+    with serve_object_store(root, list_page) as template:
+        assert len(find_outcome_files(template.format("bucket/day"))) == 1001
+
+
+@pytest.mark.parametrize("target", ["day/", "_delta_log/", "bucket/day/a.csv"])
+def test_token_that_expires_during_retries_is_no_denial(
+    root: Path, monkeypatch: pytest.MonkeyPatch, target: str
+) -> None:
+    def expire_token(request: StoreRequest) -> StoreResponse | None:
+        return next(responses, None) if request.query.get("prefix", request.path) == target else None
+
+    monkeypatch.setattr("egressgate.releaser.sources.hedging._MAX_ATTEMPT_COUNT", 1)
+    responses = map(StoreResponse, [503, 401])
+    assert count_rows(root, expire_token) == 2
+    responses = map(StoreResponse, itertools.cycle([503, 401]))
+    with pytest.raises(InputError, match="401"):
+        count_rows(root, expire_token)
+
+
+@pytest.mark.xfail(strict=True, raises=FileChangedError, reason="the client requests no URL-encoded listing")
+def test_partition_value_that_xml_cannot_hold_is_read(root: Path) -> None:
+    (root / "bucket/day/x=\ufffe").mkdir()
+    (root / "bucket/day/a.csv").rename(root / "bucket/day/x=\ufffe/a.csv")
+    assert count_rows(root, replace_listing({"day/x=\ufffd/a.csv": DATA})) == 2  # As MinIO lists it.

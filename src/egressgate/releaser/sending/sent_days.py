@@ -19,8 +19,6 @@ from egressgate.releaser.sources.day_directories import DayDirectories, FileVers
 from egressgate.releaser.sources.store import FileEntry
 from egressgate.storage.files import write_file
 
-SENT_DAYS_FILE_NAME = "sent-days.json"
-
 logger = logging.getLogger(__name__)
 
 
@@ -80,6 +78,15 @@ class SentDays:
             except (OSError, InputError) as error:
                 # A read-only directory must not stop releases.
                 logger.warning("cannot write %s, so its records end with the process: %s", self._path, error)
+
+
+def prepare_sent_days_file(directory: Path, site: str) -> Path:
+    """Several sites may share `directory`. The first takes over the file of 0.3.0, which names no site."""
+    path = directory / f"sent-days-{quote(site, safe='')}.json"
+    with suppress(OSError):  # `SentDays` reports a directory that it cannot use.
+        if not path.exists():
+            (directory / "sent-days.json").rename(path)
+    return path
 
 
 def get_manual_days_file(config: ReleaserConfig) -> Path:

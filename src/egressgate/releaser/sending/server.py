@@ -17,7 +17,7 @@ from egressgate.node.monitoring import create_monitoring_router
 from egressgate.releaser.client import ReleaseClient
 from egressgate.releaser.config import ReleaserConfig, ScheduleConfig
 from egressgate.releaser.sending.scheduler import Scheduler
-from egressgate.releaser.sending.sent_days import SENT_DAYS_FILE_NAME, get_manual_days_file
+from egressgate.releaser.sending.sent_days import get_manual_days_file, prepare_sent_days_file
 from egressgate.transport.certificates import read_expiry_time
 from egressgate.transport.config import load_config
 from egressgate.transport.http_server import serve_http
@@ -33,7 +33,9 @@ def serve_releaser(config_path: Path, state_directory: Path | None = None) -> No
         raise InputError(f'{config_path} needs a [schedule] table with directory = "..." or uri = "..."')
     if state_directory is not None and not (state_directory.is_dir() and os.access(state_directory, os.W_OK)):
         raise InputError(f"--state-directory {state_directory} is not a writable directory")
-    sent_days_file = (state_directory or get_serials_file(config.tls).parent) / SENT_DAYS_FILE_NAME
+    sent_days_file = prepare_sent_days_file(
+        state_directory or get_serials_file(config.tls).parent, config.site
+    )
     configure_logging(f"{config.site}-releaser")
     uvloop.run(_run_schedule(config, config.schedule, sent_days_file))
 

@@ -22,6 +22,7 @@ from egressgate.releaser.sources.store import FileEntry, Store, convert_file_err
 _ALGORITHMS = ("md5", "sha1", "sha256", "sha512")
 _ALGORITHM = f"({'|'.join(_ALGORITHMS)})"
 _DIGEST_LIST_NAME = re.compile(rf"{_ALGORITHM}sums(?:\.txt)?$|(.+)\.{_ALGORITHM}$", re.IGNORECASE)
+_SIZE_FIELD = re.compile(r"^\d+\s+|\s+\d+$")
 # Hadoop's .NAME.crc is this magic, a chunk size, and the CRC-32 of each chunk, all of 4 big-endian bytes.
 _HADOOP_MAGIC = b"crc\0"
 _BLOCK_SIZE_BYTES = 2**20
@@ -79,6 +80,8 @@ def find_adjacent_checksums(
         # Credentials may be limited to the entries.
         with convert_file_errors(path := posixpath.join(directory, name)), suppress(PermissionError):
             if (source := store.find_file(path)) is not None:
+                if name.endswith(".crc"):  # Check the permission, because `list_checksums` does not read it.
+                    store.read_file(source, end=1)
                 entries = entries_by_directory[store, directory]
                 # A digest of one file must not take time for every other.
                 if (covered_path := path.rpartition(".")[0]) in entries:
@@ -165,7 +168,7 @@ def _read_digest_list(
     if source.size_bytes > _MAX_DIGEST_LIST_SIZE_BYTES:
         raise InputError(f"{source.path} is larger than the limit of {_MAX_DIGEST_LIST_SIZE_BYTES} bytes")
     digests = parse_digests(store.read_file(source), digest_size_bytes)
-    names = [each.name for each in digests]
+    names = _remove_size_fields([each.name for each in digests], directory, sorted_paths)
     if is_known_suffix(split_file_name(default_name)[1]) or f"{directory}/{default_name}" in entries:
         # The digest of one file, whose tool may have run in another directory.
         names = [
@@ -188,9 +191,17 @@ def _read_digest_list(
             and store.is_directory(posixpath.normpath(f"{directory}/{prefix}"))
         ):
             prefix = ""  # The names are those of another directory's files, which `entries` lacks.
-        # A list such as inputs.sha256 may describe other files.
-        is_about_outcomes = bool(list_algorithm or (prefix and entries)) or any(
-            _has_stem(sorted_paths, path) for path in _resolve_names(names, directory, prefix)
+        # A list such as inputs.sha256 may describe other files, even one with the stem of an outcome file.
+        matches = [path for path in _resolve_names(names, directory, prefix) if _has_stem(sorted_paths, path)]
+        is_input_list = (
+            bool(matches)
+            and not f"{directory}/".endswith(f"/{prefix.lstrip('/')}")
+            and not any(
+                path in entries or _has_prefix(sorted_paths, _remove_codec_suffix(path)) for path in matches
+            )
+        )
+        is_about_outcomes = bool(list_algorithm) or (
+            bool(matches or (prefix and entries)) and not is_input_list
         )
     paths = list(_resolve_names(names, directory, prefix))
     listed_paths = set(map(_remove_codec_suffix, paths))
@@ -203,6 +214,17 @@ def _read_digest_list(
             raise InputError(
                 f"{path}: {source_name} lists this file, but it is missing; add it, or edit that list"
             )
+
+
+def _remove_size_fields(names: list[str], directory: str, sorted_paths: list[str]) -> list[str]:
+    """Only the files tell a list with a column of sizes from one with names such as `1 a.csv`."""
+    has_sizes = all(
+        _SIZE_FIELD.search(name)
+        and not _has_prefix(sorted_paths, path := f"{directory}/{name}")
+        and not (is_known_suffix(split_file_name(name)[1]) and _has_stem(sorted_paths, path))
+        for name in names
+    )
+    return [posixpath.normpath(_SIZE_FIELD.sub("", name)) for name in names] if has_sizes else names
 
 
 def _resolve_names(names: list[str], directory: str, prefix: str) -> Iterator[str]:

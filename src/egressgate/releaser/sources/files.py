@@ -159,6 +159,9 @@ def _run_lookups(lookups: list[_Lookup], requests: list[Callable[[], None]]) -> 
     entries = [entry for lookup in lookups for entry in (lookup.file, *lookup.entries) if entry]
     target_paths = [entry.target_path for entry in entries if entry.target_path]
     table_formats.check_table_paths(target_paths + [lookup.path for lookup in lookups if lookup.file])
+    table_formats.check_original_files(
+        (each.store, each.file.target_path or each.path) for each in lookups if each.file
+    )
     denied_paths += table_formats.check_enclosing_directories(
         LOCAL_STORE, map(posixpath.dirname, target_paths)
     )
@@ -218,7 +221,7 @@ class _ListingBuilder:
 
     def _read_adjacent_marker(self, directory: tuple[Store, str]) -> None:
         if (entry := _find_marker(*directory)) is not None:
-            with convert_file_errors(entry.path):
+            with convert_file_errors(entry.path), suppress(PermissionError):
                 self._record_marker(directory[0], entry, self._named_files_by_directory[directory])
 
     def _apply_marker(self, store: Store, marker_entry: FileEntry, entries: dict[str, FileEntry]) -> None:

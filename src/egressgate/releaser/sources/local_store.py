@@ -42,6 +42,10 @@ class LocalStore:
         with os.scandir(directory) as children:
             return sorted(child.name for child in children if not child.is_dir(follow_symlinks=False))
 
+    def list_directory_names(self, directory: str) -> list[str]:
+        with os.scandir(directory) as children:
+            return [child.name for child in children if child.is_dir(follow_symlinks=False)]
+
     def list_modification_times(self, directory: str) -> dict[str, float]:
         paths = (entry.path for entry in self.list_files(directory))
         return {path: status.st_mtime for path in paths if (status := _find_status(path))}

@@ -1,14 +1,17 @@
 """Lists the objects under a prefix, page by page."""
 
+import asyncio
+import re
 from typing import TYPE_CHECKING
 
 import obstore
+from obstore.exceptions import BaseError
 from obstore.store import S3Store
 
 from egressgate.releaser.sources.client_calls import ClientCalls
 from egressgate.releaser.sources.hedging import Hedger
 from egressgate.releaser.sources.store import check_file_count
-from egressgate.releaser.sources.store_urls import Client
+from egressgate.releaser.sources.store_urls import Client, Clients
 
 if TYPE_CHECKING:
     from collections.abc import AsyncIterator, Sequence
@@ -18,55 +21,84 @@ if TYPE_CHECKING:
     Page = Sequence[ObjectMeta]
 
 PAGE_KEY_COUNT = 1000
+_REJECTION_PATTERN = re.compile(r"status code: (400|501) ")  # From a store without `start-after`.
 
 
 class _ListingCursor:
-    """A position in the listing of `prefix`: after `last_key`, or at the start."""
+    """A position in the listing of `prefix`: after `start_after`, or at the start."""
 
     def __init__(
-        self, client: Client, calls: ClientCalls, hedger: Hedger, prefix: str, last_key: str | None = None
+        self,
+        clients: Clients,
+        calls: ClientCalls,
+        hedger: Hedger,
+        prefix: str,
+        start_after: str | None = None,
     ) -> None:
-        self._client, self._calls, self._hedger = client, calls, hedger
-        self._prefix, self._last_key = prefix, last_key
-        self._stream: AsyncIterator[Page] | None = None
+        self._clients, self._calls, self._hedger = clients, calls, hedger
+        self._prefix, self._start_after, self._last_key = prefix, start_after, start_after
+        self._is_ordered = True
+        self._stream: AsyncIterator[Page] | None = self._create_stream(clients.listings)
 
     async def fetch_page(self) -> "Page":
         """Only the last page has fewer than PAGE_KEY_COUNT objects."""
         self._stream, page = await self._hedger.run_request(self._attempt_page)
+        keys = [each["path"] for each in page if each["size"]]  # A directory marker lacks its slash.
+        self._is_ordered &= keys == sorted(keys)
         self._last_key = page[-1]["path"] if page else self._last_key
         return page
 
     async def _attempt_page(self) -> "tuple[AsyncIterator[Page], Page]":
         """The first attempt takes the stream, with its continuation token. A hedge starts another."""
         stream, self._stream = self._stream, None
-        if stream is None:
-            stream = obstore.list(
-                self._client, self._prefix, offset=self._last_key, chunk_size=PAGE_KEY_COUNT
-            )
+        if stream is not None:
+            return await self._read_page(stream)
+        if self._is_ordered:  # Otherwise keys before `_last_key` may still follow.
+            # The first attempt retries a rejection with 501 for retry_limit_seconds.
+            is_probe = self._start_after is not None and self._last_key == self._start_after
+            client = self._clients.get_probe_client() if is_probe else self._clients.listings
+            try:
+                return await self._read_page(self._create_stream(client))
+            except BaseError as error:
+                # Only the first attempt of a probe has the same offset, and only it retries other errors.
+                if is_probe == bool(_REJECTION_PATTERN.search(str(error))):
+                    raise
+        return await asyncio.Future["tuple[AsyncIterator[Page], Page]"]()  # The first attempt decides.
+
+    def _create_stream(self, client: Client) -> "AsyncIterator[Page]":
+        return obstore.list(client, self._prefix, offset=self._last_key, chunk_size=PAGE_KEY_COUNT)
+
+    async def _read_page(self, stream: "AsyncIterator[Page]") -> "tuple[AsyncIterator[Page], Page]":
         try:
             return stream, await self._calls.run_call(stream.__anext__)
         except StopAsyncIteration:
             return stream, ()
 
 
-async def fetch_first_page(client: Client, calls: ClientCalls, hedger: Hedger, prefix: str) -> "Page":
-    return await _ListingCursor(client, calls, hedger, prefix).fetch_page()
+async def fetch_first_page(clients: Clients, calls: ClientCalls, hedger: Hedger, prefix: str) -> "Page":
+    return await _ListingCursor(clients, calls, hedger, prefix).fetch_page()
 
 
 async def list_objects(
-    client: Client, calls: ClientCalls, hedger: Hedger, prefix: str, start_after: str | None = None
+    clients: Clients, calls: ClientCalls, hedger: Hedger, prefix: str, start_after: str | None = None
 ) -> "list[ObjectMeta]":
     # A server that ignores the offset repeats objects. The size tells NAME from a directory marker NAME/.
     objects: dict[tuple[str, bool], ObjectMeta] = {}
-    cursor, key_count = _ListingCursor(client, calls, hedger, prefix, start_after), 0
+    cursor, key_count = _ListingCursor(clients, calls, hedger, prefix, start_after), 0
+    page: Page = ()
     while True:
-        page = await cursor.fetch_page()
+        try:
+            page = await cursor.fetch_page()
+        except BaseError as error:
+            if key_count or not objects or not _REJECTION_PATTERN.search(str(error)):
+                raise
+            key_count = len(objects)  # As if the store had ignored the offset, and repeated `page`.
         objects |= {(each["path"], each["size"] == 0): each for each in page}
         check_file_count(prefix, len(objects))
         key_count += len(page)
         if len(page) >= PAGE_KEY_COUNT:
             continue
-        if not key_count or not isinstance(client, S3Store):
+        if not key_count or not isinstance(clients.listings, S3Store):
             break
         # The client ignores IsTruncated, so it takes any page without a continuation token for the last.
         if (last_key := max(objects)[0]) == start_after:
@@ -77,5 +109,5 @@ async def list_objects(
                 )
             break
         start_after = last_key
-        cursor, key_count = _ListingCursor(client, calls, hedger, prefix, start_after), 0
+        cursor, key_count = _ListingCursor(clients, calls, hedger, prefix, start_after), 0
     return list(objects.values())

@@ -22,7 +22,7 @@ from egressgate.releaser.sources.store import FileEntry, build_change_error
 from egressgate.releaser.sources.store_urls import BucketUrl, build_clients
 
 if TYPE_CHECKING:
-    from obstore import GetOptions, ObjectMeta, PutResult
+    from obstore import GetOptions, ListResult, ObjectMeta, PutResult
 
 Result = TypeVar("Result")
 
@@ -35,6 +35,8 @@ _BROKEN_CONNECTION_PATTERN = re.compile(r"HttpError \{\s*kind: (Interrupted|Time
 _URL_PATTERN = re.compile(r"https?://[^\s)]+")
 # The client reports a refused listing as a generic error.
 _DENIAL_PATTERN = re.compile(r"status code: (401|403) ")
+# The client retries a request with its first token, which can expire meanwhile.
+_EXPIRY_PATTERN = re.compile(r"after \d+ retries.*status code: 401 ")
 
 
 class _InvalidKeyError(OSError):
@@ -68,40 +70,35 @@ class ObjectStore:
         return None
 
     def is_directory(self, path: str) -> bool:
+        request = partial(fetch_first_page, self._clients, self._calls, self._listings, _get_key(path))
         try:
-            objects = self._run_request(
-                fetch_first_page(self._clients.listings, self._calls, self._listings, _get_key(path))
-            )
+            objects = self._run_request(_retry_after_expiry(request))
         except _InvalidKeyError:
             return True
         return bool(objects) or not _get_key(path)
 
     def list_files(self, directory: str) -> list[FileEntry]:
-        objects = self._run_request(
-            list_objects(self._clients.listings, self._calls, self._listings, _get_key(directory))
-        )
+        objects = self._list_objects(_get_key(directory))
         entries = sorted(map(self._describe_object, objects), key=lambda entry: entry.path)
         markers = self._find_directory_markers(directory, entries)
         return [entry for entry in entries if entry.size_bytes or entry.path not in markers]
 
     def list_file_names(self, directory: str) -> list[str]:
         key = _get_key(directory)
-        request = self._run_hedged_call(
-            self._listings, lambda: obstore.list_with_delimiter_async(self._clients.listings, key)
-        )
         try:
-            objects = self._run_request(request)["objects"]
+            objects = self._list_children(key)["objects"]
         except _InvalidKeyError:  # Omit the names before "0", which include the invalid "", "." and "..".
-            objects = self._run_request(
-                list_objects(self._clients.listings, self._calls, self._listings, key, f"{key}/0")
-            )
+            objects = self._list_objects(key, f"{key}/0")
         paths = (each["path"].rpartition("/") for each in objects)
         return sorted(name for parent, _, name in paths if parent == key)
 
+    def list_directory_names(self, directory: str) -> list[str]:
+        return [
+            each.rpartition("/")[2] for each in self._list_children(_get_key(directory))["common_prefixes"]
+        ]
+
     def list_modification_times(self, directory: str) -> dict[str, float]:
-        objects = self._run_request(
-            list_objects(self._clients.listings, self._calls, self._listings, _get_key(directory))
-        )
+        objects = self._list_objects(_get_key(directory))
         return {
             self._describe_object(each).path: each["last_modified"].timestamp()
             for each in objects
@@ -163,7 +160,7 @@ class ObjectStore:
             )
             return await self._run_upload(start_upload, len(data))
 
-        return self._build_entry(path, len(data), self._run_request(put_object())["e_tag"])
+        return self._build_entry(path, len(data), self._run_request(_retry_after_expiry(put_object))["e_tag"])
 
     def delete_file(self, path: str) -> None:
         """Remove `path` if it exists."""
@@ -171,6 +168,17 @@ class ObjectStore:
             self._run_request(
                 self._calls.run_call(lambda: obstore.delete_async(self._clients.reads, _get_key(path)))
             )
+
+    def _list_objects(self, key: str, start_after: str | None = None) -> "list[ObjectMeta]":
+        request = partial(list_objects, self._clients, self._calls, self._listings, key, start_after)
+        return self._run_request(_retry_after_expiry(request))
+
+    def _list_children(self, key: str) -> "ListResult[Sequence[ObjectMeta]]":
+        return self._run_request(
+            self._run_hedged_call(
+                self._listings, lambda: obstore.list_with_delimiter_async(self._clients.listings, key)
+            )
+        )
 
     async def _run_upload(self, start_upload: Callable[[], Awaitable[Result]], size_bytes: int) -> Result:
         async def upload_with_retries() -> Result:
@@ -196,7 +204,9 @@ class ObjectStore:
         return await self._run_hedged_call(self._reads, lambda: obstore.head_async(self._clients.reads, key))
 
     async def _run_hedged_call(self, hedger: Hedger, start_call: Callable[[], Awaitable[Result]]) -> Result:
-        return await hedger.run_request(partial(self._calls.run_call, start_call))
+        return await _retry_after_expiry(
+            lambda: hedger.run_request(partial(self._calls.run_call, start_call))
+        )
 
     def _find_directory_markers(self, directory: str, entries: list[FileEntry]) -> set[str]:
         """Consoles and Hadoop write an empty object `NAME/` for a directory. The client lists it as NAME."""
@@ -234,9 +244,18 @@ class ObjectStore:
                 raise FileExistsError(message) from None
             if isinstance(error, InvalidPathError):
                 raise _InvalidKeyError(message) from None
-            if _DENIAL_PATTERN.search(summary):
+            if _DENIAL_PATTERN.search(summary) and not _EXPIRY_PATTERN.search(summary):
                 raise PermissionError(message) from None
             raise (FileNotFoundError if isinstance(error, FileNotFoundError) else OSError)(message) from None
+
+
+async def _retry_after_expiry(request: Callable[[], Awaitable[Result]]) -> Result:
+    try:
+        return await request()
+    except BaseError as error:
+        if not _EXPIRY_PATTERN.search(str(error)):
+            raise
+    return await request()
 
 
 def _start_client_threads() -> int:

@@ -33,6 +33,9 @@ class Store(Protocol):
     def list_file_names(self, directory: str) -> list[str]:
         """Return the sorted names of the files that are directly in `directory`, without examining them."""
 
+    def list_directory_names(self, directory: str) -> list[str]:
+        """Return the names of the directories that are directly in `directory`."""
+
     def list_modification_times(self, directory: str) -> dict[str, float]:
         """Return the seconds since the epoch, by the path of each file under `directory`."""
 

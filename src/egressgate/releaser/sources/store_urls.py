@@ -9,7 +9,7 @@ import re
 import sys
 from collections.abc import Callable
 from datetime import timedelta
-from functools import partial
+from functools import cache, partial
 from pathlib import Path
 from typing import Any, NamedTuple
 from urllib.parse import quote, unquote, urlsplit
@@ -70,6 +70,7 @@ class Clients(NamedTuple):
     listings: Client
     reads: Client  # Fails only if no byte arrives.
     uploads: Client  # Has no timeout of its own.
+    get_probe_client: Callable[[], Client]  # For listings, without retries.
     upload_timeout_seconds: float  # For an empty object.
 
 
@@ -107,16 +108,15 @@ def build_clients(url: BucketUrl) -> Clients:
     if not re.fullmatch(r"\d{1,6}(\.\d+)?", retry_text := options.pop("retry_limit_seconds", "30")):
         raise ValueError("retry_limit_seconds must be a number below 1000000")
     retry_seconds = float(retry_text)
-    retry_config = {
-        "backoff": _BACKOFF,
-        "max_retries": sys.maxsize,
-        "retry_timeout": timedelta(seconds=retry_seconds),
-    }
+    retry_config = {"backoff": _BACKOFF, "retry_timeout": timedelta(seconds=retry_seconds)}
     constructor, endpoint = _BUILDERS[url.scheme](url, options)
     common_options |= {"allow_http": (endpoint or "").startswith("http://"), "timeout": _NO_TIMEOUT}
 
-    def build_client(**client_options: object) -> Client:
-        return constructor(client_options=common_options | client_options, retry_config=retry_config)
+    def build_client(max_retry_count: int = sys.maxsize, **client_options: object) -> Client:
+        return constructor(
+            client_options=common_options | client_options,
+            retry_config=retry_config | {"max_retries": max_retry_count},
+        )
 
     # Without this header, Google decompresses an object that has Content-Encoding: gzip.
     headers = {"Accept-Encoding": "gzip"} if _BUILDERS[url.scheme] is _build_google_client else {}
@@ -125,6 +125,7 @@ def build_clients(url: BucketUrl) -> Clients:
         listings=build_client(timeout=timedelta(seconds=_REQUEST_TIMEOUT_SECONDS)),
         reads=build_client(read_timeout=read_timeout, default_headers=headers),
         uploads=build_client(),
+        get_probe_client=cache(partial(build_client, max_retry_count=0)),
         upload_timeout_seconds=retry_seconds + _REQUEST_TIMEOUT_SECONDS,
     )
 

@@ -17,6 +17,8 @@ from egressgate.releaser.sources.store import FileEntry, Store, convert_file_err
 
 _UUID = "[0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12}"
 _HIVE_WRITE_ID = r"1?\d{7}"  # Not a date, as in base_20270210.
+_HUDI_WRITE_TOKEN = r"(?!\d{4}-\d\d-\d\d_)\d+-\d+-\d+"  # Not a date either.
+_HIVE_ORIGINAL_PATH = re.compile(r"/0\d{5}_\d{1,4}(_copy_\d+)?(\.[^/]*)?$")
 _FORMATS_BY_LOG_DIRECTORY = {
     "_delta_log": "a Delta Lake table",
     ".hoodie": "an Apache Hudi table",
@@ -35,7 +37,7 @@ _FORMATS_BY_PATH_PATTERN = {
 _TABLE_PATH = re.compile("/(?:" + "|".join(_FORMATS_BY_PATH_PATTERN) + ")")
 # Delta Lake and Spark streaming name their data files as Spark names any part.
 _DATA_PATHS_BY_METADATA_DIRECTORY = {
-    ".hoodie": re.compile(r"_\d+-\d+-\d+_\d{14,17}\.parquet$"),
+    ".hoodie": re.compile(rf"/{_UUID}(-\d+)?_{_HUDI_WRITE_TOKEN}_\d{{14,17}}\.parquet$"),
     "metadata": re.compile(rf"/\d{{5}}-\d+-{_UUID}(-\d+)*\.parquet$"),
 }
 _EXPORT_ADVICE = (
@@ -62,6 +64,20 @@ def check_table_paths(paths: Iterable[str]) -> None:
             raise InputError(
                 f"{path[: match.start()]} is {label} (it has {match[0].strip('/')}), {_EXPORT_ADVICE}"
             )
+
+
+def check_original_files(files: Iterable[tuple[Store, str]]) -> None:
+    """Raise InputError if Hive wrote one of `files` before the table around it became transactional."""
+
+    def check_directory(location: tuple[Store, str]) -> None:
+        store, directory = location
+        with convert_file_errors(f"cannot check whether {directory} is a table"), suppress(PermissionError):
+            check_table_paths(f"{directory}/{name}/" for name in store.list_directory_names(directory))
+
+    locations = {
+        (store, posixpath.dirname(path)) for store, path in files if _HIVE_ORIGINAL_PATH.search(path)
+    }
+    map_requests(check_directory, list(locations), all(store.is_local for store, _ in locations))
 
 
 def check_data_file_names(denied_paths: Iterable[str], paths: Iterable[str]) -> None:
