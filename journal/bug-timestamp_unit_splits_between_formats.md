@@ -30,7 +30,9 @@ to refuse, so these have rules on the cell, which are the same in every format:
 include the parts of `write_rows`, have no type to check. A UUID whose bytes are printable UTF-8 stays that text.
 
 **Test.** `test_time_is_one_unit_in_the_spelling_of_each_exporter`, and the tests from there to `test_conversion_to_utc_agrees_with_datetime`.
-`test_typed_unit_equals_an_exported_text_that_is_also_another_label` is expected to fail.
+`test_typed_unit_equals_an_exported_text_that_is_also_another_label` is expected to fail. An independent tester (a model) agreed that
+each case of the expected failure that it replaced has a passing test, by a refusal for durations, nested units and `7,000`.
 
-**Cost.** Two text labels that spell one instant are now one unit. A mixed day is refused even if its texts agree, as those of integers in
-float32 do. As with a missing column, a typed file is checked only if it has a row.
+**Cost.** Two text labels that spell one instant are now one unit. A mixed day is refused even if its texts agree, so
+[float32 has a rule on the cell instead](bug-integer_units_are_refused_by_type.md). A typed file is checked
+[only if it has a row](bug-one_typed_row_holds_day_back.md).

@@ -6,6 +6,7 @@ import zlib
 from collections import Counter
 from collections.abc import Iterable, Iterator
 from contextlib import closing
+from functools import cache, partial
 from itertools import count
 
 import pyarrow as pa
@@ -20,7 +21,7 @@ from egressgate.releaser.options import (
     ReadOptions,
     UnitMatching,
 )
-from egressgate.releaser.readers.segments import list_segments, read_segments
+from egressgate.releaser.readers.segments import find_semicolon_path, list_segments, read_segments
 from egressgate.releaser.results import Diagnostics, QueryDiagnostics, RowStatus, Totals
 from egressgate.releaser.sources.checksums import verify_checksums
 from egressgate.releaser.sources.concurrency import check_cancellation
@@ -37,7 +38,7 @@ from egressgate.releaser.sums.batches import EncodedBatch
 from egressgate.releaser.sums.layout import Layout, compile_layout
 from egressgate.releaser.sums.register import UNREGISTERED_STATUS, load_register
 from egressgate.releaser.sums.resources import choose_thread_count, divide_memory, estimate_overhead
-from egressgate.releaser.sums.units import check_unit_type
+from egressgate.releaser.sums.units import check_unit_type, skip_rounded_fractions
 
 
 def compute_totals(
@@ -117,30 +118,36 @@ def compute_file_totals(
     )
     budget = divide_memory(options.memory_limit_mib, thread_count, overhead_bytes, is_prefetching)
 
+    text_paths = {str(file.format): file.path for file in files if file.format in ("csv", "jsonl")}
+    get_semicolon_path = cache(partial(find_semicolon_path, files, layout))
+
+    def skip_unusable_units(batch: EncodedBatch) -> EncodedBatch:
+        if text_paths:
+            units, anomalies = skip_rounded_fractions(batch.units, batch.unit_type, layout)
+            batch = batch._replace(units=units, anomalies=batch.anomalies + anomalies)
+        return register.skip_other_units(batch) if register else batch
+
     def read_unit_hashes(file: OutcomeFile, limit: int) -> set[int]:
         hashes: set[int] = set()
         with closing(read_segments(list_segments([file], layout), 1, budget)) as batches:
             for batch, _ in batches:
-                hashes.update(
-                    (register.skip_other_units(batch) if register else batch).units.list_key_hashes()
-                )
+                hashes.update(skip_unusable_units(batch).units.list_key_hashes())
                 if len(hashes) >= limit:
                     break
         return hashes
 
     # Batches arrive in file order, so each unit's rows are added in the same order in every run.
     counts = _RowCounts()
-    text_paths = {str(file.format): file.path for file in files if file.format in ("csv", "jsonl")}
     with closing(Accumulator(layout, max(1, thread_count), budget.sums_bytes)) as accumulator:
         for pass_index in count():
             with closing(read_segments(segments, thread_count, budget)) as batches:
                 for read_batch, sources in batches:
                     check_cancellation(cancellation)
-                    batch = register.skip_other_units(read_batch) if register else read_batch
+                    batch, path = skip_unusable_units(read_batch), sources[0][0].path
                     if pass_index == 0:
                         if batch.units.keys.row_count:
-                            check_unit_type(batch.unit_type, sources[0][0].path, text_paths, layout)
-                        causes.add_anomalies(batch.anomalies, sources[0][0].path)
+                            check_unit_type(batch.unit_type, path, text_paths, get_semicolon_path, layout)
+                        causes.add_anomalies(batch.anomalies, path)
                         counts.add_batch(batch, sources)
                     accumulator.add_batch(batch)
             if not accumulator.finish_pass():

@@ -24,6 +24,7 @@ from egressgate.releaser.sums.batches import encode_batch
 from egressgate.releaser.sums.keys import encode_labels
 from egressgate.releaser.sums.layout import compile_layout
 from egressgate.releaser.sums.resources import BASE_SIZE_BYTES, divide_memory, estimate_overhead
+from egressgate.releaser.sums.rows import view_texts
 from egressgate.releaser.totals import compute_totals
 from tests.unit.releaser.outcomes import build_plan, build_vector_plan, compute_values, write_table
 
@@ -179,6 +180,26 @@ def test_parquet_cell_that_exceeds_the_memory_limit_skips_only_its_row(
 def test_listing_of_300_000_files_and_the_sums_fit_the_limit() -> None:
     overhead_bytes = estimate_overhead(300_000, [], page_memory_bytes=0, thread_count=1)
     assert BASE_SIZE_BYTES + overhead_bytes + divide_memory(512, 1, overhead_bytes).sums_bytes <= 512 * 2**20
+
+
+def test_unit_labels_that_exceed_the_limit_need_another_pass() -> None:
+    layout = compile_layout(encode_plan(COUNT_PLAN), frozenset())
+    labels = [str(index).rjust(2**12, "y") for index in range(2**10)]
+    accumulator = Accumulator(layout, shard_count=1, memory_limit_bytes=2**20)
+    accumulator.add_batch(encode_batch({"unit": pa.array(labels)}, layout))
+    assert accumulator.finish_pass()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-repeated_long_unit_exceeds_memory.md"
+)
+@pytest.mark.parametrize("file_format", ["parquet", "arrow"])
+def test_rows_that_repeat_a_long_unit_label_have_bounded_batches(tmp_path: Path, file_format: str) -> None:
+    units = pa.DictionaryArray.from_arrays([0] * 2**10, ["y" * 2**16])
+    path = write_table(tmp_path / f"a.{file_format}", {"unit": units})
+    with mock.patch("egressgate.releaser.sums.units.view_texts", side_effect=view_texts) as spy:
+        compute_totals(COUNT_PLAN, path)
+    assert max(call.args[0].nbytes for call in spy.call_args_list) <= 2**25
 
 
 def test_long_unit_labels_have_short_and_distinct_keys(tmp_path: Path) -> None:

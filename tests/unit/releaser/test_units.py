@@ -103,6 +103,9 @@ def test_spellings_of_one_number_are_one_unit(tmp_path: Path, file_format: str, 
         ("Aé", "A\\xC3\\xA9"),
         ("c-17", "b'c-17'"),
         ("0.0000001", "1E-7"),
+        ("合同编号001", "合同编号001\n"),  # 16 bytes, as a UUID has.
+        ("\\x" + "ff" * 16, " \\x" + "ff" * 16),
+        ("b'\\xff'", " b'\\xff'"),
     ],
 )
 @pytest.mark.parametrize("file_format", FORMATS)
@@ -198,7 +201,6 @@ def test_time_is_one_unit_in_the_spelling_of_each_exporter(
 @pytest.mark.parametrize(
     ("column", "text_format"),
     [
-        (pa.array([0.7], pa.float32()), "csv"),
         (pa.array([datetime.timedelta(hours=1)]).dictionary_encode(), "jsonl"),
         (pa.array([{"t": [TIMESTAMP]}]), "jsonl"),
         (pa.array([{"id": "a"}]), "csv"),
@@ -224,6 +226,29 @@ def test_decimal_with_three_fraction_digits_needs_decimal_mark_beside_csv(tmp_pa
     with pytest.raises(InputError, match="set decimal_mark"):
         count_units(tmp_path, is_unattended=True)
     assert count_units(tmp_path, decimal_mark=",") == 1
+
+
+@pytest.mark.parametrize("data_type", [pa.decimal128(18, 3), pa.float32()])
+def test_integer_unit_of_a_fractional_type_counts_beside_csv(tmp_path: Path, data_type: pa.DataType) -> None:
+    write_table(tmp_path / "a.parquet", {"unit": pa.array([7, -8, None], data_type)})
+    (tmp_path / "b.csv").write_text("unit,note\n7.000,a\n")
+    assert count_units(tmp_path) == 2
+
+
+def test_fractional_float32_unit_is_skipped_only_beside_a_text_file(tmp_path: Path) -> None:
+    path = write_table(tmp_path / "a.parquet", {"unit": pa.array([0.7, 7, None, 2**24], pa.float32())})
+    assert count_units(path, is_unattended=True) == 2
+    (tmp_path / "b.csv").write_text("unit\n0.7\n")
+    diagnostics = compute_totals(PLAN, tmp_path, is_unattended=True).diagnostics
+    assert (diagnostics.queries["q"].unit_count, diagnostics.causes) == (2, {"rounded_unit": 2})
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="journal/bug-one_typed_row_holds_day_back.md")
+def test_one_typed_row_does_not_decide_whether_a_day_leaves(tmp_path: Path) -> None:
+    write_table(tmp_path / "b.csv", {"unit": ["2 days"]})
+    for durations in ([], [1]):
+        write_table(tmp_path / "a.parquet", {"unit": pa.array(durations, pa.duration("ms"))})
+        assert count_units(tmp_path, is_unattended=True) >= 1
 
 
 @pytest.mark.parametrize("unit_matching", [None, "exact"])

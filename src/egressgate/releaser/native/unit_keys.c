@@ -29,9 +29,10 @@ typedef struct {
     Py_ssize_t fault_counts[UNIT_USABLE];
 } UnitReader;
 
-/* As `str.isspace`, for ASCII. */
-static bool is_space(char byte) {
-    return (byte >= '\t' && byte <= '\r') || (byte >= 0x1c && byte <= ' ');
+static Span trim_padding(Span text) {
+    while (text.size_bytes > 0 && is_space(*text.start)) text.start++, text.size_bytes--;
+    while (text.size_bytes > 0 && is_space(text.start[text.size_bytes - 1])) text.size_bytes--;
+    return text;
 }
 
 static bool is_equal(Span first, Span second) {
@@ -87,9 +88,7 @@ static Span call_normalize_text(UnitReader *reader, Span label) {
 
 /* Return what `normalize_text` does for a UTF-8 `label`, without calling it where possible. */
 static Span normalize_label(UnitReader *reader, Span label, bool is_ascii) {
-    Span text = label;
-    while (text.size_bytes > 0 && is_space(*text.start)) text.start++, text.size_bytes--;
-    while (text.size_bytes > 0 && is_space(text.start[text.size_bytes - 1])) text.size_bytes--;
+    Span text = trim_padding(label);
     if (is_ascii && !reader->has_upper_case) return text;
     char *output = reserve_output(reader, &reader->normalized, text);
     if (output == NULL) return text;
@@ -134,14 +133,15 @@ static UnitFault read_text(UnitReader *reader, Span label, Span *spelling, Span 
 
 /* The escapes of bytes that are UTF-8 may also be a text of their own, so they share only its key. */
 static UnitFault read_unit(UnitReader *reader, Span label, Span *spelling, Span *key) {
-    Span bytes = label;
-    if (is_bytes_literal(label) || (reader->has_backslash && memchr(label.start, '\\', label.size_bytes) != NULL)) {
+    Span trimmed = trim_padding(label);
+    Span text = is_bytes_literal(trimmed) ? trimmed : label, bytes = text;
+    if (is_bytes_literal(text) || (reader->has_backslash && memchr(label.start, '\\', label.size_bytes) != NULL)) {
         char *output = reserve_output(reader, &reader->blob, label);
-        if (output != NULL) bytes = decode_blob_text(label, output);
+        if (output != NULL) bytes = decode_blob_text(text, output);
         reader->is_ascii = false, reader->has_upper_case = true;
     }
     UnitFault fault = read_text(reader, bytes, spelling, key);
-    if (bytes.start != label.start && is_utf8(bytes)) *spelling = label;
+    if (text.size_bytes != label.size_bytes || (bytes.start != text.start && is_utf8(bytes))) *spelling = label;
     return fault;
 }
 

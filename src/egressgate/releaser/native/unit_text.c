@@ -94,7 +94,7 @@ bool is_binary_uuid(Span label) {
     if (bytes[0] == 0 || (all_bits >= 0x80 && !is_utf8(label))) return true;
     if ((bytes[8] & 0xc0) != 0x80) return false; /* The variant of RFC 9562, which no ASCII text has. */
     for (size_t index = 0; index < UUID_SIZE_BYTES; index++) {
-        if (bytes[index] < ' ') return true;
+        if (bytes[index] < ' ' && !is_space(label.start[index])) return true;
     }
     return false;
 }
@@ -173,7 +173,8 @@ bool canonicalize_text(Span *text, bool is_normalized, char *output) {
     if (*text->start == '\\') {
         /* Bytes that are UTF-8 are spelled as that text, so only the escapes of other bytes name them. */
         Span bytes = unescape_bytes(*text, output);
-        if (!is_utf8(bytes)) *text = bytes;
+        if (!is_utf8(bytes))
+            *text = bytes.size_bytes == UUID_SIZE_BYTES ? format_uuid(bytes, output + UUID_SIZE_BYTES) : bytes;
         return true;
     }
     const char *end = text->start + text->size_bytes, *digit = text->start + (*text->start == '-');

@@ -27,6 +27,11 @@ typedef enum {
 
 bool is_utf8(Span text);
 
+/* As `str.isspace`, for ASCII. */
+static inline bool is_space(char byte) {
+    return (byte >= '\t' && byte <= '\r') || (byte >= 0x1c && byte <= ' ');
+}
+
 /* Return false only if `text` is its own canonical text and, if it is normalized ASCII, is no marker. */
 static inline bool may_be_special(Span text) {
     if (text.size_bytes == 0) return false;

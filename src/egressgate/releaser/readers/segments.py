@@ -106,6 +106,15 @@ def read_segments(
             )
 
 
+def find_semicolon_path(files: Iterable[OutcomeFile], layout: Layout) -> str | None:
+    """Return the path of the first CSV file whose delimiter is a semicolon. This reads each header."""
+    for file in files:
+        with _attribute_errors(file):
+            if file.format == "csv" and delimited.has_semicolon_delimiter(file, layout):
+                return file.path
+    return None
+
+
 def _enable_prefetching(files: Sequence[OutcomeFile]) -> list[OutcomeFile]:
     entries_by_store = defaultdict(list)
     for file in files:

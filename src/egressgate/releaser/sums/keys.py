@@ -92,17 +92,17 @@ def convert_to_unit_text(array: pa.Array, name: str) -> pa.Array:
     """Like `convert_to_text`, with the rules of `format_unit` and `format_decimal`."""
     if pa.types.is_nested(array.type):
         return pa.array(list(map(format_unit, _convert_values(array, name))), pa.large_binary())
-    if pa.types.is_decimal(_get_value_type(array)):
+    if pa.types.is_decimal(get_value_type(array.type)):
         return pa.array(_format_decimals(array), pa.large_binary())
     return _convert_scalars(array, name)
 
 
-def _get_value_type(array: pa.Array) -> pa.DataType:
-    return array.type.value_type if pa.types.is_dictionary(array.type) else array.type
+def get_value_type(data_type: pa.DataType) -> pa.DataType:
+    return data_type.value_type if pa.types.is_dictionary(data_type) else data_type
 
 
 def _convert_scalars(array: pa.Array, name: str) -> pa.Array:
-    if integer_limit := _INTEGER_LIMITS.get(_get_value_type(array)):
+    if integer_limit := _INTEGER_LIMITS.get(get_value_type(array.type)):
         return pa.array([format_unit(cell, integer_limit) for cell in array.to_pylist()], pa.large_binary())
     return convert_to_text(array, name)
 

@@ -3,7 +3,7 @@
 import operator
 import struct
 import unicodedata
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from itertools import compress
 from typing import NamedTuple
 
@@ -13,7 +13,8 @@ from egressgate.errors import InputError
 from egressgate.privacy.plan import normalize_label
 from egressgate.releaser._kernel import read_units
 from egressgate.releaser.causes import Anomaly, Cause
-from egressgate.releaser.sums.keys import convert_to_unit_text
+from egressgate.releaser.results import RowStatus
+from egressgate.releaser.sums.keys import convert_to_unit_text, get_value_type
 from egressgate.releaser.sums.layout import Layout
 from egressgate.releaser.sums.rows import Rows, build_text_array, view_texts
 
@@ -27,10 +28,10 @@ _FAULT_CAUSES = (
 )
 _MAX_UNCACHED_CALL_COUNT = 2**16  # Building the fold table takes as many calls of `normalize_label`.
 _HANGUL_JAMO = range(0x1100, 0x1200)  # Like marks, these compose with the preceding character.
-_VARYING_TYPE_TESTS = (pa.types.is_duration, pa.types.is_interval, pa.types.is_float16, pa.types.is_float32)
+_VARYING_TYPE_TESTS = (pa.types.is_duration, pa.types.is_interval)
 _VARYING_MEMBER_TESTS = (
     *_VARYING_TYPE_TESTS,
-    *(pa.types.is_timestamp, pa.types.is_time),
+    *(pa.types.is_float16, pa.types.is_float32, pa.types.is_timestamp, pa.types.is_time),
     *(pa.types.is_binary, pa.types.is_large_binary, pa.types.is_binary_view, pa.types.is_fixed_size_binary),
 )
 
@@ -64,28 +65,47 @@ def encode_units(array: pa.Array, layout: Layout, anomalies: list[Anomaly], has_
     return Units(keys, key_hashes, spelling_hashes if layout.options.unit_matching is None else key_hashes)
 
 
-def check_unit_type(unit_type: pa.DataType, path: str, text_paths: Mapping[str, str], layout: Layout) -> None:
+def check_unit_type(
+    unit_type: pa.DataType,
+    path: str,
+    text_paths: Mapping[str, str],
+    find_semicolon_path: Callable[[], str | None],
+    layout: Layout,
+) -> None:
     """Refuse a column whose units may have other labels in the day's text files, and so count twice.
 
-    `text_paths` has one path for each text format of the day. Only types and file names decide, never a cell.
+    `text_paths` has one path for each text format of the day. Only types, file names and headers decide.
     """
-    for text_format, text_path in text_paths.items():
-        if remedy := _find_type_remedy(unit_type, text_format, layout):
-            raise InputError(
-                f"{path}: exporters write different texts for the type of column {layout.unit_column!r}, so "
-                f"its units may count again in {text_path}; {remedy}"
-            )
+    data_type, text_path = get_value_type(unit_type), None
+    remedy = "save units as text or integers, or save the whole day as Parquet or Arrow"
+    if pa.types.is_decimal(data_type) and data_type.scale == 3 and layout.options.decimal_mark is None:
+        text_path, remedy = find_semicolon_path(), "set decimal_mark in releaser.toml"  # 7,000 may be 7.
+    elif _has_varying_text(data_type):
+        text_path = next(iter(text_paths.values()), None)
+    elif pa.types.is_nested(data_type):
+        text_path = text_paths.get("csv")
+    if text_path:
+        raise InputError(
+            f"{path}: exporters write different texts for the type of column {layout.unit_column!r}, so "
+            f"its units may count again in {text_path}; {remedy}"
+        )
 
 
-def _find_type_remedy(data_type: pa.DataType, text_format: str, layout: Layout) -> str | None:
-    if pa.types.is_dictionary(data_type):
-        data_type = data_type.value_type
-    if pa.types.is_decimal(data_type) and data_type.scale == 3:  # 7,000 may be 7, 7000 or a label.
-        is_ambiguous = text_format == "csv" and layout.options.decimal_mark is None
-        return "set decimal_mark in releaser.toml" if is_ambiguous else None
-    if _has_varying_text(data_type) or (pa.types.is_nested(data_type) and text_format == "csv"):
-        return "save units as text or integers, or save the whole day as Parquet or Arrow"
-    return None
+def skip_rounded_fractions(
+    units: Units, unit_type: pa.DataType, layout: Layout
+) -> tuple[Units, list[Anomaly]]:
+    """For a day with text files, in which the float32 0.7 may be `0.7` or `0.6999999881`."""
+    if get_value_type(unit_type) not in (pa.float16(), pa.float32()):
+        return units, []
+    keys, skipped_count = units.keys, 0
+    statuses = bytearray(keys.statuses or keys.row_count)
+    for row, status in enumerate(statuses):
+        key = bytes(keys.elements[keys.get_offset(row) : keys.get_offset(row + 1)])
+        if status == RowStatus.USED and not key.removeprefix(b"-").isdigit():
+            statuses[row] = RowStatus.NULL_VALUE
+            skipped_count += 1
+    anomaly = Anomaly(Cause.ROUNDED_UNIT, f"column {layout.unit_column!r}", skipped_count)
+    return units._replace(keys=keys._replace(statuses=bytes(statuses))), [anomaly] if skipped_count else []
 
 
 def _has_varying_text(data_type: pa.DataType, is_member: bool = False) -> bool:
