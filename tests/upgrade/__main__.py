@@ -1,4 +1,4 @@
-"""Checks this version against an installation of 0.2.0, and exits with 1 if a check fails."""
+"""Checks this version against an installation of the last release, and exits with 1 if a check fails."""
 
 import argparse
 import sys
@@ -14,7 +14,9 @@ parser = argparse.ArgumentParser(prog="python -m tests.upgrade", description=__d
 parser.add_argument(
     "check", choices=["vendor-first", "sites-first", "mixed-faults", "mixed-gates", "interface"]
 )
-parser.add_argument("released_python", type=Path, help="the Python of an environment that has 0.2.0")
+parser.add_argument(
+    "released_python", type=Path, help="the Python of an environment that has the last release"
+)
 parser.add_argument("directory", type=Path, help="a new directory for the cluster")
 options = parser.parse_args()
 fleet = Fleet(options.directory.absolute(), options.released_python.absolute())

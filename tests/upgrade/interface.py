@@ -19,6 +19,7 @@ release outcomes.jsonl --window 2030-02-10 --dry-run releaser
 release outcomes.jsonl --window 2030-02-10 releaser
 release outcomes.jsonl --window 2030-02-10 --query tasks --timeout 30 releaser
 release absent.csv --window 2030-02-10 releaser
+release absent.csv --window 2030-02-11 releaser
 release outcomes.jsonl --window 2031-02-10 releaser
 model merge --label week-1 operator
 model merge --label week-1 operator
@@ -97,6 +98,8 @@ cluster down --dir . -
 # Each is in CHANGELOG.md, or has no effect. The key is a pattern for the start of a difference.
 EXPECTED_DIFFERENCES = {
     r"/\d+ fleet status --window 2030-02-10 operator/json/counts/missing:": "the log began after that night",
+    r"/\d+ release absent.csv --window 2030-02-10 releaser/": "a repeat returns the original",
+    r"/interface/configuration/WitnessConfig/peer_urls:": "a witness without peers forgets after a disk loss",
 }
 INPUT_FILES = {
     "plan.toml": PLAN,
