@@ -21,3 +21,5 @@ Both times are moments at which a replica stored the delivery. Audits show the o
 **Test.** `tests/unit/shard/test_endpoints.py`: `test_delivery_that_two_replicas_took_has_one_receipt_time`, which is expected to fail.
 
 **Cost.** None.
+
+**Review.** An independent tester (a model) agreed that both results follow from the designs, and are worse than the bug, which still reproduces. It did not rerun the attempts.

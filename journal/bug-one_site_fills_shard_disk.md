@@ -19,3 +19,7 @@ On real processes with disks of 16 MiB, a site was refused at 13.8 MiB, and the 
 
 **Cost.** One `fstatvfs` for each delivery; not measured. An honest site waits once the disk has less than an eighth of its log's size free, and not only when the disk is full.
 Several sites together can still take most of a disk that is smaller than their quotas. A derived row has one more field, which 0.3.0 ignores.
+
+**Review.** An independent tester (a model) agreed that the changed test is as strict as before. Its disks grew from 64 to 128 KiB. It passes at both sizes,
+and fails at both without the quota. Only the larger size also fails without the ratio to the free space. [Unequal disks](bug-one_site_fills_smaller_disks.md) remain open.
+Four sites left 0.2 MiB of three disks of 16 MiB: every replica kept running, a fifth site was refused, and the merge exited with 75.

@@ -21,6 +21,8 @@ MAX_DELIVERY_LEAF_COUNT = 2**17
 MIN_ENTRY_BYTES = 64
 # With the roster chain and the checkpoint, a range of this size fits nginx's default body limit of 1 MiB.
 MAX_RANGE_BYTES = 896 * 2**10
+# Starts the message of a 503. Gates of 0.3.0 would discard the reason of an unknown error code.
+QUOTA_REFUSAL_PREFIX = "site quota exceeded: "
 
 
 class MirrorRequest(Message, frozen=True, kw_only=True):

@@ -3,7 +3,7 @@
 import logging
 
 from egressgate.api.log import MAX_BATCH_BYTES
-from egressgate.api.shard import MAX_RANGE_BYTES, MirrorHead
+from egressgate.api.shard import MAX_RANGE_BYTES, QUOTA_REFUSAL_PREFIX, MirrorHead
 from egressgate.errors import (
     CorruptStateError,
     EgressGateError,
@@ -18,7 +18,7 @@ from egressgate.ledger.roster import Mirror
 from egressgate.node.backoff import Backoff
 from egressgate.signedlog.records import StoreCheckpoint
 from egressgate.transport.throttling import RequestTooLargeError
-from egressgate.transport.timing import LIVE_SERVER_OVERDUE_SECONDS
+from egressgate.transport.timing import LIVE_SERVER_OVERDUE_SECONDS, MAX_PAUSE_SECONDS, MIN_PAUSE_SECONDS
 
 logger = logging.getLogger(__name__)
 
@@ -38,6 +38,7 @@ class Deliverer:
         self._attempted_size = 0  # The witnessed size when the current attempt started.
         self._is_unreachable = False  # The last delivery got no reply, so a small request precedes the next.
         self._max_range_bytes = MAX_RANGE_BYTES  # Halved by each lost range, until the backlog is delivered.
+        self._quota_pause_seconds = 0.0  # A refusal lasts until the vendor acts, and costs a whole upload.
 
     @property
     def delay_reason(self) -> str | None:
@@ -64,6 +65,7 @@ class Deliverer:
             self._mirror_sizes.clear()
             self._abandoned_generations.clear()
         self._observed_generations.clear()
+        pause_seconds, self._quota_pause_seconds = 2 * self._quota_pause_seconds or MIN_PAUSE_SECONDS, 0.0
         self._is_recheck, self._attempted_size = not self._has_backlog(), self._log.store.head.witnessed_size
         try:
             await self._complete_mirrors()
@@ -71,6 +73,8 @@ class Deliverer:
             raise
         except EgressGateError as error:
             self._is_unreachable = isinstance(error, UnreachableError) and not self._is_recheck
+            if QUOTA_REFUSAL_PREFIX in str(error):
+                self._quota_pause_seconds = min(pause_seconds, MAX_PAUSE_SECONDS)
             if mirror.has_mismatch or not isinstance(error, UnavailableError):
                 self._mirror_sizes.clear()
             raise
@@ -80,7 +84,7 @@ class Deliverer:
         if self._is_recheck and self._mirror_sizes:
             # No release waits for a recheck, and a whole fleet's would compete with the deliveries.
             delay_seconds += LIVE_SERVER_OVERDUE_SECONDS
-        await self._log.wait_as_leader(self._is_retry_due, delay_seconds)
+        await self._log.wait_as_leader(self._is_retry_due, delay_seconds + self._quota_pause_seconds)
 
     def _is_retry_due(self) -> bool:
         """A new entry ends the backoff, so that a release does not wait for an outage that is over."""

@@ -8,6 +8,7 @@ import functools
 import logging
 
 from egressgate.api.log import MAX_BATCH_BYTES
+from egressgate.api.shard import QUOTA_REFUSAL_PREFIX
 from egressgate.errors import AuthorizationError, EgressGateError, NotLeaderError, UnavailableError
 from egressgate.gate.periods import GateLog
 from egressgate.ledger.chain import RosterChain, verify_chain
@@ -74,7 +75,10 @@ async def _deliver_roster(log: GateLog, chain: RosterChain, epoch: int, index: i
         return
     try:
         await send_leaves(former_chain)
-    except AuthorizationError:  # This replica's key may be newer than the move.
+    except (AuthorizationError, UnavailableError) as error:
+        if isinstance(error, UnavailableError) and QUOTA_REFUSAL_PREFIX not in str(error):
+            raise
+        # This replica's key may be newer than the move, and a chain with a new roster has a larger quota.
         await send_leaves(chain)
         # A shard of 0.2.0 refuses `chain` without storing it, so only this refusal is a confirmation.
         await send_leaves(former_chain)

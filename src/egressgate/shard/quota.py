@@ -5,13 +5,17 @@ Only the replica that takes a delivery applies the bound. Stored records are alw
 
 import logging
 
+from egressgate.api.shard import QUOTA_REFUSAL_PREFIX
 from egressgate.errors import UnavailableError
+from egressgate.ledger.chain import RosterChain
 from egressgate.shard.snapshot import Heads, Snapshot
 from egressgate.storage.interfaces import Disk
 
 DEFAULT_SITE_QUOTA_MIB = 32 * 1024  # Ten years of the largest plan.
 # One site therefore leaves a ninth of the space that it could use to the others, however small the disk is.
 MAX_STORED_TO_FREE_RATIO = 8
+# Multiplies both bounds until a new roster is stored, because the mirror serves revoked keys until then.
+PENDING_ROSTER_FACTOR = 2
 
 logger = logging.getLogger(__name__)
 
@@ -20,14 +24,14 @@ class SiteQuota:
     def __init__(self, disk: Disk, quota_mib: int) -> None:
         self._disk = disk
         self._quota_mib = quota_mib
-        self._refusals: dict[
-            str, tuple[Heads, str]
-        ] = {}  # By key: the heads at the last one, and its reason.
+        # By key: the heads at the last refusal, and its reason.
+        self._refusals: dict[str, tuple[Heads, str]] = {}
 
-    def check_delivery(self, snapshot: Snapshot, size_bytes: int) -> None:
+    def check_delivery(self, snapshot: Snapshot, chain: RosterChain, size_bytes: int) -> None:
         """Raise unless the site of `snapshot` may store `size_bytes` more. Its gate then retries."""
-        reason, stored_bytes = self._describe_excess(snapshot), snapshot.count_stored_bytes()
-        if not reason and stored_bytes > MAX_STORED_TO_FREE_RATIO * (
+        factor = PENDING_ROSTER_FACTOR if len(chain.notes) > len((snapshot.chain or chain).notes) else 1
+        reason, stored_bytes = self._describe_excess(snapshot, factor), snapshot.count_stored_bytes()
+        if not reason and stored_bytes > factor * MAX_STORED_TO_FREE_RATIO * (
             self._disk.get_free_bytes() - size_bytes
         ):
             reason = (
@@ -38,14 +42,14 @@ class SiteQuota:
             if self._refusals.get(snapshot.key) != (refusal := (snapshot.heads, reason)):
                 self._refusals[snapshot.key] = refusal
                 logger.warning("refusing the deliveries of %s: %s", snapshot.key, reason)
-            raise UnavailableError(reason)
+            raise UnavailableError(QUOTA_REFUSAL_PREFIX + reason)
 
     def find_refusal(self, snapshot: Snapshot) -> str | None:
         """Return why the leaves after `snapshot` are refused, if they are. They may include a withdrawal."""
         heads, reason = self._refusals.get(snapshot.key, (None, None))
         return reason if heads == snapshot.heads else self._describe_excess(snapshot)
 
-    def _describe_excess(self, snapshot: Snapshot) -> str | None:
-        if snapshot.count_stored_bytes() < self._quota_mib * 2**20:
+    def _describe_excess(self, snapshot: Snapshot, factor: int = 1) -> str | None:
+        if snapshot.count_stored_bytes() < factor * self._quota_mib * 2**20:
             return None
         return f"the site has used its {self._quota_mib:,} MiB; the vendor must raise site_quota_mib"

@@ -107,7 +107,8 @@ class SiteEndpoints:
             return None
         if not chain.enrolment.is_model_log:
             size_bytes = sum([len(leaf.entry) + len(leaf.payload) for leaf in delivery.leaves])
-            self._replica.quota.check_delivery(self._store.get_snapshot(chain.enrolment.origin), size_bytes)
+            snapshot = self._store.get_snapshot(chain.enrolment.origin)
+            self._replica.quota.check_delivery(snapshot, chain, size_bytes)
         record_type = AppendModelLeaves if chain.enrolment.is_model_log else MirrorLeaves
         shard_name = None if delivery.start else self._replica.settings.shard
         record = record_type(origin, delivery.start, 0, delivery.checkpoint, delivery.leaves, shard_name)

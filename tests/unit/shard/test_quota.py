@@ -1,6 +1,7 @@
 """A site that has used its storage is refused and deferred, until the vendor gives it more."""
 
 import asyncio
+import contextlib
 from unittest import mock
 
 import pytest
@@ -9,7 +10,7 @@ from egressgate.aggregator.versions import merge_releases
 from egressgate.api.vendor import READ_MIRRORED_LOGS, SitesRequest
 from egressgate.errors import UnavailableError
 from egressgate.ledger.canonical import compute_digest
-from egressgate.ledger.commands import ApprovePlan, Withdraw
+from egressgate.ledger.commands import ApprovePlan, Pause, Withdraw
 from egressgate.shard import replica
 from tests.simulation.runtime.disk import EMPTY_BACKUP
 from tests.unit.aggregator.vendor import SimulatedVendor, simulate_vendor
@@ -73,3 +74,18 @@ async def test_nearly_full_disk_refuses_only_the_larger_site(vendor: SimulatedVe
     for host in vendor.shards[0]:
         host.drive.capacity_bytes = 2**20
     await check_delivered_withdrawal(vendor)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a replica knows only its own free space")
+@simulate_vendor()
+async def test_one_site_cannot_fill_the_smaller_disks_of_a_shard(vendor: SimulatedVendor) -> None:
+    site, capacity_bytes, start = vendor.sites[0], 2**17, 0
+    for host in (small_hosts := vendor.shards[0][1:]):
+        host.drive.capacity_bytes = capacity_bytes
+    with contextlib.suppress(UnavailableError):
+        while sum(len(leaf.entry) for leaf in site.leaves) < capacity_bytes:
+            for _ in range(20):
+                site.append_command(Pause())
+            start = (await vendor.deliver_log(site, start)).size
+    for host in small_hosts:
+        assert sum(len(file.content) for file in host.drive.files.values()) <= capacity_bytes

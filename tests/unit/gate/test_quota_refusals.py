@@ -1,0 +1,64 @@
+"""A gate whose site has used its quota retries slowly, and still delivers a change of its roster."""
+
+import asyncio
+
+import pytest
+
+from egressgate.api.shard import DELIVER
+from egressgate.ledger.canonical import compute_digest
+from egressgate.ledger.commands import ApprovePlan
+from egressgate.shard import replica
+from egressgate.transport.timing import MAX_PAUSE_SECONDS
+from tests.support.site_log import derive_key
+from tests.unit.gate.site import SimulatedSite, list_statuses, simulate_site
+from tests.unit.gate.test_owner_recovery import change_roster, move_to_new_shard, simulate_owner
+
+
+@pytest.fixture(autouse=True)
+def set_small_quota(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(replica, "DEFAULT_SITE_QUOTA_MIB", 1)
+
+
+async def exceed_quota(site: SimulatedSite) -> None:
+    plan = site.keys.ledger.plan
+    for _ in range(3):
+        await site.submit_action(ApprovePlan(plan_sha256=compute_digest(plan)), payload=plan)
+        await asyncio.sleep(1)
+    assert list_statuses(await site.release_window()) == ["logged"] * 2
+
+
+def list_mirrored_epochs(site: SimulatedSite) -> list[int]:
+    origin = site.keys.ledger.chain.enrolment.origin
+    return [host.program.replica.store.get_snapshot(origin).chain.roster.epoch for host in site.shards]
+
+
+@simulate_owner
+async def test_shard_stores_a_rotation_but_no_later_release(site, session):
+    await exceed_quota(site)
+    await change_roster(site, session, auditor_keys=(derive_key("replacement").verifier.encode(),))
+    await asyncio.sleep(2)
+    assert list_mirrored_epochs(site) == [1] * 3
+    assert list_statuses(await site.release_window(1)) == ["logged"] * 2
+
+
+@simulate_owner
+async def test_former_shard_stores_the_move(site, session):
+    await exceed_quota(site)
+    await move_to_new_shard(site, session)
+    await asyncio.sleep(10)
+    assert list_mirrored_epochs(site) == [1] * 3
+
+
+@simulate_site()
+async def test_refused_range_is_sent_once_a_minute_until_the_quota_is_raised(site):
+    await exceed_quota(site)
+    await asyncio.sleep(MAX_PAUSE_SECONDS)
+    site.sent_paths.clear()
+    await asyncio.sleep(MAX_PAUSE_SECONDS)
+    assert site.sent_paths.count(DELIVER.path) == len(site.shards)
+    replica.DEFAULT_SITE_QUOTA_MIB = 2
+    for host in site.shards:
+        host.kill_process()
+        host.start_process()
+    await asyncio.sleep(MAX_PAUSE_SECONDS)
+    assert list_statuses(await site.release_window()) == ["delivered"] * 2
