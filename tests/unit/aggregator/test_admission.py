@@ -326,6 +326,10 @@ async def test_model_log_finds_a_rotation_on_the_shard_that_a_site_moved_to(vend
     await vendor.deliver_log(site)
     with pytest.raises(AuthorizationError):
         await vendor.read_lineage(site, site.auditor_key, old_notes)
+    for host in vendor.shards[1]:
+        host.kill_process()
+    with pytest.raises(AuthorizationError):  # The former shard answers with a chain that lacks the rotation.
+        await vendor.read_lineage(site, site.auditor_key, old_notes)
 
 
 @pytest.mark.xfail(
