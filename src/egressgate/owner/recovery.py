@@ -6,7 +6,7 @@ import datetime
 import statistics
 from collections.abc import Sequence
 from http import HTTPStatus
-from typing import Literal
+from typing import Literal, get_args
 
 import msgspec
 
@@ -17,12 +17,12 @@ from egressgate.api.withdrawals import LIST_WITHDRAWALS
 from egressgate.errors import NotFoundError, UnavailableError
 from egressgate.ledger import commands
 from egressgate.ledger.chain import RosterChain
-from egressgate.ledger.commands import Action, SetBudget
+from egressgate.ledger.commands import Action, SetBudget, SetLifetimeCap
 from egressgate.ledger.period import compute_period_bounds
 from egressgate.ledger.roster import Roster, TreeHead
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.owner.acknowledgement import verify_acknowledgement
-from egressgate.owner.archive import CommandCopy
+from egressgate.owner.archive import Archive, CommandCopy
 from egressgate.owner.bootstrap import sign_bootstrap
 from egressgate.owner.files import read_json_file, write_json_file
 from egressgate.owner.lifetime import fetch_delivered_ledger, fetch_successor_actions
@@ -141,8 +141,10 @@ async def _start_successor(session: LogSession, reply: gate.RecoveryReply, time_
     for generation in range(ledger.chain.roster.generation + 1, chain.roster.generation + 1):
         lost_copies += session.archive.list_commands(generation)
     withdrawals = await _fetch_withdrawals(session, ledger)
-    actions, next_budget = select_restored_actions(ledger, withdrawals, lost_copies, time_seconds)
+    reversal = _find_reversal(session.archive, ledger, lost_copies)
+    actions, next_budget = select_restored_actions(ledger, withdrawals, lost_copies, time_seconds, reversal)
     lost_commands = [copy.command for copy in lost_copies]
+    lost_commands += [msgspec.structs.replace(lost_commands[-1], action=reversal)] if reversal else []
     cap_actions = await fetch_successor_actions(session, ledger, lost_commands, time_seconds)
     actions = [(action, b"") for action in cap_actions] + actions
 
@@ -209,23 +211,54 @@ async def _fetch_withdrawals(session: LogSession, ledger: SiteLedger) -> list[co
         return list(filter(None, map(CommandCopy.find_withdrawal, copies)))
 
 
+def _find_reversal(archive: Archive, ledger: SiteLedger, lost_copies: Sequence[CommandCopy]) -> Action | None:
+    """Return the action that undoes the last command, if that relaxes the policy and is unacknowledged.
+
+    The gate may never have received it. If the gate did, it allowed spend, which a successor still forfeits.
+    """
+    if not lost_copies or lost_copies[-1].acknowledgement is not None:
+        return None
+    *earlier_actions, action = (copy.command.action for copy in lost_copies)
+    path = archive.directory / _UNFINISHED_FILE_NAME
+    if path.exists() and action == read_json_file(path, _UnfinishedRecovery).next_budget:
+        return None  # An interrupted recovery took it from an earlier log.
+    pause_state = commands.Pause() if ledger.is_paused else commands.Resume()
+    policy = (pause_state, ledger.next_budget or ledger.budget, ledger.lifetime_cap, *earlier_actions)
+    for previous in reversed(policy):
+        match previous, action:
+            case (commands.Pause() | commands.Resume(), commands.Resume()):
+                return previous
+            case (SetBudget() as old, SetBudget() as new):
+                lengths = get_args(commands.PeriodLength)
+                is_shorter = lengths.index(new.period_length) < lengths.index(old.period_length)
+                return old if is_shorter or _is_raised(old, new) else None
+            case (SetLifetimeCap() as old_cap, SetLifetimeCap() as new_cap):
+                return old_cap if _is_raised(old_cap, new_cap) else None
+    return None
+
+
+def _is_raised(old: SetBudget | SetLifetimeCap, new: SetBudget | SetLifetimeCap) -> bool:
+    return float(new.epsilon) > float(old.epsilon) or float(new.delta) > float(old.delta)
+
+
 def select_restored_actions(
     ledger: SiteLedger,
     logged_withdrawals: Sequence[commands.Withdraw],
     lost_copies: Sequence[CommandCopy],
     time_seconds: int,
+    reversal: Action | None = None,
 ) -> tuple[list[tuple[Action, bytes]], SetBudget | None]:
     """Return the successor's first actions, and the budget to set once its first period is open, if any."""
     budgets = [budget for budget in (ledger.budget, ledger.next_budget) if budget is not None]
     plan = ledger.next_plan or ledger.plan
     withdrawals = [*logged_withdrawals, *filter(None, map(CommandCopy.find_withdrawal, lost_copies))]
     is_paused, is_closed = ledger.is_paused, ledger.is_closed
-    for copy in lost_copies:
-        match action := copy.command.action:
+    for action, payload in (*((copy.command.action, copy.payload) for copy in lost_copies), (reversal, b"")):
+        match action:
             case SetBudget():
                 budgets.append(action)
             case commands.ApprovePlan():
-                plan = copy.payload
+                plan = payload
             case commands.Pause() | commands.Resume():
                 is_paused = isinstance(action, commands.Pause)
             case commands.Close():

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from egressgate.api import gate
 from egressgate.api.witness import ADD_ROSTER, AddRoster
 from egressgate.errors import UnavailableError
-from egressgate.ledger.commands import SetBudget, SetLifetimeCap
+from egressgate.ledger.commands import Pause, Resume, SetBudget, SetLifetimeCap
 from egressgate.ledger.roster import Mirror
 from egressgate.owner.archive import Archive, CommandCopy
 from egressgate.owner.limits import LimitChange, submit_limits
@@ -287,5 +287,43 @@ def test_successor_names_the_size_of_standard_witnesses_in_a_lost_roster(tmp_pat
         restore_hosts(hosts, None if is_emptied else backups)
         reply = await session.call_endpoint(gate.RECOVER_FROM_CHAIN, gate.ChainRecoveryRequest())
         assert reply.recovery.last_witnessed.size == witnessed_size
+
+    run_scenario()
+
+
+@pytest.mark.parametrize("is_acknowledged", [False, True])
+@pytest.mark.parametrize(
+    ("action", "is_relaxation", "new_policy"),
+    [
+        (Resume(), True, (False, "8", "100")),
+        (SetBudget(epsilon="9", delta="1e-6"), True, (True, "9", "100")),
+        (SetBudget(epsilon="7", delta="1e-6", period_length="week"), True, (True, "7", "100")),
+        (SetBudget(epsilon="7", delta="1e-6"), False, (True, "7", "100")),
+        (SetLifetimeCap(epsilon="101", delta="1e-6"), True, (True, "8", "101")),
+        (SetLifetimeCap(epsilon="99", delta="1e-6"), False, (True, "8", "99")),
+    ],
+)
+def test_successor_omits_only_an_unacknowledged_relaxation(
+    tmp_path: Path, action, is_relaxation: bool, new_policy: tuple, is_acknowledged: bool
+):
+    @simulate_site()
+    async def run_scenario(site: SimulatedSite) -> None:
+        session, hosts = open_session(site, tmp_path), site.gates + site.shards
+        change = LimitChange(lifetime_cap=SetLifetimeCap(epsilon="100", delta="1e-6"))
+        await submit_limits(session, lambda _: change, 0)
+        for earlier_action in (SetBudget(epsilon="8", delta="1e-6"), Pause()):
+            await submit_action(session, await site.fetch_ledger(), earlier_action)
+        ledger = await site.fetch_ledger()
+        if is_acknowledged:
+            await submit_action(session, ledger, action)
+        else:
+            kill_hosts(site.gates)
+            with pytest.raises(UnavailableError):
+                await submit_action(session.limit_time(5), ledger, action)
+        restore_hosts(hosts)
+        assert (await recover_site(site, session)).successor is not None
+        ledger = await site.fetch_ledger()
+        policy = ledger.is_paused, (ledger.next_budget or ledger.budget).epsilon, ledger.lifetime_cap.epsilon
+        assert policy == ((True, "8", "100") if is_relaxation and not is_acknowledged else new_policy)
 
     run_scenario()
