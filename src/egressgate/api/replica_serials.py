@@ -18,7 +18,7 @@ from egressgate.errors import InputError, UnavailableError, UpgradeNeededError
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.roster import Roster
-from egressgate.storage.files import write_file
+from egressgate.storage.files import write_state_file
 from egressgate.transport.config import TlsConfig
 from egressgate.transport.interfaces import CheckServer, HttpClient, PeerIdentity, Request, Response
 
@@ -122,7 +122,7 @@ class ReplicaSerials:
             contents = _SerialsFile(
                 minimum_serials=self._minimum_serials, origin=self._origin if is_own else None
             )
-            write_file(target_path, msgspec.json.encode(contents) + b"\n")
+            write_state_file(target_path, msgspec.json.encode(contents) + b"\n")
             self.stored_serials = self._minimum_serials
         except OSError as error:
             # A read-only directory must not stop releases.

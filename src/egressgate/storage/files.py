@@ -7,7 +7,7 @@ import mmap
 import os
 import secrets
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO
 
@@ -105,6 +105,15 @@ def write_file(path: Path, data: bytes, *, is_secret: bool = False) -> None:
     create_directory(path.parent)
     with open_output_file(path, is_secret=is_secret) as file:
         file.write(data)
+
+
+def write_state_file(path: Path, data: bytes, *, is_secret: bool = False) -> None:
+    """Like `write_file`, but root gives the file to its directory's owner, whose service must read it."""
+    create_directory(path.parent)
+    with open_output_file(path, is_secret=is_secret) as file:
+        file.write(data)
+        with suppress(OSError):  # Other users, and some file systems, cannot change an owner.
+            os.fchown(file.fileno(), path.resolve().parent.stat().st_uid, -1)
 
 
 def create_directory(directory: Path, mode: int = 0o755) -> None:

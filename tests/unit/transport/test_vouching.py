@@ -266,7 +266,7 @@ def test_read_only_directory_warns_and_serials_still_apply(
     def refuse_write(path: Path, data: bytes) -> None:
         raise OSError(30, "Read-only file system")
 
-    monkeypatch.setattr(replica_serials, "write_file", refuse_write)
+    monkeypatch.setattr(replica_serials, "write_state_file", refuse_write)
     serials = ReplicaSerials(tmp_path / "serials.json")
     with caplog.at_level(logging.WARNING):
         serials.add_roster(verify_chain(CHAINS[0]).roster)

@@ -10,7 +10,7 @@ import msgspec
 from egressgate.api.policy_version import PolicyVersion
 from egressgate.errors import InputError
 from egressgate.ledger.chain import TrustAnchor
-from egressgate.storage.files import write_file
+from egressgate.storage.files import write_state_file
 from egressgate.transport.config import TlsConfig
 
 logger = logging.getLogger(__name__)
@@ -40,7 +40,7 @@ def store_pause(path: Path, version: PolicyVersion) -> None:
     """Store `version` if it is paused, and otherwise remove the pause that it has ended."""
     try:
         if version.is_paused:
-            write_file(path, msgspec.json.encode(_PauseFile(version=version)) + b"\n")
+            write_state_file(path, msgspec.json.encode(_PauseFile(version=version)) + b"\n")
         elif path.exists():
             path.unlink(missing_ok=True)
     except OSError as error:  # A read-only directory must not stop releases.

@@ -17,7 +17,7 @@ from egressgate.errors import InputError
 from egressgate.releaser.config import ReleaserConfig, ScheduleConfig
 from egressgate.releaser.sources.day_directories import DayDirectories, FileVersions
 from egressgate.releaser.sources.store import FileEntry
-from egressgate.storage.files import write_file
+from egressgate.storage.files import write_state_file
 
 logger = logging.getLogger(__name__)
 
@@ -74,7 +74,7 @@ class SentDays:
         is_changed, self._records = records != self._records, records
         if is_changed and self._path is not None:
             try:
-                write_file(self._path, msgspec.json.encode(records), is_secret=True)
+                write_state_file(self._path, msgspec.json.encode(records), is_secret=True)
             except (OSError, InputError) as error:
                 # A read-only directory must not stop releases.
                 logger.warning("cannot write %s, so its records end with the process: %s", self._path, error)
