@@ -72,6 +72,15 @@ def is_authority_external(organisation: Organisation, tls: TlsConfig) -> bool:
     return not (is_trusted and is_issued_by(organisation.authority, tls.certificate_file))
 
 
+def describe_needed_certificate(organisation: Organisation, node: NodeLayout, serial: int) -> str:
+    directory = organisation.get_tls_config(node.directory_name).key_file.parent
+    return (
+        f"Before you start {node.name}, replace the key and the certificate in {directory} with ones from "
+        f"your own authority: OU={node.role}, CN={node.name}, serialNumber={serial}, "
+        f"for host {node.address.host}."
+    )
+
+
 def write_replacement(
     organisation: Organisation, node: NodeLayout, epoch: int, minimum_serial: int
 ) -> Replica:

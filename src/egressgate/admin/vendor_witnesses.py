@@ -31,7 +31,7 @@ def add_witness_group(config_file: Path, addresses: Sequence[Address]) -> tuple[
         record, config = load_vendor_record(directory), load_config(config_file, OperatorConfig)
         index = len(record.witness_groups)
         layout = replace(record.layout, witness_groups=(*record.layout.witness_groups, tuple(addresses)))
-        vendor = Organisation(directory, layout)
+        vendor = Organisation(directory, layout, config.tls.ca_file)
         for node in layout.list_witnesses(index):
             if (directory / node.directory_name).exists():
                 raise InputError(

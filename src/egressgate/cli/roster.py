@@ -8,6 +8,7 @@ import tomli_w
 import typer
 
 from egressgate.admin import site_proposals
+from egressgate.admin.replacement import describe_needed_certificate
 from egressgate.admin.roster_changes import KeyKind, RosterEditor, RosterResult
 from egressgate.cli.common import (
     ConfigOption,
@@ -94,11 +95,8 @@ def replace_replica(
     node = editor.get_member(member_id)
     directory = config.parent / node.directory_name
     if result.needs_certificate:
-        print_progress(
-            f"Before you start {node.name}, replace the key and the certificate in {directory / 'tls'} with "
-            f"ones from your own authority: OU={node.role}, CN={node.name}, "
-            f"serialNumber={result.roster.replicas[member_id].serial}, for host {node.address.host}."
-        )
+        serial = result.roster.replicas[member_id].serial
+        print_progress(describe_needed_certificate(editor.organisation, node, serial))
     serials_file = editor.organisation.serials_file
     instruction = (
         f" Start the new replica from {directory}, and copy {serials_file} to that client's machine."

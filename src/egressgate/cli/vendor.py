@@ -7,6 +7,8 @@ import typer
 
 from egressgate.admin import renewal, vendor_proposals, vendor_witnesses
 from egressgate.admin.public_url import set_public_url
+from egressgate.admin.replacement import describe_needed_certificate, is_authority_external
+from egressgate.aggregator.config import OperatorConfig
 from egressgate.aggregator.registry_repair import RegistryRepair
 from egressgate.cli import node_options as options
 from egressgate.cli.common import (
@@ -26,9 +28,10 @@ from egressgate.owner.token_key import load_token_key
 from egressgate.provision import vendor
 from egressgate.provision.balancer import BALANCER_NAME, RELOAD_STEP
 from egressgate.provision.enrolment import EnrolmentRequest
-from egressgate.provision.layout import Address, VendorLayout, repeat_groups
+from egressgate.provision.layout import Address, NodeLayout, VendorLayout, repeat_groups
 from egressgate.provision.organisation import Organisation
 from egressgate.storage.files import write_file
+from egressgate.transport.config import load_config
 from egressgate.transport.timing import DEFAULT_TIMEOUT_SECONDS
 
 app = create_app(
@@ -170,7 +173,16 @@ def add_shard(
     """Create the node directories of one more shard, for new sites and for `vendor propose`."""
     mirror = vendor.add_shard(config, options.parse_addresses(addresses))
     text = f"Created {config.parent / mirror.shard}-*. Start them before the next merge."
+    nodes = vendor.load_vendor_record(config.parent).layout.list_nodes()
+    _report_needed_certificates(config, [node for node in nodes if node.group == mirror.shard])
     print_result(mirror, text + _describe_balancer_reload(config), is_json)
+
+
+def _report_needed_certificates(config: Path, nodes: list[NodeLayout]) -> None:
+    organisation = Organisation(config.parent, vendor.load_vendor_record(config.parent).layout)
+    if is_authority_external(organisation, load_config(config, OperatorConfig).tls):
+        for node in nodes:
+            print_progress(describe_needed_certificate(organisation, node, serial=0))
 
 
 def _describe_balancer_reload(config: Path) -> str:
@@ -196,6 +208,7 @@ def add_witness_group(
         f"Start them before the next enrolment, and copy {config} to the machine that merges."
     )
     text += _describe_balancer_reload(config)
+    _report_needed_certificates(config, nodes)
     print_result({"witness_group": index, "nodes": directories}, text, is_json)
 
 

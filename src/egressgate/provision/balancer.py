@@ -12,7 +12,6 @@ from egressgate.api.shard import DELIVER
 from egressgate.provision.layout import NodeLayout
 from egressgate.provision.organisation import Organisation
 from egressgate.storage.files import write_file
-from egressgate.transport import certificates
 from egressgate.transport.interfaces import PeerIdentity
 from egressgate.transport.timing import MAX_CALL_SECONDS
 
@@ -114,7 +113,7 @@ def write_balancer(vendor: Organisation, public_url: str) -> Path:
     directory, url = vendor.directory / BALANCER_NAME, urlsplit(public_url)
     if not vendor.get_tls_config(BALANCER_NAME).ca_file.exists():  # It is the last of the three files.
         identity = PeerIdentity(BALANCER_NAME, BALANCER_NAME)
-        certificates.issue_tls_files(vendor.authority, directory / "tls", identity, [str(url.hostname)])
+        vendor.issue_certificate(BALANCER_NAME, identity, [str(url.hostname)])
     if not (key_link := directory / "tls/certificate.pem.key").is_symlink() and not key_link.exists():
         key_link.symlink_to("key.pem")  # HAProxy reads only this name.
     for name, template in (("nginx.conf", _NGINX_TEMPLATE), ("haproxy.cfg", _HAPROXY_TEMPLATE)):

@@ -39,7 +39,7 @@ from egressgate.provision.layout import (
     VendorLayout,
 )
 from egressgate.signedlog.config import SignedLogConfig
-from egressgate.storage.files import create_directory, read_bounded_file, write_file
+from egressgate.storage.files import create_directory, read_bounded_file, read_optional_file, write_file
 from egressgate.tlog.keys import KeyType
 from egressgate.transport import certificates
 from egressgate.transport.config import OutboundConfig, TlsConfig, load_signing_key, write_config
@@ -64,6 +64,7 @@ class Organisation:
 
     directory: Path
     layout: SiteLayout | VendorLayout
+    ca_file: Path | None = None  # The administrator's, if it may be outside the default directory.
 
     @property
     def log_directory(self) -> Path:
@@ -121,10 +122,17 @@ class Organisation:
     def issue_node_certificate(
         self, node: NodeLayout, serial: int = 0, other_hosts: Sequence[str] = ()
     ) -> None:
-        identity = PeerIdentity(node.role, node.name, serial)
-        directory = self.directory / node.directory_name / "tls"
         hosts = list(dict.fromkeys([node.address.host, *other_hosts]))
-        certificates.issue_tls_files(self.authority, directory, identity, hosts)
+        self.issue_certificate(node.directory_name, PeerIdentity(node.role, node.name, serial), hosts)
+
+    def issue_certificate(
+        self, directory_name: str, identity: PeerIdentity, hosts: Sequence[str] = ()
+    ) -> None:
+        """The holder keeps the authorities that it trusts. A new one trusts those of the administrator."""
+        ca_file = self.get_tls_config(directory_name).ca_file
+        default_file = self.ca_file or self.get_tls_config(self.client_roles[0]).ca_file
+        trusted_pem = read_optional_file(ca_file) or read_optional_file(default_file)
+        certificates.issue_tls_files(self.authority, ca_file.parent, identity, hosts, trusted_pem=trusted_pem)
 
     def reissue_client_certificate(self, role: str, minimum_serial: int) -> int:
         """Replace the key and certificate of `role`. Return the new serial, which is the highest yet.
@@ -135,9 +143,7 @@ class Organisation:
         if path.exists() and not certificates.is_issued_by(self.authority, path):
             return self._adopt_external_serial(role, path, minimum_serial)
         serial = self.allocate_serial(role, minimum_serial)
-        certificates.issue_tls_files(
-            self.authority, self.directory / role / "tls", PeerIdentity(role, role, serial)
-        )
+        self.issue_certificate(role, PeerIdentity(role, role, serial))
         return serial
 
     def _adopt_external_serial(self, role: str, certificate_file: Path, minimum_serial: int) -> int:

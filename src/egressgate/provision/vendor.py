@@ -157,7 +157,8 @@ def add_shard(config_file: Path, addresses: Sequence[Address]) -> Mirror:
             raise InputError(
                 f"{config_file} lists {name}, which {VENDOR_FILE_NAME} lacks; restore a newer copy"
             )
-        mirror = _create_shard(Organisation(directory, layout), layout, len(shards) - 1, config.vendor_key)
+        vendor = Organisation(directory, layout, config.tls.ca_file)
+        mirror = _create_shard(vendor, layout, len(shards) - 1, config.vendor_key)
         write_vendor_record(directory, msgspec.structs.replace(record, layout=layout))
         write_config(config_file, msgspec.structs.replace(config, shards=(*config.shards, mirror)))
     return mirror

@@ -18,7 +18,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from egressgate.errors import AuthorizationError, InputError
-from egressgate.storage.files import read_bounded_file, write_file
+from egressgate.storage.files import read_bounded_file, read_optional_file, write_file
 from egressgate.transport.config import TlsConfig
 from egressgate.transport.interfaces import PeerIdentity
 from egressgate.transport.tls import get_staged_file, parse_identity
@@ -82,8 +82,10 @@ def issue_tls_files(
     identity: PeerIdentity,
     host_names: Sequence[str] = (),
     validity_days: float = CERTIFICATE_VALIDITY_DAYS,
+    *,
+    trusted_pem: bytes = b"",
 ) -> TlsConfig:
-    """Write a new key, its certificate and the authority's certificate to `directory`.
+    """Write a new key, its certificate and `trusted_pem` (default: the authority's) to `directory`.
 
     Without `host_names` the certificate is for clients only, so its holder cannot impersonate a server.
     """
@@ -99,10 +101,9 @@ def issue_tls_files(
     write_file(get_staged_file(config), certificate, is_secret=True)
     write_file(config.key_file, _encode_private_key(key), is_secret=True)
     finish_interrupted_issue(config)
-    with contextlib.suppress(InputError):
-        if authority.certificate in load_certificates(config.ca_file):
-            return config  # The file may hold further authorities.
-    write_file(config.ca_file, authority.encode_certificate(), is_secret=True)
+    trusted_pem = trusted_pem or authority.encode_certificate()
+    if read_optional_file(config.ca_file) != trusted_pem:
+        write_file(config.ca_file, trusted_pem, is_secret=True)
     return config
 
 

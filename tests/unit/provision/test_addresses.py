@@ -28,6 +28,7 @@ from egressgate.transport import certificates
 from egressgate.transport.config import load_config
 from egressgate.transport.interfaces import PeerIdentity
 from tests.integration.test_interrupted_commands import iterate_kills
+from tests.support.cluster import run_cli
 from tests.support.machines import allocate_addresses
 
 PUBLIC_URL = "https://gate.vendor.example"
@@ -273,3 +274,36 @@ def test_reissued_certificates_keep_a_second_authority_and_other_hosts(tmp_path:
         owner_tls.ca_file.read_bytes(),
         certificates.read_host_names(replica_tls.certificate_file),
     ) == (authorities, authorities, ["127.0.0.22", "old.example"])
+
+
+def test_move_and_reissue_keep_a_ca_file_without_the_built_in_authority(tmp_path: Path) -> None:
+    _, config_file = provision_directories(tmp_path, None)
+    site, pem = (
+        RosterEditor(config_file).organisation,
+        certificates.create_authority("other").encode_certificate(),
+    )
+    ca_files = [site.get_tls_config(name).ca_file for name in ("witness", "releaser")]
+    for path in ca_files:
+        path.write_bytes(pem)
+    moves.move_node(config_file, "witness", allocate_addresses(25)[0], None)
+    site.reissue_client_certificate("releaser", 0)
+    assert [path.read_bytes() for path in ca_files] == [pem, pem]
+
+
+def test_added_vendor_nodes_trust_the_authority_of_the_operator(tmp_path: Path) -> None:
+    config_file, _ = provision_directories(tmp_path, None)
+    directory, identity = config_file.parent, PeerIdentity("operator", "operator")
+    tls = certificates.issue_tls_files(
+        certificates.create_authority("other"), directory / "operator/tls", identity
+    )
+    for command, hosts, name in (
+        ("add-shard", "abc", "shard-1-0"),
+        ("add-witness-group", "defg", "witness-4"),
+    ):
+        result = run_cli(
+            "vendor", command, *(f"{host}.example:7400" for host in hosts), "--config", config_file
+        )
+        assert (directory / name / "tls/ca.pem").read_bytes() == tls.ca_file.read_bytes()
+        assert f"CN={name}, serialNumber=0, for host {hosts[0]}.example" in result.stderr
+    set_public_url(config_file, PUBLIC_URL)
+    assert (directory / "balancer/tls/ca.pem").read_bytes() == tls.ca_file.read_bytes()
