@@ -3,12 +3,15 @@
 import asyncio
 import shutil
 from pathlib import Path
+from unittest.mock import patch
 
 import pytest
 
+from egressgate.admin.roster_changes import RosterEditor
 from egressgate.api.gate import GET_ROSTER
 from egressgate.api.log import Empty
 from egressgate.errors import AuthorizationError, UnavailableError
+from egressgate.releaser.client import ReleaseClient
 from egressgate.releaser.config import ReleaserConfig
 from egressgate.transport.config import TlsConfig, load_config
 from egressgate.transport.http_client import create_internal_client
@@ -131,3 +134,40 @@ def test_prepared_certificate_works_beside_the_old_one_until_the_revocation(
     assert "revoked" in cluster.run_release(1, expected_exit_code=2)["error"]["message"]
     assert cluster.run_as("owner", "roster", "revoke-certificate", "releaser")["roster"]["epoch"] == 2
     cluster.run_release(1)
+
+
+def test_open_release_client_loads_the_certificate_that_replaced_a_revoked_one(
+    cluster: RunningCluster,
+) -> None:
+    async def revoke_between_requests() -> None:
+        async with ReleaseClient.from_config_file(cluster.get_config("releaser")) as client:
+            encoded_plan = await client.fetch_plan()
+            await asyncio.to_thread(cluster.run_as, "owner", "roster", "revoke-certificate", "releaser")
+            assert await client.fetch_plan() == encoded_plan
+
+    asyncio.run(revoke_between_requests())
+
+
+def test_restored_file_of_a_finished_revocation_is_not_resumed(cluster: RunningCluster) -> None:
+    editor = RosterEditor(cluster.get_config("owner"))
+    editor.revoke_certificate("releaser", is_prepare_only=True)
+    prepared_backup = (path := editor.organisation.log_directory / "pending-change.json").read_bytes()
+    with patch.object(editor, "_install_keys", side_effect=InterruptedError), pytest.raises(InterruptedError):
+        editor.revoke_certificate("releaser")
+    submitted_backup = path.read_bytes()
+    assert editor.revoke_certificate("releaser").roster.epoch == 1
+    for expected_epoch, backup in enumerate((prepared_backup, submitted_backup), start=2):
+        path.write_bytes(backup)
+        assert editor.revoke_certificate("releaser").roster.epoch == expected_epoch
+
+
+def test_interrupted_rotation_is_finished_after_a_successor(cluster: RunningCluster) -> None:
+    editor = RosterEditor(cluster.get_config("owner"))
+    with patch.object(editor, "_install_keys", side_effect=InterruptedError), pytest.raises(InterruptedError):
+        editor.rotate_key("auditor")
+    names = cluster.list_members(GATE) + cluster.list_members("shard-0")
+    cluster.erase_disks(*names)
+    cluster.start_nodes(names)
+    assert cluster.run_as("owner", "gate", "recover")["successor"] is not None
+    assert editor.rotate_key("auditor").is_resumed
+    cluster.run_as("auditor", "audit")

@@ -6,6 +6,7 @@ that was interrupted at any step, with the same keys.
 """
 
 import contextlib
+import itertools
 import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
@@ -83,6 +84,14 @@ class _PendingChange(msgspec.Struct, frozen=True, kw_only=True):
     format: Literal[1] = 1
     description: str
     roster: Roster
+    is_submitted: bool = True  # False from `--prepare` until this directory sends the roster.
+
+    def is_finished_elsewhere(self, chain: RosterChain) -> bool:
+        """Return whether this file is from a backup: another copy logged its roster, or a later change."""
+        if self.roster not in chain.rosters:
+            return False
+        links = itertools.pairwise(chain.rosters[self.roster.epoch :])
+        return not self.is_submitted or any(old.generation == new.generation for old, new in links)
 
 
 class _UnreportedReplacement(msgspec.Struct, frozen=True, kw_only=True):
@@ -293,11 +302,15 @@ class RosterEditor:
                         f"`roster {pending.description}` is unfinished; run it again, or run `roster cancel`"
                     )
                 pending = None
+            if pending is not None and pending.is_finished_elsewhere(chain):
+                pending = None
             is_resumed = pending is not None
             if pending is None:
-                pending = _PendingChange(description=description, roster=prepare(chain, last_witnessed))
-                _check_structure(pending.roster)
-                write_json_file(self._pending_file, pending)
+                roster = prepare(chain, last_witnessed)
+                _check_structure(roster)
+                pending = _PendingChange(description=description, roster=roster, is_submitted=False)
+            is_submitted = pending.is_submitted or not is_prepare_only
+            write_json_file(self._pending_file, replace(pending, is_submitted=is_submitted))
             index = None if is_prepare_only else await self._commit_roster(session, chain, pending.roster)
             return RosterResult(roster=pending.roster, index=index, is_resumed=is_resumed)
 
@@ -305,6 +318,10 @@ class RosterEditor:
             return self._client.run_operation(run_change)
 
     async def _commit_roster(self, session: LogSession, chain: RosterChain, roster: Roster) -> int:
+        if roster in chain.rosters and roster.generation < chain.roster.generation:
+            self._install_keys(chain)
+            self._pending_file.unlink()
+            return 0  # It is in the successor's genesis entry.
         if roster in chain.rosters:  # The key that signed it may be deleted by now.
             note = chain.notes[roster.epoch]
         else:

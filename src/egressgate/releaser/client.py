@@ -44,7 +44,7 @@ from egressgate.releaser.sources.files import Location, find_outcome_files
 from egressgate.releaser.sources.marker import check_base_version
 from egressgate.releaser.totals import compute_totals_in_thread
 from egressgate.transport.config import load_config
-from egressgate.transport.http_client import create_internal_client
+from egressgate.transport.http_client import CertificateReloadingClient, create_internal_client
 from egressgate.transport.interfaces import HttpClient
 from egressgate.transport.rpc import call_endpoint
 from egressgate.transport.site_config import read_time_seconds
@@ -89,10 +89,10 @@ class ReleaseClient:
 
     async def __aenter__(self) -> Self:
         if self._gate is None:
-            http = await self._resources.enter_async_context(
+            pooled = await self._resources.enter_async_context(
                 create_internal_client(self.config.tls, ["gate"])
             )
-            path = get_pause_file(self.config.tls, self._anchor)
+            http, path = CertificateReloadingClient(pooled), get_pause_file(self.config.tls, self._anchor)
             self._gate = self._create_gate(
                 PolicyVersionClient(http, read_pause(path), functools.partial(store_pause, path))
             )

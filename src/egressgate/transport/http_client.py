@@ -138,6 +138,30 @@ class PooledHttpClient:
             check_own_certificate(self._config)
 
 
+class CertificateReloadingClient:
+    """An `HttpClient` that rereads its TLS files after a failure, and repeats a request that got 403 once."""
+
+    def __init__(self, http: PooledHttpClient) -> None:
+        self._http = http
+
+    async def send_request(self, base_url: str, request: Request, timeout_seconds: float) -> Response:
+        loop = asyncio.get_running_loop()
+        deadline = loop.time() + timeout_seconds
+        try:
+            response = await self._http.send_request(base_url, request, timeout_seconds)
+        except (AuthorizationError, UnavailableError):  # An expired certificate only causes a disconnection.
+            self._reload_files()
+            raise
+        if response.status != 403:
+            return response
+        self._reload_files()
+        return await self._http.send_request(base_url, request, deadline - loop.time())
+
+    def _reload_files(self) -> None:
+        with suppress(InputError):  # The files may be half copied.
+            self._http.context.reload_files()
+
+
 @asynccontextmanager
 async def _close_on_exit(client: PooledHttpClient) -> AsyncIterator[PooledHttpClient]:
     try:
