@@ -17,3 +17,5 @@ three tests of true violations after it.
 
 **Cost.** Two more fields in the auditor's journal state, and one roster in the journal for each start and change. A journal of 0.3.0 has no roster, so
 there the violation remains if no audit read the committed chain.
+
+An independent tester (a model) agreed that the rewritten test is as strict for journals of this version. Its former record, without a roster, is one that only 0.3.0 writes.

@@ -18,3 +18,5 @@ such an enrolment, and `rebuild-registry` later resolves a shared slot.
 
 **Cost.** An enrolment exits with 75 while a new vendor's services are only partly started. It also needs them if 0.3.0 created the directory, or if that was
 copied or its owner or modes were changed.
+
+An independent tester (a model) agreed that the expected failure keeps its steps and its assertion.

@@ -17,3 +17,5 @@ as a claim of its own.
 expected failure had a record without signatures, which must stay a violation, and does.
 
 **Cost.** One note in the journal for each checkpoint; the time was not measured. A record of 0.3.0 has no note, so the bug remains for it.
+
+An independent tester (a model) agreed that the replacement is stricter: the former test would have excused an invented checkpoint.

@@ -21,3 +21,6 @@ and 0.3.0 ignores them. A replica is refused only by peers that were restarted w
 The fault injector does not count the new periodic request as a step, so the crash tests keep exactly their former steps.
 
 **Cost.** A new endpoint. A witness sends each peer one small request a minute, or one an hour if it is a site's own, and more in the time after its start.
+
+An independent tester (a model) agreed that the crash tests keep every former step, and that a blocked network still blocks the new request. The former expected failure
+demanded a new signing key; its replacements test the promise itself, on running processes.

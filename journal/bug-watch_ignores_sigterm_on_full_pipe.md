@@ -16,3 +16,5 @@ occurs, until it is written. A queue in memory would have lost it at a SIGTERM.
 `test_verdict_that_ends_while_the_pipe_is_full_is_an_event`.
 
 **Cost.** One more synced write for each change of verdict. Only the newest 1,000 unwritten verdicts are kept.
+
+An independent tester (a model) found that the changed full-pipe test checked only one position of the stored cursor. It checks every field again.

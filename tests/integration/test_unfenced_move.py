@@ -11,6 +11,7 @@ import pytest
 from msgspec.structs import replace
 
 from egressgate.admin.moves import move_node
+from egressgate.provision.layout import Address
 from tests.support.cluster import run_cli, wait_until
 from tests.support.machines import MachineCluster, allocate_addresses, provision_machines
 
@@ -73,6 +74,37 @@ def test_peer_links_only_with_the_new_copy_of_a_replica(cluster: MachineCluster)
         assert count_links() == 0
         cluster.start_nodes(["shard-0-0"])
         wait_until(count_links)
+
+
+def test_peer_links_with_a_replica_whose_move_a_restore_has_undone(cluster: MachineCluster) -> None:
+    directory = cluster.operator_config.parent
+    backup_directory = shutil.copytree(directory, cluster.directory / "backup")
+    move_node(cluster.operator_config, "shard-0-0", allocate_addresses(15)[0], None)
+    shutil.copytree(backup_directory, directory, dirs_exist_ok=True)  # Like tar, it deletes no file.
+    peer = cluster.get_node("shard-0-1")
+    shutil.copytree(directory / peer.name, Path(peer.config_file).parent, dirs_exist_ok=True)
+    cluster.start_nodes(["shard-0-0", peer.name])
+
+    def count_links() -> float:
+        return cluster.read_metrics(peer.name)["peers_connected"]
+
+    wait_until(lambda: count_links() or "--disk-destroyed" in Path(peer.log_file).read_text())
+    assert count_links() == 1
+
+
+def test_fenced_witness_runs_again_after_a_move_back_to_its_machine(cluster: MachineCluster) -> None:
+    address = Address.parse_text(cluster.get_node("witness-0").url.removeprefix("https://"))
+    old_file = move_as_destroyed(cluster, "witness-0")
+    cluster.start_nodes(["witness-1"])
+    cluster.start_nodes(["witness-0"])
+    result = run_cli("witness", "serve", "--config", old_file, expected_exit_code=2)
+    assert "move the witness back" in result.stderr
+    cluster.kill_nodes("witness-0")
+    directory = move_node(cluster.operator_config, "witness-0", address, None).directory
+    shutil.copytree(directory, old_file.parent, dirs_exist_ok=True)
+    with run_old_copy("witness", old_file) as log_file:
+        wait_until(lambda: any(text in log_file.read_text() for text in ("listening on", "--disk-destroyed")))
+        assert "--disk-destroyed" not in log_file.read_text()
 
 
 @pytest.mark.xfail(

@@ -133,7 +133,9 @@ def move_node(
             editor.write_changes()
             _write_site_layout(organisation.directory, layout, new)
         if retirement_code is None:
-            changed_files += _fence_old_copy(organisation, new, old_tls, is_built_in=is_built_in)
+            changed_files += _fence_old_copy(
+                organisation, new, move.old_address, old_tls, is_built_in=is_built_in
+            )
 
         # 3. The new TLS key is last, because it invalidates `retirement_code`.
         if is_built_in:
@@ -158,7 +160,12 @@ def move_node(
 
 
 def _fence_old_copy(
-    organisation: Organisation, node: NodeLayout, old_tls: TlsConfig, *, is_built_in: bool
+    organisation: Organisation,
+    node: NodeLayout,
+    old_address: Address,
+    old_tls: TlsConfig,
+    *,
+    is_built_in: bool,
 ) -> list[Path]:
     """Record the code of the destroyed copy, in case it returns. Return the changed files of other nodes."""
     code = compute_retirement_code(old_tls)
@@ -167,6 +174,8 @@ def _fence_old_copy(
         return []
     if not is_built_in:  # The new copy may keep the TLS key, and its peers would then refuse it too.
         return []
+    if old_address != node.address:
+        code += f"@{old_address.format_socket(1)}"
     key_files = [
         organisation.get_tls_config(peer.directory_name).key_file
         for peer in organisation.layout.list_nodes()

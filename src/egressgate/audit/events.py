@@ -258,6 +258,8 @@ def _list_version_events(records: VerifiedRecords, cursor: _Cursor) -> Iterator[
 def _list_proposal_events(summary: AuditReport, cursor: _Cursor) -> Iterator[Event]:
     if summary.proposals is None:
         return
+    # A cursor of 0.3.0 has no counts.
+    cursor.proposal_counts = dict.fromkeys(cursor.proposal_digests, 1) | cursor.proposal_counts
     digests = [proposal.sha256 for proposal in summary.proposals]
     cursor.proposal_digests = [digest for digest in cursor.proposal_digests if digest in digests]
     for proposal in summary.proposals:

@@ -32,7 +32,7 @@ from egressgate.transport.config import ReplicaConfig, parse_address
 from egressgate.transport.frame_parser import MAX_FRAME_BYTES, FrameParser, encode_frame, encode_frame_header
 from egressgate.transport.interfaces import PeerIdentity, PeerReceiver
 from egressgate.transport.resolver import Resolver
-from egressgate.transport.retirement_code import compute_certificate_code, read_destroyed_codes
+from egressgate.transport.retirement_code import compute_certificate_code, read_refused_codes
 from egressgate.transport.sliced_write import write_message
 from egressgate.transport.sockets import (
     create_listener,
@@ -238,7 +238,7 @@ class TlsPeerNetwork:
         self._group = group
         self._config = config
         self._role = identity.role
-        self._destroyed_codes = read_destroyed_codes(config.tls.key_file)
+        self._destroyed_codes = read_refused_codes(config)
         self._peers = {index: _Peer() for index in range(len(config.peer_names)) if index != config.member_id}
         self._receiver: PeerReceiver | None = None
         self._resolver = Resolver()

@@ -8,9 +8,10 @@ from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
 from egressgate.storage.files import read_bounded_text, write_file
 from egressgate.transport.certificates import load_certificates
-from egressgate.transport.config import TlsConfig
+from egressgate.transport.config import ReplicaConfig, TlsConfig
 
-DESTROYED_CODES_FILE_NAME = "destroyed-copies"  # One code on each line.
+# One code on each line. That of a replica whose address has changed ends with `@` and its old peer address.
+DESTROYED_CODES_FILE_NAME = "destroyed-copies"
 _CODE_LENGTH = 12
 
 
@@ -31,6 +32,12 @@ def read_destroyed_codes(key_file: Path) -> list[str]:
     """
     path = key_file.with_name(DESTROYED_CODES_FILE_NAME)
     return read_bounded_text(path, "list of retirement codes").split() if path.exists() else []
+
+
+def read_refused_codes(config: ReplicaConfig) -> set[str]:
+    """Omit each move that `peer_addresses` lacks: a restore reverts node.toml, but deletes no newer file."""
+    lines = (line.partition("@") for line in read_destroyed_codes(config.tls.key_file))
+    return {code for code, _, old_address in lines if old_address not in config.peer_addresses}
 
 
 def add_destroyed_code(key_file: Path, code: str) -> None:

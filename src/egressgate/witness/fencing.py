@@ -80,7 +80,7 @@ class FencedWitnessService(WitnessService):
         if self._marker_file.exists():
             raise InputError(
                 f"this copy of {self._config.name} was replaced by `node move --disk-destroyed`, and another "
-                "has run with its key; delete this copy"
+                "has run with its key; delete this copy, or move the witness back with `node move`"
             )
 
 

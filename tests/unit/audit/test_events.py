@@ -139,7 +139,8 @@ def test_full_pipe_neither_blocks_the_watch_nor_loses_events(
         os.write(write_descriptor, bytes(2**22))
         assert not stream.write_new_events(auditor.records, auditor.build_summary())
         (cursor_file,) = site.config.state_directory.glob("events/*")
-        assert json.loads(cursor_file.read_text())["log_sizes"] == {}
+        cursor = json.loads(cursor_file.read_text())
+        assert {name for name in cursor if cursor[name]} == {"format", "state", "pending_verdicts"}
         reader.read()
         asyncio.run(stream.drain_batch())
         assert stream.write_new_events(auditor.records, auditor.build_summary())
@@ -186,3 +187,18 @@ def test_renewed_proposal_has_an_event_with_a_new_id(
             stream.write_new_events(auditor.records, replace(auditor.build_summary(), proposals=proposals))
     ids = [event["id"] for event in read_events(path) if event["type"] == "proposal"]
     assert len(ids) == len(set(ids)) == 3
+
+
+def test_proposal_in_a_cursor_of_0_3_0_is_renewed_with_a_new_id(site: FakeSite, tmp_path: Path) -> None:
+    stream = events.EventStream(path := tmp_path / "events", site.config.state_directory)
+    with site.open_auditor() as auditor:
+        asyncio.run(auditor.cross_check(TIMEOUT_SECONDS))
+        for index, digest in enumerate("aba"):
+            proposals = [PendingProposal("plan", digest, [], "")]
+            stream.write_new_events(auditor.records, replace(auditor.build_summary(), proposals=proposals))
+            if index == 0:
+                (cursor_file,) = site.config.state_directory.glob("events/*")
+                cursor = json.loads(cursor_file.read_text())
+                del cursor["proposal_counts"]
+                cursor_file.write_text(json.dumps(cursor))
+    assert len({event["id"] for event in read_events(path) if event["type"] == "proposal"}) == 3
