@@ -44,12 +44,16 @@ from egressgate.signedlog.records import StoreCheckpoint
 from egressgate.signedlog.replica import ReplicaSettings
 from egressgate.signedlog.serial_reports import record_serials
 from egressgate.tlog.keys import VerifierKey
+from egressgate.transport.error_body import OverloadedError
 from egressgate.transport.interfaces import PeerNetwork, Request, Response
 from egressgate.transport.router import Router
 from egressgate.transport.timing import FIRST_RECHECK_SECONDS
 
 _LINEAGE_PAGE_COUNT = 16
 _CACHED_TREE_COUNT = 32
+# A reply is built even if its client has gone, so the queue must drain well within a client's timeout.
+_MAX_QUEUED_MODEL_READS = 4
+_MODEL_RETRY_RANGE_SECONDS = (0.5, 3.0)
 
 
 @dataclasses.dataclass(frozen=True, slots=True)
@@ -92,6 +96,7 @@ class ModelLogService:
         self._usage_trees: dict[str, UsageTree] = {}  # By manifest digest, least recently used first.
         self._tree_build_lock = asyncio.Lock()
         self._model_read_lock = asyncio.Lock()
+        self._model_read_semaphore = asyncio.Semaphore(_MAX_QUEUED_MODEL_READS)
 
     async def run(self) -> None:
         leader_tasks = [self._mirror.refill_mirror_forever, self.log.fresh_cosignatures.refresh_forever]
@@ -229,8 +234,11 @@ class ModelLogService:
 
     async def _read_model(self, request: model_log.ModelRequest, signer: VerifierKey) -> model_log.Model:
         await self._confirm_reader(request.roster_notes, signer)
+        if self._model_read_semaphore.locked():
+            delay_seconds = self.log.environment.random.uniform(*_MODEL_RETRY_RANGE_SECONDS)
+            raise OverloadedError(f"{_MAX_QUEUED_MODEL_READS} model downloads are queued", delay_seconds)
         # A reply needs several copies of the model, so one is built at a time, with heartbeats in between.
-        async with self._model_read_lock:
+        async with self._model_read_semaphore, self._model_read_lock:
             payload = self._read_payload(self._find_version(request.version).index)
             parts = await self.log.environment.run_in_worker(lambda: decode_public_parts(payload))
             return model_log.Model(model=parts.model)

@@ -2,7 +2,8 @@
 
 import contextlib
 import dataclasses
-from collections.abc import Callable
+import functools
+from collections.abc import Callable, Sequence
 from typing import Any
 
 from egressgate.api.shard import MirrorPage
@@ -14,7 +15,7 @@ from egressgate.errors import (
     VerificationError,
 )
 from egressgate.ledger.chain import MAX_EPOCH_COUNT, RosterChain, RosterNotes, verify_chain
-from egressgate.ledger.log_state import LogState
+from egressgate.ledger.log_state import Leaf, LogState
 from egressgate.ledger.roster import Mirror
 from egressgate.signedlog.draft import Draft
 from egressgate.signedlog.mirror_link import MirrorLink, is_move_confirmation, list_move_epochs
@@ -189,7 +190,11 @@ class Refiller:
         if page.checkpoint is None or end == start:
             raise VerificationError("mirror-size", f"the mirror has no entry {start}")
         if end > draft.state.size:
-            draft.add_leaves(page.leaves[draft.state.size - start :])
+            leaves = page.leaves[draft.state.size - start :]
+            if chain.enrolment.is_model_log:
+                await self._add_model_leaves(draft, leaves)
+            else:
+                draft.add_leaves(leaves)
             self._verify_state(chain.select_longer(draft.state.chain), draft.state, page.checkpoint)
             await self._replica.commit_draft(draft)
         # The model log's copy has neither witnesses' cosignatures nor receipts to keep.
@@ -204,6 +209,14 @@ class Refiller:
                 with contextlib.suppress(VerificationError):
                     await self._get_mirror().commit_receipt(generation, receipt_note)
         return len(draft.leaves)
+
+    async def _add_model_leaves(self, draft: Draft[Any], leaves: Sequence[Leaf]) -> None:
+        """A large version takes an election timeout to validate, during which heartbeats must go out."""
+        for leaf in leaves:
+            if leaf.payload:
+                await self._replica.environment.run_in_worker(functools.partial(draft.add_leaves, [leaf]))
+            else:  # A roster's verification uses caches that belong to the event loop.
+                draft.add_leaves([leaf])
 
     def _verify_state(self, chain: RosterChain, state: LogState, note_bytes: bytes) -> None:
         if not chain.enrolment.is_model_log:

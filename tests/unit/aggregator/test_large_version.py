@@ -9,10 +9,17 @@ import pytest
 
 from egressgate.aggregator import merge_releases
 from egressgate.api import model_log
+from egressgate.errors import UnavailableError
 from egressgate.lineage.model_ledger import UsageTree
 from egressgate.transport.group_client import GroupClient
+from egressgate.transport.signed import Credentials
 from tests.simulation.runtime.host import Host
 from tests.simulation.runtime.loop import wait_until
+from tests.simulation.system.clients import SiteClients
+from tests.simulation.system.deployment import Deployment
+from tests.simulation.test_model_recovery import restore_hosts, start_with_one_version
+from tests.simulation.test_system import simulate_deployment
+from tests.support.site_log import SiteLogBuilder
 from tests.unit.aggregator.vendor import SimulatedVendor, run_scenario
 
 BUILD_SECONDS = 5  # Several election timeouts.
@@ -92,3 +99,43 @@ def test_concurrent_readers_share_one_build_outside_the_event_loop(monkeypatch: 
         assert builds.worker_build_count <= len(vendor.model_log)
 
     run_scenario(read_during_build, site_count=8)
+
+
+def test_refill_validates_a_version_outside_the_event_loop(monkeypatch: pytest.MonkeyPatch) -> None:
+    @simulate_deployment
+    async def refill_empty_log(deployment: Deployment, clients: SiteClients) -> None:
+        operator = await start_with_one_version(deployment, clients)
+        builds = SlowBuilds(monkeypatch)
+        restore_hosts(operator.hosts)
+        assert await operator.recover_log() == (1, 1)
+        assert builds.worker_build_count == 1
+
+    refill_empty_log()
+
+
+def test_abandoned_downloads_do_not_time_out_a_later_one(monkeypatch: pytest.MonkeyPatch) -> None:
+    site_count, reply_seconds, timeout_seconds = 30, 1, 10
+
+    async def run_in_worker(_: Host, function: Callable[[], Any]) -> Any:
+        await asyncio.sleep(reply_seconds)
+        return function()
+
+    async def download_model(vendor: SimulatedVendor, site: SiteLogBuilder) -> model_log.Model:
+        origin, reply_key = vendor.session.model_log.origin, vendor.model_keys.log_key.verifier
+        credentials = Credentials(site.auditor_key, origin, reply_key, vendor.world.random)
+        group = GroupClient(vendor.world.create_client("auditor"), vendor.session.model_log_urls, credentials)
+        request = model_log.ModelRequest(roster_notes=site.ledger.roster_notes, version=1)
+        return await group.call(model_log.READ_MODEL, request, timeout_seconds)
+
+    async def download_after_burst(vendor: SimulatedVendor) -> None:
+        await vendor.deliver_updates()
+        await merge_releases(vendor.session, "week")
+        sites = [vendor.enrol_site(len(vendor.sites) + index) for index in range(site_count)]
+        results = await asyncio.gather(
+            *(download_model(vendor, site) for site in sites), return_exceptions=True
+        )
+        assert any(isinstance(result, UnavailableError) for result in results)
+        assert await download_model(vendor, vendor.sites[0]) in results
+
+    monkeypatch.setattr(Host, "_run_in_worker", run_in_worker)
+    run_scenario(download_after_burst)
