@@ -293,3 +293,17 @@ def test_wait_ends_when_the_leader_tasks_restart_in_the_same_term() -> None:
             await asyncio.wait_for(old_publisher.request_round(), 1)
 
     simulate_night(run_scenario)
+
+
+def test_release_is_delivered_if_every_sync_exceeds_the_call_timeout() -> None:
+    sync_seconds = 9
+
+    async def run_scenario(night: Night) -> None:
+        for host in night.site.gates:
+            delay_syncs(host, sync_seconds)
+        store = night.get_leader().program.log.store
+        first_size = store.head.delivered_size
+        await night.site.release_window(2)
+        await wait_until(lambda: store.head.delivered_size > first_size, 10 * sync_seconds)
+
+    simulate_night(run_scenario)

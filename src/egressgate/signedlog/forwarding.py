@@ -6,7 +6,7 @@ send journal always come from that replica. journal/routing.md has the alternati
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable, Collection
+from collections.abc import Awaitable, Callable, Collection, Iterator
 from http import HTTPStatus
 from typing import Any
 
@@ -19,13 +19,17 @@ from egressgate.errors import EgressGateError, NotLeaderError, UnavailableError
 from egressgate.node.waiting import open_task_scope
 from egressgate.signedlog.replica import LogReplica
 from egressgate.signedlog.transfer_fallback import ClientPathMonitor
-from egressgate.transport.error_body import encode_error
+from egressgate.transport.error_body import OverloadedError, encode_error
 from egressgate.transport.interfaces import PeerIdentity, Request, Response
 from egressgate.transport.rpc import Endpoint
 from egressgate.transport.timing import LIVE_SERVER_OVERDUE_SECONDS, MAX_CALL_SECONDS, MIN_OVERDUE_SECONDS
 
 # A copy of a larger request would cross the links that replicate it, and delay it further.
 MAX_HEDGED_BYTES = 2 * 2**20
+# A follower forwards one larger release or version at a time. Hedges and polls can arrive faster than a slow
+# link carries them, and the follower's acknowledgements and cosignatures would queue behind all of them.
+MAX_CONCURRENTLY_FORWARDED_BYTES = 64 * 2**10
+_FORWARD_RETRY_SECONDS = 1.0
 
 
 class _ForwardedRequest(msgspec.Struct, frozen=True, array_like=True, tag="forward/1"):
@@ -59,6 +63,7 @@ class Forwarder:
         self._secret_path = secret_endpoint.path
         self._running_writes: dict[tuple[object, ...], asyncio.Task[Response]] = {}
         self._client_paths = ClientPathMonitor(replica, is_halted)
+        self._is_forwarding_large_request = False
         self.forwarded_count = 0
         replica.calls.add_handler(_ForwardedRequest, self._serve_forwarded_request)
 
@@ -78,12 +83,28 @@ class Forwarder:
         # 1. This replica's roster may be stale, so it cannot tell by itself that its leader is not revoked.
         minimum_serials = parse_minimum_serials(request, node.member_count)
         has_needed_serials = minimum_serials is not None or request.path != self._secret_path
-        with node.monitor_leader(), contextlib.suppress(UnavailableError, TimeoutError):
+        is_large = request.path == self._secret_path and len(request.body) > MAX_CONCURRENTLY_FORWARDED_BYTES
+        if is_large and has_needed_serials and self._is_forwarding_large_request:
+            detail = f"this replica is forwarding a request of over {MAX_CONCURRENTLY_FORWARDED_BYTES} bytes"
+            return encode_error(OverloadedError(detail, _FORWARD_RETRY_SECONDS))
+        with (
+            node.monitor_leader(),
+            self._track_large_request() if is_large and has_needed_serials else contextlib.nullcontext(),
+            contextlib.suppress(UnavailableError, TimeoutError),
+        ):
             if has_needed_serials and node.is_verified and loop.time() < deadline:
                 async with asyncio.timeout_at(deadline):
                     return await self._send_to_leader(request, minimum_serials or [0] * node.member_count)
         self._client_paths.record_redirect(_get_role(request))
         return encode_error(NotLeaderError(node.leader_id))
+
+    @contextlib.contextmanager
+    def _track_large_request(self) -> Iterator[None]:
+        self._is_forwarding_large_request = True
+        try:
+            yield
+        finally:
+            self._is_forwarding_large_request = False
 
     async def _send_to_leader(self, request: Request, minimum_serials: list[int]) -> Response:
         """Send `request` at most once in each term. Raise `UnavailableError` if no leader serves it."""

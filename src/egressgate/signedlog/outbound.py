@@ -34,7 +34,7 @@ from egressgate.transport.group_client import ShardClient
 from egressgate.transport.interfaces import HttpClient, Request, Response
 from egressgate.transport.rpc import Endpoint, Reply, call_endpoint
 from egressgate.transport.signed import Credentials
-from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, MAX_CALL_SECONDS
+from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, MAX_CALL_SECONDS, MAX_SYNC_SECONDS
 
 WitnessAttempt = Attempt[str]  # Its target is the URL of a witness.
 SiteRequest = TypeVar("SiteRequest", bound=shard.MirrorRequest)
@@ -343,7 +343,9 @@ class Outbound:
     ) -> Reply:
         chain = verify_chain(message.roster_notes)
         group = self._create_mirror_client(chain, mirror, generation=message.generation, **description)
-        return await group.call(endpoint, message, CALL_TIMEOUT_SECONDS)
+        # Each attempt of a delivery starts with a sync, so a shorter timeout would end every retry too.
+        sync_seconds = min(self.journal.sync_seconds, MAX_SYNC_SECONDS) if "start" in description else 0.0
+        return await group.call(endpoint, message, max(CALL_TIMEOUT_SECONDS, 2 * sync_seconds))
 
     def _create_mirror_client(
         self, chain: RosterChain, mirror: Mirror | None = None, **description: Any

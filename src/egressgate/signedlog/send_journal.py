@@ -57,6 +57,7 @@ class SendJournal:
         self._last_signed_root: bytes | None = None
         self._errors: list[OSError] = []
         self._has_failed = asyncio.Event()
+        self.sync_seconds = 0.0  # Of the last complete sync, or of a later cancelled one that took longer.
 
     def _resume_writing(self) -> int:
         """Make the file end in a complete line on a writable page, and return the next sequence number."""
@@ -104,8 +105,15 @@ class SendJournal:
         return msgspec.structs.replace(record, roster_note=roster_note, signed_tree=signed_tree)
 
     async def sync_records(self) -> None:
-        with self._guard_write():
-            await self._file.sync()
+        loop = asyncio.get_running_loop()
+        start_time = loop.time()
+        try:
+            with self._guard_write():
+                await self._file.sync()
+        except asyncio.CancelledError:
+            self.sync_seconds = max(self.sync_seconds, loop.time() - start_time)
+            raise
+        self.sync_seconds = loop.time() - start_time
 
     async def wait_for_failure(self) -> None:
         """Raise the first failed write or sync, whichever task met it. The node must then stop."""

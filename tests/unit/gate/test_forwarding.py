@@ -12,7 +12,7 @@ from egressgate.api import gate
 from egressgate.api.log import CHANGE_ROSTER, Empty, RosterChange
 from egressgate.api.replica_serials import MINIMUM_SERIALS_HEADER
 from egressgate.api.stop import STOP
-from egressgate.errors import AuthorizationError, NotLeaderError, UpgradeNeededError
+from egressgate.errors import AuthorizationError, NotLeaderError, UnavailableError, UpgradeNeededError
 from egressgate.ledger.revocation import encode_revocation
 from egressgate.signedlog import forwarding
 from egressgate.transport.interfaces import PeerIdentity
@@ -228,3 +228,19 @@ async def test_only_the_client_of_a_large_request_gets_heartbeats_while_it_waits
         with mock.patch.object(forwarding, "MAX_HEDGED_BYTES", max_hedged_bytes):
             assert (await site.gates[0].program.handle_request(request)).status == 200
         assert request.send_heartbeat.called == has_heartbeats
+
+
+@simulate_site()
+async def test_follower_forwards_one_large_release_at_a_time(site):
+    for host in site.gates:
+        host.drive.wait_for_sync = functools.partial(asyncio.sleep, 0.5)
+    receiver_ids = record_receivers_of_totals(site, 1)
+    with mock.patch.object(forwarding, "MAX_CONCURRENTLY_FORWARDED_BYTES", 0):
+        release = start_release(site, 1)
+        await wait_until(lambda: bool(receiver_ids))
+        with pytest.raises(UnavailableError, match="is forwarding a request"):
+            await start_release(site, 1)
+        await call_member(site, 1, "auditor", gate.READ_HEAD, gate.HeadRequest(is_linearizable=True))
+        assert not release.done()
+        assert (list_statuses((await release).outcomes), receiver_ids) == (["delivered"], [0])
+        assert list_statuses((await start_release(site, 1)).outcomes) == ["delivered"]
