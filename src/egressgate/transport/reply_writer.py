@@ -2,8 +2,19 @@
 
 import asyncio
 from collections import deque
+from dataclasses import dataclass, field
 
 from egressgate.transport.sliced_write import SLICE_SIZE_BYTES
+
+# A full send buffer hides a client's progress for up to about this time, at the lowest rate that it accepts.
+MAX_STALL_SECONDS = 60.0
+
+
+@dataclass(slots=True, eq=False)
+class _UnsentBody:
+    content: bytes
+    progress_time: float  # The loop time at which any of its writers last wrote a slice.
+    writers: set["ReplyWriter"] = field(default_factory=set)
 
 
 class UnsentReplies:
@@ -12,35 +23,38 @@ class UnsentReplies:
     def __init__(self, max_size_bytes: int) -> None:
         self.size_bytes = 0
         self._max_size_bytes = max_size_bytes
-        self._body_ids: dict[ReplyWriter, int] = {}
-        # Each body and its writers, by the body's ID. The one that has been stalled longest is the first.
-        self._bodies: dict[int, tuple[bytes, set[ReplyWriter]]] = {}
+        self._loop = asyncio.get_running_loop()
+        self._bodies: list[_UnsentBody] = []  # Oldest first.
+        self._bodies_by_writer: dict[ReplyWriter, _UnsentBody] = {}
 
-    def add_body(self, writer: "ReplyWriter", body: bytes) -> bytes:
-        """Return the copy of `body` to write. To make room for it, abort the longest stalled connections."""
-        body = next((other for other, _ in self._bodies.values() if other == body), body)
-        if id(body) not in self._bodies:
-            while self._bodies and self.size_bytes + len(body) > self._max_size_bytes:
-                _, stalled_writers = next(iter(self._bodies.values()))
-                for stalled_writer in list(stalled_writers):
-                    stalled_writer.abort_connection()
-            self._bodies[id(body)] = (body, set())
-            self.size_bytes += len(body)
-        self._bodies[id(body)][1].add(writer)
-        self._body_ids[writer] = id(body)
-        return body
+    def add_body(self, writer: "ReplyWriter", content: bytes) -> bytes:
+        """Return the copy of `content` to write. To make room for it, abort other connections."""
+        if (body := next((other for other in self._bodies if other.content == content), None)) is None:
+            while self._bodies and self.size_bytes + len(content) > self._max_size_bytes:
+                self._evict_body()
+            self._bodies.append(body := _UnsentBody(content, self._loop.time()))
+            self.size_bytes += len(content)
+        body.writers.add(writer)
+        self._bodies_by_writer[writer] = body
+        return body.content
 
     def record_progress(self, writer: "ReplyWriter") -> None:
-        body_id = self._body_ids[writer]
-        self._bodies[body_id] = self._bodies.pop(body_id)
+        self._bodies_by_writer[writer].progress_time = self._loop.time()
 
     def remove_body(self, writer: "ReplyWriter") -> None:
-        if (body_id := self._body_ids.pop(writer, None)) is not None:
-            body, writers = self._bodies[body_id]
-            writers.remove(writer)
-            if not writers:
-                del self._bodies[body_id]
-                self.size_bytes -= len(body)
+        if (body := self._bodies_by_writer.pop(writer, None)) is not None:
+            body.writers.remove(writer)
+            if not body.writers:
+                self._bodies.remove(body)
+                self.size_bytes -= len(body.content)
+
+    def _evict_body(self) -> None:
+        """Evict a stalled body, or else the newest. Its clients retry, and must not evict the older ones."""
+        body = min(self._bodies, key=lambda each: each.progress_time)
+        if self._loop.time() - body.progress_time < MAX_STALL_SECONDS:
+            body = self._bodies[-1]
+        for writer in list(body.writers):
+            writer.abort_connection()
 
 
 class ReplyWriter:

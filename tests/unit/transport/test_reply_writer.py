@@ -3,14 +3,17 @@
 import asyncio
 import contextlib
 import socket
+from unittest import mock
 
 import pytest
 import uvloop
 
 from egressgate.transport.http_server import ServerLimits, serve_http
 from egressgate.transport.interfaces import Request, Response
+from egressgate.transport.reply_writer import ReplyWriter, UnsentReplies
 from egressgate.transport.router import Router
 from egressgate.transport.tls import create_client_context, create_server_context
+from tests.simulation.runtime.loop import run_simulation
 from tests.unit.transport.support import WAIT_TIMEOUT_SECONDS, Organisation, wait_until
 
 BODY_BYTES = 16 << 20
@@ -46,8 +49,23 @@ def test_equal_replies_share_memory_and_a_stalled_one_is_dropped(tmp_path, conne
                 with contextlib.suppress(asyncio.IncompleteReadError, ConnectionError):
                     assert (await reader.readexactly(BODY_BYTES)).count(letter.encode()) == BODY_BYTES
                     received_letters += letter
-            assert received_letters in ("bbbc", "ac")  # The kernel decides which reply stalls first.
+            assert received_letters == "ac"
             await wait_until(lambda: server.unsent_replies.size_bytes == 0)
             stack.close()
 
     uvloop.run(asyncio.wait_for(run(contextlib.ExitStack()), WAIT_TIMEOUT_SECONDS))
+
+
+@pytest.mark.parametrize(("interval_seconds", "expected_indexes"), [(1, [1, 2]), (100, [0, 1])])
+def test_later_replies_evict_the_oldest_only_if_it_has_stalled(interval_seconds, expected_indexes):
+    async def write_replies() -> None:
+        unsent = UnsentReplies(2 << 20)
+        transports = [mock.Mock(asyncio.Transport) for _ in range(4)]
+        for index, transport in enumerate(transports):
+            writer = ReplyWriter(transport, unsent)
+            writer.pause_writing()
+            writer.write_reply(b"", bytes([index]) * 2**20)
+            await asyncio.sleep(interval_seconds)
+        assert [index for index, each in enumerate(transports) if each.abort.called] == expected_indexes
+
+    run_simulation(write_replies())
