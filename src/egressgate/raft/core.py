@@ -73,6 +73,8 @@ class RaftCore:
         self._next_grant_seconds = now_seconds  # No further member gets its pre-vote before this time.
         self._outbox: deque[tuple[int, Message]] = deque(maxlen=MAX_HELD_MESSAGE_COUNT)
         self._durable_vote = replica.vote
+        self._vote_change_seconds: float | None = None  # Since when the vote has not been durable.
+        self._vote_sync_seconds = 0.0  # How long that last took.
         self._is_disk_probe_due = False
         self._write_in_flight: Write | None = None
         # The driver calls `handle_timer` at this time. Clients try member 0 first, so it starts at once.
@@ -93,6 +95,9 @@ class RaftCore:
         changed_vote = None if replica.vote == self._durable_vote else replica.vote
         # Every message states or relies on the term and vote, so none leaves before they are durable.
         if changed_vote is None:
+            if self._vote_change_seconds is not None:
+                self._vote_sync_seconds = now_seconds - self._vote_change_seconds
+                self._vote_change_seconds = None
             if isinstance(role, Leadership):
                 messages = role.collect_messages()
                 if messages and role.is_heartbeat_replaced:
@@ -100,6 +105,8 @@ class RaftCore:
             if self._outbox:
                 messages += self._outbox
                 self._outbox.clear()
+        elif self._vote_change_seconds is None:
+            self._vote_change_seconds = now_seconds
         vote = replica.vote if self._is_disk_probe_due else changed_vote
         if self._write_in_flight is None and (vote or replica.log.has_unsubmitted_changes()):
             self._write_in_flight, self._is_disk_probe_due = Write(vote, *replica.log.submit_changes()), False
@@ -209,7 +216,11 @@ class RaftCore:
         timeout_seconds = timing.election_timeout_seconds + self.replica.member_id * timing.stagger_seconds
         # An election takes two syncs in sequence. On slow disks, a fixed timeout would end every one of them.
         doubling_count = min(max(self._leaderless_term_count - 1, 0), timing.max_election_doubling_count)
-        self.deadline_seconds = now_seconds + timeout_seconds * (1 << doubling_count)
+        timeout_seconds *= 1 << doubling_count
+        if doubling_count == timing.max_election_doubling_count:
+            sync_seconds = min(self._vote_sync_seconds, timing.max_vote_sync_seconds)
+            timeout_seconds = max(timeout_seconds, timing.election_sync_count * sync_seconds)
+        self.deadline_seconds = now_seconds + timeout_seconds
 
     def _trust_leader(self, role: Followership, silence_start_seconds: float) -> None:
         role.is_leader_suspected, role.silence_start_seconds = False, silence_start_seconds

@@ -13,6 +13,10 @@ class RaftTiming:
     election_timeout_seconds: float = 1.0
     # An election takes two syncs, so the timeout doubles with each term that elects no leader, this often.
     max_election_doubling_count: int = 7
+    # After the last doubling, the timeout covers at least this many syncs of the member's own vote.
+    election_sync_count: int = 4
+    # A longer sync counts as this long, which bounds the timeout after a disk has hung.
+    max_vote_sync_seconds: float = 300.0
     # How long a follower that suspects its leader keeps reading frames before it starts a pre-vote.
     grace_seconds: float = 0.15
     # The delay between the pre-votes of successive members, which keeps votes from splitting.

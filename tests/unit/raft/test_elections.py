@@ -160,7 +160,7 @@ async def test_leader_outlasts_a_large_frame_only_while_that_makes_progress(has_
 
 
 @pytest.mark.parametrize("member_count", [3, 5])
-@pytest.mark.parametrize("sync_seconds", [0.6, 12])
+@pytest.mark.parametrize("sync_seconds", [0.6, 12, 70])
 async def test_leader_stays_if_every_disk_is_equally_slow(member_count: int, sync_seconds: float) -> None:
     group = RaftGroup(member_count)
     await group.start_members()
