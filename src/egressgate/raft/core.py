@@ -306,13 +306,12 @@ class RaftCore:
         role = self.role
         if isinstance(role, Leadership) and not role.handle_pre_vote(sender_id, request.term):
             return
-        # Its vote would wait for a pending write, so no candidate may count on it.
+        # Its vote would wait for a pending write, and the successor in a transfer would count even a refusal.
         is_writing = self._write_in_flight is not None or self._is_disk_probe_due
-        if (
-            isinstance(role, Leadership)
-            and role.is_transferring
-            and (is_writing or role.is_own_sync_behind())
-        ):
+        if isinstance(role, Leadership):
+            if role.is_transferring and (is_writing or role.is_own_sync_behind()):
+                return
+        elif is_writing and is_term_newer:
             return
         has_leader = isinstance(role, Leadership) or (
             isinstance(role, Followership) and not role.is_leader_suspected
@@ -320,7 +319,7 @@ class RaftCore:
         # Two members that both win a pre-vote can split the election, which costs a term and a timeout.
         is_new_grantee = sender_id not in self._pre_vote_grantee_ids
         has_rival = is_new_grantee and now_seconds < self._next_grant_seconds
-        if has_leader or not is_term_newer or has_rival or is_writing:
+        if has_leader or not is_term_newer or has_rival:
             self._send_vote_reply(sender_id, request, is_granted=False)
             return
         # The longest log has priority, then the lowest ID. An unverified member's vote matters only when

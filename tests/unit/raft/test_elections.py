@@ -257,3 +257,26 @@ def test_leader_probe_that_crosses_the_last_transfer_request_starts_no_election(
     for sender_id in (0, 1, 0):
         deliver_packets(simulator, sender_id, 1 - sender_id)
     assert simulator.members[1].core.election_count == 0
+
+
+@pytest.mark.parametrize("sync_seconds", [0.6, 1.5, 4])
+@pytest.mark.parametrize(
+    ("slow_ids", "down_ids"),
+    [([0, 1], [2]), ([1, 2], [0]), ([3, 4], [0]), ([0, 1, 2], []), ([0, 3], [1, 2]), ([0, 1, 4], [3])],
+)
+async def test_leader_stays_if_every_majority_has_a_slow_disk(
+    slow_ids: list[int], down_ids: list[int], sync_seconds: float
+) -> None:
+    group = RaftGroup(5)
+    await group.start_members()
+    await asyncio.sleep(1)
+    for member_id in slow_ids:
+        group.hosts[member_id].drive.wait_for_sync = functools.partial(asyncio.sleep, sync_seconds)
+    for member_id in down_ids:
+        group.hosts[member_id].kill_process()
+    await wait_until(group.find_leader, 60)
+    term = group.find_leader().term
+    load = asyncio.create_task(propose_forever(group))
+    await asyncio.sleep(60)
+    load.cancel()
+    assert max(node.term for node in group.nodes) == term and len(group.history) >= 5

@@ -1,0 +1,13 @@
+# Two slow disks of five made leadership cycle
+
+**Found by.** An independent tester (a model).
+
+**How it showed.** With one of five replicas down and two with syncs of 4 s, two releases timed out after 60 s each, with 22 to 24 elections. No release had this bug.
+
+**Cause.** A successor [checks that a quorum can vote](bug-slow_leader_without_successor_elects.md), and counts refusals. Only a slow leader withheld its reply, so a slow follower counted.
+
+**Fix.** Every member with a pending write leaves such a pre-vote unanswered. The script delivers in 14 and 15 s, with no election.
+
+**Test.** `test_leader_stays_if_every_majority_has_a_slow_disk`; 9 of its 18 cases failed before.
+
+**Cost.** A transfer that meets a follower's write waits for the next heartbeat. Not measured.
