@@ -13,3 +13,5 @@ command with exit code 2.
 `test_plan_that_was_compared_with_a_stale_policy_is_not_logged`.
 
 **Cost.** None.
+
+**Review.** An independent tester (a model) saw the test of `approve-plan` fail without the second comparison.

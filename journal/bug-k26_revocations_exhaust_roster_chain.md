@@ -23,3 +23,7 @@ that carry only a suffix, and verifiers that keep no whole chain. That was not a
 `test_first_long_chain_needs_every_service_to_confirm_it`.
 
 **Cost.** Two endpoints. The 256th change needs a reply from every service. Releasers, auditors and mergers of 0.3.0 cannot read such a site.
+
+**Review.** An independent tester (a model) ran 0.3.0 against a site with 259 links. Its merger deferred only that site. Its `vendor propose`
+exited with 1, its `policy pause` exited with 75 and stopped nothing, and its audit was `violated`. After a chain had grown to its limit, a witness
+had 274 MiB resident (90 MiB after a restart), a shard replica 79 MiB and a model log replica 71 MiB, and a release took 0.6 s.

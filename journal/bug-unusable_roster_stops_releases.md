@@ -16,4 +16,8 @@ roster approves it. A linked replica of 0.3.0 is assumed to have its keys.
 `test_replica_keys_that_a_majority_lacks_are_not_logged`. `test_override_follows_an_unwitnessed_roster_of_the_model_log` now gets its
 unwitnessed roster by stopping the old witnesses, and stops the new ones before the override.
 
-**Cost.** A change of witnesses needs a direct path from the leader. A hung replica delays a key change by 3 s.
+**Cost.** A hung replica delays a key change by 3 s.
+
+**Review.** An independent tester (a model) agreed that the changed override test is as strict as before: it still fails without
+[its fix](bug-model_log_override_blocked.md). The check caused two regressions, for [relays](bug-relayed_leader_refuses_witness_change.md)
+and [replacements](bug-uncopied_log_key_blocks_replacement.md).

@@ -19,6 +19,7 @@ from tests.simulation.runtime.host import Host
 from tests.simulation.runtime.loop import run_simulation, wait_until
 from tests.support.site_log import PLAN_TOML
 from tests.unit.gate.site import SimulatedSite, list_statuses
+from tests.unit.gate.test_long_chains import extend_chain
 from tests.unit.gate.test_mirror_check import replace_replica_keys
 
 ROUND_TRIP_SECONDS = 0.08
@@ -224,6 +225,18 @@ def test_roster_change_during_a_step_does_not_stop_the_leader() -> None:
         await measure_release_seconds(site, 10)
 
     run_scenario(scenario, WIDE_PLAN_TOML)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-long_chain_exceeds_body_limit.md")
+def test_release_passes_a_body_limit_that_the_roster_chain_exceeds() -> None:
+    async def scenario(site: SimulatedSite, paths: list[Path]) -> None:
+        limit_body_size(paths, 8 * len(site.bootstrap.roster_notes[0]))
+        for _ in range(10):
+            await extend_chain(site)
+        site.find_leader().kill_process()  # The next leader first reads the mirror's head.
+        assert list_statuses(await site.release_window()) == ["delivered"] * 2
+
+    run_scenario(scenario)
 
 
 def test_indivisible_range_names_the_limit_and_passes_once_it_is_raised() -> None:

@@ -80,7 +80,7 @@ class KeyCheck:
 
         replies = await asyncio.gather(*map(fetch_keys, range(len(roster.replicas))))
         prefix = "the roster is not logged, because key_directory of"
-        if not any(has_log_key for has_log_key, _ in replies):
+        if roster.log_key != current.log_key and not any(has_log_key for has_log_key, _ in replies):
             raise UnavailableError(f"{prefix} each running member lacks the log key {roster.log_key}")
         missing_ids = [str(member_id) for member_id, (_, has_key) in enumerate(replies) if not has_key]
         if len(replies) - len(missing_ids) < roster.replica_majority:

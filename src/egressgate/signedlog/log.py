@@ -41,7 +41,7 @@ from egressgate.signedlog.records import StoreSetting
 from egressgate.signedlog.refill import Refiller
 from egressgate.signedlog.replica import LogReplica, ReplicaSettings
 from egressgate.signedlog.rollback_check import describe_recovery
-from egressgate.signedlog.roster_check import changes_only_witness_urls, require_witness_connections
+from egressgate.signedlog.roster_check import changes_only_witness_urls
 from egressgate.signedlog.transfer_fallback import monitor_vendor_path
 from egressgate.signedlog.view import LogView
 from egressgate.tlog.keys import SigningKey, VerifierKey, parse_verifier_key
@@ -359,7 +359,7 @@ class SignedLog(Generic[State]):
         (current, roster), roster_note = chain.rosters[-2:], chain.notes[-1]
         if roster_note not in self.refiller.archived_notes:  # Even an override must follow an archived link.
             await self._replica.key_check.require_roster_keys(current, roster)
-            await require_witness_connections(self.environment, current, roster)
+            await self._replica.connection_check.require_witness_connections(chain)
         if changes_only_witness_urls(current, roster):
             # Without these URLs, neither the previous handover nor the rollback check may ever finish.
             if self.store.state.outgoing_epoch is not None:

@@ -21,6 +21,7 @@ from egressgate.signedlog.outbound import Outbound
 from egressgate.signedlog.records import AppendLeaves, Record
 from egressgate.signedlog.relay import RelayClient, RelayServer
 from egressgate.signedlog.replica_signing import CosignRequest, ReplicaSigner
+from egressgate.signedlog.roster_check import ConnectionCheck
 from egressgate.signedlog.store import LogStore
 from egressgate.storage.files import MAX_SETTINGS_FILE_SIZE_BYTES, read_bounded_file
 from egressgate.tlog.keys import SigningKey
@@ -78,6 +79,7 @@ class LogReplica(Generic[State]):
         self.calls = CallDispatcher()
         self.calls.add_handler(CosignRequest, self.signer.handle_cosign_request)
         self.key_check = KeyCheck(self.node, self.store, keyring, self.calls)
+        self.connection_check = ConnectionCheck(self.node, self.store, environment, self.calls)
         self.outbound.relays = RelayClient(self.node, self.calls, environment.random)
         self.relay_server = RelayServer(self.node, self.calls, self.outbound)
         self.node.set_call_handler(self.calls.handle_call)

@@ -174,7 +174,9 @@ def describe_recovery(chain: RosterChain) -> str:
 def describe_difference(report: Report, store: LogView[Any]) -> str | None:
     """Return what `report` proves and the log lacks, or None."""
     state, checkpoint = store.state, report.checkpoint
-    if state.roster_notes[: len(report.chain.notes)] != report.chain.notes:
+    # The mirror holds only the rosters under its checkpoint. Its report has the chain of the request.
+    is_chain_proven = report.source != MIRROR_SOURCE or report.generation > store.generation
+    if is_chain_proven and state.roster_notes[: len(report.chain.notes)] != report.chain.notes:
         return f"roster epoch {report.chain.roster.epoch}, which this log lacks"
     if checkpoint is None or checkpoint.origin != state.chain.roster.origin:
         return None

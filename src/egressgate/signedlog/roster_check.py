@@ -1,12 +1,19 @@
 """Checks of a roster before it is committed. Until its handover is witnessed, the log admits nothing else."""
 
 import asyncio
+from collections.abc import Collection
+from typing import Any
 
+import msgspec
 from msgspec.structs import replace
 
 from egressgate.errors import EgressGateError, UnavailableError
+from egressgate.ledger.chain import RosterChain, verify_chain
 from egressgate.ledger.roster import Roster
 from egressgate.node.environment import Environment
+from egressgate.raft.node import RaftNode
+from egressgate.signedlog.member_calls import CallDispatcher
+from egressgate.signedlog.store import LogStore
 from egressgate.tlog.keys import parse_verifier_key
 from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
 
@@ -22,21 +29,64 @@ def changes_only_witness_urls(current: Roster, roster: Roster) -> bool:
     )
 
 
-async def require_witness_connections(environment: Environment, current: Roster, roster: Roster) -> None:
-    """Raise if the handover needs a new URL that fails a TLS handshake. No roster approves a request yet."""
-    urls = {parse_verifier_key(each.key): each.url for each in (*current.witnesses, *roster.witnesses)}
-    errors: dict[str, str] = {}
+class _ConnectionRequest(msgspec.Struct, frozen=True, array_like=True, tag="connection-errors/1"):
+    """The reply maps each new witness URL of the next roster that the member cannot reach to its error."""
 
-    async def check_connection(url: str) -> None:
-        try:
-            await environment.check_connection(url, CALL_TIMEOUT_SECONDS)
-        except EgressGateError as error:
-            errors[url] = str(error)
+    roster_note: str
 
-    new_urls = {*urls.values()} - {witness.url for witness in current.witnesses}
-    await asyncio.gather(*map(check_connection, sorted(new_urls)))
-    keys = [key for key, url in urls.items() if url not in errors]
-    if not (current.has_witness_quorum(keys) and roster.has_witness_quorum(keys)):
-        raise UnavailableError(
-            f"the roster is not logged, because its witnesses are unreachable: {'; '.join(errors.values())}"
-        )
+
+class ConnectionCheck:
+    """Completes TLS handshakes with new witness URLs. No roster approves a request to them yet."""
+
+    def __init__(
+        self, node: RaftNode, store: LogStore[Any], environment: Environment, calls: CallDispatcher
+    ) -> None:
+        self._node = node
+        self._store = store
+        self._environment = environment
+        calls.add_handler(_ConnectionRequest, self._report_errors)
+
+    async def require_witness_connections(self, chain: RosterChain) -> None:
+        """Raise if the handover to the last roster of `chain` needs a new URL that no member reaches."""
+        node, rosters = self._node, chain.rosters[-2:]
+        urls = {parse_verifier_key(each.key): each.url for roster in rosters for each in roster.witnesses}
+
+        def has_quorums(failed_urls: Collection[str]) -> bool:
+            keys = [key for key, url in urls.items() if url not in failed_urls]
+            return all(roster.has_witness_quorum(keys) for roster in rosters)
+
+        if has_quorums(errors := await self._collect_errors(chain)):
+            return
+
+        async def fetch_errors(member_id: int) -> dict[str, str]:
+            request = msgspec.msgpack.encode(_ConnectionRequest(chain.notes[-1]))
+            try:
+                reply = await node.call_member(member_id, request, 2 * CALL_TIMEOUT_SECONDS)
+            except UnavailableError:  # A member of 0.3.0 refuses the call, and may be able to relay.
+                return {} if node.has_link(member_id) and not node.is_follower_silent(member_id) else errors
+            return msgspec.msgpack.decode(reply, type=dict[str, str])
+
+        follower_ids = [member_id for member_id in range(node.member_count) if member_id != node.member_id]
+        if not has_quorums(set(errors).intersection(*await asyncio.gather(*map(fetch_errors, follower_ids)))):
+            causes = "; ".join(errors.values())
+            raise UnavailableError(
+                f"the roster is not logged, because its witnesses are unreachable: {causes}"
+            )
+
+    async def _report_errors(self, _leader_id: int, request: _ConnectionRequest) -> bytes:
+        """A follower connects only to URLs that the owner has signed."""
+        chain = verify_chain((*self._store.state.roster_notes, request.roster_note))
+        return msgspec.msgpack.encode(await self._collect_errors(chain))
+
+    async def _collect_errors(self, chain: RosterChain) -> dict[str, str]:
+        errors: dict[str, str] = {}
+
+        async def check_connection(url: str) -> None:
+            try:
+                await self._environment.check_connection(url, CALL_TIMEOUT_SECONDS)
+            except EgressGateError as error:
+                errors[url] = str(error)
+
+        current_urls, next_urls = ({each.url for each in roster.witnesses} for roster in chain.rosters[-2:])
+        await asyncio.gather(*map(check_connection, sorted(next_urls - current_urls)))
+        return errors

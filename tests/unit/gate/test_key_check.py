@@ -5,6 +5,8 @@ from pathlib import Path
 from types import SimpleNamespace
 
 from egressgate.api.log import CHANGE_ROSTER, RosterChange
+from egressgate.ledger.roster import Replica
+from egressgate.owner.recovery import build_next_roster
 from egressgate.signedlog.keyring import Keyring
 from egressgate.tlog.keys import KeyType
 from egressgate.transport.config import load_signing_keys
@@ -56,6 +58,19 @@ async def test_replica_keys_that_a_majority_lacks_are_not_logged(site: Simulated
     (error,) = await asyncio.gather(replace_replica_keys(site, member_count=2), return_exceptions=True)
     assert "members 0, 1 lacks their replica keys" in str(error)
     assert list_statuses(await site.release_window()) == ["delivered"] * 2
+
+
+@simulate_site()
+async def test_replica_is_revoked_although_no_member_has_the_unchanged_log_key(site: SimulatedSite) -> None:
+    withhold_new_keys(site, 1, 2)
+    await rotate_log_key(site)
+    site.gates[0].program.log._replica.keyring.find_key = lambda _: None
+    chain = (await site.fetch_ledger()).chain
+    replacement = Replica(derive_key("replacement-0", KeyType.COSIGNATURE).verifier.encode(), serial=1)
+    roster = build_next_roster(chain, replicas=(replacement, *chain.roster.replicas[1:]))
+    change = RosterChange(roster=roster.sign_note(site.keys.owner_key))
+    await asyncio.gather(site.call_gate("owner", CHANGE_ROSTER, change), return_exceptions=True)
+    assert (await site.fetch_ledger()).chain.roster == roster
 
 
 @simulate_site()

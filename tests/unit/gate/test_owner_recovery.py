@@ -141,6 +141,33 @@ async def test_successor_names_the_checkpoint_of_witnesses_that_the_gate_has_for
     assert session.archive.read_chain().roster.last_witnessed.size == last_index + 1
 
 
+async def recover_before_mirror_check(site: SimulatedSite, session: LogSession) -> Recovery:
+    """Empty the gate, and start the stopped shard during the leader's backoff."""
+    restore_hosts(site.gates)
+    await asyncio.sleep(120)
+    start_hosts(site.shards)
+    return await recover_site(site, session)
+
+
+@simulate_owner
+async def test_successor_names_the_witnessed_checkpoint_if_the_mirror_lacks_a_roster(site, session):
+    await site.release_window()
+    kill_hosts(site.shards)
+    await change_roster(site, session)
+    last_index = (await site.release_window(1))[-1].index
+    await recover_before_mirror_check(site, session)
+    assert session.archive.read_chain().roster.last_witnessed.size == last_index + 1
+
+
+@simulate_owner
+async def test_roster_that_only_the_archive_has_causes_no_successor(site, session):
+    await site.release_window()
+    kill_hosts(site.shards)
+    notes = session.archive.extend_chain((*site.bootstrap.roster_notes, site.keys.sign_roster())).notes
+    assert (await recover_before_mirror_check(site, session)).successor is None
+    assert (await site.fetch_ledger()).roster_notes == notes
+
+
 @simulate_owner
 async def test_successor_needs_a_witness_quorum_unless_the_owner_skips_it(site, session):
     kill_hosts(site.shards)

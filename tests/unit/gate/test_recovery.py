@@ -410,13 +410,25 @@ async def test_new_witness_url_completes_the_previous_handover(site):
     assert list_statuses(await site.release_window()) == ["delivered"] * 2
 
 
-@simulate_site()
-async def test_roster_whose_witness_quorum_is_unreachable_is_not_logged(site):
+def refuse_handshakes(hosts) -> None:
     async def refuse_connection(url, _timeout_seconds):
         raise UnavailableError(f"the connection to {url} failed")
 
-    log = site.find_leader().program.log
-    log.environment = dataclasses.replace(log.environment, check_connection=refuse_connection)
+    for host in hosts:
+        check = host.program.log._replica.connection_check
+        check._environment = dataclasses.replace(check._environment, check_connection=refuse_connection)
+
+
+@simulate_site()
+async def test_roster_whose_new_witness_only_followers_reach_is_logged(site):
+    refuse_handshakes([site.find_leader()])
+    change = RosterChange(roster=site.keys.sign_roster(witnesses=start_new_witnesses(site)))
+    assert (await site.call_gate("owner", CHANGE_ROSTER, change)).roster_notes[-1] == change.roster
+
+
+@simulate_site()
+async def test_roster_whose_witness_quorum_is_unreachable_is_not_logged(site):
+    refuse_handshakes(site.gates)
     change = sign_witness_url(site, site.keys.ledger.chain, site.create_witness(derive_key("wrong")).url)
     with pytest.raises(UnavailableError, match=r"not logged.*wrong\.example"):
         await site.call_gate("owner", CHANGE_ROSTER, change, timeout_seconds=10)
