@@ -9,11 +9,13 @@
 **Fix.** It also watches released days that are not yet due. With a `[schedule]` table, `release` records its files in `manual-days-SITE.json`,
 which covers the time until the next attempt. Comparing with the last listing before the release was rejected: it would alert whenever an
 operator repairs a file and then releases. A release from another host leaves no record. A file in the next listing is then reported if it
-was modified more than the clock tolerance, 300 s, after the log's last entry, and not in the future.
+was modified more than the clock tolerance, 300 s, after [its release](bug-later_entry_hides_late_file.md), and not in the future.
 
 The file is named after the site, because two sites with one directory for `tls.ca_file` would take each other's records for their own.
 So is `sent-days-SITE.json`. The first site to start renames the `sent-days.json` of 0.3.0
-(`test_sites_with_one_directory_have_their_own_records_of_sent_days`).
+(`test_sites_with_one_directory_have_their_own_records_of_sent_days`). An independent tester (a model) agreed that the wider pattern in
+`test_state_directory_keeps_sent_days_across_a_restart` is as strict, and upgraded, reverted and upgraded a releaser on a disk and on MinIO: after each upgrade,
+exactly the changed days were reported. The reverted 0.3.0 starts without records.
 
 **Still open.** Without a record, a file is missed if its modification time is earlier than that. The log says nothing about files, and a
 smaller margin would alert for a correct release on a file server whose clock is ahead.

@@ -6,7 +6,11 @@
 
 **Cause.** XML cannot hold that character, so MinIO lists the key with U+FFFD, and no object has that key.
 
-**Still open.** The exact key needs `encoding-type=url`, which the client does not send. No fix was attempted: guessing the key takes a number of
-requests that is exponential in the cell's length, and skipping the file would hide a part that was really removed.
+**Fix.** The client does not send `encoding-type=url`, and trying every key takes exponential time. But the store compares `start-after` with the exact keys,
+so the pages after consecutive code points show which prefixes exist. `replaced_keys.py` follows them one character at a time, if the listed key is not
+that of the listed object. Keys that are listed alike are all kept. A file that is not found still refuses the day.
 
-**Test.** `test_partition_value_that_xml_cannot_hold_is_read` is expected to fail.
+**Test.** `test_partition_value_that_xml_cannot_hold_is_read` and `test_removed_object_with_a_replacement_character_is_not_skipped`.
+
+**Cost.** Each listing takes one HEAD request for each key with U+FFFD. An inexact key takes four pages for each such character but the last, and three more HEAD requests.
+With a value of 81 such characters, `mark_complete` took 4.2 s on a loopback MinIO, against 0.3 s with one, so many such values can exceed the lead time.

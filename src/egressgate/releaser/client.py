@@ -136,6 +136,19 @@ class ReleaseClient:
         request = WithdrawnRequest(window=window, queries=list(query_names))
         return (await self._get_gate().call(GET_WITHDRAWN, request, timeout_seconds)).refusals
 
+    async def fetch_release_time(
+        self, ledger: SiteLedger, window: datetime.date, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS
+    ) -> int:
+        """Return the time of a release that `ledger` has for `window`; until it is logged, a later time."""
+        name = next(name for name in ledger.query_bits if ledger.is_released(window, name))
+        # The gate returns the original. It cannot charge for an empty total.
+        request = _build_request(
+            _require_plan(ledger.plan), {name: b""}, window, None, "logged", self._random.randbytes(16)
+        )
+        request = msgspec.structs.replace(request, wait_seconds=0)
+        entry = (await self._get_gate().call(RELEASE, request, timeout_seconds)).outcomes[0].entry
+        return ledger.time if entry is None else SiteLedger.decode_entry(entry).time
+
     async def announce_release(
         self,
         encoded_plan: bytes,

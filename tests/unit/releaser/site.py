@@ -5,7 +5,7 @@ from pathlib import Path
 
 import msgspec
 
-from egressgate.api.gate import RELEASE, ReleaseReply
+from egressgate.api.gate import RELEASE, ReleaseReply, ReleaseRequest
 from egressgate.ledger.chain import Trust
 from egressgate.releaser.client import ReleaseClient
 from egressgate.releaser.config import ReleaserConfig
@@ -23,6 +23,7 @@ class ClientSite(SimulatedSite):
     def __init__(self, **options: object) -> None:
         super().__init__(**options)
         self.release_times: list[float] = []
+        self.totals_sizes_bytes: list[int] = []  # Of each release request.
         self.alter_reply: Callable[[ReleaseReply], ReleaseReply] = lambda reply: reply
         self._http = self.world.create_client("releaser", PeerIdentity("releaser", "releaser"))
 
@@ -43,6 +44,8 @@ class ClientSite(SimulatedSite):
     async def send_request(self, base_url: str, request: Request, timeout_seconds: float) -> Response:
         if request.path == RELEASE.path:
             self.release_times.append(self.get_time_seconds())
+            totals = msgspec.msgpack.decode(request.body, type=ReleaseRequest).totals
+            self.totals_sizes_bytes.append(sum(map(len, totals.values())))
         response = await self._http.send_request(base_url, request, timeout_seconds)
         if request.path != RELEASE.path or response.status != 200:
             return response

@@ -210,13 +210,17 @@ def test_file_that_a_manual_release_lacks_is_reported(
 @pytest.mark.parametrize(
     ("delay_seconds", "is_late"), [(-1, False), (200, False), (400, True), (9000, False)]
 )
+@pytest.mark.parametrize("has_later_entry", [False, True])
 def test_file_that_was_modified_after_an_unrecorded_release_is_reported(
-    tmp_path: Path, delay_seconds: int, is_late: bool
+    tmp_path: Path, delay_seconds: int, is_late: bool, has_later_entry: bool
 ) -> None:
     async def scenario(site: ClientSite) -> None:
         await site.create_client().release(day_directory, START_DATE - datetime.timedelta(days=1))
         os.utime(day_directory / "a.csv", (0, site.get_time_seconds() + delay_seconds))
         await asyncio.sleep(120)  # The file system's clock may be ahead.
+        if has_later_entry:
+            await asyncio.sleep(600)
+            await site.create_client().release(day_directory, START_DATE - datetime.timedelta(days=2))
         async with run_scheduler(site, tmp_path) as scheduler:
             await asyncio.sleep(2 * INTERVAL_SECONDS)
         assert bool(scheduler.metrics.changed_windows) == is_late

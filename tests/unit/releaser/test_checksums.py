@@ -275,6 +275,44 @@ def test_list_of_the_exporters_inputs_is_ignored(tmp_path: Path, input_name: str
     assert compute_values(PLAN, tmp_path) == {"rows": [400]}
 
 
+@pytest.mark.parametrize(
+    "prefix",
+    [
+        "/raw/",
+        *(
+            pytest.param(
+                prefix,
+                marks=pytest.mark.xfail(strict=True, raises=InputError, reason="b.json may be a lost part"),
+            )
+            for prefix in ("", "day/")
+        ),
+    ],
+)
+def test_input_with_the_stem_of_an_output_requires_no_other_input(tmp_path: Path, prefix: str) -> None:
+    (directory := tmp_path / "day").mkdir()
+    (directory / "a.jsonl").write_text('{"unit": "a"}\n')
+    (directory / "inputs.md5").write_text(f"{MD5}  {prefix}a.json\n{MD5}  {prefix}b.json\n")
+    assert compute_values(PLAN, directory) == {"rows": [1]}
+
+
+@pytest.mark.parametrize("list_name", ["1 a.csv.md5", "checksums/1 a.csv.md5", "checksums/MD5SUMS"])
+def test_number_in_a_name_is_not_a_size(tmp_path: Path, list_name: str) -> None:
+    (tmp_path / "checksums").mkdir()
+    (tmp_path / list_name).write_text(f"{MD5}  1 a.csv\n")
+    (path := tmp_path / "1 a.csv").write_bytes(DATA)
+    assert compute_values(PLAN, tmp_path) == {"rows": [400]}
+    path.write_bytes(DATA[:512])
+    with pytest.raises(InputError, match="does not match"):
+        compute_values(PLAN, tmp_path)
+
+
+def test_missing_file_with_a_number_in_its_name_is_refused(tmp_path: Path) -> None:
+    (tmp_path / "1 a.csv").write_bytes(DATA)
+    (tmp_path / "1 b.csv.md5").write_text(f"{MD5}  1 b.csv\n")
+    with pytest.raises(InputError, match=r"1 b\.csv: .* it is missing"):
+        compute_values(PLAN, tmp_path)
+
+
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a conversion leaves the same directory")
 def test_unlisted_file_in_another_format_does_not_replace_a_missing_one(tmp_path: Path) -> None:
     (tmp_path / "a.tsv").write_text("unit\nother\n")

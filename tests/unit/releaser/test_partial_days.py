@@ -70,7 +70,8 @@ def test_new_plan_is_not_charged_for_a_day_that_was_fully_sent(tmp_path: Path, h
         await site.submit_action(action, payload=payload)
         async with run_scheduler(site, tmp_path, sent_days_file=sent_days_file) as scheduler:
             await list_released_ages(site, 3)
-        assert (len(site.release_times), scheduler.metrics.error_count) == (1, 0)
+        # Without records, it asks for the time of the release, and sends no totals.
+        assert (site.totals_sizes_bytes[1:], scheduler.metrics.error_count) == ([] if has_records else [0], 0)
         assert scheduler.metrics.partial_windows == (set() if has_records else {WINDOW})
 
     publish_day(tmp_path, 1)

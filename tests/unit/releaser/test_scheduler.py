@@ -97,11 +97,12 @@ def test_catches_up_waits_for_markers_and_releases_empty_days(tmp_path: Path) ->
             assert scheduler.metrics.day_counts == {"incomplete": 1}
             incomplete_day.mark_complete(base_version=0)
             assert await list_released_ages(site, 1) == [1, 3, 4]
-        request_count = len(site.release_times)
+        site.totals_sizes_bytes.clear()
         async with run_scheduler(site, tmp_path) as restarted:
             assert await list_released_ages(site, 3) == [1, 3, 4]
         assert restarted.metrics.attempt_count == 2
-        assert len(site.release_times) == request_count
+        # Without records, it asks once for the time of each day's release, and sends no totals.
+        assert site.totals_sizes_bytes == [0, 0, 0]
 
     incomplete_day = publish_day(tmp_path, 1, is_complete=False)
     publish_day(tmp_path, 3, text=None)

@@ -4,6 +4,7 @@ import asyncio
 import datetime
 import gzip
 import itertools
+import re
 import subprocess
 import sys
 import threading
@@ -412,8 +413,44 @@ def test_token_that_expires_during_retries_is_no_denial(
         count_rows(root, expire_token)
 
 
-@pytest.mark.xfail(strict=True, raises=FileChangedError, reason="the client requests no URL-encoded listing")
-def test_partition_value_that_xml_cannot_hold_is_read(root: Path) -> None:
-    (root / "bucket/day/x=\ufffe").mkdir()
-    (root / "bucket/day/a.csv").rename(root / "bucket/day/x=\ufffe/a.csv")
-    assert count_rows(root, replace_listing({"day/x=\ufffd/a.csv": DATA})) == 2  # As MinIO lists it.
+@pytest.mark.parametrize(
+    "values",
+    [
+        ["\ufffe"],
+        ["\ufffd\ufffd"],
+        ["\ufffd", "\ufffe", "\uffff"],
+        ["\uffffa\ufffd\ufffe" * 4, "\ufffea\uffff\ufffd" * 4],
+    ],
+)
+def test_partition_value_that_xml_cannot_hold_is_read(root: Path, values: list[str]) -> None:
+    def list_like_minio(request: StoreRequest) -> StoreResponse:
+        response = answer_request(root / request.path, request)
+        return response._replace(body=re.sub("[\ufffe\uffff]", "\ufffd", response.body.decode()).encode())
+
+    names = [f"bucket/day/x={value}/{name}" for value in values for name in ("a.csv", "b.csv")]
+    for name in names:
+        (root / name).parent.mkdir(exist_ok=True)
+        (root / name).write_bytes(DATA + name[-5:].encode())
+    with serve_object_store(root, list_like_minio) as template:
+        url = template.format("bucket/day")
+        assert [file.path for file in find_outcome_files(url)] == ["bucket/day/a.csv", *sorted(names)]
+        assert compute_totals(PLAN, url).diagnostics.row_count == 2 + 3 * len(names)
+
+
+def test_removed_object_with_a_replacement_character_is_not_skipped(root: Path) -> None:
+    with pytest.raises(FileChangedError):
+        count_rows(root, replace_listing({"day/a.csv": DATA, "day/x=\ufffd\ufffd/a.csv": DATA}))
+
+
+def test_invalid_key_beside_a_named_hive_file_does_not_decide_the_table_check(root: Path) -> None:
+    def list_invalid_key(request: StoreRequest) -> StoreResponse | None:
+        return None if "start-after" in request.query else replace_listing({"day//a.log": DATA})(request)
+
+    (root / "bucket/day/000000_0.csv").write_bytes(DATA)
+    with serve_object_store(root, list_invalid_key) as template:
+        url = template.format("bucket/day/000000_0.csv")
+        assert len(find_outcome_files(url)) == 1
+        (root / "bucket/day/base_0000002").mkdir()
+        (root / "bucket/day/base_0000002/000000_0").write_bytes(DATA)
+        with pytest.raises(InputError, match="Hive transactional"):
+            find_outcome_files(url)

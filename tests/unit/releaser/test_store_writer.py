@@ -244,3 +244,13 @@ def test_delayed_upload_does_not_undo_a_replacement_in_a_standard_format(
         _, delayed, _ = [each for each in requests if each.method == "PUT" and each.path.endswith(suffix)]
         answer_request(tmp_path / delayed.path, delayed)
         assert compute_values(PLAN, url) == {"q": [row_count, row_count]}
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="journal/bug-old_agent_replacement_holds_day.md")
+def test_unconditional_replacement_of_a_flagged_part_may_overlap_completion(url: str, tmp_path: Path) -> None:
+    writer = OutcomeWriter(url, WINDOW)
+    data = (path := tmp_path / writer.write_rows([{"unit": "a", "x": [1, 2]}], name="a")).read_bytes()
+    writer.write_rows([{"unit": "a", "x": [3, 4]}], name="a")
+    writer.mark_complete()
+    path.write_bytes(data)  # An agent of 0.3.0 uploads this, finds its name in the marker, and returns.
+    assert compute_values(PLAN, url) == {"q": [1, 2]}

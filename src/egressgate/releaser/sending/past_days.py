@@ -54,10 +54,12 @@ class PastDayMonitor:
         self._manual_days_file = manual_days_file
 
     async def report_changed_days(
-        self, ledger: SiteLedger, sent_windows: list[datetime.date], time_seconds: float
+        self,
+        client: ReleaseClient,
+        ledger: SiteLedger,
+        sent_windows: list[datetime.date],
+        time_seconds: float,
     ) -> None:
-        # Every release precedes the ledger's last entry. A modification time in the future shows nothing.
-        late_interval = ledger.time + CLOCK_TOLERANCE_SECONDS, time_seconds + CLOCK_TOLERANCE_SECONDS
         manual_days = await asyncio.to_thread(SentDays, self._manual_days_file)
         for window in sent_windows:
             with self._metrics.report_errors(f"window {window} cannot be compared with its release"):
@@ -69,7 +71,10 @@ class PastDayMonitor:
                 if known_versions and not versions.without_change_times.difference(*known_versions):
                     continue  # Deleting a sent day's files is normal.
                 has_late_file = not known_versions and await asyncio.to_thread(
-                    self._directories.has_modification, window, *late_interval
+                    self._directories.has_modification,
+                    window,
+                    await client.fetch_release_time(ledger, window) + CLOCK_TOLERANCE_SECONDS,
+                    time_seconds + CLOCK_TOLERANCE_SECONDS,  # A time in the future shows nothing.
                 )
                 if known_versions or has_late_file:
                     await asyncio.to_thread(self._sent_days.record_change, window)

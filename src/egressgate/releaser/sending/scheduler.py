@@ -133,7 +133,9 @@ class Scheduler:
                     ]
                     await asyncio.to_thread(self._sent_days.retain_days, sent_windows)
                     await self._release_due_days(client, ledger, send_time_seconds)
-                    await self._past_days.report_changed_days(ledger, sent_windows, self._get_time_seconds())
+                    await self._past_days.report_changed_days(
+                        client, ledger, sent_windows, self._get_time_seconds()
+                    )
                     await self._past_days.report_expired_days(client, ledger, windows)
                     await self._past_days.report_partial_days(client, ledger, windows)
 

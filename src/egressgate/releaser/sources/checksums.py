@@ -168,7 +168,7 @@ def _read_digest_list(
     if source.size_bytes > _MAX_DIGEST_LIST_SIZE_BYTES:
         raise InputError(f"{source.path} is larger than the limit of {_MAX_DIGEST_LIST_SIZE_BYTES} bytes")
     digests = parse_digests(store.read_file(source), digest_size_bytes)
-    names = _remove_size_fields([each.name for each in digests], directory, sorted_paths)
+    names = _remove_size_fields([each.name for each in digests], default_name, directory, sorted_paths)
     if is_known_suffix(split_file_name(default_name)[1]) or f"{directory}/{default_name}" in entries:
         # The digest of one file, whose tool may have run in another directory.
         names = [
@@ -196,9 +196,8 @@ def _read_digest_list(
         is_input_list = (
             bool(matches)
             and not f"{directory}/".endswith(f"/{prefix.lstrip('/')}")
-            and not any(
-                path in entries or _has_prefix(sorted_paths, _remove_codec_suffix(path)) for path in matches
-            )
+            and entries.keys().isdisjoint([*matches, *map(_remove_codec_suffix, matches)])
+            and not any(_has_prefix(sorted_paths, f"{_remove_codec_suffix(path)}.") for path in matches)
         )
         is_about_outcomes = bool(list_algorithm) or (
             bool(matches or (prefix and entries)) and not is_input_list
@@ -216,13 +215,16 @@ def _read_digest_list(
             )
 
 
-def _remove_size_fields(names: list[str], directory: str, sorted_paths: list[str]) -> list[str]:
+def _remove_size_fields(
+    names: list[str], default_name: str, directory: str, sorted_paths: list[str]
+) -> list[str]:
     """Only the files tell a list with a column of sizes from one with names such as `1 a.csv`."""
-    has_sizes = all(
+    has_sizes = default_name not in names and all(
         _SIZE_FIELD.search(name)
-        and not _has_prefix(sorted_paths, path := f"{directory}/{name}")
+        and not _has_prefix(sorted_paths, path := f"{described_directory}/{name}")
         and not (is_known_suffix(split_file_name(name)[1]) and _has_stem(sorted_paths, path))
         for name in names
+        for described_directory in (directory, posixpath.dirname(directory))
     )
     return [posixpath.normpath(_SIZE_FIELD.sub("", name)) for name in names] if has_sizes else names
 

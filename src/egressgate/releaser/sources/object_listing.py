@@ -2,6 +2,7 @@
 
 import asyncio
 import re
+from collections import Counter
 from typing import TYPE_CHECKING
 
 import obstore
@@ -10,6 +11,7 @@ from obstore.store import S3Store
 
 from egressgate.releaser.sources.client_calls import ClientCalls
 from egressgate.releaser.sources.hedging import Hedger
+from egressgate.releaser.sources.replaced_keys import REPLACEMENT_CHARACTER
 from egressgate.releaser.sources.store import check_file_count
 from egressgate.releaser.sources.store_urls import Client, Clients
 
@@ -75,15 +77,18 @@ class _ListingCursor:
             return stream, ()
 
 
-async def fetch_first_page(clients: Clients, calls: ClientCalls, hedger: Hedger, prefix: str) -> "Page":
-    return await _ListingCursor(clients, calls, hedger, prefix).fetch_page()
+async def fetch_first_page(
+    clients: Clients, calls: ClientCalls, hedger: Hedger, prefix: str, start_after: str | None = None
+) -> "Page":
+    return await _ListingCursor(clients, calls, hedger, prefix, start_after).fetch_page()
 
 
 async def list_objects(
     clients: Clients, calls: ClientCalls, hedger: Hedger, prefix: str, start_after: str | None = None
 ) -> "list[ObjectMeta]":
     # A server that ignores the offset repeats objects. The size tells NAME from a directory marker NAME/.
-    objects: dict[tuple[str, bool], ObjectMeta] = {}
+    # Within one page, equal paths are different keys (`replaced_keys.py`), so each has an occurrence number.
+    objects: dict[tuple[str, bool, int], ObjectMeta] = {}
     cursor, key_count = _ListingCursor(clients, calls, hedger, prefix, start_after), 0
     page: Page = ()
     while True:
@@ -93,7 +98,11 @@ async def list_objects(
             if key_count or not objects or not _REJECTION_PATTERN.search(str(error)):
                 raise
             key_count = len(objects)  # As if the store had ignored the offset, and repeated `page`.
-        objects |= {(each["path"], each["size"] == 0): each for each in page}
+        occurrence_counts = Counter[str]()
+        for each in page:
+            if REPLACEMENT_CHARACTER in (path := each["path"]):
+                occurrence_counts[path] += 1
+            objects[path, each["size"] == 0, occurrence_counts.get(path, 0)] = each
         check_file_count(prefix, len(objects))
         key_count += len(page)
         if len(page) >= PAGE_KEY_COUNT:

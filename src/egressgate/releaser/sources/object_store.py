@@ -18,6 +18,7 @@ from egressgate.releaser.sources.concurrency import map_requests, start_request
 from egressgate.releaser.sources.hedging import Hedger
 from egressgate.releaser.sources.marker import MARKER_FILE_NAME
 from egressgate.releaser.sources.object_listing import fetch_first_page, list_objects
+from egressgate.releaser.sources.replaced_keys import restore_replaced_keys
 from egressgate.releaser.sources.store import FileEntry, build_change_error
 from egressgate.releaser.sources.store_urls import BucketUrl, build_clients
 
@@ -70,16 +71,18 @@ class ObjectStore:
         return None
 
     def is_directory(self, path: str) -> bool:
-        request = partial(fetch_first_page, self._clients, self._calls, self._listings, _get_key(path))
         try:
-            objects = self._run_request(_retry_after_expiry(request))
+            objects = self._fetch_first_page(_get_key(path))
         except _InvalidKeyError:
             return True
         return bool(objects) or not _get_key(path)
 
     def list_files(self, directory: str) -> list[FileEntry]:
-        objects = self._list_objects(_get_key(directory))
-        entries = sorted(map(self._describe_object, objects), key=lambda entry: entry.path)
+        def list_page_after(path: str) -> list[FileEntry]:
+            return list(map(self._describe_object, self._fetch_first_page(key, _get_key(path))))
+
+        entries = list(map(self._describe_object, self._list_objects(key := _get_key(directory))))
+        entries = sorted(restore_replaced_keys(self, entries, list_page_after), key=lambda entry: entry.path)
         markers = self._find_directory_markers(directory, entries)
         return [entry for entry in entries if entry.size_bytes or entry.path not in markers]
 
@@ -93,9 +96,12 @@ class ObjectStore:
         return sorted(name for parent, _, name in paths if parent == key)
 
     def list_directory_names(self, directory: str) -> list[str]:
-        return [
-            each.rpartition("/")[2] for each in self._list_children(_get_key(directory))["common_prefixes"]
-        ]
+        key = _get_key(directory)
+        try:
+            return [each.rpartition("/")[2] for each in self._list_children(key)["common_prefixes"]]
+        except _InvalidKeyError:  # As in `list_file_names`.
+            paths = (each["path"].removeprefix(f"{key}/") for each in self._list_objects(key, f"{key}/0"))
+            return list({path.partition("/")[0] for path in paths if "/" in path})
 
     def list_modification_times(self, directory: str) -> dict[str, float]:
         objects = self._list_objects(_get_key(directory))
@@ -168,6 +174,10 @@ class ObjectStore:
             self._run_request(
                 self._calls.run_call(lambda: obstore.delete_async(self._clients.reads, _get_key(path)))
             )
+
+    def _fetch_first_page(self, key: str, start_after: str | None = None) -> "Sequence[ObjectMeta]":
+        request = partial(fetch_first_page, self._clients, self._calls, self._listings, key, start_after)
+        return self._run_request(_retry_after_expiry(request))
 
     def _list_objects(self, key: str, start_after: str | None = None) -> "list[ObjectMeta]":
         request = partial(list_objects, self._clients, self._calls, self._listings, key, start_after)
