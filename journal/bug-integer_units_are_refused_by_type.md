@@ -13,5 +13,9 @@ scale 3 is refused only beside a CSV header with semicolons, the only dialect th
 **Test.** `test_integer_unit_of_a_fractional_type_counts_beside_csv` and `test_fractional_float32_unit_is_skipped_only_beside_a_text_file`,
 which replaces the float32 case of the refusal's test.
 
+**Review.** Another developer (a model) found the replacement less strict: it omitted the refusal by `release`, Arrow files, table parts and the empty text
+file. Those cases are restored, and pass. Days of float16, float32, decimal and padded binary units from pyarrow, pandas, Polars and DuckDB gave
+`release` no wrong total. Under `serve`, the split below occurs with Polars' `decimal_comma=True`, which writes `"7,000"` between commas or tabs.
+
 **Cost.** `serve` sends a mixed day without its fractional float32 rows, with an alert, even if the text file is empty. A quoted `7,000` in a
 comma-separated file splits from a decimal, as it does from an integer. With scale 3, each CSV header is read once more. Speed was not measured.

@@ -10,6 +10,6 @@
 
 **Test.** `test_long_unit_labels_have_short_and_distinct_keys`. It replaces an expected failure that asked for another pass, which is no
 longer needed. An independent tester (a model) agreed that it is as strict for long labels, and restored the passing case of 4 KiB labels that was
-removed with it, `test_unit_labels_that_exceed_the_limit_need_another_pass`. [Readers still expand such labels](bug-repeated_long_unit_exceeds_memory.md).
+removed with it, `test_unit_labels_that_exceed_the_limit_need_another_pass`. [Readers also expanded such labels](bug-repeated_long_unit_exceeds_memory.md).
 
 **Cost.** Long labels are compared by their hashes, as spellings and the register already are. Each is hashed twice more.

@@ -4,10 +4,18 @@
 
 **Symptom.** A CSV file of 100 duration units leaves beside a Parquet file without rows. One row in that file holds the day back, which the vendor sees.
 
-**Cause.** `check_unit_type` sees only batches with rows. A writer may also infer a decimal's scale or a struct's members from one unit, or
-create a file for one unit. If that is the day's only text file, it also decides whether fractional float32 units are skipped.
+**Cause.** The check of unit types refused a day on both paths, and saw only batches with rows. Checking files without rows would not suffice, because
+writers give their columns the null type, or omit the file.
 
-**Still open.** No fix was built. Checking files without rows would not suffice, because writers give their columns the null type, or omit the file.
-Without the refusal, each unit of such a day counts twice in silence, which is worse.
+**Fix.** Such a typed row is a `mixed_format_unit`. `release` refuses it, and `releaser serve` skips it, alerts and sends the day on time. So no unit
+counts twice, and a typed row costs only itself. The tester's script expected 101 from both commands, which needs a rule that equates all texts of a
+duration. Its replacement expects the refusal, and 100 with the warning.
 
-**Test.** `test_one_typed_row_does_not_decide_whether_a_day_leaves` is expected to fail.
+**Still open.** One unit can cause the day's only text file, or the scale or members that a writer infers. It then decides whether the other typed
+units count, which exceeds its clip norm. For the file, no rule exists: typed and text files must each count alone, and a mixed day cannot show which
+of their units are equal, so some file must displace others.
+
+**Test.** `test_one_typed_row_does_not_decide_whether_a_day_leaves`. `test_text_file_of_one_unit_does_not_decide_whether_typed_units_count` is
+expected to fail. The tests of the unattended refusal now expect the attended refusal, and the unattended count and cause.
+
+**Cost.** `serve` spends a mixed day without those typed rows, unless the owner pauses after the alert. 0.3.0 counts them, possibly twice.

@@ -11,6 +11,7 @@ literals applied only before padding was removed.
 **Fix.** White space is text. Escapes and literals give the same key with padding as without.
 
 **Still open.** Upper-case escapes such as `\xFF41` split from `\xff41`, unlike in 0.3.0. They are also DuckDB's text for three other bytes.
+Equating both pairs would merge two distinct binary units. `test_escapes_that_differ_in_letter_case_are_one_normalized_unit` is expected to fail.
 
 **Test.** The last three cases of `test_labels_that_may_name_one_unit_or_two_need_unit_matching`.
 

@@ -32,7 +32,10 @@ include the parts of `write_rows`, have no type to check. A UUID whose bytes are
 **Test.** `test_time_is_one_unit_in_the_spelling_of_each_exporter`, and the tests from there to `test_conversion_to_utc_agrees_with_datetime`.
 `test_typed_unit_equals_an_exported_text_that_is_also_another_label` is expected to fail. An independent tester (a model) agreed that
 each case of the expected failure that it replaced has a passing test, by a refusal for durations, nested units and `7,000`.
+`test_duration_or_struct_is_one_unit_in_two_exports_of_one_format` is expected to fail for retyped durations and structs, and for two untyped files.
+A register needs no check of its type: rows with another text are unregistered, which alerts
+(`test_register_with_another_text_for_a_unit_reports_its_rows`).
 
 **Cost.** Two text labels that spell one instant are now one unit. A mixed day is refused even if its texts agree, so
-[float32 has a rule on the cell instead](bug-integer_units_are_refused_by_type.md). A typed file is checked
-[only if it has a row](bug-one_typed_row_holds_day_back.md).
+[float32 has a rule on the cell instead](bug-integer_units_are_refused_by_type.md). Under `serve`, the refusal
+[became a skipped row](bug-one_typed_row_holds_day_back.md).

@@ -31,6 +31,11 @@ class Cause(Enum):
         "a unit is a floating-point number that may have lost digits; save units as text or integers, "
         'or set unit_matching to "exact" in releaser.toml if they are exact decimals with a fraction of zeros'
     )
+    MIXED_FORMAT_UNIT = (
+        "exporters write different texts for the type of a unit column, so its units may count again in the "
+        "day's text files; save units as text or integers, save the whole day as Parquet or Arrow, or for "
+        "decimal units set decimal_mark in releaser.toml"
+    )
     NESTED_UNIT = (
         "the only row of a file has several values as its unit, so it may be a whole table; write one JSON "
         'object per row, as DataFrame.to_json(orient="records", lines=True) does'

@@ -21,7 +21,7 @@ from egressgate.releaser.options import (
     ReadOptions,
     UnitMatching,
 )
-from egressgate.releaser.readers.segments import find_semicolon_path, list_segments, read_segments
+from egressgate.releaser.readers.segments import has_semicolon_file, list_segments, read_segments
 from egressgate.releaser.results import Diagnostics, QueryDiagnostics, RowStatus, Totals
 from egressgate.releaser.sources.checksums import verify_checksums
 from egressgate.releaser.sources.concurrency import check_cancellation
@@ -38,7 +38,7 @@ from egressgate.releaser.sums.batches import EncodedBatch
 from egressgate.releaser.sums.layout import Layout, compile_layout
 from egressgate.releaser.sums.register import UNREGISTERED_STATUS, load_register
 from egressgate.releaser.sums.resources import choose_thread_count, divide_memory, estimate_overhead
-from egressgate.releaser.sums.units import check_unit_type, skip_rounded_fractions
+from egressgate.releaser.sums.units import skip_varying_units
 
 
 def compute_totals(
@@ -118,12 +118,14 @@ def compute_file_totals(
     )
     budget = divide_memory(options.memory_limit_mib, thread_count, overhead_bytes, is_prefetching)
 
-    text_paths = {str(file.format): file.path for file in files if file.format in ("csv", "jsonl")}
-    get_semicolon_path = cache(partial(find_semicolon_path, files, layout))
+    text_formats = {file.format for file in files} & {"csv", "jsonl"}
+    has_semicolons = cache(partial(has_semicolon_file, files, layout))
 
     def skip_unusable_units(batch: EncodedBatch) -> EncodedBatch:
-        if text_paths:
-            units, anomalies = skip_rounded_fractions(batch.units, batch.unit_type, layout)
+        if text_formats:
+            units, anomalies = skip_varying_units(
+                batch.units, batch.unit_type, text_formats, has_semicolons, layout
+            )
             batch = batch._replace(units=units, anomalies=batch.anomalies + anomalies)
         return register.skip_other_units(batch) if register else batch
 
@@ -145,8 +147,6 @@ def compute_file_totals(
                     check_cancellation(cancellation)
                     batch, path = skip_unusable_units(read_batch), sources[0][0].path
                     if pass_index == 0:
-                        if batch.units.keys.row_count:
-                            check_unit_type(batch.unit_type, path, text_paths, get_semicolon_path, layout)
                         causes.add_anomalies(batch.anomalies, path)
                         counts.add_batch(batch, sources)
                     accumulator.add_batch(batch)

@@ -1,5 +1,6 @@
 """What a reader decodes at once is bounded, whatever the layout of its file."""
 
+import uuid
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from unittest import mock
@@ -24,13 +25,15 @@ from egressgate.releaser.sums.batches import encode_batch
 from egressgate.releaser.sums.keys import encode_labels
 from egressgate.releaser.sums.layout import compile_layout
 from egressgate.releaser.sums.resources import BASE_SIZE_BYTES, divide_memory, estimate_overhead
-from egressgate.releaser.sums.rows import view_texts
+from egressgate.releaser.sums.rows import take_values
 from egressgate.releaser.totals import compute_totals
 from tests.unit.releaser.outcomes import build_plan, build_vector_plan, compute_values, write_table
 
 READERS = "egressgate.releaser.readers"
 COUNT_PLAN = build_plan(Query(name="q", kind="count", clip_norm=1))
 LABEL_PLAN = build_plan(Query(name="q", kind="histogram", column="x", categories=("a",), clip_norm=1))
+REPEATED_CELL_CASES = [("unit", "text"), ("unit", "struct"), ("value", "text"), ("value", "list")]
+MEMORY_POOLS: list[pa.MemoryPool] = []  # A pool must outlive its buffers.
 
 
 def list_plan_segments(plan: Plan, path: Path) -> list[FileSegment]:
@@ -190,16 +193,121 @@ def test_unit_labels_that_exceed_the_limit_need_another_pass() -> None:
     assert accumulator.finish_pass()
 
 
+def count_rows_with_peak_memory(plan: Plan, path: Path) -> tuple[int, int]:
+    """Return the row count, and the most bytes that pyarrow held."""
+    default_pool = pa.default_memory_pool()
+    MEMORY_POOLS.append(pool := pa.proxy_memory_pool(default_pool))
+    pa.set_memory_pool(pool)
+    try:
+        return compute_totals(plan, path, is_unattended=True).diagnostics.row_count, pool.max_memory()
+    finally:
+        pa.set_memory_pool(default_pool)
+
+
+def build_repeated_cells(kind: str) -> pa.Array:
+    """Return 1,024 cells that share 64 KiB, between cells that are short or null."""
+    indexes = pa.array([0, None, *[1] * 2**10, 0], pa.int32())
+    texts = pa.DictionaryArray.from_arrays(indexes, ["1", "2".ljust(2**16)])
+    if kind == "view":
+        return take_values(texts.dictionary.cast(pa.string_view()), indexes)
+    if kind == "list view":
+        return pa.ListViewArray.from_arrays([0] * len(texts), [2**13] * len(texts), pa.repeat(1.0, 2**13))
+    if kind == "list":
+        return pa.ListArray.from_arrays(range(len(texts) + 1), texts)
+    return pa.StructArray.from_arrays([texts], ["id"]) if kind == "struct" else texts
+
+
+@pytest.mark.parametrize(
+    ("file_format", "role", "kind"),
+    [
+        *((file_format, *case) for file_format in ("parquet", "arrow") for case in REPEATED_CELL_CASES),
+        *(("arrow", role, "view") for role in ("unit", "label", "value")),
+        ("arrow", "value", "list view"),
+        ("egtable", "value", "list"),
+    ],
+)
+def test_rows_that_repeat_a_long_cell_have_bounded_batches(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, file_format: str, role: str, kind: str
+) -> None:
+    monkeypatch.setattr(f"{READERS}.shared_values.MAX_EXPANDED_SIZE_BYTES", 2**20)
+    cells = build_repeated_cells(kind)
+    columns = {"unit": cells} if role == "unit" else {"unit": range(len(cells)), "x": cells}
+    plan = {"unit": COUNT_PLAN, "label": LABEL_PLAN, "value": build_vector_plan(1)}[role]
+    path = write_table(tmp_path / f"a.{file_format}", columns)
+    row_count, peak_bytes = count_rows_with_peak_memory(plan, path)
+    assert row_count == len(cells)
+    assert peak_bytes < 2**24
+
+
+def test_repeated_long_json_cell_is_bounded_beside_a_uuid_label(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(f"{READERS}.shared_values.MAX_EXPANDED_SIZE_BYTES", 2**20)
+    units, label = pa.json_().wrap_array(build_repeated_cells("text").dictionary_decode()), uuid.UUID(int=7)
+    path = write_table(
+        tmp_path / "a.parquet", {"unit": units, "x": pa.array([label.bytes] * len(units), pa.uuid())}
+    )
+    plan = build_plan(Query(name="q", kind="histogram", column="x", categories=(str(label),), clip_norm=1))
+    assert count_rows_with_peak_memory(plan, path)[1] < 2**24
+    assert compute_values(plan, path) == {"q": [2]}
+
+
+@pytest.mark.parametrize("growing_name", ["unit", "x"])
+def test_repeated_long_cells_stay_bounded_when_a_growing_column_is_read_again(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, growing_name: str
+) -> None:
+    monkeypatch.setattr(f"{READERS}.shared_values.MAX_EXPANDED_SIZE_BYTES", 2**20)
+    monkeypatch.setattr(f"{READERS}.parquet._MAX_DICTIONARY_GROWTH_BYTES", 2**10)
+    monkeypatch.setattr(f"{READERS}.base.BATCH_VALUE_COUNT", 2**11)
+    labels, indexes = ["a".ljust(2**15), *(f"{index:099}" for index in range(2000))], [0] * 1100
+    columns = dict.fromkeys(("unit", "x"), pa.DictionaryArray.from_arrays([0] * 3100, labels[:1]))
+    columns[growing_name] = pa.array(labels).take([*indexes, *range(1, 2001)])
+    pq.write_table(pa.table(columns), tmp_path / "a.parquet", dictionary_pagesize_limit=2**16)
+    assert count_rows_with_peak_memory(LABEL_PLAN, tmp_path)[1] < 2**24
+    diagnostics = compute_totals(LABEL_PLAN, tmp_path).diagnostics.queries["q"]
+    expected_counts = (3100, 2001) if growing_name == "unit" else (1100, 1)
+    assert (diagnostics.used_row_count, diagnostics.unit_count) == expected_counts
+
+
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="journal/bug-repeated_long_unit_exceeds_memory.md"
 )
-@pytest.mark.parametrize("file_format", ["parquet", "arrow"])
-def test_rows_that_repeat_a_long_unit_label_have_bounded_batches(tmp_path: Path, file_format: str) -> None:
-    units = pa.DictionaryArray.from_arrays([0] * 2**10, ["y" * 2**16])
-    path = write_table(tmp_path / f"a.{file_format}", {"unit": units})
-    with mock.patch("egressgate.releaser.sums.units.view_texts", side_effect=view_texts) as spy:
-        compute_totals(COUNT_PLAN, path)
-    assert max(call.args[0].nbytes for call in spy.call_args_list) <= 2**25
+def test_rows_that_repeat_a_long_prefix_in_a_delta_encoding_have_bounded_batches(tmp_path: Path) -> None:
+    table = pa.table({"unit": build_repeated_cells("text").dictionary_decode()})
+    pq.write_table(table, tmp_path / "a.parquet", use_dictionary=False, column_encoding="DELTA_BYTE_ARRAY")
+    assert count_rows_with_peak_memory(COUNT_PLAN, tmp_path)[1] < 2**25
+
+
+def test_single_row_that_repeats_a_long_text_is_not_expanded(tmp_path: Path) -> None:
+    texts = pa.DictionaryArray.from_arrays([0] + [1] * 2**12, ["1", "y" * 2**16])
+    columns, plan = (
+        {"unit": [1, 2], "x": pa.ListArray.from_arrays([0, 1, len(texts)], texts)},
+        build_vector_plan(1),
+    )
+    diagnostics = compute_totals(
+        plan, write_table(tmp_path / "a.arrow", columns), is_unattended=True
+    ).diagnostics
+    assert (diagnostics.queries["q"].used_row_count, diagnostics.causes) == (1, {"oversized_row": 1})
+    with pytest.raises(InputError, match=r"a cell needs .* memory_limit_mib"):
+        compute_totals(plan, write_table(tmp_path / "b.parquet", columns))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-arrow_dictionary_adds_passes.md")
+def test_dictionary_labels_of_one_unit_add_at_most_one_pass(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    for name, size_bytes in (("_MIB", 2**11), ("BASE_SIZE_BYTES", 2**18), ("_THREAD_SIZE_BYTES", 2**17)):
+        monkeypatch.setattr(f"egressgate.releaser.sums.resources.{name}", size_bytes)
+    pass_counts = []
+    for label in ("y", "y" * 2**20):
+        labels = pa.array(["a"] * 2**16 + [label]).dictionary_encode()
+        path = write_table(tmp_path / "a.arrow", {"unit": range(len(labels)), "x": labels})
+        with mock.patch.object(
+            Accumulator, "finish_pass", autospec=True, side_effect=Accumulator.finish_pass
+        ) as spy:
+            compute_totals(LABEL_PLAN, path)
+        pass_counts.append(spy.call_count)
+    assert pass_counts[1] <= pass_counts[0] + 1
 
 
 def test_long_unit_labels_have_short_and_distinct_keys(tmp_path: Path) -> None:

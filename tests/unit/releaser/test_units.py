@@ -2,6 +2,7 @@
 
 import datetime
 import random
+import struct
 import uuid
 from decimal import Decimal
 from pathlib import Path
@@ -53,6 +54,12 @@ def count_units(path: Path, **options: Any) -> int:
     unit_count = totals.diagnostics.queries["q"].unit_count
     assert list(decode_values(QUERY, totals.payloads["q"])) == [unit_count]
     return unit_count
+
+
+def count_unattended_units(path: Path) -> tuple[int, dict[str, int]]:
+    """Return the number of units, and the count of each cause."""
+    causes = compute_totals(PLAN, path, is_unattended=True).diagnostics.causes
+    return count_units(path, is_unattended=True), dict(causes)
 
 
 def read_keys(labels: list[bytes | None], unit_matching: UnitMatching) -> list[bytes | None]:
@@ -212,10 +219,11 @@ def test_type_whose_text_depends_on_the_exporter_is_refused_beside_a_text_file(
 ) -> None:
     path = write_table(tmp_path / f"a.{file_format}", {"unit": column})
     assert count_units(path) == 1
-    for units in ([], ["a"]):  # No unit of the text file decides whether the day leaves.
+    for units in ([], ["a"]):  # No unit of the text file decides whether the typed rows count.
         write_table(tmp_path / f"b.{text_format}", {"unit": units})
-        with pytest.raises(InputError, match=rf"a\.{file_format}: .* count again in .*b\.{text_format}"):
-            count_units(tmp_path, is_unattended=True)
+        with pytest.raises(InputError, match=rf"a\.{file_format}: .* count again in"):
+            count_units(tmp_path)
+        assert count_unattended_units(tmp_path) == (len(units), {"mixed_format_unit": 1})
     write_table(path, {"unit": column[:0]})
     assert count_units(tmp_path) == 1
 
@@ -224,7 +232,8 @@ def test_decimal_with_three_fraction_digits_needs_decimal_mark_beside_csv(tmp_pa
     write_table(tmp_path / "a.parquet", {"unit": [Decimal("7.000")]})
     (tmp_path / "b.csv").write_text("unit;note\n7,000;a\n")
     with pytest.raises(InputError, match="set decimal_mark"):
-        count_units(tmp_path, is_unattended=True)
+        count_units(tmp_path)
+    assert count_unattended_units(tmp_path) == (1, {"mixed_format_unit": 1})
     assert count_units(tmp_path, decimal_mark=",") == 1
 
 
@@ -235,20 +244,42 @@ def test_integer_unit_of_a_fractional_type_counts_beside_csv(tmp_path: Path, dat
     assert count_units(tmp_path) == 2
 
 
-def test_fractional_float32_unit_is_skipped_only_beside_a_text_file(tmp_path: Path) -> None:
-    path = write_table(tmp_path / "a.parquet", {"unit": pa.array([0.7, 7, None, 2**24], pa.float32())})
+@pytest.mark.parametrize("file_format", ["parquet", "arrow", "egtable"])
+def test_fractional_float32_unit_is_skipped_only_beside_a_text_file(tmp_path: Path, file_format: str) -> None:
+    path = write_table(tmp_path / f"a.{file_format}", {"unit": pa.array([0.7, 7, None, 2**24], pa.float32())})
     assert count_units(path, is_unattended=True) == 2
     (tmp_path / "b.csv").write_text("unit\n0.7\n")
-    diagnostics = compute_totals(PLAN, tmp_path, is_unattended=True).diagnostics
-    assert (diagnostics.queries["q"].unit_count, diagnostics.causes) == (2, {"rounded_unit": 2})
+    assert count_unattended_units(tmp_path) == (2, {"rounded_unit": 2})
+    write_table(path, {"unit": pa.array([0.7], pa.float32())})
+    for units in ([], ["a"]):
+        write_table(tmp_path / "b.csv", {"unit": units})
+        with pytest.raises(InputError, match=rf"a\.{file_format}: .* lost digits"):
+            count_units(tmp_path)
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="journal/bug-one_typed_row_holds_day_back.md")
 def test_one_typed_row_does_not_decide_whether_a_day_leaves(tmp_path: Path) -> None:
     write_table(tmp_path / "b.csv", {"unit": ["2 days"]})
     for durations in ([], [1]):
         write_table(tmp_path / "a.parquet", {"unit": pa.array(durations, pa.duration("ms"))})
-        assert count_units(tmp_path, is_unattended=True) >= 1
+        assert count_unattended_units(tmp_path) == (1, {"mixed_format_unit": 1} if durations else {})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-one_typed_row_holds_day_back.md")
+def test_text_file_of_one_unit_does_not_decide_whether_typed_units_count(tmp_path: Path) -> None:
+    write_table(tmp_path / "a.parquet", {"unit": pa.array(range(9), pa.duration("ms"))})
+    write_table(tmp_path / "b.csv", {"unit": ["2 days"]})
+    assert count_units(tmp_path, is_unattended=True) >= 9
+
+
+@pytest.mark.parametrize("register_name", ["a.parquet", "b.csv"])
+def test_register_with_another_text_for_a_unit_reports_its_rows(tmp_path: Path, register_name: str) -> None:
+    paths = {
+        write_table(tmp_path / "a.parquet", {"unit": [datetime.timedelta(hours=1)]}),
+        write_table(tmp_path / "b.csv", {"unit": ["0 days 01:00:00"]}),
+    }
+    register = tmp_path / register_name
+    diagnostics = compute_totals(PLAN, paths - {register}, unit_register=register).diagnostics
+    assert (diagnostics.queries["q"].unit_count, diagnostics.unregistered_unit_row_count) == (0, 1)
 
 
 @pytest.mark.parametrize("unit_matching", [None, "exact"])
@@ -291,6 +322,47 @@ def test_typed_unit_equals_an_exported_text_that_is_also_another_label(
     write_table(tmp_path / "a.parquet", {"unit": [cell]})
     write_table(tmp_path / "b.csv", {"unit": [text]})
     assert count_units(tmp_path, unit_matching="normalized") == 1
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-timestamp_unit_splits_between_formats.md"
+)
+@pytest.mark.parametrize(
+    ("file_format", "cells"),
+    [
+        (
+            "parquet",
+            (datetime.timedelta(hours=1), pa.scalar(struct.pack("<3I", 0, 0, 3_600_000), pa.binary(12))),
+        ),
+        ("parquet", (datetime.timedelta(hours=1), datetime.time(1))),
+        ("parquet", ({"id": datetime.timedelta(0)}, {"id": bytes(12)})),
+        ("parquet", ({"id": 1}, '{"id":1}')),
+        ("csv", ("0 days 01:00:00", "3600000000")),
+        ("jsonl", ("PT3600S", "01:00:00")),
+        ("egrows", (datetime.timedelta(hours=1), "0 days 01:00:00")),
+    ],
+    ids=[
+        "DuckDB interval",
+        "fastparquet time",
+        "nested DuckDB interval",
+        "fastparquet JSON",
+        "csv",
+        "jsonl",
+        "egrows",
+    ],
+)
+def test_duration_or_struct_is_one_unit_in_two_exports_of_one_format(
+    tmp_path: Path, file_format: str, cells: tuple[object, object]
+) -> None:
+    for index, cell in enumerate(cells):
+        write_table(tmp_path / f"{index}.{file_format}", {"unit": [cell]})
+    assert count_units(tmp_path, is_unattended=True) <= 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-padded_label_is_read_as_uuid.md")
+def test_escapes_that_differ_in_letter_case_are_one_normalized_unit(tmp_path: Path) -> None:
+    path = write_table(tmp_path / "a.csv", {"unit": ["\\xff41", "\\xFF41"]})
+    assert count_units(path, unit_matching="normalized") == 1
 
 
 @pytest.mark.parametrize(

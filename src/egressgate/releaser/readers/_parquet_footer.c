@@ -129,7 +129,23 @@ static PyObject *read_value(PyObject *Py_UNUSED(module), PyObject *arguments) {
     return NULL;
 }
 
-static PyMethodDef METHODS[] = {{"read_value", read_value, METH_VARARGS, NULL}, {0}};
+static PyObject *measure_longest_text(PyObject *Py_UNUSED(module), PyObject *page) {
+    Py_buffer view;
+    if (PyObject_GetBuffer(page, &view, PyBUF_SIMPLE) < 0) return NULL;
+    uint64_t max_size_bytes = 0;
+    for (uint64_t offset = 0; offset + 4 <= (uint64_t)view.len;) {
+        const uint8_t *bytes = (const uint8_t *)view.buf + offset;
+        uint32_t size_bytes = bytes[0] | (uint32_t)bytes[1] << 8 | (uint32_t)bytes[2] << 16 | (uint32_t)bytes[3] << 24;
+        if (size_bytes > max_size_bytes) max_size_bytes = size_bytes;
+        offset += 4 + (uint64_t)size_bytes;
+    }
+    PyBuffer_Release(&view);
+    return PyLong_FromUnsignedLongLong(max_size_bytes);
+}
+
+static PyMethodDef METHODS[] = {{"read_value", read_value, METH_VARARGS, NULL},
+                                {"measure_longest_text", measure_longest_text, METH_O, NULL},
+                                {0}};
 static PyModuleDef MODULE = {PyModuleDef_HEAD_INIT, .m_name = "_parquet_footer", .m_methods = METHODS};
 
 PyMODINIT_FUNC PyInit__parquet_footer(void) { return PyModuleDef_Init(&MODULE); }

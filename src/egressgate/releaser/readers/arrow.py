@@ -25,6 +25,7 @@ from egressgate.releaser.readers.base import (
     get_columns,
 )
 from egressgate.releaser.readers.flatbuffers import FlatBufferTable
+from egressgate.releaser.readers.shared_values import check_expanded_size, split_batch
 from egressgate.releaser.readers.validation import validate_structure
 from egressgate.releaser.readers.workers import Workers
 from egressgate.releaser.sources.outcome_file import OutcomeFile
@@ -104,7 +105,8 @@ def read_small_file(file: OutcomeFile, layout: Layout, anomalies: list[Anomaly])
 def encode_table(
     table: pa.Table, file: OutcomeFile, layout: Layout, anomalies: list[Anomaly]
 ) -> EncodedBatch:
-    return encode_batch(get_columns(table), layout, anomalies)
+    check_expanded_size(columns := get_columns(table), layout)
+    return encode_batch(columns, layout, anomalies)
 
 
 def encode_record_batch(layout: Layout, item: pa.RecordBatch | Anomaly) -> EncodedBatch:
@@ -127,7 +129,8 @@ def read_batches(content: FileRange, file: OutcomeFile, layout: Layout) -> Itera
     fields = list(map(partial(describe_field, is_big_endian), schema.types, field_tables))
     index_columns = find_index_columns((schema.metadata or {}).get(METADATA_KEY), schema.names, file, layout)
     names = [normalize_label(name) for name in schema.names]
-    used_fields = (field for name, field in zip(names, fields, strict=True) if name in layout.column_names)
+    used_fields = [field for name, field in zip(names, fields, strict=True) if name in layout.column_names]
+    has_shared_values = any(field.has_views or any(field.list_dictionary_fields()) for field in used_fields)
     first_row = 0
     for message, dictionaries in _attach_dictionaries(messages, used_fields, layout):
         row_count, columns = open_columns(
@@ -146,11 +149,16 @@ def read_batches(content: FileRange, file: OutcomeFile, layout: Layout) -> Itera
             if end == start:
                 yield Anomaly(Cause.OVERSIZED_ROW, f"row {first_row + start + 1}")
             else:
-                yield pa.record_batch(
+                batch = pa.record_batch(
                     build_partition_columns(file, layout, end - start)
                     | build_index_columns(index_columns, first_row + start, first_row + end)
                     | {name: _validate_rows(reader.read_rows(start, end)) for name, reader in readers.items()}
                 )
+                row_number = first_row + start
+                for rows, size_bytes in split_batch(batch, layout) if has_shared_values else [(batch, 0)]:
+                    row_number += len(rows)
+                    is_oversized = size_bytes > MAX_ARROW_ROW_SIZE_BYTES
+                    yield Anomaly(Cause.OVERSIZED_ROW, f"row {row_number}") if is_oversized else rows
             start = max(end, start + 1)
         first_row += row_count
     if first_row:

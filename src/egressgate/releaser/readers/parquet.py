@@ -5,8 +5,8 @@ are decoded in large batches by a second reader, on another thread if there is o
 """
 
 import zlib
+from bisect import bisect_right
 from collections.abc import Callable, Iterator
-from contextlib import suppress
 from dataclasses import dataclass
 from functools import lru_cache, partial
 from typing import NamedTuple
@@ -33,8 +33,15 @@ from egressgate.releaser.readers.base import (
 )
 from egressgate.releaser.readers.duckdb_arrays import iterate_batches
 from egressgate.releaser.readers.parquet_metadata import Footer, FooterTemplate, open_reader, parse_row_group
-from egressgate.releaser.readers.parquet_pages import Forecast, Forecaster, is_small
+from egressgate.releaser.readers.parquet_pages import (
+    BYTES_PER_TEXT_BYTE,
+    Forecast,
+    Forecaster,
+    is_small,
+    may_repeat_long_text,
+)
 from egressgate.releaser.readers.parquet_types import SCHEMA_KEY, find_stored_types, restore_type
+from egressgate.releaser.readers.shared_values import divide_rows, list_leaves, split_batch
 from egressgate.releaser.readers.validation import validate_structure
 from egressgate.releaser.readers.workers import Workers
 from egressgate.releaser.sources.outcome_file import OutcomeFile
@@ -49,14 +56,15 @@ _MAX_UNBUFFERED_SIZE_BYTES = 16 * 2**20
 # A small row group has smaller chunks, because its time goes on the first touch of the decoder's buffers.
 _MIN_CHUNK_VALUE_COUNT, _MAX_CHUNK_VALUE_COUNT = 2**16, 2**19
 _MIN_CHUNK_COUNT = 8
-_MAX_DICTIONARY_GROWTH_BYTES, _MAX_LABEL_BATCH_SIZE_BYTES = 4 * 2**20, 32 * 2**20
-_MIN_PLAIN_BATCH_ROW_COUNT = 2048  # With fewer, one long label would slow the rest of its row group.
+_MAX_DICTIONARY_GROWTH_BYTES = 4 * 2**20
 _LENGTH_MESSAGE = "the columns of a row group differ in length"
 
 
 class _FileSchema(NamedTuple):
     template: FooterTemplate
     file_names: dict[str, str]  # Of the plan's columns, by normalized name.
+    column_types: dict[str, pa.DataType]  # By the file's name.
+    leaves: list[tuple[int, str]]
     text_label_names: list[str]
     stored_types: dict[str, pa.DataType]
     index_columns: dict[str, range]
@@ -89,7 +97,7 @@ def list_segments(file: OutcomeFile, layout: Layout) -> list[RowGroupSegment]:
         for metadata in footer.iterate_row_groups():
             if not (group := parse_row_group(metadata, leaves)).row_count:
                 continue  # A writer that infers the schema from the rows gives an empty part no columns.
-            schema = schema or _describe_file(reader.schema_arrow, footer, file, layout)
+            schema = schema or _describe_file(reader, footer, file, layout)
             rows, forecast = range(rows.stop, rows.stop + group.row_count), forecaster.forecast_memory(group)
             check_decoded_size(
                 f"a page or a cell in rows {rows.start + 1} to {rows.stop}", forecast.memory_bytes, layout
@@ -111,7 +119,10 @@ def list_segments(file: OutcomeFile, layout: Layout) -> list[RowGroupSegment]:
     return segments
 
 
-def _describe_file(schema: pa.Schema, footer: Footer, file: OutcomeFile, layout: Layout) -> _FileSchema:
+def _describe_file(
+    reader: pq.ParquetReader, footer: Footer, file: OutcomeFile, layout: Layout
+) -> _FileSchema:
+    schema = reader.schema_arrow
     index_columns = find_index_columns(footer.key_values.get(METADATA_KEY), schema.names, file, layout)
     indexes = find_column_indexes([*schema.names, *index_columns], file, layout)
     fields = {name: schema[index] for name, index in indexes.items() if name not in index_columns}
@@ -119,6 +130,8 @@ def _describe_file(schema: pa.Schema, footer: Footer, file: OutcomeFile, layout:
     return _FileSchema(
         footer.template,
         {name: field.name for name, field in fields.items()},
+        {field.name: field.type for field in fields.values()},
+        _find_leaves(reader, layout),
         [field.name for field in label_fields if field.type in (pa.string(), pa.binary())],
         find_stored_types(footer.key_values.get(SCHEMA_KEY), layout.column_names),
         index_columns,
@@ -129,19 +142,17 @@ def read_small_file(file: OutcomeFile, layout: Layout, anomalies: list[Anomaly])
     if file.codec:
         raise NotSmallError
     data = file.read_range(0, file.size_bytes)
-    footer = Footer(pa.BufferReader(data), len(data))
+    footer = Footer(source := pa.BufferReader(data), len(data))
     if footer.row_count > get_batch_row_count(layout):
         raise NotSmallError
     reader = open_reader(b"".join((memoryview(data)[: footer.offset], footer.build_tail())))
-    leaves, label_names = _find_leaves(reader, layout), {column.name for column in layout.label_columns}
-    chunks = [
-        chunk for group in footer.iterate_row_groups() for chunk in parse_row_group(group, leaves).chunks
-    ]
-    # Labels are not read as dictionaries here, so each row may repeat the text of its whole chunk.
-    label_size_bytes = sum(
-        each.size_bytes * each.value_count for each in chunks if each.is_text and each.name in label_names
-    )
-    if not is_small(chunks) or label_size_bytes > 4 * _MAX_LABEL_BATCH_SIZE_BYTES:
+    leaves = _find_leaves(reader, layout)
+    groups = [parse_row_group(metadata, leaves) for metadata in footer.iterate_row_groups()]
+    if not is_small([chunk for group in groups for chunk in group.chunks]) or any(
+        may_repeat_long_text(source, chunk, group.row_count, len(groups))
+        for group in groups
+        for chunk in group.chunks
+    ):
         raise NotSmallError
     table = reader.read_all([index for index, _ in leaves], use_threads=False)
     if table.num_rows != footer.row_count:
@@ -183,41 +194,39 @@ def encode_table(
 def _read_row_group(segment: RowGroupSegment, workers: Workers) -> Batches:
     file, layout, schema, group_row_count = segment.file, segment.layout, segment.schema, len(segment.rows)
     # Do not ask for the metadata of a column chunk: pyarrow aborts the process if it is damaged or encrypted.
-    metadata = schema.template.open_reader(zlib.decompress(segment.compressed_metadata)).metadata
+    group_metadata = zlib.decompress(segment.compressed_metadata)
+    metadata = schema.template.open_reader(group_metadata).metadata
     batch_row_count, chunk_row_count = (
         get_batch_row_count(layout),
         _get_chunk_row_count(group_row_count, layout),
     )
 
     def read_batches(
-        names: list[str], row_count: int, dictionary_names: list[str]
+        names: list[str], get_row_count: Callable[[int], int], dictionary_indexes: set[int]
     ) -> Iterator[pa.RecordBatch]:
+        def count_next_rows() -> int:
+            return segment.forecast.limit_batch_rows(decoded_row_count, get_row_count(decoded_row_count))
+
         parquet_file = pq.ParquetFile(
             source,
             metadata=metadata,
-            read_dictionary=dictionary_names,
+            read_dictionary=dictionary_indexes,
             buffer_size=0 if segment.is_in_memory else _STREAM_BUFFER_SIZE_BYTES,
             pre_buffer=False,
             page_checksum_verification=True,
+            arrow_extensions_enabled=not long_text_indexes,  # The JSON extension type has no dictionary.
         )
         decoded_row_count = 0
-        for batch in iterate_batches(
-            parquet_file, source, names, segment.forecast.limit_batch_rows(0, row_count)
-        ):
+        for batch in iterate_batches(parquet_file, source, names, count_next_rows()):
             decoded_row_count += batch.num_rows
             yield batch
-            parquet_file.reader.set_batch_size(
-                segment.forecast.limit_batch_rows(decoded_row_count, row_count)
-            )
+            parquet_file.reader.set_batch_size(count_next_rows())
         if decoded_row_count != group_row_count:  # pyarrow ends a damaged row group early, without an error.
             raise DamagedFileError("a row group does not have the number of rows that the footer states")
 
     def get_column(batch: pa.RecordBatch, name: str) -> pa.Array:
-        return (
-            restore_type(batch[name], schema.stored_types[name])
-            if name in schema.stored_types
-            else batch[name]
-        )
+        column = restore_type(batch[name], schema.column_types[name]) if long_text_indexes else batch[name]
+        return restore_type(column, schema.stored_types[name]) if name in schema.stored_types else column
 
     def encode_columns(item: tuple[int, pa.RecordBatch, list[pa.RecordBatch]]) -> EncodedBatch:
         first_row, batch, chunks = item
@@ -235,59 +244,107 @@ def _read_row_group(segment: RowGroupSegment, workers: Workers) -> Batches:
         workers = Workers()  # One batch has nothing to overlap with, except other row groups.
     is_chunked = group_row_count > min(2 * chunk_row_count, batch_row_count)
     vector_names = sorted(layout.vector_only_names & schema.file_names.keys())
-    chunked_names = [schema.file_names[name] for name in vector_names if is_chunked]
     with file.open_random_access() as source:
+        group = parse_row_group(group_metadata, schema.leaves)
+        long_text_indexes = {
+            index
+            for (index, _), chunk in zip(schema.leaves, group.chunks, strict=True)
+            if may_repeat_long_text(source, chunk, group_row_count)
+        }
+        has_long_vectors = any(
+            index in long_text_indexes and name in vector_names for index, name in schema.leaves
+        )
+        chunked_names = [
+            schema.file_names[name] for name in vector_names if is_chunked and not has_long_vectors
+        ]
         names = [name for name in schema.file_names.values() if name not in chunked_names]
         # pyarrow copies a dictionary for each batch, so the width of the vectors must not make these small.
         row_count = max(1, count_batch_rows(len(layout.column_names)) // batch_row_count) * batch_row_count
-        batches = _decode_columns(partial(read_batches, names), row_count, schema.text_label_names)
-        batches = workers.prefetch_items(batches) if chunked_names else batches
-        slices = (
-            batch.slice(start, min(batch_row_count, len(batch) - start))
-            for batch in batches
-            for start in range(0, len(batch), batch_row_count)
+        batches = _decode_columns(
+            partial(read_batches, names),
+            batch_row_count if has_long_vectors else row_count,
+            schema,
+            long_text_indexes,
         )
-        chunks = read_batches(chunked_names, chunk_row_count, []) if chunked_names else None
+        batches = workers.prefetch_items(batches) if chunked_names else batches
+        slices = _slice_batches(batches, batch_row_count, layout, bool(long_text_indexes))
+        chunks = read_batches(chunked_names, lambda _: chunk_row_count, set()) if chunked_names else None
         yield from workers.map_items(encode_columns, _attach_chunks(segment.rows.start, slices, chunks))
 
 
-def _decode_columns(
-    read_batches: Callable[[int, list[str]], Iterator[pa.RecordBatch]],
-    row_count: int,
-    dictionary_names: list[str],
+def _slice_batches(
+    batches: Iterator[pa.RecordBatch], row_count: int, layout: Layout, has_long_text: bool
 ) -> Iterator[pa.RecordBatch]:
-    """Decode `dictionary_names` as dictionaries, which is faster, for as long as pyarrow can do so cheaply.
+    for batch in batches:
+        for rows, size_bytes in split_batch(batch, layout) if has_long_text else [(batch, 0)]:
+            check_decoded_size("a cell", size_bytes * BYTES_PER_TEXT_BYTE, layout)
+            for start in range(0, len(rows), row_count):
+                yield rows.slice(start, min(row_count, len(rows) - start))
+
+
+def _decode_columns(
+    read_batches: Callable[[Callable[[int], int], set[int]], Iterator[pa.RecordBatch]],
+    row_count: int,
+    schema: _FileSchema,
+    long_text_indexes: set[int],
+) -> Iterator[pa.RecordBatch]:
+    """Decode leaves as dictionaries: labels for speed, and those at `long_text_indexes` to bound memory.
 
     Writers switch to another encoding when a column has many distinct values, which may be at any row.
     pyarrow fails for a delta encoding, and adds plain values to a dictionary that it copies for each batch.
-    A damaged page fails again in the second reading.
+    Such a column is read again without a dictionary. A damaged page then fails again.
     """
-    decoded_row_count = first_size_bytes = 0
-    with suppress(OSError, pa.ArrowNotImplementedError):
-        for batch in read_batches(row_count, dictionary_names):
-            decoded_row_count += batch.num_rows
-            # pyarrow does not check dictionary indexes.
-            dictionaries = [validate_structure(batch[name]).dictionary for name in dictionary_names]
-            yield batch
-            size_bytes = sum(dictionary.get_total_buffer_size() for dictionary in dictionaries)
-            first_size_bytes = first_size_bytes or size_bytes
-            if size_bytes > first_size_bytes + _MAX_DICTIONARY_GROWTH_BYTES:
-                row_count = min(row_count, _count_plain_batch_rows(dictionaries))
-                break
-        else:
-            return
-    for batch in read_batches(row_count, []):
-        if batch.num_rows > decoded_row_count:
-            yield batch.slice(decoded_row_count)
-        decoded_row_count = max(0, decoded_row_count - batch.num_rows)
 
+    def get_row_count(first_row: int) -> int:
+        index = bisect_right(batch_ends, first_row)
+        return min(row_count, batch_ends[index] - first_row) if index < len(batch_ends) else row_count
 
-def _count_plain_batch_rows(dictionaries: list[pa.Array]) -> int:
-    """Without a dictionary, every row of a batch may repeat the longest label."""
-    import pyarrow.compute as pc
+    def measure_dictionaries(batch: pa.RecordBatch) -> dict[int, int]:
+        """Return the size in bytes of each that has values, by leaf index."""
+        leaves: dict[int, pa.Array] = {}
+        for name in {names[index] for index in indexes}:
+            arrays = list_leaves(
+                validate_structure(batch[name])
+            )  # pyarrow does not check dictionary indexes.
+            leaves |= zip((index for index in names if names[index] == name), arrays, strict=True)
+        return {
+            index: leaf.dictionary.get_total_buffer_size()
+            for index, leaf in leaves.items()
+            if isinstance(leaf, pa.DictionaryArray) and len(leaf.dictionary)
+        }
 
-    row_size_bytes = sum(pc.max(pc.binary_length(labels)).as_py() or 1 for labels in dictionaries)
-    return int(max(_MIN_PLAIN_BATCH_ROW_COUNT, _MAX_LABEL_BATCH_SIZE_BYTES // row_size_bytes))
+    names = {index: schema.file_names[name] for index, name in schema.leaves}
+    indexes = long_text_indexes | {index for index in names if names[index] in schema.text_label_names}
+    batch_ends: list[int] = []  # These bound the memory of the yielded rows if they are read again.
+    yielded_row_count, has_failed = 0, False
+    while True:
+        end_row, first_sizes = 0, dict[int, int]()
+        try:
+            for batch in read_batches(get_row_count, indexes):
+                if (end_row := end_row + batch.num_rows) <= yielded_row_count:
+                    continue
+                rows, sizes = (
+                    batch.slice(batch.num_rows - (end_row - yielded_row_count)),
+                    measure_dictionaries(batch),
+                )
+                if long_names := {names[index] for index in indexes & long_text_indexes}:
+                    spans = divide_rows([rows[name] for name in long_names])
+                    batch_ends += (yielded_row_count + span.stop for span, _ in spans)
+                yield rows
+                yielded_row_count, first_sizes = end_row, sizes | first_sizes
+                if sum(sizes.values()) > sum(first_sizes.values()) + _MAX_DICTIONARY_GROWTH_BYTES:
+                    indexes = {
+                        index
+                        for index in indexes & long_text_indexes
+                        if sizes.get(index) == first_sizes.get(index)
+                    }
+                    break
+            else:
+                return
+        except (OSError, pa.ArrowNotImplementedError):
+            if has_failed:
+                raise
+            indexes, has_failed = set(), True
 
 
 def _get_chunk_row_count(group_row_count: int, layout: Layout) -> int:

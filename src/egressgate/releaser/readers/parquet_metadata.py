@@ -25,6 +25,7 @@ _FILE_ROW_COUNT, _FILE_ROW_GROUPS, _FILE_KEY_VALUES, _KEY, _VALUE = 3, 4, 5, 1, 
 _GROUP_COLUMNS, _GROUP_ROW_COUNT, _CHUNK_METADATA = 1, 3, 3
 _TYPE, _CODEC, _VALUE_COUNT, _SIZE, _STORED_SIZE, _DATA_OFFSET, _DICTIONARY_OFFSET = 1, 4, 5, 6, 7, 9, 11
 _STATISTICS, _NULL_COUNT, _BYTE_ARRAY = 12, 3, 6
+_SIZE_STATISTICS, _TEXT_SIZE = 16, 1
 
 
 class ColumnChunk(NamedTuple):
@@ -36,6 +37,7 @@ class ColumnChunk(NamedTuple):
     data_offset: int  # Of the first page that is not a dictionary.
     codec: int  # 0 without compression.
     null_count: int  # Of elements and lists, which include empty lists. 0 without statistics.
+    text_size_bytes: int | None  # Of all the decoded values. Not every writer states it.
 
 
 class RowGroup(NamedTuple):
@@ -122,5 +124,9 @@ def parse_row_group(data: bytes, leaves: Sequence[tuple[int, str]]) -> RowGroup:
         is_text, codec = chunk.get(_TYPE) == _BYTE_ARRAY, get_field(chunk, _CODEC, int)
         null_count = get_field(chunk, _STATISTICS, dict, {}).get(_NULL_COUNT)
         null_count = null_count if isinstance(null_count, int) else 0
-        chunks.append(ColumnChunk(name, is_text, *counts, stored, data_offset, codec, null_count))
+        text_size_bytes = get_field(chunk, _SIZE_STATISTICS, dict, {}).get(_TEXT_SIZE)
+        text_size_bytes = text_size_bytes if isinstance(text_size_bytes, int) else None
+        chunks.append(
+            ColumnChunk(name, is_text, *counts, stored, data_offset, codec, null_count, text_size_bytes)
+        )
     return RowGroup(get_field(fields, _GROUP_ROW_COUNT, int), chunks)

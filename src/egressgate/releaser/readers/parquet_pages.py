@@ -11,7 +11,8 @@ from typing import NamedTuple
 
 import pyarrow as pa
 
-from egressgate.releaser.readers.base import BATCH_VALUE_COUNT, check_decoded_size
+from egressgate.releaser.readers._parquet_footer import measure_longest_text
+from egressgate.releaser.readers.base import BATCH_VALUE_COUNT, check_decoded_size, count_batch_rows
 from egressgate.releaser.readers.parquet_levels import measure_longest_list
 from egressgate.releaser.readers.parquet_metadata import ColumnChunk, RowGroup
 from egressgate.releaser.readers.thrift import Struct, get_field, read_struct
@@ -26,10 +27,10 @@ _CODEC_NAMES = {1: "snappy", 2: "gzip", 4: "brotli", 6: "zstd", 7: "lz4_raw"}  #
 
 _HEADER_SIZE_BYTES, _MAX_HEADER_SIZE_BYTES = 2**8, 2**24  # The statistics of a page may hold two cells.
 _BATCH_TEXT_SIZE_BYTES = 8 * 2**20
-_USUAL_TEXT_SIZE_BYTES = 2**10
+_USUAL_TEXT_SIZE_BYTES, _NUMBER_TEXT_SIZE_BYTES = 2**10, 32
 _MAX_UNSCANNED_GROUP_SIZE_BYTES, _MAX_UNSCANNED_CHUNK_SIZE_BYTES = 32 * 2**20, 2**20
 # Measured (journal/memory-limit.md): the memory for one element of a list, and for one byte of a text.
-_BYTES_PER_ELEMENT, _BYTES_PER_TEXT_BYTE = 22, 5
+_BYTES_PER_ELEMENT, BYTES_PER_TEXT_BYTE = 22, 5
 
 
 class Page(NamedTuple):
@@ -91,6 +92,28 @@ def _read_page_header(
 def is_small(chunks: Sequence[ColumnChunk]) -> bool:
     """Return whether `chunks` can be decoded at once."""
     return sum(map(_estimate_decoded_size, chunks)) <= _MAX_UNSCANNED_GROUP_SIZE_BYTES
+
+
+def may_repeat_long_text(
+    source: pa.NativeFile, chunk: ColumnChunk, row_count: int, group_count: int = 1
+) -> bool:
+    """Return whether a batch may be too large unless `chunk` is decoded as a dictionary.
+
+    `row_count` is that of its row group. The batch spans `group_count` row groups.
+    """
+    limit_bytes = _MAX_UNSCANNED_GROUP_SIZE_BYTES // group_count
+    if not chunk.is_text or (chunk.text_size_bytes or chunk.size_bytes * chunk.value_count) <= limit_bytes:
+        return False
+    batch_value_count = max(1, chunk.value_count - max(0, row_count - count_batch_rows(1)))
+    max_size_bytes = max(_NUMBER_TEXT_SIZE_BYTES, limit_bytes // batch_value_count)
+    page = next(iterate_pages(source, chunk.stored, chunk.value_count), None)
+    if page is None or not page.is_dictionary or page.size_bytes <= max_size_bytes:
+        return False
+    if page.size_bytes > _BATCH_TEXT_SIZE_BYTES or (chunk.codec and chunk.codec not in _CODEC_NAMES):
+        return True
+    data = source.read_at(min(len(page.stored), 2 * _BATCH_TEXT_SIZE_BYTES), page.stored.start)
+    data = pa.decompress(data, page.size_bytes, _CODEC_NAMES[chunk.codec]) if chunk.codec else data
+    return measure_longest_text(data) > max_size_bytes
 
 
 def _estimate_decoded_size(chunk: ColumnChunk) -> int:
@@ -213,7 +236,7 @@ def _estimate_page_memory(chunk: ColumnChunk, pages: list[Page], width: int, exc
         return (
             size_bytes * (1 + page.is_dictionary)
             + min(len(page.stored), len(chunk.stored)) * bool(chunk.codec)
-            + text_size_bytes * _BYTES_PER_TEXT_BYTE
+            + text_size_bytes * BYTES_PER_TEXT_BYTE
             + min(page.value_count, excess_count) * _BYTES_PER_ELEMENT
         )
 

@@ -106,13 +106,13 @@ def read_segments(
             )
 
 
-def find_semicolon_path(files: Iterable[OutcomeFile], layout: Layout) -> str | None:
-    """Return the path of the first CSV file whose delimiter is a semicolon. This reads each header."""
+def has_semicolon_file(files: Iterable[OutcomeFile], layout: Layout) -> bool:
+    """Return whether the delimiter of any CSV file is a semicolon. This reads each header."""
     for file in files:
         with _attribute_errors(file):
             if file.format == "csv" and delimited.has_semicolon_delimiter(file, layout):
-                return file.path
-    return None
+                return True
+    return False
 
 
 def _enable_prefetching(files: Sequence[OutcomeFile]) -> list[OutcomeFile]:

@@ -18,6 +18,7 @@ from egressgate.releaser.readers.base import (
     get_columns,
 )
 from egressgate.releaser.readers.frames import Frame, join_ranges, read_frames, read_run
+from egressgate.releaser.readers.shared_values import check_expanded_size
 from egressgate.releaser.readers.validation import validate_structure
 from egressgate.releaser.readers.workers import Workers
 from egressgate.releaser.sources.outcome_file import OutcomeFile
@@ -62,7 +63,8 @@ def _encode_frames(
     table = table.select(list(indexes.values())).rename_columns(list(indexes))
     for column in table.columns:
         _validate_column(column)
-    return encode_batch(build_partition_columns(file, layout, len(table)) | get_columns(table), layout)
+    check_expanded_size(columns := get_columns(table), layout)
+    return encode_batch(build_partition_columns(file, layout, len(table)) | columns, layout)
 
 
 def _validate_column(column: pa.ChunkedArray) -> None:

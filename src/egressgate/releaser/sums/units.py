@@ -3,13 +3,12 @@
 import operator
 import struct
 import unicodedata
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator
 from itertools import compress
 from typing import NamedTuple
 
 import pyarrow as pa
 
-from egressgate.errors import InputError
 from egressgate.privacy.plan import normalize_label
 from egressgate.releaser._kernel import read_units
 from egressgate.releaser.causes import Anomaly, Cause
@@ -65,46 +64,36 @@ def encode_units(array: pa.Array, layout: Layout, anomalies: list[Anomaly], has_
     return Units(keys, key_hashes, spelling_hashes if layout.options.unit_matching is None else key_hashes)
 
 
-def check_unit_type(
+def skip_varying_units(
+    units: Units,
     unit_type: pa.DataType,
-    path: str,
-    text_paths: Mapping[str, str],
-    find_semicolon_path: Callable[[], str | None],
+    text_formats: Collection[str],
+    has_semicolon_file: Callable[[], bool],
     layout: Layout,
-) -> None:
-    """Refuse a column whose units may have other labels in the day's text files, and so count twice.
-
-    `text_paths` has one path for each text format of the day. Only types, file names and headers decide.
-    """
-    data_type, text_path = get_value_type(unit_type), None
-    remedy = "save units as text or integers, or save the whole day as Parquet or Arrow"
-    if pa.types.is_decimal(data_type) and data_type.scale == 3 and layout.options.decimal_mark is None:
-        text_path, remedy = find_semicolon_path(), "set decimal_mark in releaser.toml"  # 7,000 may be 7.
-    elif _has_varying_text(data_type):
-        text_path = next(iter(text_paths.values()), None)
-    elif pa.types.is_nested(data_type):
-        text_path = text_paths.get("csv")
-    if text_path:
-        raise InputError(
-            f"{path}: exporters write different texts for the type of column {layout.unit_column!r}, so "
-            f"its units may count again in {text_path}; {remedy}"
-        )
-
-
-def skip_rounded_fractions(
-    units: Units, unit_type: pa.DataType, layout: Layout
 ) -> tuple[Units, list[Anomaly]]:
-    """For a day with text files, in which the float32 0.7 may be `0.7` or `0.6999999881`."""
-    if get_value_type(unit_type) not in (pa.float16(), pa.float32()):
+    """Skip the typed units that may have other labels in the day's text files, and so count twice.
+
+    `text_formats` are those of the day's files, and are not empty. The float32 0.7 may be `0.6999999881`
+    there, and the decimal 7.000 may be `7,000`.
+    """
+    data_type, cause = get_value_type(unit_type), Cause.MIXED_FORMAT_UNIT
+    if data_type in (pa.float16(), pa.float32()):
+        is_varying, cause = True, Cause.ROUNDED_UNIT
+    elif pa.types.is_decimal(data_type):
+        is_varying = data_type.scale == 3 and layout.options.decimal_mark is None and has_semicolon_file()
+    else:
+        is_varying = _has_varying_text(data_type) or (pa.types.is_nested(data_type) and "csv" in text_formats)
+    if not is_varying:
         return units, []
     keys, skipped_count = units.keys, 0
     statuses = bytearray(keys.statuses or keys.row_count)
     for row, status in enumerate(statuses):
         key = bytes(keys.elements[keys.get_offset(row) : keys.get_offset(row + 1)])
-        if status == RowStatus.USED and not key.removeprefix(b"-").isdigit():
+        is_integral_float = cause == Cause.ROUNDED_UNIT and key.removeprefix(b"-").isdigit()
+        if status == RowStatus.USED and not is_integral_float:
             statuses[row] = RowStatus.NULL_VALUE
             skipped_count += 1
-    anomaly = Anomaly(Cause.ROUNDED_UNIT, f"column {layout.unit_column!r}", skipped_count)
+    anomaly = Anomaly(cause, f"column {layout.unit_column!r}", skipped_count)
     return units._replace(keys=keys._replace(statuses=bytes(statuses))), [anomaly] if skipped_count else []
 
 
