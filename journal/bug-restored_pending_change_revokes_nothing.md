@@ -8,7 +8,7 @@
 
 **Fix.** The file records whether its roster was submitted. If the chain has a roster that this directory never submitted, or an ordinary change after it, the command starts a new change.
 
-A backup made between a timeout and its repeat, with no later change, has exactly the state of an interrupted command, which must resume. So does a file that 0.3.0 prepared. Those still resume and print "Resumed", as does a restored file if the gate does not show its chain at the first attempt.
+**Open.** A backup made between a timeout and its repeat, with no later change, has exactly the state of an interrupted command, which must resume: a new change would revoke the certificate that the owner has just installed. So does a file that 0.3.0 prepared. Those still resume and print "Resumed", as does a restored file of the model log if that does not show its chain at the first attempt. `test_backup_of_an_interrupted_revocation_is_not_resumed` is expected to fail.
 
 **Test.** `test_restored_file_of_a_finished_revocation_is_not_resumed` in `tests/integration/test_certificate_revocation.py`.
 

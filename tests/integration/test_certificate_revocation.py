@@ -11,6 +11,7 @@ from egressgate.admin.roster_changes import RosterEditor
 from egressgate.api.gate import GET_ROSTER
 from egressgate.api.log import Empty
 from egressgate.errors import AuthorizationError, UnavailableError
+from egressgate.owner.signer import SignatureNeededError, Signer
 from egressgate.releaser.client import ReleaseClient
 from egressgate.releaser.config import ReleaserConfig
 from egressgate.transport.config import TlsConfig, load_config
@@ -159,6 +160,55 @@ def test_restored_file_of_a_finished_revocation_is_not_resumed(cluster: RunningC
     for expected_epoch, backup in enumerate((prepared_backup, submitted_backup), start=2):
         path.write_bytes(backup)
         assert editor.revoke_certificate("releaser").roster.epoch == expected_epoch
+
+
+def read_change_files(editor: RosterEditor) -> dict[Path, bytes]:
+    names = "log/pending-change.json", "owner/archive/rosters.json"
+    return {path: path.read_bytes() for path in map(editor.organisation.directory.joinpath, names)}
+
+
+def restore_files(backup: dict[Path, bytes]) -> None:
+    for path, data in backup.items():
+        path.write_bytes(data)
+
+
+def test_restored_unsigned_revocation_is_not_resumed_after_an_outage(cluster: RunningCluster) -> None:
+    editor = RosterEditor(cluster.get_config("owner"))
+    with patch.object(Signer, "find_key", return_value=None), pytest.raises(SignatureNeededError):
+        editor.revoke_certificate("releaser")
+    backup = read_change_files(editor)
+    editor.revoke_certificate("releaser")
+    restore_files(backup)
+    cluster.kill_nodes(*cluster.list_members(GATE))
+    with pytest.raises(UnavailableError):
+        RosterEditor(cluster.get_config("owner"), timeout_seconds=0.5).revoke_certificate("releaser")
+    cluster.start_nodes(cluster.list_members(GATE))
+    assert editor.revoke_certificate("releaser").roster.epoch == 2
+
+
+def test_restored_file_of_a_finished_replacement_does_not_block_another(cluster: RunningCluster) -> None:
+    editor, names = RosterEditor(cluster.get_config("owner")), cluster.list_members(GATE)
+    cluster.kill_nodes(names[1])
+    editor.replace_replica(1, is_prepare_only=True)
+    backup = read_change_files(editor)
+    editor.replace_replica(1)
+    restore_files(backup)
+    editor.get_chain()
+    cluster.kill_nodes(names[2])
+    editor = RosterEditor(cluster.get_config("owner"), timeout_seconds=1)
+    roster = editor.replace_replica(2, is_prepare_only=True).roster
+    assert [replica.serial for replica in roster.replicas] == [0, 1, 1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an interrupted command leaves the same files")
+def test_backup_of_an_interrupted_revocation_is_not_resumed(cluster: RunningCluster) -> None:
+    editor = RosterEditor(cluster.get_config("owner"))
+    with patch.object(editor, "_install_keys", side_effect=InterruptedError), pytest.raises(InterruptedError):
+        editor.revoke_certificate("releaser")
+    backup = read_change_files(editor)
+    editor.revoke_certificate("releaser")
+    restore_files(backup)
+    assert editor.revoke_certificate("releaser").roster.epoch == 2
 
 
 def test_interrupted_rotation_is_finished_after_a_successor(cluster: RunningCluster) -> None:

@@ -84,7 +84,7 @@ class _PendingChange(msgspec.Struct, frozen=True, kw_only=True):
     format: Literal[1] = 1
     description: str
     roster: Roster
-    is_submitted: bool = True  # False from `--prepare` until this directory sends the roster.
+    is_submitted: bool = True  # False until this directory sends the roster.
 
     def is_finished_elsewhere(self, chain: RosterChain) -> bool:
         """Return whether this file is from a backup: another copy logged its roster, or a later change."""
@@ -153,7 +153,9 @@ class RosterEditor:
         if result_file.exists():
             result = replace(read_json_file(result_file, _UnreportedReplacement).result, is_check_only=True)
         else:
-            if (pending := self._read_pending_change()) is not None:  # Its handover needs the former keys.
+            pending = self._read_pending_change()
+            if pending is not None and not pending.is_finished_elsewhere(self.get_chain()):
+                # Its handover needs the former keys.
                 former_roster = self.read_archived_chain().rosters[: pending.roster.epoch][-1]
                 require_signing_majority(self.organisation, node, former_roster)
             result = self._change_roster(f"replace-replica {member_id}", prepare_replacement, is_prepare_only)
@@ -302,6 +304,10 @@ class RosterEditor:
                         f"`roster {pending.description}` is unfinished; run it again, or run `roster cancel`"
                     )
                 pending = None
+            is_unchecked = last_witnessed is None and not (is_prepare_only or self._is_model_log)
+            if is_unchecked and pending is not None and not pending.is_submitted:
+                await fetch_policy(session)  # A restored archive lacks the roster that another copy logged.
+                chain, last_witnessed = await self._refresh_chain(session)
             if pending is not None and pending.is_finished_elsewhere(chain):
                 pending = None
             is_resumed = pending is not None
@@ -309,15 +315,15 @@ class RosterEditor:
                 roster = prepare(chain, last_witnessed)
                 _check_structure(roster)
                 pending = _PendingChange(description=description, roster=roster, is_submitted=False)
-            is_submitted = pending.is_submitted or not is_prepare_only
-            write_json_file(self._pending_file, replace(pending, is_submitted=is_submitted))
-            index = None if is_prepare_only else await self._commit_roster(session, chain, pending.roster)
+                write_json_file(self._pending_file, pending)
+            index = None if is_prepare_only else await self._commit_roster(session, chain, pending)
             return RosterResult(roster=pending.roster, index=index, is_resumed=is_resumed)
 
         with self.organisation.hold_lock(self._timeout_seconds):
             return self._client.run_operation(run_change)
 
-    async def _commit_roster(self, session: LogSession, chain: RosterChain, roster: Roster) -> int:
+    async def _commit_roster(self, session: LogSession, chain: RosterChain, pending: _PendingChange) -> int:
+        roster = pending.roster
         if roster in chain.rosters and roster.generation < chain.roster.generation:
             self._install_keys(chain)
             self._pending_file.unlink()
@@ -328,6 +334,7 @@ class RosterEditor:
             if not self._is_model_log:
                 await require_long_chain_support(self._config_file, chain, roster)
             (note,) = session.signer.sign_statements([roster], chain.rosters[: roster.epoch][-1].owner_key)
+        write_json_file(self._pending_file, replace(pending, is_submitted=True))
         try:
             acknowledgement = await session.submit_roster(note)
         except (ConflictError, RefusedError):

@@ -75,6 +75,11 @@ def _describe_recovery(recovery: Recovery) -> str:
         f"The successor log {successor.origin} has the newest budget, plan, withdrawals and pause state.",
         f"{successor.restored_command_count} lost policy changes were restored from the owner's own copies.",
     ]
+    if names := ", ".join(successor.unacknowledged_commands):
+        lines.append(
+            f"The gate never acknowledged the last {names}, so the successor has the stricter limits, or is "
+            "paused. Check `egressgate policy show`, and then repeat the change or resume."
+        )
     if successor.forfeited_until is not None:
         lines.append(f"Forfeited: all remaining budget until {successor.forfeited_until:%Y-%m-%d %H:%M} UTC.")
         lines.append(f"Closed for good: every unreleased window up to {successor.closed_through}.")

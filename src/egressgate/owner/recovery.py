@@ -4,9 +4,9 @@ import asyncio
 import dataclasses
 import datetime
 import statistics
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from http import HTTPStatus
-from typing import Literal, get_args
+from typing import Literal
 
 import msgspec
 
@@ -17,7 +17,7 @@ from egressgate.api.withdrawals import LIST_WITHDRAWALS
 from egressgate.errors import NotFoundError, UnavailableError
 from egressgate.ledger import commands
 from egressgate.ledger.chain import RosterChain
-from egressgate.ledger.commands import Action, SetBudget, SetLifetimeCap
+from egressgate.ledger.commands import Action, SetBudget
 from egressgate.ledger.period import compute_period_bounds
 from egressgate.ledger.roster import Roster, TreeHead
 from egressgate.ledger.site_ledger import SiteLedger
@@ -29,6 +29,7 @@ from egressgate.owner.lifetime import fetch_delivered_ledger, fetch_successor_ac
 from egressgate.owner.policy import build_approval, summarize_policy
 from egressgate.owner.session import LogSession, fetch_policy, submit_action
 from egressgate.owner.stop import fetch_command_base
+from egressgate.owner.unacknowledged import compute_restrictions
 from egressgate.privacy.plan import decode_plan
 from egressgate.tlog.keys import parse_verifier_key
 from egressgate.transport.group_client import GroupClient
@@ -48,6 +49,7 @@ class Successor(msgspec.Struct, frozen=True, kw_only=True):
     restored_command_count: int  # The owner's commands that the gate had lost.
     forfeited_until: datetime.datetime | None  # No budget is left before this time. None for a closed site.
     closed_through: datetime.date | None  # No window up to this date can be released.
+    unacknowledged_commands: tuple[str, ...] = ()  # The types of those that the successor restricts.
 
 
 class Recovery(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -141,10 +143,16 @@ async def _start_successor(session: LogSession, reply: gate.RecoveryReply, time_
     for generation in range(ledger.chain.roster.generation + 1, chain.roster.generation + 1):
         lost_copies += session.archive.list_commands(generation)
     withdrawals = await _fetch_withdrawals(session, ledger)
-    reversal = _find_reversal(session.archive, ledger, lost_copies)
-    actions, next_budget = select_restored_actions(ledger, withdrawals, lost_copies, time_seconds, reversal)
+    restrictions = compute_restrictions(
+        ledger, lost_copies, time_seconds, _find_unfinished_budget(session.archive)
+    )
+    actions, next_budget = select_restored_actions(
+        ledger, withdrawals, lost_copies, time_seconds, restrictions.values()
+    )
     lost_commands = [copy.command for copy in lost_copies]
-    lost_commands += [msgspec.structs.replace(lost_commands[-1], action=reversal)] if reversal else []
+    lost_commands += [
+        msgspec.structs.replace(lost_commands[-1], action=each) for each in restrictions.values()
+    ]
     cap_actions = await fetch_successor_actions(session, ledger, lost_commands, time_seconds)
     actions = [(action, b"") for action in cap_actions] + actions
 
@@ -161,6 +169,7 @@ async def _start_successor(session: LogSession, reply: gate.RecoveryReply, time_
         restored_command_count=len(lost_copies),
         forfeited_until=None,
         closed_through=None,
+        unacknowledged_commands=tuple(restrictions),
     )
     unfinished = _UnfinishedRecovery(
         refilled_count=reply.refilled_count,
@@ -211,34 +220,9 @@ async def _fetch_withdrawals(session: LogSession, ledger: SiteLedger) -> list[co
         return list(filter(None, map(CommandCopy.find_withdrawal, copies)))
 
 
-def _find_reversal(archive: Archive, ledger: SiteLedger, lost_copies: Sequence[CommandCopy]) -> Action | None:
-    """Return the action that undoes the last command, if that relaxes the policy and is unacknowledged.
-
-    The gate may never have received it. If the gate did, it allowed spend, which a successor still forfeits.
-    """
-    if not lost_copies or lost_copies[-1].acknowledgement is not None:
-        return None
-    *earlier_actions, action = (copy.command.action for copy in lost_copies)
+def _find_unfinished_budget(archive: Archive) -> SetBudget | None:
     path = archive.directory / _UNFINISHED_FILE_NAME
-    if path.exists() and action == read_json_file(path, _UnfinishedRecovery).next_budget:
-        return None  # An interrupted recovery took it from an earlier log.
-    pause_state = commands.Pause() if ledger.is_paused else commands.Resume()
-    policy = (pause_state, ledger.next_budget or ledger.budget, ledger.lifetime_cap, *earlier_actions)
-    for previous in reversed(policy):
-        match previous, action:
-            case (commands.Pause() | commands.Resume(), commands.Resume()):
-                return previous
-            case (SetBudget() as old, SetBudget() as new):
-                lengths = get_args(commands.PeriodLength)
-                is_shorter = lengths.index(new.period_length) < lengths.index(old.period_length)
-                return old if is_shorter or _is_raised(old, new) else None
-            case (SetLifetimeCap() as old_cap, SetLifetimeCap() as new_cap):
-                return old_cap if _is_raised(old_cap, new_cap) else None
-    return None
-
-
-def _is_raised(old: SetBudget | SetLifetimeCap, new: SetBudget | SetLifetimeCap) -> bool:
-    return float(new.epsilon) > float(old.epsilon) or float(new.delta) > float(old.delta)
+    return read_json_file(path, _UnfinishedRecovery).next_budget if path.exists() else None
 
 
 def select_restored_actions(
@@ -246,14 +230,15 @@ def select_restored_actions(
     logged_withdrawals: Sequence[commands.Withdraw],
     lost_copies: Sequence[CommandCopy],
     time_seconds: int,
-    reversal: Action | None = None,
+    restrictions: Iterable[Action] = (),
 ) -> tuple[list[tuple[Action, bytes]], SetBudget | None]:
     """Return the successor's first actions, and the budget to set once its first period is open, if any."""
     budgets = [budget for budget in (ledger.budget, ledger.next_budget) if budget is not None]
     plan = ledger.next_plan or ledger.plan
     withdrawals = [*logged_withdrawals, *filter(None, map(CommandCopy.find_withdrawal, lost_copies))]
     is_paused, is_closed = ledger.is_paused, ledger.is_closed
-    for action, payload in (*((copy.command.action, copy.payload) for copy in lost_copies), (reversal, b"")):
+    lost_actions = [(copy.command.action, copy.payload) for copy in lost_copies]
+    for action, payload in lost_actions + [(each, b"") for each in restrictions]:
         match action:
             case SetBudget():
                 budgets.append(action)

@@ -199,6 +199,8 @@ class Organisation:
 
     def create_outbound_config(self, directory_name: str) -> OutboundConfig:
         ca_file = self._copy_log_file(OUTBOUND_CA_FILE_NAME, self.directory / directory_name)
+        if self.ca_file and (trusted_pem := read_optional_file(self.ca_file)) not in ca_file.read_bytes():
+            write_file(ca_file, ca_file.read_bytes() + b"\n" + trusted_pem)  # A witness calls its peers.
         proxy_url = self.layout.settings.proxy_url
         # The organisation's own witnesses and shards are inside its network, where a proxy does not route.
         hosts = {

@@ -324,7 +324,7 @@ def test_successor_names_the_size_of_standard_witnesses_in_a_lost_roster(tmp_pat
     [
         (Resume(), True, (False, "8", "100")),
         (SetBudget(epsilon="9", delta="1e-6"), True, (True, "9", "100")),
-        (SetBudget(epsilon="7", delta="1e-6", period_length="week"), True, (True, "7", "100")),
+        (SetBudget(epsilon="8", delta="1e-6", period_length="week"), True, (True, "8", "100")),
         (SetBudget(epsilon="7", delta="1e-6"), False, (True, "7", "100")),
         (SetLifetimeCap(epsilon="101", delta="1e-6"), True, (True, "8", "101")),
         (SetLifetimeCap(epsilon="99", delta="1e-6"), False, (True, "8", "99")),
@@ -352,5 +352,7 @@ def test_successor_omits_only_an_unacknowledged_relaxation(
         ledger = await site.fetch_ledger()
         policy = ledger.is_paused, (ledger.next_budget or ledger.budget).epsilon, ledger.lifetime_cap.epsilon
         assert policy == ((True, "8", "100") if is_relaxation and not is_acknowledged else new_policy)
+        expected_length = getattr(action, "period_length", "quarter") if is_acknowledged else "quarter"
+        assert (ledger.next_budget or ledger.budget).period_length == expected_length
 
     run_scenario()

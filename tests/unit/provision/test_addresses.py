@@ -304,6 +304,7 @@ def test_added_vendor_nodes_trust_the_authority_of_the_operator(tmp_path: Path) 
             "vendor", command, *(f"{host}.example:7400" for host in hosts), "--config", config_file
         )
         assert (directory / name / "tls/ca.pem").read_bytes() == tls.ca_file.read_bytes()
+        assert tls.ca_file.read_bytes() in (directory / name / "outbound-ca.pem").read_bytes()
         assert f"CN={name}, serialNumber=0, for host {hosts[0]}.example" in result.stderr
     set_public_url(config_file, PUBLIC_URL)
     assert (directory / "balancer/tls/ca.pem").read_bytes() == tls.ca_file.read_bytes()

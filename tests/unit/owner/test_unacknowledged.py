@@ -1,0 +1,90 @@
+"""The policy of a successor after commands whose outcome is unknown."""
+
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from egressgate.ledger.commands import Action, Close, Command, SetBudget
+from egressgate.owner.archive import CommandCopy
+from egressgate.owner.policy import build_approval
+from egressgate.owner.recovery import Successor
+from egressgate.owner.session import LogSession, submit_action
+from egressgate.privacy.plan import decode_plan
+from tests.unit.gate.site import SimulatedSite, simulate_site
+from tests.unit.gate.test_owner_recovery import open_session, recover_site, restore_hosts, simulate_owner
+
+BUDGET = SetBudget(epsilon="8", delta="1e-6")
+
+
+async def archive_unsent_actions(
+    site: SimulatedSite, session: LogSession, actions: list[tuple[Action, bytes]], has_log_time: bool = True
+) -> None:
+    ledger = await site.fetch_ledger()
+    roster = ledger.chain.roster
+    for sequence, (action, payload) in enumerate(actions, ledger.next_sequence):
+        note = Command(origin=roster.origin, sequence=sequence, action=action).sign_note(site.keys.owner_key)
+        copy = CommandCopy(note=note, payload=payload, log_time=ledger.time * has_log_time)
+        session.archive.store_command(roster.generation, copy)
+
+
+async def start_successor(site: SimulatedSite, session: LogSession) -> Successor:
+    restore_hosts(site.gates + site.shards)
+    return (await recover_site(site, session)).successor
+
+
+@pytest.mark.parametrize("has_log_time", [True, False], ids=["current", "archive_of_0_3_0"])
+@pytest.mark.parametrize(
+    ("changes", "expected_changes"),
+    [
+        ([{"epsilon": "1", "period_length": "month", "delta": "1e-5"}], {"epsilon": "1"}),
+        ([{"epsilon": "9", "lookback_days": 1}], {"lookback_days": 1}),
+        ([{"epsilon": "80"}, {"epsilon": "80"}], {}),
+        ([{"lookback_days": 300, "runs_per_period": 1000, "payload_cap_bytes": 10**9}], {}),
+        ([{"runs_per_period": 9, "payload_cap_bytes": 99}], {"runs_per_period": 9, "payload_cap_bytes": 99}),
+    ],
+)
+def test_successors_take_the_stricter_value_of_each_budget_field(
+    tmp_path: Path, changes: list[dict], expected_changes: dict, has_log_time: bool
+) -> None:
+    @simulate_site()
+    async def run_scenario(site: SimulatedSite) -> None:
+        session = open_session(site, tmp_path)
+        await submit_action(session, await site.fetch_ledger(), BUDGET)
+        actions = [(replace(BUDGET, **change), b"") for change in changes]
+        await archive_unsent_actions(site, session, actions, has_log_time)
+        for expected_names in (("set-budget",) * (changes != [expected_changes]), ()):
+            assert (await start_successor(site, session)).unacknowledged_commands == expected_names
+            ledger = await site.fetch_ledger()
+            assert (ledger.next_budget or ledger.budget) == replace(BUDGET, **expected_changes)
+            assert not ledger.is_paused
+
+    run_scenario()
+
+
+@pytest.mark.parametrize("is_acknowledged", [False, True])
+def test_successors_are_paused_after_an_unacknowledged_plan(tmp_path: Path, is_acknowledged: bool) -> None:
+    @simulate_site()
+    async def run_scenario(site: SimulatedSite) -> None:
+        session, ledger = open_session(site, tmp_path), await site.fetch_ledger()
+        approval = build_approval(replace(decode_plan(ledger.plan), privacy_unit="other_id"))
+        if is_acknowledged:
+            await submit_action(session, ledger, *approval)
+        else:
+            await archive_unsent_actions(site, session, [approval])
+        for _ in range(2):
+            await start_successor(site, session)
+            ledger = await site.fetch_ledger()
+            assert (ledger.plan, ledger.is_paused) == (approval[1], not is_acknowledged)
+
+    run_scenario()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a logged closure whose reply was lost leaves the same archive"
+)
+@simulate_owner
+async def test_successor_omits_a_closure_that_was_never_sent(site: SimulatedSite, session: LogSession):
+    await archive_unsent_actions(site, session, [(Close(), b"")])
+    await start_successor(site, session)
+    assert not (await site.fetch_ledger()).is_closed
