@@ -143,6 +143,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The nightly delivery of {{ $value }} sites is overdue. egressgate fleet status names them."
+      - alert: EgressgateSitesRefused
+        # A replica counts only its own refusals since its start, so the highest count of each shard decides.
+        expr: max by (job, group) (egressgate_shard_refused_sites) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The shard refuses {{ $value }} sites for their quota or its free space. egressgate fleet status names them."
       - alert: EgressgateMergeOverdue
         expr: time() - (egressgate_model_version_timestamp_seconds > 0) > 8 * 86400
         labels: {severity: warning}

@@ -255,3 +255,13 @@ tests:
       - expr: count by (alertname, group) (ALERTS{alertstate="firing"})
         eval_time: 20m
         exp_samples: [{labels: '{alertname="EgressgateSitesMissing",group="shard-0"}', value: 1}]
+  - name: refused sites alert, even if a restarted replica counts none
+    interval: 1m
+    input_series:
+      - {series: 'egressgate_shard_refused_sites{group="shard-0",instance="a"}', values: "1x10"}
+      - {series: 'egressgate_shard_refused_sites{group="shard-0",instance="b"}', values: "0x10"}
+      - {series: 'egressgate_shard_refused_sites{group="shard-1",instance="c"}', values: "0x10"}
+    promql_expr_test:
+      - expr: count by (alertname, group) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{alertname="EgressgateSitesRefused",group="shard-0"}', value: 1}]

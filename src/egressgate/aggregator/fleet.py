@@ -52,6 +52,7 @@ class FleetSite(msgspec.Struct, frozen=True, kw_only=True):
     missing_queries: list[str] = msgspec.field(default_factory=list)  # Neither released nor withdrawn.
     last_window: datetime.date | None = None  # The newest that has a release.
     undelivered_count: int = 0  # The witnessed entries of the newest generation that the mirror lacks.
+    unavailable_reason: str | None = None  # Why the shard refuses the site's deliveries, or cannot show it.
 
 
 class ArrivalSummary(msgspec.Struct, frozen=True, kw_only=True):
@@ -105,6 +106,7 @@ async def fetch_fleet_status(session: Session, window: datetime.date) -> list[Fl
                     site=read.enrolment.site,
                     shard=mirror.shard,
                     undelivered_count=read.undelivered_count,
+                    unavailable_reason=read.unavailable_reason,
                     **asdict(status),
                 )
                 if read.unavailable_reason is not None and read.roster is None:

@@ -52,7 +52,7 @@ def show_status(
     """Show which sites delivered a window and when, and what is known of the others.
 
     Exits with 1 if a site sent a witnessed checkpoint that conflicts with its mirror, and with 75 if a shard
-    is unreachable or a mirror is behind the witnesses.
+    is unreachable or refuses a site, or a mirror is behind the witnesses.
     """
     operator_config = load_config(config, OperatorConfig)
     today = convert_to_date(int(read_time_seconds(operator_config.clock_file)))
@@ -70,7 +70,11 @@ def show_status(
     arrivals = summarize_arrivals(sites)
     parts = [
         format_table(header, map(_format_row, sites)),
-        "\n".join(_describe_incomplete_site(site) for site in sites if site.state in _INCOMPLETE_STATES),
+        "\n".join(
+            _describe_incomplete_site(site)
+            for site in sites
+            if site.state in _INCOMPLETE_STATES or site.unavailable_reason
+        ),
         _describe_arrivals(arrivals) if arrivals else "",
         f"{window}: {summary}",
     ]
@@ -92,12 +96,8 @@ def show_status(
         raise VerificationError(
             "fork", f"--json holds the conflicting checkpoints of {', '.join(conflicting)}"
         )
-    if unreachable := sorted({site.shard for site in sites if site.state == "unknown"}):
-        raise UnavailableError(f"no reply from {', '.join(unreachable)} for each site that is unknown")
-    if counts["behind"]:
-        raise UnavailableError(
-            f"{counts['behind']} mirrors are behind the witnesses; their gates must deliver the rest"
-        )
+    if causes := _list_delay_causes(sites):
+        raise UnavailableError("; ".join(causes))
 
 
 @app.command("proposals", epilog=format_example("egressgate fleet proposals --config operator.toml"))
@@ -124,6 +124,20 @@ def warn_unchecked_sites(sites: list[str]) -> None:
         )
 
 
+def _list_delay_causes(sites: list[FleetSite]) -> list[str]:
+    causes, other_sites = [], [site for site in sites if not site.unavailable_reason]
+    if unreachable := sorted({site.shard for site in other_sites if site.state == "unknown"}):
+        causes.append(f"no reply from {', '.join(unreachable)} for each site that is unknown")
+    if unavailable := [site for site in sites if site.unavailable_reason]:
+        causes.append(
+            f"{len(unavailable)} mirrors are unavailable, such as that of {unavailable[0].site} on "
+            f"{unavailable[0].shard}: {unavailable[0].unavailable_reason}"
+        )
+    if behind_count := sum(site.state == "behind" for site in other_sites):
+        causes.append(f"{behind_count} mirrors are behind the witnesses; their gates must deliver the rest")
+    return causes
+
+
 def _format_row(site: FleetSite) -> tuple[object, ...]:
     times = map(_format_time, (site.arrival_time, site.last_delivery_time))
     return site.site, site.shard, site.state, f"{site.delivered_count}/{site.query_count}", *times
@@ -145,12 +159,14 @@ def _describe_incomplete_site(site: FleetSite) -> str:
         facts.append(
             f"its gate has logged {site.undelivered_count} entries that have not reached {site.shard}"
         )
-    elif site.is_checked:
+    if site.unavailable_reason:
+        facts.append(f"{site.shard} reports that {site.unavailable_reason}")
+    elif site.state != "behind":
         facts.append(
             "the witnesses hold nothing more, so check its releaser, its gate and their outbound path"
+            if site.is_checked
+            else "whether its gate has logged more is unknown"
         )
-    else:
-        facts.append("whether its gate has logged more is unknown")
     return f"{site.site} is {site.state}: {'; '.join(facts)}."
 
 

@@ -58,6 +58,15 @@ class Refusal(_Message, frozen=True, tag=6):
     reason: str
 
 
+class DiskUsage(_Message, frozen=True, tag=7):
+    free_bytes: int
+    log_size_bytes: int
+
+
+# Release 0.3.0 drops a frame that has an unknown message. It gives this offer an empty `Answer`, because no
+# origin contains a space.
+DISK_USAGE_REQUEST = Offer("disk usage/1", (), [])
+
 PeerRequest = Offer | Restart | ChangesRequest
-PeerReply = Answer | Changes | Done | Refusal
+PeerReply = Answer | Changes | Done | Refusal | DiskUsage
 Call = tuple[int, PeerRequest | PeerReply]  # A reply repeats the call ID of its request.

@@ -10,7 +10,15 @@ from typing import Any
 import msgspec
 
 from egressgate.errors import EgressGateError, UnavailableError
-from egressgate.shard.peer_messages import FRAME_VERSION, Call, PeerReply, PeerRequest, Refusal
+from egressgate.shard.peer_messages import (
+    FRAME_VERSION,
+    Answer,
+    Call,
+    DiskUsage,
+    PeerReply,
+    PeerRequest,
+    Refusal,
+)
 from egressgate.transport.interfaces import PeerNetwork
 
 # A frame ends before it exceeds this size. A single larger message has a frame of its own.
@@ -29,6 +37,7 @@ class Peer:
         self.member_id = member_id
         self.incarnation: int | None = None  # From its last `Restart`.
         self.restart_count = 0
+        self.disk_usage: DiskUsage | Answer | None = None  # Its last reply to `DISK_USAGE_REQUEST`.
         self._network = network
         self._call_id = first_call_id  # Random, so that a reply to an earlier process matches no call.
         self._replies: dict[int, asyncio.Future[PeerReply]] = {}

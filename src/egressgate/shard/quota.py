@@ -8,6 +8,8 @@ import logging
 from egressgate.api.shard import QUOTA_REFUSAL_PREFIX
 from egressgate.errors import UnavailableError
 from egressgate.ledger.chain import RosterChain
+from egressgate.shard.peer_messages import DiskUsage
+from egressgate.shard.quorum import Quorum
 from egressgate.shard.snapshot import Heads, Snapshot
 from egressgate.storage.interfaces import Disk
 
@@ -21,8 +23,9 @@ logger = logging.getLogger(__name__)
 
 
 class SiteQuota:
-    def __init__(self, disk: Disk, quota_mib: int) -> None:
+    def __init__(self, disk: Disk, quorum: Quorum, quota_mib: int) -> None:
         self._disk = disk
+        self._quorum = quorum
         self._quota_mib = quota_mib
         # By key: the heads at the last refusal, and its reason.
         self._refusals: dict[str, tuple[Heads, str]] = {}
@@ -32,7 +35,7 @@ class SiteQuota:
         factor = PENDING_ROSTER_FACTOR if len(chain.notes) > len((snapshot.chain or chain).notes) else 1
         reason, stored_bytes = self._describe_excess(snapshot, factor), snapshot.count_stored_bytes()
         if not reason and stored_bytes > factor * MAX_STORED_TO_FREE_RATIO * (
-            self._disk.get_free_bytes() - size_bytes
+            self._estimate_free_bytes() - size_bytes
         ):
             reason = (
                 f"the shard's disk has too little free space for a site that stores {stored_bytes:,} bytes; "
@@ -48,6 +51,34 @@ class SiteQuota:
         """Return why the leaves after `snapshot` are refused, if they are. They may include a withdrawal."""
         heads, reason = self._refusals.get(snapshot.key, (None, None))
         return reason if heads == snapshot.heads else self._describe_excess(snapshot)
+
+    def count_refused_sites(self) -> int:
+        """Count the sites whose mirror has not grown since this replica refused a delivery."""
+        store = self._quorum.store
+        return sum(heads == store.get_snapshot(key).heads for key, (heads, _) in self._refusals.items())
+
+    def measure_disk(self) -> DiskUsage:
+        self._quorum.log.require_loaded()
+        return DiskUsage(self._disk.get_free_bytes(), self._quorum.log.size_bytes)
+
+    def _estimate_free_bytes(self) -> int:
+        """Return the space that each member of a majority has, once it has copied this replica's log.
+
+        The majority has this replica, and the reachable peers with the most space. If every peer counted,
+        one full disk would stop the shard.
+        """
+        own_usage, estimates = self.measure_disk(), []
+        for peer in self._quorum.group.peers.values():
+            free_bytes = own_usage.free_bytes  # Release 0.3.0 reports none.
+            if isinstance(usage := peer.disk_usage, DiskUsage):
+                free_bytes = usage.free_bytes - max(0, own_usage.log_size_bytes - usage.log_size_bytes)
+            if usage is not None:
+                estimates.append((peer not in self._quorum.silent_peers, free_bytes))
+        if len(estimates) < (peer_count := self._quorum.group.majority - 1):
+            raise UnavailableError("no majority of the shard's replicas has reported its free space")
+        return min(
+            [own_usage.free_bytes, *(each for _, each in sorted(estimates, reverse=True)[:peer_count])]
+        )
 
     def _describe_excess(self, snapshot: Snapshot, factor: int = 1) -> str | None:
         if snapshot.count_stored_bytes() < factor * self._quota_mib * 2**20:

@@ -4,10 +4,11 @@ import asyncio
 import collections
 import contextlib
 import math
+from typing import Any
 
 from egressgate.errors import EgressGateError, UnavailableError
 from egressgate.node.waiting import ChangeSignal
-from egressgate.shard.peer_messages import Changes, ChangesRequest, Restart
+from egressgate.shard.peer_messages import DISK_USAGE_REQUEST, Changes, ChangesRequest, PeerRequest, Restart
 from egressgate.shard.peers import Peer
 from egressgate.shard.quorum import Quorum
 from egressgate.shard.snapshot import Heads
@@ -53,6 +54,7 @@ class Repairer:
             restart_count = self._peer.restart_count
             try:
                 await self._notify_peer()
+                self._peer.disk_usage = await self._call_peer(DISK_USAGE_REQUEST)
                 await self._list_differences()
             except UnavailableError:
                 delay_seconds = min(self._call_timeout_seconds / 2, URGENT_INTERVAL_SECONDS)
@@ -108,10 +110,10 @@ class Repairer:
                 self.differing_keys[key] = None
         self._unequal_heads = unequal
 
-    async def _call_peer(self, request: Restart | ChangesRequest) -> Changes:
+    async def _call_peer(self, request: PeerRequest) -> Any:
         try:
             async with asyncio.timeout(self._call_timeout_seconds):
-                reply: Changes = await self._peer.call(request)
+                reply = await self._peer.call(request)
         except TimeoutError:
             self._quorum.silent_peers.add(self._peer)
             raise UnavailableError(f"member {self._peer.member_id} did not reply") from None

@@ -10,7 +10,15 @@ from egressgate.node.environment import Environment
 from egressgate.node.waiting import ChangeSignal
 from egressgate.shard.exchange import Exchanger
 from egressgate.shard.migration import migrate_raft_storage
-from egressgate.shard.peer_messages import Changes, ChangesRequest, Done, Offer, PeerReply, PeerRequest
+from egressgate.shard.peer_messages import (
+    DISK_USAGE_REQUEST,
+    Changes,
+    ChangesRequest,
+    Done,
+    Offer,
+    PeerReply,
+    PeerRequest,
+)
 from egressgate.shard.peers import Peer, PeerGroup
 from egressgate.shard.quorum import Quorum
 from egressgate.shard.quota import DEFAULT_SITE_QUOTA_MIB, SiteQuota
@@ -56,7 +64,6 @@ class ShardReplica:
         )
         self.log: RecordLog = RecordLog(environment.disk, environment.random, self.store, self._handle_loss)
         self.environment = environment
-        self.quota = SiteQuota(environment.disk, settings.site_quota_mib or DEFAULT_SITE_QUOTA_MIB)
         self._group = PeerGroup(settings.member_id, settings.member_count, network, environment.random)
         self._changes = ChangeSignal()
         self._repairers: list[Repairer] = []
@@ -64,6 +71,9 @@ class ShardReplica:
         self._exchanger = Exchanger(self.store, self.log, lambda key: self.verification.is_verified(key))
         self._quorum = Quorum(
             self._group, self.store, self.log, self._exchanger, lambda: self.verification.incarnation
+        )
+        self.quota = SiteQuota(
+            environment.disk, self._quorum, settings.site_quota_mib or DEFAULT_SITE_QUOTA_MIB
         )
 
     async def run(self) -> None:
@@ -105,6 +115,7 @@ class ShardReplica:
             "shard_is_verified": self.log.is_loaded and self.verification.is_complete,
             "shard_reachable_peers": self._count_reachable_peers(),
             "shard_differing_sites": len({key for each in self._repairers for key in each.differing_keys}),
+            "shard_refused_sites": self.quota.count_refused_sites(),
             "shard_logs": totals.log_count,
             "shard_leaves_total": totals.leaf_count,
             "shard_conflicts_total": totals.conflict_count,
@@ -156,6 +167,8 @@ class ShardReplica:
 
     def _handle_request(self, peer: Peer, call_id: int, request: PeerRequest) -> PeerReply | None:
         self._quorum.silent_peers.discard(peer)
+        if request == DISK_USAGE_REQUEST:
+            return self.quota.measure_disk()
         if isinstance(request, Offer):
             return self._exchanger.answer_offer(peer, call_id, request)
         if isinstance(request, ChangesRequest):
