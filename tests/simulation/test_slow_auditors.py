@@ -9,13 +9,14 @@ from egressgate.transport.interfaces import Request, StaleConnectionError
 from tests.simulation.runtime.loop import get_loop_seconds
 from tests.simulation.system.clients import SiteClients
 from tests.simulation.system.deployment import Deployment
-from tests.simulation.test_system import simulate_deployment
+from tests.simulation.test_system import simulate_deployment, wait_until_ready
 
 
 @simulate_deployment
 async def test_polls_and_audits_wait_out_no_hung_peer(deployment: Deployment, clients: SiteClients) -> None:
     auditor = clients._auditor
-    await auditor.run_audit()
+    await wait_until_ready(deployment)  # Before the first checkpoint, no follower has a head to serve.
+    assert (await auditor.run_audit()).ok
     for host in (deployment.witness_hosts[0], clients.site.hosts[0]):
         host.process.pause()
     for _ in range(200):  # They span several cross-checks.
