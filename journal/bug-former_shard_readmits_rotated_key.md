@@ -6,7 +6,7 @@
 
 **Cause.** The replica next asked the former shard, and replaced the chain that it knew with that shard's, which ends at the move.
 
-**Fix.** A former shard's answer is ignored if the known chain extends it. The present shard's answer still replaces the known chain, because the site may have been restored.
+**Fix.** A former shard's answer is ignored if the known chain extends it. So is that of a [restored shard](bug-restored_shard_readmits_rotated_key.md).
 
 **Test.** `test_model_log_finds_a_rotation_on_the_shard_that_a_site_moved_to`.
 

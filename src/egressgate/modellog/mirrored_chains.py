@@ -49,9 +49,8 @@ class MirroredChains:
         while mirrors := [mirror for mirror in mirrors if mirror not in asked_mirrors]:
             asked_mirrors.add(mirrors[-1])
             if (chain := await self._fetch_chain(mirrors[-1], presented)) is not None:
-                known = self._chains.get(origin, chain)
-                if mirrors[-1] != known.enrolment.mirror and chain.notes[-1] in known.notes[:-1]:
-                    return  # A former shard lacks the rosters after the move.
+                if chain.notes[-1] in self._chains.get(origin, chain).notes[:-1]:
+                    return  # A former or restored shard lacks the later rosters.
                 chains.append(chain)
                 self._chains[origin] = max(chains, key=_count_links)
                 mirrors = self._chains[origin].list_mirrors()[-1:]

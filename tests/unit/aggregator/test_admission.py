@@ -311,6 +311,23 @@ async def test_model_log_refuses_a_rotated_key_before_the_next_merge(vendor: Sim
     assert await vendor.read_lineage(site, site.replica_keys[0], old_notes) == []  # That key is still valid.
 
 
+@simulate_vendor()
+async def test_model_log_keeps_a_rotation_that_a_restored_shard_lacks(vendor: SimulatedVendor) -> None:
+    site, hosts = vendor.sites[0], vendor.shards[0]
+    await vendor.deliver_log(site)
+    old_notes, backups = site.ledger.roster_notes, [host.drive.take_backup() for host in hosts]
+    site.append_roster(auditor_keys=(derive_key("replacement").verifier.encode(),))
+    site.append_handover()
+    await vendor.deliver_log(site)
+    with pytest.raises(AuthorizationError):
+        await vendor.read_lineage(site, site.auditor_key, old_notes)
+    for host, backup in zip(hosts, backups, strict=True):
+        host.restore_backup(backup)
+    await vendor.start_hosts(hosts)
+    with pytest.raises(AuthorizationError):
+        await vendor.read_lineage(site, site.auditor_key, old_notes)
+
+
 @simulate_vendor(shard_count=2)
 async def test_model_log_finds_a_rotation_on_the_shard_that_a_site_moved_to(vendor: SimulatedVendor) -> None:
     site = vendor.sites[0]
