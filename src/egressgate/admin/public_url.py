@@ -10,7 +10,10 @@ from egressgate.aggregator.registry import load_enrolments
 from egressgate.errors import InputError, RefusedError
 from egressgate.owner.files import hold_lock
 from egressgate.provision.layout import NodeLayout, VendorLayout
+from egressgate.provision.organisation import Organisation
 from egressgate.provision.vendor import load_vendor_record, write_vendor_record
+from egressgate.transport import certificates
+from egressgate.transport.interfaces import PeerIdentity
 
 
 def set_public_url(config_file: Path, public_url: str | None) -> VendorLayout:
@@ -49,6 +52,28 @@ def write_vendor_layout(config_file: Path, layout: VendorLayout, editor: ConfigE
     changed_files = editor.write_changes()
     write_vendor_record(config_file.parent, replace(record, layout=layout, witness_groups=witness_groups))
     return changed_files
+
+
+def find_unchanged_model_log_urls(directory: Path) -> tuple[str, ...] | None:
+    """Return the model log's direct URLs, if the vendor's `directory` shows that no site has had others.
+
+    A move that leaves a site with the old address adds host names to the replica's certificate. Only a
+    replacement, which raises the serial, or another authority issues one without them.
+    """
+    try:
+        layout = load_vendor_record(directory).layout
+        organisation = Organisation(directory, layout)
+        for node in layout.list_replicas():
+            path = organisation.get_tls_config(node.directory_name).certificate_file
+            if not (
+                certificates.read_host_names(path) == [node.address.host]
+                and certificates.read_identity(path) == PeerIdentity(node.role, node.name)
+                and certificates.is_issued_by(organisation.authority, path)
+            ):
+                return None
+    except (InputError, OSError):  # An operator's machine need not hold these files.
+        return None
+    return tuple(address.url for address in layout.model_log)
 
 
 def list_direct_sites(config: OperatorConfig, node: NodeLayout) -> list[str]:

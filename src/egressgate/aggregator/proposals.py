@@ -137,7 +137,10 @@ async def _raise_serials(
 
 
 async def fetch_acceptances(
-    session: Session, shards: Sequence[Mirror], today: datetime.date
+    session: Session,
+    shards: Sequence[Mirror],
+    today: datetime.date,
+    unchanged_model_log_urls: tuple[str, ...] | None = None,
 ) -> list[SiteAcceptance]:
     """Compare each site's mirrored log with the plan proposal and with its service proposal."""
     enrolments = (await locate_sites(session)).enrolments
@@ -158,14 +161,18 @@ async def fetch_acceptances(
         elif plan_proposal is None:
             plan = "not-proposed"
         if (slot := slots.get(status.site)) is not None:
-            services = judge_services(service_proposals.get(slot), chains.get(slot))
+            services = judge_services(service_proposals.get(slot), chains.get(slot), unchanged_model_log_urls)
             acceptances.append(
                 SiteAcceptance(site=status.site, shard=status.shard, plan=plan, services=services)
             )
     return acceptances
 
 
-def judge_services(record: ArchivedServiceProposal | None, chain: RosterChain | None) -> AcceptanceState:
+def judge_services(
+    record: ArchivedServiceProposal | None,
+    chain: RosterChain | None,
+    unchanged_model_log_urls: tuple[str, ...] | None = None,
+) -> AcceptanceState:
     if record is None:
         return "not-proposed"
     if chain is None:
@@ -173,7 +180,9 @@ def judge_services(record: ArchivedServiceProposal | None, chain: RosterChain | 
     with contextlib.suppress(VerificationError):  # The owner has since added witnesses of the vendor.
         if not describe_roster_changes(proposal := record.parse_proposal(), chain):
             is_known = record.changes_roster or record.site_has_model_log_urls or _uses_public_url(proposal)
-            return "accepted" if is_known else "unknown"
+            return (
+                "accepted" if is_known or proposal.model_log_urls == unchanged_model_log_urls else "unknown"
+            )
     return "pending"
 
 

@@ -7,6 +7,7 @@ from typing import Annotated
 
 import typer
 
+from egressgate.admin.public_url import find_unchanged_model_log_urls
 from egressgate.aggregator.config import OperatorConfig
 from egressgate.aggregator.fleet import ArrivalSummary, FleetSite, fetch_fleet_status, summarize_arrivals
 from egressgate.aggregator.inventory import locate_sites
@@ -109,8 +110,11 @@ def show_proposals(
     """Show which sites have accepted `plan propose` and `vendor propose`, according to their logs."""
     operator_config = load_config(config, OperatorConfig)
     today = convert_to_date(int(read_time_seconds(operator_config.clock_file)))
+    unchanged_urls = find_unchanged_model_log_urls(config.parent)
     sites = run_operation(
-        config, lambda session: fetch_acceptances(session, operator_config.shards, today), timeout_seconds
+        config,
+        lambda session: fetch_acceptances(session, operator_config.shards, today, unchanged_urls),
+        timeout_seconds,
     )
     rows = [(site.site, site.shard, site.plan, site.services) for site in sites]
     print_result({"sites": sites}, format_table(("SITE", "SHARD", "PLAN", "SERVICES"), rows), is_json)

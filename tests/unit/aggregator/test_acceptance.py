@@ -1,16 +1,26 @@
 """The state of a service proposal that has no record in the registry, like any that 0.3.0 published."""
 
+import shutil
+from pathlib import Path
+
 import pytest
 from msgspec.structs import replace
 
+from egressgate.admin.moves import move_node
+from egressgate.admin.public_url import find_unchanged_model_log_urls
 from egressgate.aggregator.proposal_archive import ArchivedServiceProposal
 from egressgate.aggregator.proposals import judge_services
 from egressgate.ledger.chain import verify_chain
 from egressgate.ledger.service_proposal import ServiceProposal
+from egressgate.provision.layout import Address
+from egressgate.provision.organisation import Organisation
+from egressgate.provision.site import initialize_site
+from egressgate.provision.vendor import enrol_sites, initialize_vendor
 from tests.support.site_log import VENDOR_KEY, SiteLogBuilder
+from tests.unit.provision.test_enrolment import SITE, VENDOR
 
 DIRECT_URL_FAILURE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="0.3.0 did not record whether the model log has moved"
+    strict=True, raises=AssertionError, reason="0.3.0 did not record when a model log replica moved"
 )
 
 
@@ -36,3 +46,24 @@ def test_accepted_move_without_a_record(shard_url: str, model_log_url: str, expe
     record = ArchivedServiceProposal(note=proposal.sign_note(VENDOR_KEY))
     moved_chain = verify_chain((*chain.notes, site.sign_roster(enrolment=proposal.enrolment)))
     assert [judge_services(record, each) for each in (chain, moved_chain)] == ["pending", expected_state]
+    assert judge_services(record, moved_chain, proposal.model_log_urls) == "accepted"
+
+
+@pytest.mark.parametrize("change", ["move", "replacement", "other-authority", "removal"])
+def test_only_original_certificates_show_that_the_model_log_never_moved(tmp_path: Path, change: str) -> None:
+    config = initialize_vendor(directory := tmp_path / "vendor", VENDOR)
+    enrol_sites(config_file := directory / "operator.toml", [initialize_site(tmp_path / "site", SITE)])
+    assert find_unchanged_model_log_urls(directory) == config.model_log_urls
+    node = VENDOR.list_replicas()[2]
+    if change == "move":
+        move_node(config_file, node.name, Address(node.address.host, 7500), None, allows_direct_sites=True)
+    elif change == "replacement":
+        Organisation(directory, VENDOR).issue_node_certificate(node, serial=1)
+    elif change == "other-authority":
+        initialize_vendor(tmp_path / "other", VENDOR)
+        shutil.copytree(
+            tmp_path / "other" / node.directory_name, directory / node.directory_name, dirs_exist_ok=True
+        )
+    else:
+        shutil.rmtree(directory / node.directory_name)
+    assert find_unchanged_model_log_urls(directory) is None
