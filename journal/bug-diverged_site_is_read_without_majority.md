@@ -15,6 +15,8 @@ and `fleet status` shows `unknown`.
 `/v1/mirrored-logs` and `/v1/window-status` keep their replies, so the script, which calls those two, still exits with 1. Operators of 0.3.0 reject a field or
 state that marks the site. A 503 would let one site block their merges, even if it were sent only for a request that names no other site:
 they poll the sites that are behind by themselves, and defer the whole shard if that fails.
+That 503 was built and run with two sites and an operator of 0.3.0. Its merge exited with 75, and its `fleet status` showed both sites as `unknown`, without the conflict.
+With the omission, it merged the other site, deferred this one, and reported the conflict with exit code 1. So the attempt was dropped.
 
 **Test.** `test_status_shows_no_unconfirmed_branch_and_hides_no_other_site`, `test_operator_names_a_diverged_site_and_reads_the_others`.
 

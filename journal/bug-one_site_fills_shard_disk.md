@@ -12,6 +12,7 @@ could never finish catching up. An allowance for each day was rejected, because 
 
 A refused delivery may hold a withdrawal, so the shard names the site in `/v1/site-logs`, and merges defer it. A replica forgets a refusal for lack of space when it restarts,
 until the gate's next retry. Only the vendor's witnesses cover that interval, as after any outage of a shard, and `policy withdraw` has exited with 75.
+On real processes, with only the site's own witnesses, that command exited with 75 on each of three runs. With the gate then down and the shard restarted, a merge used the releases, and warned that the site was unchecked.
 
 **Test.** `test_valid_log_of_one_site_leaves_disk_space_for_another`, whose simulated disks now report their capacity, and `tests/unit/shard/test_quota.py`.
 
@@ -21,5 +22,5 @@ On real processes with disks of 16 MiB, a site was refused at 13.8 MiB, and the 
 Several sites together can still take most of a disk that is smaller than their quotas. A derived row has one more field, which 0.3.0 ignores.
 
 **Review.** An independent tester (a model) agreed that the changed test is as strict as before. Its disks grew from 64 to 128 KiB. It passes at both sizes,
-and fails at both without the quota. Only the larger size also fails without the ratio to the free space. [Unequal disks](bug-one_site_fills_smaller_disks.md) remain open.
+and fails at both without the quota. Only the larger size also fails without the ratio to the free space. [Unequal disks](bug-one_site_fills_smaller_disks.md) needed another fix.
 Four sites left 0.2 MiB of three disks of 16 MiB: every replica kept running, a fifth site was refused, and the merge exited with 75.

@@ -1,14 +1,19 @@
-# One site can fill the smaller disks of its shard (open)
+# One site could fill the smaller disks of its shard
 
 **Found by.** An independent tester (a model).
 
-**How it showed.** With disks of 4, 4 and 256 MiB, one site's releases stopped two replicas, and another site's release stayed `logged`. Three disks of 4 MiB pass.
+**How it showed.** With disks of 4, 4 and 256 MiB, one site's releases stopped two replicas, and another site's release stayed `logged`.
 
-**Cause.** Only the replica that takes a delivery checks its free space. The gate tries each one, and the others copy what the largest disk accepts.
+**Cause.** Only the replica that took a delivery checked its free space. The gate tries each one, and the others copy what the largest disk accepts.
 
-**Fix.** None, and none was built. A replica that declined to copy would never catch up, so the replicas would have to exchange their free space, in a message that 0.3.0 rejects.
-A `site_quota_mib` below half of the smallest disk prevents it.
+**Fix.** Each repair pass asks the peer for its free space and log size. A replica applies the bound to the best reachable majority that includes itself, less what each peer has yet to copy.
+It stores no delivery until a majority has reported. Copying is unchanged, so nothing stored is refused or hidden.
+The request is an offer for a key that no log can have. 0.3.0 answers it harmlessly, and such a peer is taken to have the asker's space.
 
-**Test.** `test_one_site_cannot_fill_the_smaller_disks_of_a_shard` in `tests/unit/shard/test_quota.py` is expected to fail.
+**Not covered.** A disk that is smaller than a majority's still fills, and its replica stops while the shard continues. Counting every peer would let one full disk stop all deliveries.
+Space that another program takes shows only in the next report, usually within a second.
 
-**Cost.** None.
+**Test.** `test_one_site_cannot_fill_the_smaller_disks_of_a_shard`, and the three after it. As an expected failure, it shrank running replicas' disks and filled them before the next report, which still fails.
+It now restarts the replicas first, as the script does, and also requires the refusal's reason and the other site's delivery.
+
+**Cost.** One more small call to each peer per second. A delivery between a replica's start and its first report gets 503. Speed: not measured.
