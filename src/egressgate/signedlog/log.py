@@ -314,11 +314,14 @@ class SignedLog(Generic[State]):
         """Append the next link of the roster chain, unless it is logged already, and await its handover."""
         await self.confirm_leadership()
         roster = parse_statement(roster_note, Roster).body
+        if roster.epoch == len(self.store.state.roster_notes) + 1 and not self.is_checked:
+            await self._commit_lost_link(roster_note)
         state = self.store.state
         if roster_note not in state.roster_notes:
             if roster.epoch != len(state.roster_notes):
                 raise ConflictError(
                     f"the next roster has epoch {len(state.roster_notes)}, not {roster.epoch}"
+                    + f"; {describe_recovery(state.chain)} first" * (roster.epoch > len(state.roster_notes))
                 )
             if roster.epoch >= MAX_SHORT_EPOCH_COUNT and not allows_long_chain:
                 raise RefusedError(
@@ -353,6 +356,19 @@ class SignedLog(Generic[State]):
             )
         if len(self.store.state.roster_notes) <= MAX_SHORT_EPOCH_COUNT < len(roster_notes):
             await self.features.require_feature(LONG_CHAIN_FEATURE)
+
+    async def _commit_lost_link(self, next_note: str) -> None:
+        """Append the link that a recovery could not, if only `next_note` can restore the witness quorum."""
+        notes = self.refiller.archived_notes
+        if notes[:-1] != self.store.state.roster_notes:
+            return
+        with refuse_invalid_entry():
+            lost, roster = verify_chain((*notes, next_note)).rosters[-2:]
+        if roster.last_witnessed is not None or changes_only_witness_urls(lost, roster):
+            await self.refiller.inspect_mirror(verify_chain(notes))  # The lost link may name another shard.
+            async with self._append_lock:
+                if notes[-1] not in self.store.state.roster_notes:  # A duplicate may have had the lock.
+                    await self._commit_without_witnesses(notes[-1], lost.last_witnessed)
 
     async def _commit_for_handover(self, chain: RosterChain) -> None:
         """Append the last roster of `chain`, unless its own keys or URLs would prevent its handover."""

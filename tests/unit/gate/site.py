@@ -71,7 +71,7 @@ class SimulatedSite:
         self.sent_paths: list[str] = []
         self.world.network.request_observers.append(self._observe_request)
 
-    def create_witness(self, key) -> Host:
+    def create_witness(self, key, host_name: str | None = None) -> Host:
         config = WitnessConfig(
             name=key.verifier.name,
             listen="127.0.0.1:1",
@@ -84,7 +84,7 @@ class SimulatedSite:
         )
         return Host(
             self.world,
-            f"{config.name}.example",
+            f"{host_name or config.name}.example",
             lambda environment, _: WitnessService(config, key, environment),
         )
 

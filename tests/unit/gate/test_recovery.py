@@ -10,7 +10,7 @@ from egressgate.api import gate
 from egressgate.api.log import CHANGE_ROSTER, Bootstrap, Empty, RosterChange
 from egressgate.api.withdrawals import LIST_WITHDRAWALS
 from egressgate.api.witness import ADD_ROSTER, REPORT_LOG, AddRoster, LogReport
-from egressgate.errors import RefusedError, UnavailableError
+from egressgate.errors import ConflictError, RefusedError, UnavailableError
 from egressgate.ledger.chain import verify_chain
 from egressgate.ledger.commands import Command, SetBudget, Withdraw
 from egressgate.ledger.roster import Replica, Witness
@@ -439,3 +439,26 @@ async def test_roster_whose_witness_quorum_is_unreachable_is_not_logged(site):
     with pytest.raises(UnavailableError):
         await site.call_gate("owner", CHANGE_ROSTER, change, timeout_seconds=10)
     assert (await site.fetch_ledger()).roster_notes == notes
+
+
+@simulate_site()
+async def test_new_witness_url_follows_a_roster_that_a_restore_has_lost(site):
+    *_, last = witnesses = site.keys.ledger.chain.roster.witnesses
+    site.witnesses[0].kill_process()
+    site.witnesses[-1].kill_process()
+    await site.restore_gates([host.drive.take_backup() for host in site.gates], is_halt_expected=False)
+    notes = (*site.keys.ledger.roster_notes, site.keys.sign_roster())
+    request = gate.ChainRecoveryRequest(roster_notes=notes)
+    with pytest.raises(UnavailableError):
+        await site.call_gate("owner", gate.RECOVER_FROM_CHAIN, request, timeout_seconds=10)
+
+    def sign_change(**changes) -> RosterChange:
+        roster = build_next_roster(verify_chain(notes), **changes)
+        return RosterChange(roster=roster.sign_note(site.keys.owner_key))
+
+    with pytest.raises(ConflictError):  # Any other change waits for the recovery.
+        await site.call_gate("owner", CHANGE_ROSTER, sign_change(witness_threshold=4))
+    (host := site.create_witness(site.keys.witness_keys[-1], "moved")).start_process()
+    change = sign_change(witnesses=(*witnesses[:-1], replace(last, url=host.url)))
+    assert (await site.call_gate("owner", CHANGE_ROSTER, change)).roster_notes == (*notes, change.roster)
+    assert list_statuses(await site.release_window()) == ["delivered"] * 2
