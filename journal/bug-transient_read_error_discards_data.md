@@ -14,6 +14,7 @@ not "no copy". A repair fetches all entries of the page before it writes. Files 
 
 **Test.** `test_page_that_is_briefly_unreadable_on_every_member_loses_nothing`, `test_one_write_repairs_all_records_of_an_unreadable_page` and
 `test_witness_keeps_all_readable_records_after_a_read_error`. All inject the errors; no failing device was tried.
+An independent tester (a model) agreed that the changes to `tests/simulation/runtime/disk.py` and `tests/unit/node/test_disk.py` are as strict as before.
 
 **Cost.** As in 0.3.0, a lasting read error stops its node if it is in a witness's state, the identity file, an entry that no peer has, or the last page of a
 shard's log. The node cannot tell it from an error that ends a moment later, so the operator decides to empty the directory.

@@ -3,6 +3,7 @@
 import asyncio
 import dataclasses
 import functools
+import itertools
 from collections.abc import Callable
 
 import pytest
@@ -13,6 +14,7 @@ from egressgate.errors import UnavailableError, VerificationError
 from egressgate.ledger.commands import Withdraw
 from egressgate.shard import exchange, store
 from egressgate.shard.peer_messages import ChangesRequest, Restart
+from egressgate.shard.record_log import ENTRY_FILE_NAME
 from tests.simulation.outcome import ViolationError
 from tests.simulation.runtime.disk import EMPTY_BACKUP
 from tests.simulation.runtime.loop import get_loop_seconds, run_simulation, wait_until
@@ -244,6 +246,42 @@ def test_saved_ledger_is_loaded_with_its_plan_and_without_a_rebuild(
 
     if has_whole_plan:
         monkeypatch.setattr(store, "_remove_plan", lambda mirror: mirror)
+    run_simulation(run_scenario())
+
+
+@pytest.mark.parametrize("is_restarted", [True, False])
+def test_records_that_are_briefly_unreadable_on_every_member_are_served_again(is_restarted: bool) -> None:
+    async def run_scenario() -> None:
+        shard, branch = SimulatedShard(0, 3), build_branches(0)[0]
+        await shard.start_hosts()
+        for start, end in itertools.pairwise([0, *branch.sizes]):
+            head = await shard.deliver_range(0, branch, start, end)
+        for host in shard.hosts:
+            host.drive.files[ENTRY_FILE_NAME].unreadable_offsets.add(0)
+        await asyncio.sleep(60)
+        assert all(shard.get_replica(member_id).store.totals.damaged_indexes for member_id in range(3))
+        for host in shard.hosts:
+            host.drive.files[ENTRY_FILE_NAME].unreadable_offsets.clear()
+            if is_restarted:
+                host.start_process()
+        await asyncio.sleep(2 if is_restarted else 60)
+        assert await shard.read_head(0, branch) == head
+
+    run_simulation(run_scenario())
+
+
+def test_member_starts_after_a_failed_write_left_an_unreadable_tail() -> None:
+    async def run_scenario() -> None:
+        shard = SimulatedShard(0, 3)
+        await shard.start_hosts()
+        await asyncio.sleep(1)
+        stored = shard.hosts[0].drive.files[ENTRY_FILE_NAME]
+        stored.write(0, b"unacknowledged")
+        stored.unreadable_offsets.add(0)
+        shard.hosts[0].start_process()
+        await asyncio.sleep(1)
+        assert not stored.content and shard.get_replica(0).is_ready()
+
     run_simulation(run_scenario())
 
 

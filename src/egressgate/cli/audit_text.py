@@ -91,10 +91,10 @@ def format_budget(report: AuditReport) -> str:
         (
             (
                 f"{period.start} to {period.last_date}",
-                format_epsilon(period.epsilon),
+                "at least " * period.is_lower_bound + format_epsilon(period.epsilon),
                 f"{period.delta:g}",
                 _describe_cap_use(period),
-                format_epsilon(period.epsilon_spent),
+                "at least " * period.is_lower_bound + format_epsilon(period.epsilon_spent),
                 period.release_count,
                 format_size(period.payload_size_bytes),
             )

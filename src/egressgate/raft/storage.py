@@ -45,8 +45,8 @@ class RaftStorage:
     async def open_storage(self) -> None:
         """Make whatever a crash left durable, then decide whether this replica is verified."""
         await self._files[0].sync()
-        await self.log.open_log()
         marker = self._read_marker()
+        await self.log.open_log(marker.log_index if marker else None)
         is_vote_intact = self.votes.is_intact()
         if marker is not None and is_vote_intact and self._contains_marker(marker):
             self.exposed_index = marker.exposed_index

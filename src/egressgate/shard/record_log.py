@@ -29,6 +29,8 @@ MAX_UNSAVED_SIZE_BYTES = 16 << 20
 SAVE_DELAY_SECONDS = 3.0
 MAX_UNSYNCED_SIZE_BYTES = 64 << 20
 SCRUB_INTERVAL_SECONDS = 10.0
+# A read error can be transient, and no peer may have had the record either.
+_INTACT_RECORD_DETAIL = "a record that was skipped as damaged is intact"
 _MARKER = struct.Struct(">BQ32s")
 
 logger = logging.getLogger(__name__)
@@ -68,7 +70,8 @@ class RecordLog:
         """Return whether the marker proves that the log holds all that this replica has acknowledged."""
         self._files = [self._disk.open_file(name) for name in (ENTRY_FILE_NAME, INDEX_FILE_NAME)]
         self._file = LogFile(*self._files)
-        await self._file.open_log()
+        marker = self._read_marker()
+        await self._file.open_log(marker[0] if marker else None)
         self._window = LogWindow(self._file)
         self._has_marker = self._contains_marker()
         if not self._has_marker:
@@ -136,12 +139,18 @@ class RecordLog:
         if self._has_marker:
             self._disk.write_marker(encode_marker(self._file.last.log_index, self._file.last.digest))
 
-    def _contains_marker(self) -> bool:
+    def _read_marker(self) -> tuple[int, bytes] | None:
         try:
             marker = unseal(self._disk.read_marker() or b"")
-            if marker[0] != MARKER_VERSION:
-                raise UpgradeNeededError(f"the marker has version {marker[0]}, expected {MARKER_VERSION}")
-            return self._window.contains_prefix(*_MARKER.unpack(marker)[1:])
+        except CorruptStateError:
+            return None
+        if marker[0] != MARKER_VERSION:
+            raise UpgradeNeededError(f"the marker has version {marker[0]}, expected {MARKER_VERSION}")
+        return _MARKER.unpack(marker)[1:]
+
+    def _contains_marker(self) -> bool:
+        try:
+            return (marker := self._read_marker()) is not None and self._window.contains_prefix(*marker)
         except CorruptStateError:
             return False
 
@@ -158,6 +167,8 @@ class RecordLog:
                 self.derived.discard_state(None if isinstance(cause, DamagedEntryError) else cause)
             try:
                 self.derived.open_state(self._window)
+                if any(map(self._is_record_intact, self._store.totals.damaged_indexes)):
+                    raise CorruptStateError(_INTACT_RECORD_DETAIL)
                 while self.derived.applied_index < self._window.last.log_index:
                     self._replay_batch(self.derived.applied_index + 1)
                     if self.derived.is_save_due and self.derived.applied_index <= self.synced_index:
@@ -168,6 +179,12 @@ class RecordLog:
             else:
                 self.is_loaded = self._is_save_due = True
                 self.changes.notify_waiters()
+
+    def _is_record_intact(self, index: int) -> bool:
+        try:
+            return self._file.is_entry_intact(index)
+        except (OSError, DamagedEntryError):
+            return False
 
     def _replay_batch(self, first_index: int) -> None:
         """Replay up to the next damaged record, or skip that one. Its leaves then come back from a peer."""
@@ -227,7 +244,10 @@ class RecordLog:
             index = index if index <= self.synced_index else 1
             try:
                 if index <= self.synced_index:
-                    index += len(self._file.read_entries(index, self.synced_index))
+                    end_index = index + len(self._file.read_entries(index, self.synced_index))
+                    if any(index <= each < end_index for each in self._store.totals.damaged_indexes):
+                        self.schedule_rebuild(_INTACT_RECORD_DETAIL)
+                    index = end_index
             except DamagedEntryError as error:
                 if error.index not in self._store.totals.damaged_indexes:
                     self._schedule_reload(error)

@@ -2,7 +2,7 @@
 
 The file is text. Its first line is `egressgate-send-journal/v1 <journal ID> <CRC-32>`. Each later line is a
 CRC-32 in hexadecimal, a space, and a JSON `SendRecord`. A damaged line is skipped, which leaves a gap in the
-sequence.
+sequence. An auditor reads each line once, so an unreadable page is an error, unless the start has skipped it.
 
 Rechecks and retries repeat the same bytes. So a record may cover several requests, and states the maximum
 before the first of them is sent. The journal never understates what has left.
@@ -45,12 +45,8 @@ class SendJournal:
         if self._file.get_size_bytes() == 0:
             text = b"egressgate-send-journal/v1 %s" % random_source.randbytes(16).hex().encode()
             self._file.append(b"%s %08x\n" % (text, zlib.crc32(text)))
-        header = _HEADER_PATTERN.match(self._file.read_with_zero_fill(0, _EDGE_SIZE_BYTES))
-        if header and zlib.crc32(header[1]) != int(header[4], 16):
-            header = None
-        if header and header[2] != b"1":
-            raise UpgradeNeededError(f"upgrade needed: the send journal has format {header[2].decode()}")
-        self._journal_id = header[3].decode() if header else "damaged"
+        self._journal_id = _parse_journal_id(self._file.read_with_zero_fill(0, mmap.PAGESIZE))
+        self._skipped_offset = 0  # An unreadable page before it is served as a gap.
         self.next_sequence = self._resume_writing()
         self._open_records: dict[tuple[str, bytes, int | None], _OpenRecord] = {}  # Oldest first.
         self._last_roster_note: str | None = None
@@ -67,8 +63,10 @@ class SendJournal:
             tail = self._file.read(offset, _EDGE_SIZE_BYTES)
         except OSError:
             # The unreadable records stay in the file. Their numbers are skipped, so audits report a gap.
-            tail, skipped_count = self._file.read_with_zero_fill(offset, _EDGE_SIZE_BYTES), size_bytes
-            self._file.truncate(size_bytes + -size_bytes % mmap.PAGESIZE)
+            tail, self._skipped_offset = self._file.read_with_zero_fill(offset, _EDGE_SIZE_BYTES), size_bytes
+            if not _parse_lines(tail.removesuffix(b"\n").rpartition(b"\n")[2]):
+                skipped_count = size_bytes
+                self._file.truncate(size_bytes + -size_bytes % mmap.PAGESIZE)
         if skipped_count or not tail.endswith(b"\n"):
             self._file.append(b"\n")
         records = _parse_lines(tail)
@@ -134,13 +132,18 @@ class SendJournal:
 
     def read_page(self, offset: int) -> JournalReply:
         offset = min(offset, self._file.get_size_bytes())
-        data = self._file.read_with_zero_fill(offset, PAGE_SIZE_BYTES)
+        read = self._file.read_with_zero_fill if offset < self._skipped_offset else self._file.read
+        try:
+            journal_id = self._journal_id or _parse_journal_id(self._file.read(0, mmap.PAGESIZE)) or "damaged"
+            data = read(offset, PAGE_SIZE_BYTES)
+        except OSError as error:
+            raise UnavailableError(f"the disk cannot read {JOURNAL_FILE_NAME}: {error.strerror}") from error
         if data and self._splits_record(offset, data):
             # The journal has shrunk, and has grown beyond `offset` again.
-            return JournalReply(journal_id=self._journal_id, records=[], next_offset=0)
+            return JournalReply(journal_id=journal_id, records=[], next_offset=0)
         size_bytes = data.rfind(b"\n") + 1 or len(data)
         return JournalReply(
-            journal_id=self._journal_id,
+            journal_id=journal_id,
             records=_parse_lines(data[:size_bytes]),
             next_offset=offset + size_bytes,
         )
@@ -150,6 +153,15 @@ class SendJournal:
         start = max(0, offset - _EDGE_SIZE_BYTES)
         prefix = self._file.read_with_zero_fill(start, offset - start).rpartition(b"\n")[2]
         return bool(prefix and _parse_lines(prefix + data.partition(b"\n")[0]))
+
+
+def _parse_journal_id(data: bytes) -> str | None:
+    header = _HEADER_PATTERN.match(data)
+    if header is None or zlib.crc32(header[1]) != int(header[4], 16):
+        return None
+    if header[2] != b"1":
+        raise UpgradeNeededError(f"upgrade needed: the send journal has format {header[2].decode()}")
+    return header[3].decode()
 
 
 def _parse_lines(data: bytes) -> list[SendRecord]:

@@ -5,6 +5,7 @@ slot is damaged, and is repaired in place from a peer; one past the last slot is
 A slot also holds a second copy of the entry's identity, so a repair knows exactly which bytes it needs.
 
 An entry that the disk cannot read is repaired too, but never removed: the read error may be transient.
+The exception is a tail that is known to be unacknowledged, which a failed write can leave unreadable.
 """
 
 import mmap
@@ -89,13 +90,16 @@ class LogFile:
     def size_bytes(self) -> int:
         return self._last_slot.end_offset
 
-    async def open_log(self) -> None:
-        """Find the end of the log. The work depends on the unindexed tail, not on the size of the log."""
+    async def open_log(self, acknowledged_index: int | None = None) -> None:
+        """Find the end of the log. The work depends on the unindexed tail, not on the size of the log.
+
+        The replica has acknowledged no entry after `acknowledged_index`. None if that is unknown.
+        """
         # After a process crash, written entries may still be only in the page cache.
         await self._entry_file.sync()
         self._set_last_slot(self._find_last_intact_slot())
         self._index_file.truncate(self.last.log_index * SLOT_SIZE_BYTES)
-        while (slot := self._scan_successor(self._last_slot)) is not None:
+        while (slot := self._scan_tail(acknowledged_index)) is not None:
             self._index_file.append(slot.encode())
             self._set_last_slot(slot)
         await self.truncate_after(self.last.log_index)
@@ -217,6 +221,14 @@ class LogFile:
     def _scan_successor(self, slot: Slot) -> Slot | None:
         entry = self._scan_entry(slot.end_offset)
         return slot.create_successor(entry) if entry and entry.is_successor_of(slot.position) else None
+
+    def _scan_tail(self, acknowledged_index: int | None) -> Slot | None:
+        try:
+            return self._scan_successor(self._last_slot)
+        except OSError:
+            if acknowledged_index is None or self.last.log_index < acknowledged_index:
+                raise
+            return None
 
     def _read_stored_slot(self, index: int) -> Slot | None:
         if index == 0:

@@ -102,6 +102,9 @@ class FakeFile:
 
     def truncate(self, size_bytes: int) -> None:
         self._write(size_bytes, None)
+        self._stored.unreadable_offsets = {
+            each for each in self._stored.unreadable_offsets if each < size_bytes
+        }
 
     async def sync(self) -> None:
         drive, stored = self._disk.drive, self._stored

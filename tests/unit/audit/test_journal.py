@@ -10,8 +10,9 @@ from egressgate.api.shard import MirrorRequest
 from egressgate.api.witness import AddRoster, LogQuery
 from egressgate.audit.store import AuditStore
 from egressgate.errors import UnavailableError
-from egressgate.ledger.roster import Witness
+from egressgate.ledger.roster import Mirror, Witness
 from egressgate.tlog.keys import KeyType
+from tests.support import site_log
 from tests.support.audit_site import GATE_URLS, SHARD_URL, WITNESS_URLS, list_checks
 from tests.support.site_log import derive_key
 
@@ -184,6 +185,20 @@ def test_never_sent_is_not_claimed_without_the_shard(site):
     site.log_night()
     site.stopped_urls = {SHARD_URL}
     assert site.run_audit().releases[-1].delivery == "no-receipt"
+
+
+@pytest.fixture
+def second_shard_url(monkeypatch):
+    url = "https://shard-0-1.example"
+    monkeypatch.setattr(site_log, "Mirror", lambda name, key, urls: Mirror(name, key, (*urls, url)))
+    return url
+
+
+def test_never_sent_is_not_claimed_without_every_shard_replica(second_shard_url, site):
+    site.log_night()
+    site.stopped_urls = {second_shard_url}
+    report = site.run_audit()
+    assert (report.verdict, report.releases[-1].delivery) == ("proven", "no-receipt")
 
 
 def test_never_sent_is_not_claimed_by_the_first_audit_of_a_replaced_journal(site):

@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from egressgate.audit import ReleaseFilter
-from egressgate.cli.audit_text import format_report
+from egressgate.cli.audit_text import format_budget, format_report
 from egressgate.ledger.commands import ActivateFormat, SetLifetimeCap
 from egressgate.ledger.period import SECONDS_PER_DAY
 from egressgate.ledger.roster import TreeHead
@@ -44,6 +44,16 @@ def test_every_period_that_lost_entries_could_cover_counts_as_spent(site):
     assert (report.lifetime.rho, report.lifetime.is_lower_bound) == (3 * report.periods[0].rho_cap, True)
     assert report.ok
     assert "last 2 entries are lost" in report.warnings[0].detail
+
+
+@pytest.mark.parametrize("is_lost", [True, False])
+def test_period_whose_cap_lost_entries_may_have_raised_is_a_lower_bound(site, is_lost):
+    if is_lost:
+        site.log.append_night()
+    site.start_successor()
+    report = site.run_audit()
+    assert [row.is_lower_bound for row in report.periods] == [is_lost]
+    assert format_budget(report).splitlines()[-1].count("at least") == 2 * is_lost
 
 
 def test_auditor_keeps_entries_that_the_gate_lost(site):

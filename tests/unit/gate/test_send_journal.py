@@ -1,13 +1,14 @@
 """Repeated requests share a record of the send journal, which never understates them."""
 
 import asyncio
+import mmap
 import random
 
 import pytest
 
 from egressgate.api.gate import READ_JOURNAL, JournalRequest, SendRecord
 from egressgate.errors import UnavailableError
-from egressgate.signedlog.send_journal import MAX_RECORD_AGE_SECONDS, SendJournal
+from egressgate.signedlog.send_journal import JOURNAL_FILE_NAME, MAX_RECORD_AGE_SECONDS, SendJournal
 from egressgate.tlog.note import parse_note
 from tests.simulation.runtime.disk import Drive
 from tests.unit.gate.site import SimulatedSite, simulate_site
@@ -53,6 +54,32 @@ def test_failed_write_stops_the_replica_and_loses_no_later_record() -> None:
     journal = SendJournal(drive.attach_disk(), generator)
     journal.record_request(SendRecord(journal.next_sequence, 0, "url", 1, b"digest", 0))
     assert [record.sequence for record in journal.read_page(0).records] == [0]
+
+
+def create_filled_journal(record_count: int) -> tuple[Drive, SendJournal]:
+    drive = Drive(random.Random(0))
+    journal = SendJournal(drive.attach_disk(), random.Random(0))
+    for sequence in range(record_count):
+        journal.record_request(SendRecord(sequence, 0, f"{sequence:0200}", 1, b"digest", 0))
+    return drive, journal
+
+
+@pytest.mark.parametrize("page_index", [0, 1])
+def test_records_of_a_briefly_unreadable_page_are_not_skipped(page_index: int) -> None:
+    drive, journal = create_filled_journal(1000)
+    expected, offsets = journal.read_page(0), drive.files[JOURNAL_FILE_NAME].unreadable_offsets
+    offsets.add(page_index * mmap.PAGESIZE)
+    journal = SendJournal(drive.attach_disk(), random.Random(0))
+    with pytest.raises(UnavailableError, match="cannot read send-journal"):
+        journal.read_page(0)
+    offsets.clear()
+    assert journal.read_page(0) == expected
+
+
+def test_unreadable_page_before_the_last_record_causes_no_new_gap() -> None:
+    drive, _ = create_filled_journal(100)
+    drive.files[JOURNAL_FILE_NAME].unreadable_offsets.add(mmap.PAGESIZE)
+    assert SendJournal(drive.attach_disk(), random.Random(0)).next_sequence == 100
 
 
 def test_offset_inside_a_record_is_answered_like_one_beyond_the_end() -> None:

@@ -1,13 +1,15 @@
 """Restarts, reboots, old and empty disks, and damaged files, in virtual time."""
 
 import asyncio
+import contextlib
 import mmap
 
 import pytest
 
 from egressgate.errors import CorruptStateError, NotLeaderError
-from egressgate.raft.storage import ENTRY_FILE_NAME, INDEX_FILE_NAME, VOTE_FILE_NAME
+from egressgate.raft.storage import ENTRY_FILE_NAME, INDEX_FILE_NAME, VOTE_FILE_NAME, RaftStorage
 from egressgate.storage.derived_state import DATABASE_NAME
+from egressgate.storage.entries import EMPTY_LOG_POSITION, EntryKind, create_entry
 from tests.simulation.raft.group import RaftGroup, RecordList
 from tests.simulation.runtime.disk import EMPTY_BACKUP, Backup
 from tests.simulation.runtime.loop import wait_until
@@ -211,6 +213,22 @@ async def test_one_write_repairs_all_records_of_an_unreadable_page(page_index: i
     await wait_until(lambda: not stored.unreadable_offsets, timeout_seconds=60)
     await group.wait_for_convergence()
     assert all(content.startswith(contents[0]) for content in contents) and have_identical_logs(group)
+
+
+@pytest.mark.parametrize("has_marker", [True, False])
+async def test_unreadable_tail_is_removed_only_if_the_marker_proves_it_unacknowledged(
+    has_marker: bool,
+) -> None:
+    group = await create_group_with_unreadable_page(3, [1])
+    host, stored = group.hosts[1], group.hosts[1].drive.files[ENTRY_FILE_NAME]
+    host.kill_process()
+    entry = create_entry(EMPTY_LOG_POSITION, 1, EntryKind.APPLICATION, bytes(mmap.PAGESIZE))
+    stored.write(len(stored.content), entry.encoded)
+    host.drive.marker = host.drive.marker if has_marker else None
+    storage = RaftStorage(host.drive.attach_disk())
+    with contextlib.suppress(OSError):
+        await storage.open_storage()
+    assert (storage.is_verified, entry.encoded not in stored.content) == (has_marker, has_marker)
 
 
 async def test_damaged_record_that_no_other_member_holds_is_discarded():

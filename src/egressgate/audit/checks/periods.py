@@ -29,6 +29,7 @@ class PeriodRow(msgspec.Struct, kw_only=True):
     payload_size_bytes: int = 0
     # A recovery makes the real spend unknown, so the whole cap is counted.
     is_forfeited: bool = False
+    is_lower_bound: bool = False  # Lost entries may have raised its cap, and spent that.
 
     @property
     def last_date(self) -> datetime.date:
@@ -44,6 +45,7 @@ class PeriodRow(msgspec.Struct, kw_only=True):
             self.epsilon, self.delta, self.highest_rho_cap = other.epsilon, other.delta, other.highest_rho_cap
         self.rho_cap = self.rho_spent = self.highest_rho_cap
         self.cap_epsilon, self.is_forfeited = self.epsilon, True
+        self.is_lower_bound |= other.is_lower_bound
 
 
 def list_periods(history: SiteHistory, receipts: ReceiptIndex) -> list[PeriodRow]:
@@ -114,13 +116,14 @@ def _list_lost_periods(history: SiteHistory, generation: int, receipts: ReceiptI
                 rho_cap=rho_cap,
                 rho_spent=rho_cap,
                 is_forfeited=True,
-            )
+            ),
+            is_lower_bound=True,
         )
         for start, end in bounds
     ]
 
 
-def _convert_period(period: Period) -> PeriodRow:
+def _convert_period(period: Period, *, is_lower_bound: bool = False) -> PeriodRow:
     return PeriodRow(
         start=convert_to_date(period.start),
         end=convert_to_date(period.end),
@@ -132,6 +135,7 @@ def _convert_period(period: Period) -> PeriodRow:
         cap_epsilon=float(period.epsilon),
         payload_size_bytes=period.payload_size_bytes,
         is_forfeited=period.is_forfeited,
+        is_lower_bound=is_lower_bound,
     )
 
 

@@ -89,7 +89,7 @@ def describe_supplied_weights(report: AuditReport, version: int | None) -> str |
 
 def describe_cap(period: PeriodRow) -> str:
     """Return the epsilon of which `period.used_ratio` is a share."""
-    text = format_epsilon(period.cap_epsilon)
+    text = format_epsilon(period.cap_epsilon) + " or more" * period.is_lower_bound
     is_lowered = period.rho_cap < period.highest_rho_cap
     return f"{text} (lowered from {format_epsilon(period.epsilon)})" if is_lowered else text
 

@@ -96,6 +96,11 @@ class JournalReader:
             if (failure := failures.get(member_id)) is not None:
                 detail = f"the send journal of replica {member_id}: {failure}"
                 assessment.warnings.append(Finding("journal-unavailable", detail))
+        for generation, size in delivered_sizes.items():
+            indexes = range(size, history.get_size(generation))
+            has_unsent = any(traffic.classify_entry(generation, index) == "not-sent" for index in indexes)
+            if has_unsent and await self._site.may_mirror_exceed(generation, size, timeout_seconds):
+                traffic.complete_from = UNKNOWN_POSITION
         self.traffic, self.gaps = traffic, JournalGaps(states, unjournalled_ranges)
         assessment.merge(self.gaps.assess_gaps(chain, self._store.read_acknowledgements()))
         return assessment

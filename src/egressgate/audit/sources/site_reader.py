@@ -18,7 +18,11 @@ from egressgate.audit.store import AuditStore
 from egressgate.errors import EgressGateError, InputError, NotFoundError, UnavailableError
 from egressgate.ledger.chain import RosterChain, verify_chain
 from egressgate.ledger.log_state import Leaf
+from egressgate.transport.call_history import Candidate
+from egressgate.transport.calls import Attempt, run_call
 from egressgate.transport.group_client import GroupClient, ShardClient
+from egressgate.transport.rpc import call_endpoint
+from egressgate.transport.timing import STRAGGLER_SECONDS
 
 
 class SiteReader(LogReader[SiteCopy, gate.HeadReply]):
@@ -108,6 +112,31 @@ class SiteReader(LogReader[SiteCopy, gate.HeadReply]):
             View(log="site", role="shard", name=mirror.shard, size=size, detail=detail_text)
         )
         return assessment
+
+    async def may_mirror_exceed(self, generation: int, size: int, timeout_seconds: float) -> bool:
+        """Ask every shard replica, because one alone may hold a delivery that a majority's answer omits."""
+        chain = self.history.chain
+        if chain is None or (mirror := chain.enrolment.mirror) is None:
+            return True
+        request = shard.MirrorRequest(roster_notes=chain.notes, generation=generation)
+        credentials = self._peers.create_credentials(mirror.shard, mirror.key)
+
+        async def read_head(attempt: Attempt[str]) -> shard.MirrorHead:
+            http = attempt.bind_client(self._peers.outbound_http)
+            return await call_endpoint(
+                http, attempt.target, shard.READ_MIRROR_HEAD, request, attempt.timeout_seconds, credentials
+            )
+
+        answers = await run_call(
+            self._peers.history,
+            [Candidate(url) for url in mirror.urls],
+            read_head,
+            timeout_seconds,
+            fan_out="all",
+            fails_fast=True,
+            straggler_seconds=STRAGGLER_SECONDS,
+        )
+        return any(url not in answers.replies or answers.replies[url].size > size for url in mirror.urls)
 
     async def _follow_mirror(
         self, client: ShardClient, chain: RosterChain, generation: int, timeout_seconds: float
