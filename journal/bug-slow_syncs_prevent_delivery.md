@@ -6,9 +6,14 @@
 
 **Cause.** Each attempt of a delivery starts with a sync of the send journal, inside the call's timeout of 5 s. An election takes two syncs, and its timeout stopped at 128 s.
 
-**Fix.** A delivery's timeout is at least twice the time of the journal's last sync, including one that the previous timeout cut short. That release then took 64 s.
+**Fix.** A delivery's timeout is at least twice the time of the journal's last sync, including one that the previous timeout cut short. That alone
+got a release to the shard with syncs of 70 s, but its receipt was not committed in 1,300 s: the attempts' syncs queued before the Raft log's. So attempts now share syncs.
+The release then took 55 s with syncs of 9 s, and 528 s with 70 s.
+
 After its last doubling, the election timeout is at least four times the sync of the member's last vote. Both count a sync for at most 300 s.
+In virtual time, groups of three and five now elect a leader with syncs of 70 and 100 s, and did not before. A real run of 1,150 s still ended without one,
+probably because its restarted member had only just reached its last doubling.
 
-**Test.** `test_release_is_delivered_if_every_sync_exceeds_the_call_timeout`, and `test_leader_stays_if_every_disk_is_equally_slow` with 70 s.
+**Test.** `test_release_is_delivered_if_every_sync_exceeds_the_call_timeout`, `test_concurrent_requests_share_a_sync_that_began_after_their_records`, and `test_leader_stays_if_every_disk_is_equally_slow` with 70 s.
 
-**Cost.** None with syncs of under 2.5 s. After a slow sync, the next delivery reports a silent shard later. The syncs of abandoned attempts still run, so a new attempt may wait for four of them.
+**Cost.** A lock for each sync; not measured. After a slow sync, the next delivery reports a silent shard later.

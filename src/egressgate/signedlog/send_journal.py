@@ -53,6 +53,8 @@ class SendJournal:
         self._last_signed_root: bytes | None = None
         self._errors: list[OSError] = []
         self._has_failed = asyncio.Event()
+        self._sync_lock = asyncio.Lock()
+        self._synced_sequence = 0  # Every record before it is durable.
         self.sync_seconds = 0.0  # Of the last complete sync, or of a later cancelled one that took longer.
 
     def _resume_writing(self) -> int:
@@ -103,11 +105,17 @@ class SendJournal:
         return msgspec.structs.replace(record, roster_note=roster_note, signed_tree=signed_tree)
 
     async def sync_records(self) -> None:
+        """Callers share syncs. On a slow disk, one for each attempt would take the Raft log's threads."""
         loop = asyncio.get_running_loop()
-        start_time = loop.time()
+        start_time, needed_sequence = loop.time(), self.next_sequence
         try:
-            with self._guard_write():
-                await self._file.sync()
+            async with self._sync_lock:
+                with self._guard_write():
+                    if self._synced_sequence >= needed_sequence:
+                        return
+                    written_sequence = self.next_sequence
+                    await self._file.sync()
+                    self._synced_sequence = written_sequence
         except asyncio.CancelledError:
             self.sync_seconds = max(self.sync_seconds, loop.time() - start_time)
             raise

@@ -11,6 +11,7 @@ from egressgate.errors import UnavailableError
 from egressgate.signedlog.send_journal import JOURNAL_FILE_NAME, MAX_RECORD_AGE_SECONDS, SendJournal
 from egressgate.tlog.note import parse_note
 from tests.simulation.runtime.disk import Drive
+from tests.simulation.runtime.loop import get_loop_seconds, run_simulation
 from tests.unit.gate.site import SimulatedSite, simulate_site
 
 
@@ -104,3 +105,21 @@ async def test_journal_has_the_roster_and_each_signed_tree_once(site: SimulatedS
     notes = [parse_note(each.signed_tree) for each in page.records if each.signed_tree]
     assert len(roots) > len(notes) > 1
     assert [chain.roster.verify_replica_signatures(note).root for note in notes] == list(dict.fromkeys(roots))
+
+
+def test_concurrent_requests_share_a_sync_that_began_after_their_records() -> None:
+    async def sync_records() -> None:
+        drive = Drive(generator := random.Random(0))
+        journal = SendJournal(drive.attach_disk(), generator)
+        drive.wait_for_sync = lambda: asyncio.sleep(10)
+
+        async def record_request(delay_seconds: int) -> int:
+            await asyncio.sleep(delay_seconds)
+            journal.record_request(SendRecord(journal.next_sequence, 0, "url", 1, bytes([delay_seconds]), 0))
+            await journal.sync_records()
+            return round(get_loop_seconds() - start_seconds)
+
+        start_seconds = get_loop_seconds()
+        assert await asyncio.gather(*map(record_request, (0, 1, 2, 3, 11))) == [10, 20, 20, 20, 30]
+
+    run_simulation(sync_records())
