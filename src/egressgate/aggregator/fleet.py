@@ -79,7 +79,7 @@ def summarize_arrivals(sites: Sequence[FleetSite]) -> ArrivalSummary | None:
 
 async def fetch_fleet_status(session: Session, window: datetime.date) -> list[FleetSite]:
     """Return each enrolled site's state for `window`. It needs only the shards to answer."""
-    enrolments, location_errors, _ = await locate_sites(session)
+    enrolments, location_errors, *_ = await locate_sites(session)
     history = None
     with contextlib.suppress(UnavailableError, TimeoutError):
         async with asyncio.timeout(session.witness_timeout_seconds):

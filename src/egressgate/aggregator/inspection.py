@@ -161,7 +161,7 @@ async def _read_listed_ranges(
     *,
     includes_earlier_entries: bool = False,
 ) -> MergeInput:
-    enrolments, errors, _ = locations or await locate_sites(session)
+    enrolments, errors, *_ = locations or await locate_sites(session)
     earlier = {usage.slot: usage for usage in (previous.sites if previous else ())}
     cursors, reads = [], []
     for usage in payload.sites:

@@ -78,6 +78,7 @@ class SiteLocations(NamedTuple):
     enrolments: Mapping[int, Enrolment]  # By slot: the registry's, or the newer one of a site that has moved.
     errors: Mapping[int, UnavailableError]  # By slot, for each site that may have left that shard since.
     unregistered_sites: list[str]  # A shard mirrors them, but not under an enrolment in the registry.
+    shard_errors: Mapping[str, UnavailableError]  # By the name of each shard that did not answer.
 
 
 async def locate_sites(session: Session, registry: Mapping[int, Enrolment] | None = None) -> SiteLocations:
@@ -113,7 +114,7 @@ async def locate_sites(session: Session, registry: Mapping[int, Enrolment] | Non
         for slot, enrolment in enrolments.items()
         if failures and enrolment.mirror is not None and enrolment.mirror.shard not in inventories
     }
-    return SiteLocations(enrolments, errors, sorted(mirrored_sites - registered_sites))
+    return SiteLocations(enrolments, errors, sorted(mirrored_sites - registered_sites), failures)
 
 
 async def fetch_chains(

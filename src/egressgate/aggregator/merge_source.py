@@ -1,5 +1,6 @@
 """Selects and reads the releases of the next version: everything new, or what a dry run used."""
 
+import contextlib
 import datetime
 from collections.abc import Collection, Iterable, Mapping, Sequence
 
@@ -8,12 +9,13 @@ from msgspec.structs import replace
 from egressgate.aggregator.earlier_entries import drop_excluded_updates
 from egressgate.aggregator.inventory import locate_sites
 from egressgate.aggregator.mirror_heads import SiteRead
+from egressgate.aggregator.proposals import fetch_service_proposals
 from egressgate.aggregator.registry import REBUILD_ADVICE
 from egressgate.aggregator.release_reader import open_release_store, read_releases
 from egressgate.aggregator.session import Session
 from egressgate.aggregator.version_attempt import VersionAttempt
 from egressgate.api.merge_state import RegisteredWithdrawal
-from egressgate.errors import InputError, RefusedError, UnavailableError
+from egressgate.errors import InputError, RefusedError, UnavailableError, UpgradeNeededError
 from egressgate.lineage.manifest import compute_staleness
 from egressgate.lineage.preview import MergePin
 from egressgate.lineage.recipe import MERGE_ALGORITHM, SEPARATE_CLIP_ALGORITHM, Recipe
@@ -115,7 +117,9 @@ def refuse_later_withdrawals(used: Definitions, later_reads: Mapping[int, SiteRe
 
 async def create_reads(session: Session, attempt: VersionAttempt, recipe: Recipe) -> list[SiteRead]:
     """Return a read from the cursor of each site that the registry lists, and defer any other."""
-    enrolments, errors, unregistered_sites = await locate_sites(session, attempt.enrolments)
+    enrolments, errors, unregistered_sites, shard_errors = await locate_sites(session, attempt.enrolments)
+    if shard_errors:
+        errors = {**await _find_unconfirmed_moves(session, enrolments, shard_errors), **errors}
     for site in unregistered_sites:
         attempt.deferred_sites[site] = f"the registry has no enrolment for its mirrored log; {REBUILD_ADVICE}"
     positions = await session.model_log_client.fetch_withdrawal_positions()
@@ -132,6 +136,18 @@ async def create_reads(session: Session, attempt: VersionAttempt, recipe: Recipe
         for cursor in attempt.cursors
         if (enrolment := enrolments.get(cursor.slot)) is not None
     ]
+
+
+async def _find_unconfirmed_moves(
+    session: Session, slots: Iterable[int], shard_errors: Mapping[str, UnavailableError]
+) -> dict[int, UnavailableError]:
+    """A site's former shard may lack its move, while the proposed one has acknowledged a withdrawal."""
+    errors = {}
+    with contextlib.suppress(UpgradeNeededError):  # A model log of 0.2.0 has no proposals.
+        for slot, record in (await fetch_service_proposals(session, slots)).items():
+            if (error := shard_errors.get(record.parse_proposal().parse_mirror().shard)) is not None:
+                errors[slot] = UnavailableError(f"the site may have moved as proposed, and {error}")
+    return errors
 
 
 def _apply_input_limit(

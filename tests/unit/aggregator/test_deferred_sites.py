@@ -12,13 +12,17 @@ from msgspec.structs import replace
 from egressgate.aggregator.fleet import fetch_fleet_status
 from egressgate.aggregator.inspection import list_versions
 from egressgate.aggregator.inventory import locate_sites
+from egressgate.aggregator.proposal_archive import ArchivedServiceProposal
+from egressgate.aggregator.proposals import publish_service_proposals
 from egressgate.aggregator.session import Session
 from egressgate.aggregator.statistics_export import export_statistics
 from egressgate.aggregator.versions import merge_preview, merge_releases, preview_merge
 from egressgate.api.merge_state import STORE_MERGE_REPORT
 from egressgate.api.vendor import READ_INVENTORY, READ_RANGES, READ_SITE_LOGS
 from egressgate.errors import ConflictError, InputError, NotFoundError, UnavailableError
+from egressgate.ledger.commands import Withdraw
 from egressgate.ledger.roster import Mirror
+from egressgate.ledger.service_proposal import ServiceProposal
 from egressgate.lineage.recipe import Recipe
 from egressgate.transport.error_body import encode_error
 from egressgate.transport.interfaces import Request, Response
@@ -66,6 +70,33 @@ async def test_export_waits_only_once_for_an_unreachable_shard(vendor: Simulated
     session, start = configure_shards(vendor.session, *vendor.mirrors), asyncio.get_running_loop().time()
     assert (await export_statistics(session, 1)).release_count == 6
     assert asyncio.get_running_loop().time() - start < 2 * session.shard_timeout_seconds
+
+
+@simulate_vendor(site_count=3, shard_count=2)
+async def test_site_is_deferred_while_its_proposed_shard_is_unreachable(vendor: SimulatedVendor) -> None:
+    """The former shard lacks the move, and only the new one knows of the withdrawal."""
+    await vendor.deliver_updates()
+    # A session selects URLs by key, and the simulated shards share theirs.
+    shards = [replace(mirror, key=mirror.shard) for mirror in vendor.mirrors]
+    site, session = vendor.sites[0], configure_shards(vendor.session, *shards)
+    proposal = ServiceProposal(
+        enrolment=replace(vendor.enrolments[0], mirror=vendor.mirrors[1]).sign_note(VENDOR_KEY),
+        witnesses=site.ledger.chain.roster.witnesses,
+        model_log_urls=session.model_log_urls,
+    )
+    record = ArchivedServiceProposal(note=proposal.sign_note(VENDOR_KEY))
+    await publish_service_proposals(vendor.session, {0: record})
+    site.append_roster(enrolment=proposal.enrolment)
+    site.append_handover()
+    site.append_command(Withdraw())
+    await vendor.deliver_log(site)
+    for host in vendor.shards[1]:
+        host.kill_process()
+    result = await merge_releases(session, "first")
+    assert result.release_count == 2
+    assert "may have moved" in result.deferred_sites["site-0000"]
+    await vendor.start_hosts(vendor.shards[1])
+    assert (await merge_releases(session, "second")).exclusion_counts == {"withdrawn": 2}
 
 
 @simulate_vendor()
@@ -152,7 +183,12 @@ async def test_moved_site_is_found_on_the_only_listed_shard(vendor: SimulatedVen
     site.append_roster(enrolment=enrolment.sign_note(VENDOR_KEY))
     site.append_handover()
     await vendor.deliver_log(site)
-    assert await locate_sites(configure_shards(vendor.session, vendor.mirrors[1])) == ({0: enrolment}, {}, [])
+    assert await locate_sites(configure_shards(vendor.session, vendor.mirrors[1])) == (
+        {0: enrolment},
+        {},
+        [],
+        {},
+    )
 
 
 @simulate_vendor()

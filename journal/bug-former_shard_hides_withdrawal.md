@@ -1,0 +1,15 @@
+# A merge used withdrawn releases from a site's former shard
+
+**Found by** a model that tested withdrawals during quota refusals, on real processes.
+
+**How it showed.** A site with only its own witnesses left a shard that had too little space to store the move. `policy withdraw --all` then exited with 0, while the model log was down.
+With the former shard restarted and the new one down, a merge used all 24 withdrawn releases, and only warned that the site was unchecked.
+
+**Cause.** A merge trusted a reachable former shard to know of every move, but the gate delivers that roster to it afterwards, and may fail to.
+
+**Fix.** While a shard is unreachable, a merge reads the service proposals, and defers each site that was offered that shard.
+`vendor propose` records accepted moves in the registry before it replaces a proposal. An outdated registry, or an `operator.toml` without the new shard, can still miss such a move.
+
+**Test.** `test_site_is_deferred_while_its_proposed_shard_is_unreachable`.
+
+**Cost.** A site that has not accepted the move waits too. During a shard's outage, a merge makes one more request for each page of proposals.
