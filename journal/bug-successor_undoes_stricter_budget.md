@@ -11,3 +11,5 @@
 **Test.** `test_successors_take_the_stricter_value_of_each_budget_field` in `tests/unit/owner/test_unacknowledged.py`. The case of a shorter period in `test_successor_omits_only_an_unacknowledged_relaxation` required this bug, because it also lowered epsilon; it now changes only the period.
 
 **Cost.** The result can be stricter than both budgets. The output of `gate recover` has one more field, `unacknowledged_commands`.
+
+An independent tester (a model) agreed that the changed test is as strict: the former case expected epsilon 8 after a command that set 7, and every case now also checks the period length.

@@ -10,9 +10,9 @@ later reinstalled refused that replica, and so never became ready. Version 0.3.0
 **Fix.** A line names the copy's old address, and counts only while the peer's `node.toml` has another. A witness that has been fenced stays so, because another copy has
 run with its key; its error now says how to move it back.
 
-A move that keeps the address still fences without that condition, also when a finished command is run again. That run has the same inputs as one after a second
-loss behind one DNS name, where two copies could vote twice. Following its printed steps, or moving the node again, ends the refusal.
+Running a finished move again also fenced the healthy copy. That run has the same inputs as one after a second loss behind one DNS name, where two
+copies could vote twice, so it may neither fence nor succeed without a fence. It now exits with 3 and changes nothing; a move to another port still fences.
 
-**Test.** `test_peer_links_with_a_replica_whose_move_a_restore_has_undone` and `test_fenced_witness_runs_again_after_a_move_back_to_its_machine`.
+**Test.** `test_peer_links_with_a_replica_whose_move_a_restore_has_undone`, `test_repeat_of_a_finished_move_does_not_fence_the_new_copy` and `test_fenced_witness_runs_again_after_a_move_back_to_its_machine`.
 
-**Cost.** The old copy is no longer refused once a member of its group moves to its address.
+**Cost.** The old copy is no longer refused once a member of its group moves to its address. The repeat exited with 0 in 0.3.0.

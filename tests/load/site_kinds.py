@@ -1,13 +1,12 @@
 """What each site does during a load run. Every machine derives the same plan from the topology."""
 
-import contextlib
 import random
 from collections.abc import Sequence
 from pathlib import Path
 
 from msgspec.structs import replace
 
-from egressgate.admin.moves import MoveResult, move_node
+from egressgate.admin.moves import move_node
 from egressgate.cluster.topology import Node
 from egressgate.errors import RefusedError
 from egressgate.provision.layout import PORTS_PER_NODE, Address
@@ -58,9 +57,11 @@ def apply_move(directory: Path, moved_node: Node) -> None:
     address = Address.parse_text(moved_node.url.removeprefix("https://"))
     config_file = directory / f"sites/{moved_node.site}/owner.toml"
 
-    def try_move() -> MoveResult | None:
-        with contextlib.suppress(RefusedError):  # The old machine has not stopped the replica yet.
-            return move_node(config_file, moved_node.name, address, None)
-        return None
+    def try_move() -> bool:
+        try:
+            move_node(config_file, moved_node.name, address, None)
+        except RefusedError as error:  # Another process was first, or the old copy is still running.
+            return "already moved" in str(error)
+        return True
 
     wait_until(try_move)

@@ -37,6 +37,7 @@ from egressgate.transport.retirement_code import (
     DESTROYED_CODES_FILE_NAME,
     add_destroyed_code,
     compute_retirement_code,
+    read_destroyed_codes,
 )
 from egressgate.witness.config import WitnessConfig
 
@@ -109,6 +110,8 @@ def move_node(
             if move_file.exists()
             else _UnfinishedMove(old_address=old.address)
         )
+        if retirement_code is None and address == old.address and not move_file.exists():
+            _refuse_repeated_move(organisation, old, old_tls)
         if retirement_code is None or (retirement_code, address) != (move.retirement_code, old.address):
             check_retirement(old, old_tls, retirement_code)
 
@@ -176,14 +179,33 @@ def _fence_old_copy(
         return []
     if old_address != node.address:
         code += f"@{old_address.format_socket(1)}"
-    key_files = [
+    key_files = _list_peer_key_files(organisation, node)
+    for key_file in key_files:
+        add_destroyed_code(key_file, code)
+    return [key_file.with_name(DESTROYED_CODES_FILE_NAME) for key_file in key_files]
+
+
+def _refuse_repeated_move(organisation: Organisation, node: NodeLayout, tls: TlsConfig) -> None:
+    """Raise if an earlier move fenced a copy of `node`. A repeat would fence the copy that replaced it."""
+    line_sets = [set(read_destroyed_codes(path)) for path in _list_peer_key_files(organisation, node)]
+    if node.role == "witness" or not line_sets:
+        return
+    codes = {line.partition("@")[0] for line in set.intersection(*line_sets)}  # No peer lists its own copies.
+    if codes and compute_retirement_code(tls) not in codes:  # A restore can bring back a fenced key.
+        raise RefusedError(
+            f"{node.name} was already moved with --disk-destroyed, and has the address "
+            f"{node.address.format_socket(0)}; copy its directory there, and node.toml and "
+            f"tls/{DESTROYED_CODES_FILE_NAME} to each peer. To make the peers refuse its present copy too, "
+            "move it to another host or port"
+        )
+
+
+def _list_peer_key_files(organisation: Organisation, node: NodeLayout) -> list[Path]:
+    return [
         organisation.get_tls_config(peer.directory_name).key_file
         for peer in organisation.layout.list_nodes()
         if peer.group == node.group and peer.name != node.name and organisation.get_config_file(peer).exists()
     ]
-    for key_file in key_files:
-        add_destroyed_code(key_file, code)
-    return [key_file.with_name(DESTROYED_CODES_FILE_NAME) for key_file in key_files]
 
 
 def _find_node(layout: SiteLayout | VendorLayout, name: str) -> NodeLayout:

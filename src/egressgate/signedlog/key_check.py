@@ -76,7 +76,8 @@ class KeyCheck:
                 )
             except UnavailableError:
                 # A member of 0.3.0 may have both keys. An absent one cannot lead, but may be a replacement.
-                return bytes([self._node.has_link(member_id), True])
+                is_running = self._node.has_link(member_id) and not self._node.is_follower_silent(member_id)
+                return bytes([is_running, True])
 
         replies = await asyncio.gather(*map(fetch_keys, range(len(roster.replicas))))
         prefix = "the roster is not logged, because key_directory of"

@@ -373,12 +373,15 @@ class SignedLog(Generic[State]):
     async def _commit_for_handover(self, chain: RosterChain) -> None:
         """Append the last roster of `chain`, unless its own keys or URLs would prevent its handover."""
         (current, roster), roster_note = chain.rosters[-2:], chain.notes[-1]
+        follower_id = None
         if roster_note not in self.refiller.archived_notes:  # Even an override must follow an archived link.
             await self._replica.key_check.require_roster_keys(current, roster)
-            await self._replica.connection_check.require_witness_connections(chain)
+            follower_id = await self._replica.connection_check.require_witness_connections(chain)
         if changes_only_witness_urls(current, roster):
             # Without these URLs, neither the previous handover nor the rollback check may ever finish.
             if self.store.state.outgoing_epoch is not None:
+                if follower_id is not None and not self._is_halted():  # It relays only to logged URLs.
+                    await self._node.transfer_leadership(follower_id)
                 with self._replica.outbound.use_witness_urls(chain):
                     await self.request_round()
             elif not self.is_checked:

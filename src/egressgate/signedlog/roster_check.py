@@ -46,8 +46,11 @@ class ConnectionCheck:
         self._environment = environment
         calls.add_handler(_ConnectionRequest, self._report_errors)
 
-    async def require_witness_connections(self, chain: RosterChain) -> None:
-        """Raise if the handover to the last roster of `chain` needs a new URL that no member reaches."""
+    async def require_witness_connections(self, chain: RosterChain) -> int | None:
+        """Raise if the handover to the last roster of `chain` needs a new URL that no member reaches.
+
+        If this member reaches too few of them, return the ID of a follower that reaches enough, if any.
+        """
         node, rosters = self._node, chain.rosters[-2:]
         urls = {parse_verifier_key(each.key): each.url for roster in rosters for each in roster.witnesses}
 
@@ -56,7 +59,8 @@ class ConnectionCheck:
             return all(roster.has_witness_quorum(keys) for roster in rosters)
 
         if has_quorums(errors := await self._collect_errors(chain)):
-            return
+            return None
+        connected_ids: list[int] = []
 
         async def fetch_errors(member_id: int) -> dict[str, str]:
             request = msgspec.msgpack.encode(_ConnectionRequest(chain.notes[-1]))
@@ -64,7 +68,9 @@ class ConnectionCheck:
                 reply = await node.call_member(member_id, request, 2 * CALL_TIMEOUT_SECONDS)
             except UnavailableError:  # A member of 0.3.0 refuses the call, and may be able to relay.
                 return {} if node.has_link(member_id) and not node.is_follower_silent(member_id) else errors
-            return msgspec.msgpack.decode(reply, type=dict[str, str])
+            if has_quorums(member_errors := msgspec.msgpack.decode(reply, type=dict[str, str])):
+                connected_ids.append(member_id)
+            return member_errors
 
         follower_ids = [member_id for member_id in range(node.member_count) if member_id != node.member_id]
         if not has_quorums(set(errors).intersection(*await asyncio.gather(*map(fetch_errors, follower_ids)))):
@@ -72,6 +78,7 @@ class ConnectionCheck:
             raise UnavailableError(
                 f"the roster is not logged, because its witnesses are unreachable: {causes}"
             )
+        return next(iter(connected_ids), None)
 
     async def _report_errors(self, _leader_id: int, request: _ConnectionRequest) -> bytes:
         """A follower connects only to URLs that the owner has signed."""

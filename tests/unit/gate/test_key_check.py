@@ -53,6 +53,14 @@ async def test_key_that_no_replica_has_causes_no_election(site: SimulatedSite) -
 
 
 @simulate_site()
+async def test_hung_follower_does_not_count_as_having_the_log_key(site: SimulatedSite) -> None:
+    withhold_new_keys(site, 0, 1, 2)
+    site.gates[2].process.pause()
+    await asyncio.gather(rotate_log_key(site), return_exceptions=True)
+    assert list_statuses(await site.release_window()) == ["delivered"] * 2
+
+
+@simulate_site()
 async def test_replica_keys_that_a_majority_lacks_are_not_logged(site: SimulatedSite) -> None:
     withhold_new_keys(site, 0, 1)
     (error,) = await asyncio.gather(replace_replica_keys(site, member_count=2), return_exceptions=True)

@@ -427,6 +427,23 @@ async def test_roster_whose_new_witness_only_followers_reach_is_logged(site):
 
 
 @simulate_site()
+async def test_new_witness_url_that_only_followers_reach_completes_the_previous_handover(site):
+    change = sign_witness_url(site, site.keys.ledger.chain, site.create_witness(derive_key("down")).url)
+    with pytest.raises(UnavailableError):
+        await site.call_gate("owner", CHANGE_ROSTER, change, timeout_seconds=10)
+
+    async def refuse_request(url, *_arguments):
+        raise UnavailableError(f"the request to {url} failed")
+
+    refuse_handshakes([leader := site.find_leader()])
+    leader.program.log.environment.http.send_request = refuse_request
+    (host := site.create_witness(site.keys.witness_keys[0], "moved")).start_process()
+    change = sign_witness_url(site, (await site.fetch_ledger()).chain, host.url)
+    assert len((await site.call_gate("owner", CHANGE_ROSTER, change)).roster_notes) == 3
+    assert list_statuses(await site.release_window()) == ["delivered"] * 2
+
+
+@simulate_site()
 async def test_roster_whose_witness_quorum_is_unreachable_is_not_logged(site):
     refuse_handshakes(site.gates)
     change = sign_witness_url(site, site.keys.ledger.chain, site.create_witness(derive_key("wrong")).url)

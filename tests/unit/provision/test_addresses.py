@@ -236,6 +236,28 @@ def test_move_keeps_the_tls_files_of_another_authority(tmp_path: Path) -> None:
     assert not list(config_file.parent.glob("*/tls/destroyed-copies"))
 
 
+def test_repeat_of_a_finished_move_does_not_fence_the_new_copy(tmp_path: Path) -> None:
+    _, config_file = provision_directories(tmp_path, None)
+    address, next_address = allocate_addresses(25, 26)
+    moves.move_node(config_file, "gate-1", address, None)
+    files = read_files(config_file.parent)
+    with pytest.raises(RefusedError, match="already moved"):
+        moves.move_node(config_file, "gate-1", address, None)
+    assert read_files(config_file.parent) == files
+    moves.move_node(config_file, "gate-1", next_address, None)
+    assert len((config_file.parent / "gate-0/tls/destroyed-copies").read_text().split()) == 2
+
+
+def test_move_that_keeps_the_address_can_be_repeated_after_a_restore(tmp_path: Path) -> None:
+    _, config_file = provision_directories(tmp_path, None)
+    address = load_site_record(config_file.parent).layout.replicas[1]
+    backup_directory = shutil.copytree(config_file.parent, tmp_path / "backup")
+    moves.move_node(config_file, "gate-1", address, None)
+    shutil.copytree(backup_directory, config_file.parent, dirs_exist_ok=True)
+    directory = moves.move_node(config_file, "gate-1", address, None).directory
+    assert (directory / "tls/key.pem").read_bytes() != (backup_directory / "gate-1/tls/key.pem").read_bytes()
+
+
 def test_replacement_still_refuses_the_destroyed_copy_of_a_peer(tmp_path: Path) -> None:
     _, config_file = provision_directories(tmp_path, None)
     moves.move_node(config_file, "gate-1", allocate_addresses(25)[0], None)
