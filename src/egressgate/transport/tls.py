@@ -75,6 +75,11 @@ def create_outbound_context(config: OutboundConfig) -> ssl.SSLContext:
         with _report_load_error(ca_file=config.ca_file):
             context.load_verify_locations(config.ca_file)
     else:
+        # Only OpenSSL's own loader reads a root with trust settings, a TRUSTED CERTIFICATE.
+        paths = ssl.get_default_verify_paths()
+        context.load_verify_locations(capath=paths.openssl_capath)
+        with suppress(OSError):
+            context.load_verify_locations(paths.openssl_cafile)
         for certificate in read_system_roots():
             context.load_verify_locations(cadata=certificate.decode("ascii"))
     return context

@@ -387,3 +387,50 @@ def test_lost_roster_justifies_no_request_after_the_restore(site):
     journal_lost_roster(site, "https://new.example")
     journal_checkpoint(site, "https://new.example", roster_note=site.log.ledger.roster_notes[-1])
     assert [each.check for each in site.run_audit().violations] == ["unjustified-send"]
+
+
+def test_gap_names_the_destinations_that_only_a_lost_roster_approves(site):
+    journal_lost_roster(site, "https://new.example")
+    site.log_night()
+    for report in (site.run_audit(), site.run_audit()):
+        assert report.warnings[0].detail.endswith("approves its requests to https://new.example")
+    move_last_witness(site, "https://new.example")
+    assert "new.example" not in site.run_audit().warnings[0].detail
+
+
+@pytest.mark.parametrize("has_earlier_audit", [False, True])
+@pytest.mark.parametrize(("is_after_rotation", "state"), [(False, "ok"), (True, "violation")])
+def test_retired_owner_key_approves_no_later_request(site, is_after_rotation, state, has_earlier_audit):
+    url, key = "https://new.example", derive_key("new-owner")
+    *others, last = site.log.ledger.chain.roster.witnesses
+    note = site.log.sign_roster(witnesses=(*others, msgspec.structs.replace(last, url=url)))
+    if not is_after_rotation:
+        journal_checkpoint(site, url, roster_note=note)
+    site.log.append_roster(owner_key=key.verifier.encode())
+    journal_checkpoint(site, WITNESS_URLS[0], roster_note=site.log.ledger.roster_notes[-1])
+    if has_earlier_audit:
+        site.run_audit()
+    site.log.append_handover()
+    site.publish_checkpoint()
+    if is_after_rotation:
+        journal_checkpoint(site, url, roster_note=note)
+    assert site.run_audit().state == state
+
+
+@pytest.mark.parametrize("member_id", [0, 1])
+def test_gap_excuses_no_checkpoint_after_its_audit(site, member_id):
+    site.journals[member_id].append(msgspec.structs.replace(site.journals[0][-1], sequence=9))
+    assert list_checks(site.run_audit().warnings) == ["journal-gap"]
+    UNJUSTIFIED_SENDS["other tree"](site)
+    assert list_checks(site.run_audit().violations) == ["unjustified-send"]
+
+
+@pytest.mark.parametrize("stopped_urls", [set(), {GATE_URLS[0]}])
+def test_gap_excuses_an_earlier_checkpoint_that_its_audit_could_not_check(site, stopped_urls):
+    site.journal_request(WITNESS_URLS[0] + "/add-checkpoint", b"x", tree_size=10, root=bytes(32))
+    site.journals[1].append(msgspec.structs.replace(site.journals[0][0], sequence=9))
+    site.stopped_urls = stopped_urls
+    assert "journal-gap" in list_checks(site.run_audit().warnings)
+    site.stopped_urls = set()
+    site.log_night()
+    assert site.run_audit().state == "ok"

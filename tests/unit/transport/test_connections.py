@@ -451,3 +451,14 @@ def test_outbound_context_has_the_system_roots_without_openssl_paths(
     monkeypatch.setattr(system_roots, "_SYSTEM_BUNDLE_PATHS", (path := organisation.issue_server().ca_file,))
     roots = create_outbound_context(OutboundConfig()).get_ca_certs(binary_form=True)
     assert roots == [ssl.PEM_cert_to_DER_cert(path.read_text())]
+
+
+def test_outbound_context_has_a_system_root_with_trust_settings(
+    organisation: Organisation, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    paths = mock.Mock(openssl_cafile=tmp_path / "cert.pem", openssl_capath=tmp_path / "absent")
+    monkeypatch.setattr(ssl, "get_default_verify_paths", lambda: paths)
+    pem = organisation.issue_server().ca_file.read_text()
+    paths.openssl_cafile.write_text(pem.replace(" CERTIFICATE", " TRUSTED CERTIFICATE"))
+    roots = create_outbound_context(OutboundConfig()).get_ca_certs(binary_form=True)
+    assert ssl.PEM_cert_to_DER_cert(pem) in roots

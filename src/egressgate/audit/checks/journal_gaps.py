@@ -37,10 +37,7 @@ class JournalGaps:
         statements = [statement for statement in statements if statement.origin == chain.enrolment.origin]
         gaps = [
             (
-                f"the send journal of replica {member_id} has lost records, or was replaced "
-                f"(gap count {state.gap_count})"
-                + ", or names entries that the gate has lost"
-                * state.has_lost_tree,
+                _describe_gap(member_id, state, chain),
                 [each for each in statements if (state.journal_id, state.gap_count) in each.gap_counts],
             )
             for member_id, state in enumerate(self.states)
@@ -61,6 +58,18 @@ class JournalGaps:
             else:
                 assessment.warnings.append(Finding("journal-gap", detail))
         return assessment
+
+
+def _describe_gap(member_id: int, state: JournalState, chain: RosterChain) -> str:
+    logged_urls = {member.url.rstrip("/") for roster in chain.rosters for member in roster.witnesses}
+    logged_urls.update(url.rstrip("/") for mirror in chain.list_mirrors() for url in mirror.urls)
+    urls = ", ".join(url for url in state.unlogged_urls if url not in logged_urls)
+    return (
+        f"the send journal of replica {member_id} has lost records, or was replaced "
+        f"(gap count {state.gap_count})"
+        + ", or names entries that the gate has lost" * state.has_lost_tree
+        + f"; only a roster that the log lacks approves its requests to {urls}" * bool(urls)
+    )
 
 
 def find_unjournalled_ranges(generation: int, delivered_size: int, sent_ranges: list[Range]) -> list[Range]:

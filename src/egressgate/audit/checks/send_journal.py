@@ -11,6 +11,7 @@ import hashlib
 import re
 from collections.abc import Iterator
 from contextlib import suppress
+from itertools import pairwise
 
 import msgspec
 
@@ -67,6 +68,10 @@ class JournalState(msgspec.Struct, kw_only=True):
     replica_notes: RosterNotes = ()  # The replica's chain at `offset`. Empty if the log has all of it.
     signed_trees: list[Tree] = []  # A replica majority signed them, and the copy does not have them.
     has_lost_tree: bool = False  # Some of `gap_count` are checkpoints that the log has lost.
+    unlogged_urls: list[str] = []  # The witnesses and shards of requests that only `replica_notes` justified.
+    min_branch_epoch: int = 0  # Follows the last logged change of the owner's key that this replica has had.
+    # The sum of all journals' `gap_count` when each record of this one was last decided.
+    decided_gap_count: int = 0
 
     def record_gap(self) -> None:
         self.gap_count += 1
@@ -75,7 +80,7 @@ class JournalState(msgspec.Struct, kw_only=True):
     def rewind_journal(self) -> None:
         if self.next_sequence >= self.counted_sequence:
             self.counted_sequence, self.counted_time = self.next_sequence, self.last_time
-        self.offset = self.next_sequence = 0
+        self.offset = self.next_sequence = self.min_branch_epoch = self.decided_gap_count = 0
         self.replica_notes = ()
 
 
@@ -98,7 +103,7 @@ class SendChecker:
 
     `is_chain_final`: the log had no later roster when the records were written.
     `is_log_complete`: the witnesses confirm the log, and it awaits no recovery.
-    `has_lost_data`: some journal has a gap. None if that is unknown.
+    `gap_count`: the sum over all journals. `has_unread_journal`: there may be further gaps.
     """
 
     def __init__(
@@ -108,14 +113,16 @@ class SendChecker:
         chain: RosterChain,
         is_chain_final: bool,
         is_log_complete: bool = False,
-        has_lost_data: bool | None = None,
+        gap_count: int = 0,
+        has_unread_journal: bool = True,
     ) -> None:
         self._history = history
         self._store = store
         self._chain = chain
         self._is_chain_final = is_chain_final
         self._is_log_complete = is_log_complete
-        self._has_lost_data = has_lost_data
+        self._gap_count = gap_count
+        self._has_unread_journal = has_unread_journal
         self._justified_sha256 = b""  # Of the last delivery that was checked, which its retries repeat.
         self._replica_checkers: dict[RosterNotes, SendChecker] = {}
         self.needs_newer_chain = False
@@ -174,7 +181,7 @@ class SendChecker:
         state.epoch_count = max(state.epoch_count, len(self._chain.notes))
 
     def retry_deferred(self, state: JournalState) -> None:
-        state.replica_notes = self._omit_logged_chain(state.replica_notes)
+        self._set_replica_notes(state, state.replica_notes)
         state.signed_trees = [tree for tree in state.signed_trees if not self._has_tree(tree)]
         deferred, state.deferred = state.deferred, []
         approved, state.approved_checkpoints = state.approved_checkpoints, []
@@ -193,7 +200,7 @@ class SendChecker:
     def _apply_new_record(self, state: JournalState, record: SendRecord) -> None:
         """Also accept what the replica's own chain justifies, because the log may have lost that."""
         if record.roster_note is not None:
-            state.replica_notes = self._link_roster(state, record.roster_note)
+            self._set_replica_notes(state, self._link_roster(state, record.roster_note))
         was_approved = is_justified = False
         if notes := state.replica_notes:
             if (checker := self._replica_checkers.get(notes)) is None:
@@ -203,20 +210,26 @@ class SendChecker:
             if not (was_approved := path == witness.ADD_CHECKPOINT_PATH):
                 with suppress(VerificationError):
                     is_justified = checker._verify_record(state, record, path)
+            if path is not None and record.url not in self._paths_by_url:
+                state.unlogged_urls = sorted({*state.unlogged_urls, record.url.removesuffix(path)})
         self._apply_record(state, record, was_approved=was_approved, is_justified=is_justified)
 
     def _link_roster(self, state: JournalState, note: str) -> RosterNotes:
         """Return the `replica_notes` that end with `note`. They are empty unless the owner signed it."""
         for notes in (self._chain.notes, state.replica_notes):
             with suppress(VerificationError, UpgradeNeededError):
-                chain = verify_chain((*notes[: parse_statement(note, Roster).body.epoch], note))
-                return self._omit_logged_chain(chain.verify_anchor(self._history.anchor).notes)
+                if (epoch := parse_statement(note, Roster).body.epoch) >= state.min_branch_epoch:
+                    return verify_chain((*notes[:epoch], note)).verify_anchor(self._history.anchor).notes
         return ()
 
-    def _omit_logged_chain(self, notes: RosterNotes) -> RosterNotes:
-        """Only the copy's chain counts: a restore can still lose one that is merely committed."""
-        log = self._history.newest_copy
-        return () if log is not None and log.state.chain.notes[: len(notes)] == notes else notes
+    def _set_replica_notes(self, state: JournalState, notes: RosterNotes) -> None:
+        """Only the copy's chain counts as logged: a restore can still lose one that is merely committed."""
+        state.replica_notes, log = notes, self._history.newest_copy
+        if log is not None and log.state.chain.notes[: len(notes)] == notes:
+            state.replica_notes = ()
+            for previous, roster in pairwise(log.state.chain.rosters[: len(notes)]):
+                if roster.owner_key != previous.owner_key:
+                    state.min_branch_epoch = roster.epoch + 1
 
     def _has_tree(self, tree: Tree) -> bool:
         generation, size, root = tree
@@ -278,7 +291,9 @@ class SendChecker:
             if record.size_bytes > MAX_CHECKPOINT_REQUEST_BYTES:
                 raise VerificationError("journal", "the body is too large for a checkpoint")
             is_signed = (record.generation, record.tree_size, record.root) in state.signed_trees
-            return self._verify_tree(record, is_witnessed=False, is_signed=is_signed)
+            # A replica signs only a tree that it has stored. A gap explains no record after its audit.
+            may_be_lost = is_signed or self._gap_count > state.decided_gap_count
+            return self._verify_tree(record, is_witnessed=False, may_be_lost=may_be_lost)
         if path == shard.READ_MIRROR.path:
             request = shard.MirrorReadRequest(roster_notes=self._chain.notes, generation=0, start=0)
             is_expected = record.size_bytes <= len(msgspec.msgpack.encode(request)) + MAX_START_ENCODING_BYTES
@@ -294,7 +309,7 @@ class SendChecker:
             self._fixed_digests.add((request[0], hashlib.sha256(msgspec.msgpack.encode(request[1])).digest()))
         return True
 
-    def _verify_tree(self, record: SendRecord, *, is_witnessed: bool, is_signed: bool = False) -> bool:
+    def _verify_tree(self, record: SendRecord, *, is_witnessed: bool, may_be_lost: bool = False) -> bool:
         if record.tree_size is None or record.root is None or record.tree_size < 1:
             raise VerificationError("journal", "the record names no checkpoint")
         log = self._history.copies.get(record.generation)
@@ -307,9 +322,9 @@ class SendChecker:
             # A restored gate loses entries that no witness quorum has seen, and logs others at their indexes.
             if record.generation < self._chain.roster.generation:
                 return True
-            if is_signed or self._has_lost_data:  # A replica signs only a tree that it has stored.
+            if may_be_lost:
                 raise _LostTreeError
-            if self._has_lost_data is None or not self._is_log_complete:
+            if self._has_unread_journal or not self._is_log_complete:
                 self.needs_newer_chain = True
                 return False
         raise VerificationError("journal", f"its tree of size {record.tree_size} is not in the log")

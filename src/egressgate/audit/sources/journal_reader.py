@@ -164,10 +164,14 @@ class JournalReader:
                     chain,
                     is_chain_final=True,
                     is_log_complete=self._site.is_confirmed and not is_halted,
-                    has_lost_data=any(state.gap_count for state in states) or (None if is_unread else False),
+                    gap_count=sum(state.gap_count for state in states),
+                    has_unread_journal=is_unread,
                 )
                 for state in states:
                     checker.retry_deferred(state)
+        for member_id, state in enumerate(states):
+            if self._site.is_confirmed and member_id not in failures and not state.deferred:
+                state.decided_gap_count = sum(each.gap_count for each in states)
         if failures or checker.needs_newer_chain:
             # Only an audit that decides every record can refute a violation that version 0.3.0 stored.
             for state, violations in unchecked:
