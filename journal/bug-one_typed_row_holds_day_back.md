@@ -18,4 +18,8 @@ of their units are equal, so some file must displace others.
 **Test.** `test_one_typed_row_does_not_decide_whether_a_day_leaves`. `test_text_file_of_one_unit_does_not_decide_whether_typed_units_count` is
 expected to fail. The tests of the unattended refusal now expect the attended refusal, and the unattended count and cause.
 
+**Review.** An independent tester (a model) agreed that the replacement script is as strict about whether `serve` sends the day: it fails before the fix,
+and checks the exact total and the warning. It is weaker about the total, since 0.3.0 gives the original's 101 from both commands. The tester also agreed
+that the two adapted tests are as strict, because they still exclude a double count. The refusal no longer names the text file, so they do not check that.
+
 **Cost.** `serve` spends a mixed day without those typed rows, unless the owner pauses after the alert. 0.3.0 counts them, possibly twice.

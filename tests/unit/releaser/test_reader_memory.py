@@ -269,6 +269,18 @@ def test_repeated_long_cells_stay_bounded_when_a_growing_column_is_read_again(
     assert (diagnostics.used_row_count, diagnostics.unit_count) == expected_counts
 
 
+def test_repeated_long_unit_is_bounded_beside_a_label_in_a_delta_encoding(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(f"{READERS}.shared_values.MAX_EXPANDED_SIZE_BYTES", 2**20)
+    units, path = build_repeated_cells("text"), tmp_path / "a.parquet"
+    table = pa.table({"unit": units, "x": ["a"] * len(units)})
+    pq.write_table(table, path, use_dictionary=["unit"], column_encoding={"x": "DELTA_LENGTH_BYTE_ARRAY"})
+    row_count, peak_bytes = count_rows_with_peak_memory(LABEL_PLAN, path)
+    assert row_count == len(units)
+    assert peak_bytes < 2**24
+
+
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="journal/bug-repeated_long_unit_exceeds_memory.md"
 )

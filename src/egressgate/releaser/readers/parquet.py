@@ -344,7 +344,9 @@ def _decode_columns(
         except (OSError, pa.ArrowNotImplementedError):
             if has_failed:
                 raise
-            indexes, has_failed = set(), True
+            # The error does not name its column, so the dictionaries that bound memory are dropped last.
+            indexes = indexes & long_text_indexes if indexes - long_text_indexes else set()
+            has_failed = not indexes
 
 
 def _get_chunk_row_count(group_row_count: int, layout: Layout) -> int:
