@@ -13,4 +13,4 @@ as their approval. Refusing changes during a witness outage was rejected, becaus
 **Test.** `test_new_witness_url_completes_the_previous_handover`.
 
 **Cost.** An auditor of 0.3.0 reports those requests as unapproved if it reads the journal before the new roster is committed.
-Its verdict stays `violated` afterwards.
+Its verdict stays `violated` until [it is upgraded](bug-upgraded_auditor_keeps_witness_move_violation.md).

@@ -138,6 +138,19 @@ def test_trailing_slash_of_an_approved_url_is_justified(site, is_upgrade):
     assert (report.state, report.warnings, report.journalled_request_count) == ("ok", [], 3)
 
 
+@pytest.mark.parametrize(("name", "state"), [("checkpoint", "ok"), ("roster", "ok"), ("rows", "violation")])
+def test_upgrade_rechecks_a_request_that_preceded_its_witness_url(site, name, state):
+    url, notes = "https://new.example", site.log.ledger.roster_notes
+    if name == "checkpoint":
+        journal_checkpoint(site, url)
+    else:
+        body = msgspec.msgpack.encode(AddRoster(roster_notes=notes)) if name == "roster" else b"rows"
+        site.journal_request(f"{url}/v1/add-roster", body)
+    store_legacy_violation(site, site.journals[0][-1].url, "no roster approves this destination")
+    move_last_witness(site, url)
+    assert site.run_audit().state == state
+
+
 @pytest.mark.parametrize("is_upgrade", [False, True])
 def test_unwitnessed_checkpoint_that_a_restore_lost_is_only_a_gap(site, is_upgrade):
     url = WITNESS_URLS[0] + "/add-checkpoint"

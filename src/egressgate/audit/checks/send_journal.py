@@ -36,6 +36,7 @@ UNKNOWN_POSITION: Position = (2**32, 0)  # Beyond every entry.
 
 # `gate recover` sends these under the owner's archived chain, before the log has that chain again.
 _RECOVERY_PATHS = (witness.REPORT_LOG.path, shard.READ_MIRROR_HEAD.path, shard.READ_MIRROR.path)
+_WITNESS_PATHS = (witness.ADD_CHECKPOINT_PATH, witness.ADD_ROSTER.path, witness.REPORT_LOG.path)
 _UNAPPROVED_REASON = "no roster approves this destination"
 _VIOLATION_PATTERN = re.compile(r"record \d+, \d+ bytes to (?P<url>\S+): (?P<reason>.*)")
 
@@ -126,13 +127,12 @@ class SendChecker:
         self._justified_sha256 = b""  # Of the last delivery that was checked, which its retries repeat.
         self._replica_checkers: dict[RosterNotes, SendChecker] = {}
         self.needs_newer_chain = False
-        witness_paths = (witness.ADD_CHECKPOINT_PATH, witness.ADD_ROSTER.path, witness.REPORT_LOG.path)
         shard_endpoints = (shard.DELIVER, shard.READ_MIRROR_HEAD, shard.READ_MIRROR, shard.READ_PROPOSAL)
         destinations = [
             (member.url, path)
             for roster in chain.rosters
             for member in roster.witnesses
-            for path in witness_paths
+            for path in _WITNESS_PATHS
         ] + [
             (url, endpoint.path)
             for mirror in chain.list_mirrors()
@@ -193,8 +193,8 @@ class SendChecker:
         match = _VIOLATION_PATTERN.fullmatch(violation.detail)
         if match is None or (path := self._paths_by_url.get(match["url"])) is None:
             return False
-        if match["reason"] == _UNAPPROVED_REASON:
-            return path in _RECOVERY_PATHS or match["url"].endswith(f"/{path}")
+        if match["reason"] == _UNAPPROVED_REASON:  # A pending handover can use the next roster's URLs.
+            return path in _RECOVERY_PATHS + _WITNESS_PATHS or match["url"].endswith(f"/{path}")
         return path == witness.ADD_CHECKPOINT_PATH and match["reason"].startswith("its tree of size")
 
     def _apply_new_record(self, state: JournalState, record: SendRecord) -> None:
