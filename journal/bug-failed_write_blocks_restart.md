@@ -11,5 +11,6 @@ The script `k06_unwritten_pages_read_as_stored` showed it, by exiting with 2. Wi
 as after a reboot, the node still stops, because the tail may hold acknowledged entries.
 
 **Test.** `test_unreadable_tail_is_removed_only_if_the_marker_proves_it_unacknowledged` and `test_member_starts_after_a_failed_write_left_an_unreadable_tail`.
+An independent tester (a model) agreed that `tests/simulation/runtime/disk.py` is as strict as before: a truncation ends the fault only of pages that it removes whole.
 
 **Cost.** None known.

@@ -160,6 +160,45 @@ async def test_gate_starts_with_a_flipped_bit_in_the_version_of_its_send_journal
     await wait_until_ready(deployment)
 
 
+async def audit_unstored_delivery(deployment: Deployment, clients: SiteClients, is_restored: bool) -> str:
+    """Reboot the gate after a delivery that no shard replica stores, and return its audited `delivery`."""
+    await wait_until_ready(deployment)
+    await clients.release_window(clients.get_today(), ["tasks"], 30)
+    await asyncio.sleep(5)  # Its delivery completes.
+    network, gates = deployment.world.network, clients.site.hosts
+    network.block_links([host.name for host in gates], [host.name for host in deployment.shard_hosts])
+    backups = [host.drive.take_backup() for host in gates]
+
+    def count_deliveries() -> list[int]:
+        return [host.drive.files[JOURNAL_FILE_NAME].content.count(b"/deliver") for host in gates]
+
+    counts = count_deliveries()
+    release = asyncio.create_task(clients.release_window(clients.get_today(), ["update"], 10))
+    await wait_until(lambda: count_deliveries() != counts)
+    await asyncio.sleep(0.1)  # The record is synced, and no follower has relayed the request yet.
+    for host, backup, count, new_count in zip(gates, backups, counts, count_deliveries(), strict=True):
+        host.cut_power()
+        if is_restored and new_count > count:
+            host.restore_backup(backup)
+        host.start_process()
+    await release
+    _, row = (await clients.run_audit(10)).releases
+    return row.delivery
+
+
+@simulate_deployment
+async def test_unstored_delivery_is_sent_after_a_reboot(deployment, clients):
+    assert await audit_unstored_delivery(deployment, clients, is_restored=False) == "sent"
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-not_sent_although_shard_replica_holds_it.md"
+)
+@simulate_deployment
+async def test_unstored_delivery_is_not_reported_as_never_sent_after_a_restore(deployment, clients):
+    assert await audit_unstored_delivery(deployment, clients, is_restored=True) != "not-sent"
+
+
 @simulate_deployment
 async def test_shard_that_lost_a_plan_row_rebuilds_instead_of_deferring_the_site(deployment, clients):
     await wait_until_ready(deployment)

@@ -10,6 +10,7 @@ before the first of them is sent. The journal never understates what has left.
 
 import asyncio
 import contextlib
+import itertools
 import mmap
 import random
 import re
@@ -27,6 +28,7 @@ from egressgate.storage.interfaces import Disk
 JOURNAL_FILE_NAME = "send-journal"
 _HEADER_PATTERN = re.compile(rb"(egressgate-send-journal/v([0-9]+) ([0-9a-f]{32})) ([0-9a-f]{8})\n")
 _EDGE_SIZE_BYTES = 64 * 1024  # More than the longest line, so that opening reads a bounded amount.
+_ZEROED_BLOCK = bytes(4096)  # `dd bs=4096 conv=noerror,sync` writes it for an unreadable block.
 MAX_RECORD_AGE_SECONDS = 3600  # A request is sent within this time of the record that covers it.
 MAX_SEND_COUNT = 1024
 _MAX_OPEN_RECORD_COUNT = 64
@@ -69,6 +71,9 @@ class SendJournal:
             if not _parse_lines(tail.removesuffix(b"\n").rpartition(b"\n")[2]):
                 skipped_count = size_bytes
                 self._file.truncate(size_bytes + -size_bytes % mmap.PAGESIZE)
+        damaged_lines = itertools.takewhile(lambda line: not _parse_lines(line), reversed(tail.split(b"\n")))
+        if any(_ZEROED_BLOCK in line for line in damaged_lines):
+            skipped_count = size_bytes  # Unlike a torn write, it may have replaced records of sent requests.
         if skipped_count or not tail.endswith(b"\n"):
             self._file.append(b"\n")
         records = _parse_lines(tail)

@@ -83,6 +83,17 @@ def test_unreadable_page_before_the_last_record_causes_no_new_gap() -> None:
     assert SendJournal(drive.attach_disk(), random.Random(0)).next_sequence == 100
 
 
+@pytest.mark.parametrize("is_last_page_zeroed", [True, False])
+def test_copy_with_a_zeroed_last_page_reuses_no_sequence_number(is_last_page_zeroed: bool) -> None:
+    drive, _ = create_filled_journal(100)
+    stored = drive.files[JOURNAL_FILE_NAME]
+    offset = len(stored.content) - len(stored.content) % mmap.PAGESIZE * is_last_page_zeroed
+    stored.write(offset, bytes(mmap.PAGESIZE - offset % mmap.PAGESIZE))  # `dd conv=sync` pads every copy.
+    for _ in range(2):
+        next_sequence = SendJournal(drive.attach_disk(), random.Random(0)).next_sequence
+        assert next_sequence > 100 if is_last_page_zeroed else next_sequence == 100
+
+
 def test_offset_inside_a_record_is_answered_like_one_beyond_the_end() -> None:
     generator = random.Random(0)
     journal = SendJournal(Drive(generator).attach_disk(), generator)
