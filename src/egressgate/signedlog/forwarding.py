@@ -26,8 +26,8 @@ from egressgate.transport.timing import LIVE_SERVER_OVERDUE_SECONDS, MAX_CALL_SE
 
 # A copy of a larger request would cross the links that replicate it, and delay it further.
 MAX_HEDGED_BYTES = 2 * 2**20
-# A follower forwards one larger release or version at a time. Hedges and polls can arrive faster than a slow
-# link carries them, and the follower's acknowledgements and cosignatures would queue behind all of them.
+# A follower forwards one copy of a larger release or version at a time. Hedges and polls can arrive faster
+# than a slow link carries them, and its acknowledgements and cosignatures would queue behind all of them.
 MAX_CONCURRENTLY_FORWARDED_BYTES = 64 * 2**10
 _FORWARD_RETRY_SECONDS = 1.0
 
@@ -63,7 +63,7 @@ class Forwarder:
         self._secret_path = secret_endpoint.path
         self._running_writes: dict[tuple[object, ...], asyncio.Task[Response]] = {}
         self._client_paths = ClientPathMonitor(replica, is_halted)
-        self._is_forwarding_large_request = False
+        self._forwarded_large_bodies: set[bytes] = set()
         self.forwarded_count = 0
         replica.calls.add_handler(_ForwardedRequest, self._serve_forwarded_request)
 
@@ -84,12 +84,12 @@ class Forwarder:
         minimum_serials = parse_minimum_serials(request, node.member_count)
         has_needed_serials = minimum_serials is not None or request.path != self._secret_path
         is_large = request.path == self._secret_path and len(request.body) > MAX_CONCURRENTLY_FORWARDED_BYTES
-        if is_large and has_needed_serials and self._is_forwarding_large_request:
-            detail = f"this replica is forwarding a request of over {MAX_CONCURRENTLY_FORWARDED_BYTES} bytes"
+        if is_large and has_needed_serials and request.body in self._forwarded_large_bodies:
+            detail = f"this replica is forwarding a request with the same {len(request.body)} bytes"
             return encode_error(OverloadedError(detail, _FORWARD_RETRY_SECONDS))
         with (
             node.monitor_leader(),
-            self._track_large_request() if is_large and has_needed_serials else contextlib.nullcontext(),
+            self._track_body(request.body) if is_large and has_needed_serials else contextlib.nullcontext(),
             contextlib.suppress(UnavailableError, TimeoutError),
         ):
             if has_needed_serials and node.is_verified and loop.time() < deadline:
@@ -99,12 +99,12 @@ class Forwarder:
         return encode_error(NotLeaderError(node.leader_id))
 
     @contextlib.contextmanager
-    def _track_large_request(self) -> Iterator[None]:
-        self._is_forwarding_large_request = True
+    def _track_body(self, body: bytes) -> Iterator[None]:
+        self._forwarded_large_bodies.add(body)
         try:
             yield
         finally:
-            self._is_forwarding_large_request = False
+            self._forwarded_large_bodies.remove(body)
 
     async def _send_to_leader(self, request: Request, minimum_serials: list[int]) -> Response:
         """Send `request` at most once in each term. Raise `UnavailableError` if no leader serves it."""

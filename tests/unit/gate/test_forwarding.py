@@ -231,16 +231,26 @@ async def test_only_the_client_of_a_large_request_gets_heartbeats_while_it_waits
 
 
 @simulate_site()
-async def test_follower_forwards_one_large_release_at_a_time(site):
+async def test_follower_forwards_one_copy_of_a_large_release_at_a_time(site):
     for host in site.gates:
         host.drive.wait_for_sync = functools.partial(asyncio.sleep, 0.5)
     receiver_ids = record_receivers_of_totals(site, 1)
     with mock.patch.object(forwarding, "MAX_CONCURRENTLY_FORWARDED_BYTES", 0):
-        release = start_release(site, 1)
+        request = site.build_request(totals=TOTALS, wait_seconds=10)
+        release = start_release(site, 1, request)
         await wait_until(lambda: bool(receiver_ids))
         with pytest.raises(UnavailableError, match="is forwarding a request"):
-            await start_release(site, 1)
+            await start_release(site, 1, request)
         await call_member(site, 1, "auditor", gate.READ_HEAD, gate.HeadRequest(is_linearizable=True))
         assert not release.done()
         assert (list_statuses((await release).outcomes), receiver_ids) == (["delivered"], [0])
-        assert list_statuses((await start_release(site, 1)).outcomes) == ["delivered"]
+        assert list_statuses((await start_release(site, 1, request)).outcomes) == ["delivered"]
+
+
+@simulate_site()
+async def test_large_release_that_waits_does_not_block_the_forwarding_of_others(site):
+    with mock.patch.object(forwarding, "MAX_CONCURRENTLY_FORWARDED_BYTES", 0):
+        replies = await asyncio.gather(
+            *(start_release(site, 1, site.build_request(age_days)) for age_days in range(3))
+        )
+    assert [list_statuses(reply.outcomes) for reply in replies] == [["delivered"] * 2] * 3
