@@ -59,7 +59,6 @@ from egressgate.transport.tls import (
 HELLO_FRAME = b"egressgate-peer/v1"
 OTHER_GROUP_PROTOCOL = "egressgate-other-group"
 MAX_WRITE_BUFFER_BYTES = 32 << 20  # A frame of any valid size is accepted while less than this is queued.
-PARTIAL_FRAME_BYTES = 32 << 10  # An incomplete frame is reported each time that this much more has arrived.
 
 logger = logging.getLogger(__name__)
 
@@ -90,7 +89,6 @@ class _Link(asyncio.Protocol):
         self.is_setup_finished = asyncio.Event()
         self._network = network
         self._parser = FrameParser()
-        self._partial_size_bytes = 0  # Received since the last complete frame or report of a partial one.
         # The frames of the previous and of the current interval between checks. Empty if no check is due.
         self._recent_frames: list[list[bytes]] = []
         self._acknowledged_bytes = 0  # At the last check. The count is constant while no check is due.
@@ -166,9 +164,7 @@ class _Link(asyncio.Protocol):
         except (FormatError, UpgradeNeededError, AuthorizationError) as error:
             self._reject_link(error)
             return
-        self._partial_size_bytes = 0 if frames else self._partial_size_bytes + len(data)
-        if self._partial_size_bytes >= PARTIAL_FRAME_BYTES and self.is_established:
-            self._partial_size_bytes = 0
+        if not frames and self.is_established:
             self._network.report_partial_frame(self.member_id)
         for frame in frames:
             if self.is_established:  # The previous frame may have revoked this link's certificate.

@@ -298,11 +298,15 @@ def test_frame_beyond_the_limit_is_dropped_and_the_link_stays(configs):
     uvloop.run(run())
 
 
-def test_progress_of_an_incomplete_frame_is_reported(configs, organisation):
+@pytest.mark.parametrize("size_bytes", [1 << 10, 1 << 20])
+def test_progress_of_an_incomplete_frame_is_reported(configs, organisation, size_bytes):
     async def run():
         async with Member(configs[0]) as member:
-            data = encode_frame(HELLO_FRAME) + encode_frame(bytes(1 << 20))[:-1]
+            data = encode_frame(HELLO_FRAME) + encode_frame(b"complete")
             _, writer = await open_link(configs[0], organisation.issue_server("gate-1"), data)
+            await wait_until(lambda: member.frames)
+            assert member.frames.pop() and not member.partial_frame_ids
+            writer.write(encode_frame(bytes(size_bytes))[:-1])
             await wait_until(lambda: member.partial_frame_ids)
             assert (set(member.partial_frame_ids), member.frames) == ({1}, [])
             writer.close()
