@@ -10,6 +10,6 @@ acknowledgements and cosignatures queued behind those.
 **Fix.** A follower forwards one release or version of over 64 KiB at a time, and answers others with 503 and a delay of 1 s. Five releases then took 8 to 24 s. The slowest had two elections.
 Sharing one reply among the copies was rejected, because that reply could be older than a later copy's request.
 
-**Test.** `test_follower_forwards_one_large_release_at_a_time`.
+**Test.** `test_follower_forwards_one_copy_of_a_large_release_at_a_time`.
 
-**Cost.** While a client cannot reach the leader, its concurrent large releases pass each follower in turn. Not measured.
+**Cost.** While a client cannot reach the leader, its concurrent large releases passed each follower in turn. That [starved some](bug-waiting_release_blocks_forwarding.md), so only copies are refused now.

@@ -45,6 +45,6 @@ No shard had those sites' releases, so `model verify` checked a following `model
 
 ## What remains
 
-Three cases end, but have elections without a faulty leader: the version of 65,536 sites, the slowest release at 1 Mbit/s, and one release of five replicas on slow, long links.
-The first probably blocks its leader for longer than the 0.4 s after which a leader counts as hung, because decoding holds the interpreter's lock even in a worker. No fix was tried.
+Three cases ended, but had elections without a faulty leader: the version of 65,536 sites, the slowest release at 1 Mbit/s, and one release of five replicas on slow, long links.
+The second is [fixed, and the others have expected failures](bug-slow_transfer_deposes_leader.md).
 A follower still validates a version on its event loop. One of 340 concurrent pulls made a client process log uvloop's "the handler is closed", and every pull finished.

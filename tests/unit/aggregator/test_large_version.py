@@ -2,15 +2,20 @@
 
 import asyncio
 import contextlib
+import itertools
+import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
+import msgspec
 import pytest
 
 from egressgate.aggregator import merge_releases
 from egressgate.api import model_log
 from egressgate.errors import UnavailableError
-from egressgate.lineage.model_ledger import UsageTree
+from egressgate.lineage.model_ledger import SiteUsage, UsageTree, VersionPayload, decode_version_payload
+from egressgate.lineage.usage import UsageRange
 from egressgate.transport.group_client import GroupClient
 from egressgate.transport.signed import Credentials
 from tests.simulation.runtime.host import Host
@@ -139,3 +144,21 @@ def test_abandoned_downloads_do_not_time_out_a_later_one(monkeypatch: pytest.Mon
 
     monkeypatch.setattr(Host, "_run_in_worker", run_in_worker)
     run_scenario(download_after_burst)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one decoder call holds the interpreter's lock")
+def test_decoding_a_large_version_in_a_worker_does_not_block_heartbeats() -> None:
+    """The times are CPU times, so the ratio depends on neither the machine's speed nor its load."""
+    ranges = (UsageRange(start=0, end=1, root="00" * 32, exclusions=()),)
+    sites = tuple(SiteUsage(slot=slot, site="site", origin="origin", ranges=ranges) for slot in range(2**16))
+    data = msgspec.msgpack.encode(VersionPayload(manifest=b"", model=b"", salt_seed=bytes(32), sites=sites))
+    with ThreadPoolExecutor(1) as executor:
+        sample_times = [time.process_time()]
+        payload = executor.submit(decode_version_payload, data)
+        while not payload.done():
+            sample_times.append(time.process_time())
+            time.sleep(0.001)
+        sample_times.append(time.process_time())
+    assert payload.result().sites == sites
+    max_gap_seconds = max(end - start for start, end in itertools.pairwise(sample_times))
+    assert max_gap_seconds < (sample_times[-1] - sample_times[0]) / 4

@@ -280,3 +280,21 @@ async def test_leader_stays_if_every_majority_has_a_slow_disk(
     await asyncio.sleep(60)
     load.cancel()
     assert max(node.term for node in group.nodes) == term and len(group.history) >= 5
+
+
+@pytest.mark.parametrize(
+    "transfer_seconds",
+    [0.01, pytest.param(0.3, marks=pytest.mark.xfail(strict=True, reason="a probe's timeout is fixed"))],
+)
+async def test_slow_tls_record_causes_no_election_while_a_client_waits(transfer_seconds: float) -> None:
+    """A TLS record exceeds TCP's initial window, so it shows no progress for one round trip."""
+    group, record = RaftGroup(5), bytes(16 << 10)
+    leader = await group.start_members()
+    group.network.faults.bytes_per_second = len(record) / transfer_seconds
+    with contextlib.ExitStack() as monitors, contextlib.suppress(NotLeaderError):
+        for node in group.nodes:
+            monitors.enter_context(node.monitor_leader())
+        for index in range(10):
+            await asyncio.sleep(5 + 0.05 * index)
+            await leader.propose(record)
+    assert leader.is_leader and leader.term == 1
