@@ -91,6 +91,8 @@ Each bug that was found in or after 0.3.0 has its own `bug-NAME.md`: how it show
 - [neighbouring-exports](neighbouring-exports.md): Neighbouring tables from real exporters
 - [design-review](design-review.md): Design review
 - [upgrade-check](upgrade-check.md): Upgrades, checked with the released program
+- [overload-leads](overload-leads.md): Leads on overload and timing, tried on real processes
+- [open-leads](open-leads.md): Leads that nobody has reproduced
 
 ## Speed
 
@@ -111,5 +113,4 @@ Each bug that was found in or after 0.3.0 has its own `bug-NAME.md`: how it show
 - [customer-night](customer-night.md): The night that customers have
 - [earlier-figures](earlier-figures.md): The figures of 0.1.0 and 0.2.0, with their methods and targets
 - [cost-of-fixes](cost-of-fixes.md): What the fixes of 0.4.0 cost a fleet's night
-- [open-leads](open-leads.md): Leads that nobody has reproduced
 - [wide-payloads](wide-payloads.md): The path of a wide payload

@@ -4,17 +4,17 @@ Independent testers (models) read these in the code, or saw them once, and had n
 
 | Part | Lead |
 | --- | --- |
-| Disks | A transient read error on a file of one page reads as zeros, because `storage/files.py` has no other page with which to check the device. That may affect a small witness state or an identity file |
-| Disks | A transient error on the same page of every replica discards the log. A repair can zero neighbouring entries while the replica is unverified. An unreadable last page of the send journal may stop every start |
-| Units | UUIDs that Polars stores as bytes, and zoned timestamps in INT96 or from fastparquet, split from the same units in other files. Very small decimals become ambiguous across formats |
-| Gate | A clone of a replica that passed its check before its replacement may get totals until its next recheck. `key_check` may transfer leadership to an unverified follower |
-| Gate | One withdrawal was dated yesterday, with the right range, 1 s after a load run advanced every clock by a day. A blocked `policy resume` seemed to delay `gate recover` by 27 s |
-| Raft | A release of 512 KiB caused elections on links of 8 Mbit/s, and was not tried again after the fix for large versions. Calls stalled with 150 ms between replicas. Syncs above 64 s prevent elections |
-| Audits | One audit took 13.2 s under many faults. An audit may abandon a witness whose first address drops packets. One of 133 healthy audits with standard witnesses warned of `witness-report` |
-| Releaser | A real but unread `job_id=` or `attempt=` partition with equal files holds its day back. Loading the register ignores cancellation. An `OutcomeWriter` keeps a revoked Google key. A curly apostrophe misses its category without a warning |
-| TLS | Without `ca_file`, outbound connections rely on OpenSSL's compiled-in paths |
-| Servers | The model log builds replies for clients that have gone. Handshakes may starve requests of 32 KiB or more. More than eight distinct downloads of 30 MiB may evict one another. A shard rebuilds each record in one step |
-| Merges | A dead listed shard costs `stats export` 20 s for each version |
+| Gate | A `replica-serials.json` of 0.3.0 can be claimed by another site that shares its directory and has equal serials |
+| Moves | The fencing of `node move --disk-destroyed` misses a TLS key that the administrator's directory never held |
+| Audits | A delivery under a lost roster, read while the auditor's copy lags, may give a false violation |
+| Disks | The send journal's `ftruncate` past an unreadable page has run only with injected errors, not on a real file system with a bad page |
+| Releaser | `write_state_file` gives a file to its directory's owner. In a root-owned, group-writable directory, the service may be unable to read what root wrote |
+| Memory | A Parquet column with a long text in its dictionary, and later pages in a delta encoding, may make the other columns exceed the limit |
+| Object stores | They ignore system roots that are stored as `TRUSTED CERTIFICATE`. Azure's hierarchical namespace, and unusual characters in its names, are untried |
+| TLS | After `renew-certificates --new-authority`, the first call of a client that is already open may fail |
+| Gate | A blocked `policy resume` seemed to delay `gate recover` by 27 s |
+| Audits | One audit took 13.2 s under many faults |
+| Releaser | Run-end-encoded Arrow labels get a misleading error |
 
-Nobody has run the systemd units, the Kubernetes manifests or a version record of 60 MiB. Neither `OutcomeWriter` on real NFS nor the replacement of a
-part in Google Cloud Storage has been tried.
+Apart from [two units in a container](../docs/deployment.md#what-was-validated), nothing has run under real systemd. Nobody has run the Kubernetes
+manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload and timing [have been tried](overload-leads.md).
