@@ -9,13 +9,14 @@ from msgspec.structs import replace
 from egressgate.aggregator.earlier_entries import drop_excluded_updates
 from egressgate.aggregator.inventory import locate_sites
 from egressgate.aggregator.mirror_heads import SiteRead
-from egressgate.aggregator.proposals import fetch_service_proposals
+from egressgate.aggregator.proposals import fetch_service_proposals, fetch_site_chains
 from egressgate.aggregator.registry import REBUILD_ADVICE
 from egressgate.aggregator.release_reader import open_release_store, read_releases
 from egressgate.aggregator.session import Session
 from egressgate.aggregator.version_attempt import VersionAttempt
 from egressgate.api.merge_state import RegisteredWithdrawal
 from egressgate.errors import InputError, RefusedError, UnavailableError, UpgradeNeededError
+from egressgate.ledger.roster import Enrolment
 from egressgate.lineage.manifest import compute_staleness
 from egressgate.lineage.preview import MergePin
 from egressgate.lineage.recipe import MERGE_ALGORITHM, SEPARATE_CLIP_ALGORITHM, Recipe
@@ -85,6 +86,7 @@ async def read_pinned_releases(
             list(read.releases.frontiers),
             roster_head=read.roster_head,
             withdrawal=read.withdrawal,
+            unconfirmed_move=read.unconfirmed_move,
             includes_earlier_entries=read.includes_earlier_entries,
         )
         for slot, read in reads.items()
@@ -118,8 +120,7 @@ def refuse_later_withdrawals(used: Definitions, later_reads: Mapping[int, SiteRe
 async def create_reads(session: Session, attempt: VersionAttempt, recipe: Recipe) -> list[SiteRead]:
     """Return a read from the cursor of each site that the registry lists, and defer any other."""
     enrolments, errors, unregistered_sites, shard_errors = await locate_sites(session, attempt.enrolments)
-    if shard_errors:
-        errors = {**await _find_unconfirmed_moves(session, enrolments, shard_errors), **errors}
+    moves = await _find_unconfirmed_moves(session, attempt.enrolments, enrolments, shard_errors)
     for site in unregistered_sites:
         attempt.deferred_sites[site] = f"the registry has no enrolment for its mirrored log; {REBUILD_ADVICE}"
     positions = await session.model_log_client.fetch_withdrawal_positions()
@@ -132,6 +133,7 @@ async def create_reads(session: Session, attempt: VersionAttempt, recipe: Recipe
             withdrawal=positions.get(cursor.origin, RegisteredWithdrawal()),
             includes_earlier_entries=recipe.algorithm >= SEPARATE_CLIP_ALGORITHM,
             error=errors.get(cursor.slot),
+            unconfirmed_move=moves.get(cursor.slot),
         )
         for cursor in attempt.cursors
         if (enrolment := enrolments.get(cursor.slot)) is not None
@@ -139,15 +141,32 @@ async def create_reads(session: Session, attempt: VersionAttempt, recipe: Recipe
 
 
 async def _find_unconfirmed_moves(
-    session: Session, slots: Iterable[int], shard_errors: Mapping[str, UnavailableError]
-) -> dict[int, UnavailableError]:
-    """A site's former shard may lack its move, while the proposed one has acknowledged a withdrawal."""
-    errors = {}
+    session: Session,
+    registry: Mapping[int, Enrolment],
+    enrolments: Mapping[int, Enrolment],
+    shard_errors: Mapping[str, UnavailableError],
+) -> dict[int, str]:
+    """Return, by slot, the error of the shard that a proposal or `registry` has as the site's next one.
+
+    A site's former shard may lack its move, while the next one has acknowledged a withdrawal.
+    """
+    if not shard_errors:
+        return {}
+    shards = {
+        slot: each.mirror.shard
+        for slot, each in registry.items()
+        if each.mirror is not None and each.mirror.shard in shard_errors and each != enrolments[slot]
+    }
+    for slot, chain in (
+        await fetch_site_chains(session, {slot: enrolments[slot] for slot in shards})
+    ).items():
+        if any(mirror.shard == shards[slot] for mirror in chain.list_mirrors()):
+            del shards[slot]  # `registry` is outdated.
     with contextlib.suppress(UpgradeNeededError):  # A model log of 0.2.0 has no proposals.
-        for slot, record in (await fetch_service_proposals(session, slots)).items():
-            if (error := shard_errors.get(record.parse_proposal().parse_mirror().shard)) is not None:
-                errors[slot] = UnavailableError(f"the site may have moved as proposed, and {error}")
-    return errors
+        for slot, record in (await fetch_service_proposals(session, enrolments)).items():
+            if (shard := record.parse_proposal().parse_mirror().shard) in shard_errors:
+                shards[slot] = shard
+    return {slot: str(shard_errors[shard]) for slot, shard in shards.items()}
 
 
 def _apply_input_limit(

@@ -3,8 +3,10 @@
 import asyncio
 import dataclasses
 import os
+from contextlib import AbstractContextManager
 from pathlib import Path
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -17,6 +19,7 @@ from egressgate.aggregator.proposals import publish_service_proposals
 from egressgate.aggregator.session import Session
 from egressgate.aggregator.statistics_export import export_statistics
 from egressgate.aggregator.versions import merge_preview, merge_releases, preview_merge
+from egressgate.aggregator.witness_reader import WitnessReader
 from egressgate.api.merge_state import STORE_MERGE_REPORT
 from egressgate.api.vendor import READ_INVENTORY, READ_RANGES, READ_SITE_LOGS
 from egressgate.errors import ConflictError, InputError, NotFoundError, UnavailableError
@@ -72,31 +75,85 @@ async def test_export_waits_only_once_for_an_unreachable_shard(vendor: Simulated
     assert asyncio.get_running_loop().time() - start < 2 * session.shard_timeout_seconds
 
 
+async def propose_shard(vendor: SimulatedVendor, shard_index: int) -> str:
+    """Propose a shard to the first site, and return the proposed enrolment."""
+    proposal = ServiceProposal(
+        enrolment=replace(vendor.enrolments[0], mirror=vendor.mirrors[shard_index]).sign_note(VENDOR_KEY),
+        witnesses=vendor.sites[0].ledger.chain.roster.witnesses,
+        model_log_urls=vendor.session.model_log_urls,
+    )
+    record = ArchivedServiceProposal(note=proposal.sign_note(VENDOR_KEY))
+    await publish_service_proposals(vendor.session, {0: record})
+    return proposal.enrolment
+
+
+async def move_site(vendor: SimulatedVendor, shard_index: int) -> None:
+    """Move the first site. Its former shard does not receive the roster."""
+    vendor.sites[0].append_roster(enrolment=await propose_shard(vendor, shard_index))
+    vendor.sites[0].append_handover()
+    await vendor.deliver_log(vendor.sites[0])
+
+
+def stop_second_shard(vendor: SimulatedVendor) -> Session:
+    for host in vendor.shards[1]:
+        host.kill_process()
+    # A session selects URLs by key, and the simulated shards share theirs.
+    return configure_shards(vendor.session, *(replace(each, key=each.shard) for each in vendor.mirrors))
+
+
+def omit_vendor_witnesses() -> AbstractContextManager[object]:
+    """Leave every site unchecked, as if it had only its own witnesses."""
+    return mock.patch.object(
+        Session, "create_witness_reader", lambda session, _: WitnessReader(session.http, (), 1)
+    )
+
+
 @simulate_vendor(site_count=3, shard_count=2)
 async def test_site_is_deferred_while_its_proposed_shard_is_unreachable(vendor: SimulatedVendor) -> None:
     """The former shard lacks the move, and only the new one knows of the withdrawal."""
     await vendor.deliver_updates()
-    # A session selects URLs by key, and the simulated shards share theirs.
-    shards = [replace(mirror, key=mirror.shard) for mirror in vendor.mirrors]
-    site, session = vendor.sites[0], configure_shards(vendor.session, *shards)
-    proposal = ServiceProposal(
-        enrolment=replace(vendor.enrolments[0], mirror=vendor.mirrors[1]).sign_note(VENDOR_KEY),
-        witnesses=site.ledger.chain.roster.witnesses,
-        model_log_urls=session.model_log_urls,
-    )
-    record = ArchivedServiceProposal(note=proposal.sign_note(VENDOR_KEY))
-    await publish_service_proposals(vendor.session, {0: record})
-    site.append_roster(enrolment=proposal.enrolment)
-    site.append_handover()
-    site.append_command(Withdraw())
-    await vendor.deliver_log(site)
-    for host in vendor.shards[1]:
-        host.kill_process()
-    result = await merge_releases(session, "first")
+    _, file = await preview_merge(stop_second_shard(vendor), "first")
+    await vendor.start_hosts(vendor.shards[1])
+    await move_site(vendor, 1)
+    vendor.sites[0].append_command(Withdraw())
+    await vendor.deliver_log(vendor.sites[0])
+    session = stop_second_shard(vendor)
+    with omit_vendor_witnesses():
+        with pytest.raises(UnavailableError, match="may have moved"):
+            await merge_preview(session, "first", file)
+        result = await merge_releases(session, "first")
     assert result.release_count == 2
     assert "may have moved" in result.deferred_sites["site-0000"]
     await vendor.start_hosts(vendor.shards[1])
     assert (await merge_releases(session, "second")).exclusion_counts == {"withdrawn": 2}
+
+
+@simulate_vendor(site_count=1, shard_count=2)
+async def test_witnesses_show_whether_a_site_moved_to_an_unreachable_shard(vendor: SimulatedVendor) -> None:
+    await vendor.deliver_updates()
+    await propose_shard(vendor, 1)
+    assert (await merge_releases(stop_second_shard(vendor), "first")).release_count == 2
+    await vendor.start_hosts(vendor.shards[1])
+    await vendor.deliver_updates(age_days=1)
+    await move_site(vendor, 1)
+    await vendor.witness_log(vendor.sites[0])
+    with pytest.raises(UnavailableError, match="is behind"):
+        await merge_releases(stop_second_shard(vendor), "second")
+
+
+@simulate_vendor(site_count=1, shard_count=3)
+async def test_unreachable_shard_in_the_registry_defers_a_site_until_it_left(vendor: SimulatedVendor) -> None:
+    vendor.sites[0].append_roster()  # A shard's enrolment replaces the registry's only after epoch 0.
+    vendor.sites[0].append_handover()
+    await vendor.deliver_updates()
+    await move_site(vendor, 1)
+    vendor.enrolments[0] = vendor.sites[0].ledger.chain.enrolment
+    await propose_shard(vendor, 0)
+    with omit_vendor_witnesses():
+        with pytest.raises(UnavailableError, match="may have moved"):
+            await merge_releases(stop_second_shard(vendor), "week")
+        await move_site(vendor, 2)
+        assert (await merge_releases(stop_second_shard(vendor), "week")).release_count == 2
 
 
 @simulate_vendor()
