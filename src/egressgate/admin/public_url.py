@@ -5,6 +5,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from egressgate.admin.config_editor import ConfigEditor, add_item
+from egressgate.admin.retirement import NodeFilesConfig
 from egressgate.aggregator.config import OperatorConfig
 from egressgate.aggregator.registry import load_enrolments
 from egressgate.errors import InputError, RefusedError
@@ -13,6 +14,7 @@ from egressgate.provision.layout import NodeLayout, VendorLayout
 from egressgate.provision.organisation import Organisation
 from egressgate.provision.vendor import load_vendor_record, write_vendor_record
 from egressgate.transport import certificates
+from egressgate.transport.config import load_config
 from egressgate.transport.interfaces import PeerIdentity
 
 
@@ -61,10 +63,10 @@ def find_unchanged_model_log_urls(directory: Path) -> tuple[str, ...] | None:
     replacement, which raises the serial, or another authority issues one without them.
     """
     try:
-        layout = load_vendor_record(directory).layout
-        organisation = Organisation(directory, layout)
-        for node in layout.list_replicas():
-            path = organisation.get_tls_config(node.directory_name).certificate_file
+        record = load_vendor_record(directory)
+        organisation = Organisation(directory, record.layout)
+        for node in record.layout.list_replicas():
+            path = load_config(organisation.get_config_file(node), NodeFilesConfig).tls.certificate_file
             if not (
                 certificates.read_host_names(path) == [node.address.host]
                 and certificates.read_identity(path) == PeerIdentity(node.role, node.name)
@@ -73,7 +75,8 @@ def find_unchanged_model_log_urls(directory: Path) -> tuple[str, ...] | None:
                 return None
     except (InputError, OSError):  # An operator's machine need not hold these files.
         return None
-    return tuple(address.url for address in layout.model_log)
+    urls = tuple(address.url for address in record.layout.model_log)
+    return urls if record.first_model_log_urls in (None, urls) else None
 
 
 def list_direct_sites(config: OperatorConfig, node: NodeLayout) -> list[str]:

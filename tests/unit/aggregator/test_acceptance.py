@@ -15,7 +15,12 @@ from egressgate.ledger.service_proposal import ServiceProposal
 from egressgate.provision.layout import Address
 from egressgate.provision.organisation import Organisation
 from egressgate.provision.site import initialize_site
-from egressgate.provision.vendor import enrol_sites, initialize_vendor
+from egressgate.provision.vendor import (
+    enrol_sites,
+    initialize_vendor,
+    load_vendor_record,
+    write_vendor_record,
+)
 from tests.support.site_log import VENDOR_KEY, SiteLogBuilder
 from tests.unit.provision.test_enrolment import SITE, VENDOR
 
@@ -66,4 +71,17 @@ def test_only_original_certificates_show_that_the_model_log_never_moved(tmp_path
         )
     else:
         shutil.rmtree(directory / node.directory_name)
+    assert find_unchanged_model_log_urls(directory) is None
+
+
+@pytest.mark.parametrize("has_other_authority", [False, True])
+def test_move_that_adds_no_host_name_is_detected(tmp_path: Path, has_other_authority: bool) -> None:
+    initialize_vendor(directory := tmp_path / "vendor", VENDOR)  # Its registry lists no site.
+    node = VENDOR.list_replicas()[2]
+    if has_other_authority:  # The built-in certificate stays in `tls/`, and 0.3.0 recorded no URLs.
+        initialize_vendor(tmp_path / "other", VENDOR)
+        path = Organisation(directory, VENDOR).get_config_file(node)
+        path.write_text(path.read_text().replace('"tls/', f'"../../other/{node.directory_name}/tls/'))
+        write_vendor_record(directory, replace(load_vendor_record(directory), first_model_log_urls=None))
+    move_node(directory / "operator.toml", node.name, Address(node.address.host, 7500), None)
     assert find_unchanged_model_log_urls(directory) is None
