@@ -1,6 +1,7 @@
 """Logs the owner's signed commands."""
 
 import contextlib
+from collections.abc import Callable
 
 import msgspec
 
@@ -20,7 +21,7 @@ from egressgate.ledger.statement import parse_statement
 from egressgate.node.backoff import Backoff
 from egressgate.signedlog.draft import Draft
 from egressgate.signedlog.log import refuse_invalid_entry
-from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
+from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, MIN_PAUSE_SECONDS
 
 FORMAT_2_FEATURE = "format-2"
 
@@ -31,6 +32,7 @@ async def submit_command(
     command_note: str,
     payload: bytes,
     version: PolicyVersion | None = None,
+    get_delivery_delay_reason: Callable[[], str | None] = lambda: None,
 ) -> Acknowledgement:
     """Log a command, unless it is logged already. It commits even while the clocks disagree."""
     await log.confirm_leadership()
@@ -67,9 +69,13 @@ async def submit_command(
     await end_stop(log, command_note)
     # A merge reads only the mirror, so a withdrawal binds later merges once the shard has signed for it.
     if isinstance(command.action, Withdraw) and not await log.wait_as_leader(
-        lambda: log.store.heads[generation].delivered_size > index, CALL_TIMEOUT_SECONDS
+        lambda: log.store.heads[generation].delivered_size > index,
+        MIN_PAUSE_SECONDS if get_delivery_delay_reason() else CALL_TIMEOUT_SECONDS,
     ):
-        raise UnavailableError("the withdrawal is logged, but the aggregator has not received it yet")
+        detail = f"; {reason}" if (reason := get_delivery_delay_reason()) else ""
+        raise UnavailableError(
+            f"the withdrawal is logged, but the aggregator has not received it yet{detail}"
+        )
     return await log.acknowledge_leaf(index)
 
 

@@ -194,7 +194,14 @@ class GateService:
 
     async def _submit_command(self, message: gate.CommandRequest, request: Request) -> Acknowledgement:
         version = parse_policy_version(request.headers)
-        return await submit_command(self.log, self._bootstrap, message.command, message.payload, version)
+        return await submit_command(
+            self.log,
+            self._bootstrap,
+            message.command,
+            message.payload,
+            version,
+            lambda: self._deliverer.delay_reason,
+        )
 
     async def _get_delivery_state(self, message: Empty, _: Request) -> gate.DeliveryState:
         return gate.DeliveryState(delay_reason=self.log.delay_reason or self._deliverer.delay_reason)

@@ -222,3 +222,12 @@ async def test_clock_step_during_a_round_does_not_backdate_a_withdrawal(site: Si
     await log.request_round()
     await site.submit_action(Withdraw(last_window=YESTERDAY))
     assert convert_to_date((await site.fetch_ledger()).time) > START_DATE
+
+
+@simulate_site()
+async def test_undelivered_withdrawal_reports_a_known_delay_within_two_seconds(site: SimulatedSite) -> None:
+    for host in site.shards:
+        host.kill_process()
+    await site.release_window()
+    with pytest.raises(UnavailableError, match=r"withdrawal is logged, .*; delivery is delayed: .*shard-0"):
+        await site.submit_action(Withdraw(), 2)
