@@ -7,9 +7,9 @@ With the former shard restarted and the new one down, a merge used all 24 withdr
 
 **Cause.** A merge trusted a reachable former shard to know of every move, but the gate delivers that roster to it afterwards, and may fail to.
 
-**Fix.** While a shard is unreachable, a merge reads the service proposals, and defers each site that was offered that shard.
-`vendor propose` records accepted moves in the registry before it replaces a proposal. An outdated registry, or an `operator.toml` without the new shard, can still miss such a move.
+**Fix.** While a shard is unreachable, a merge reads the service proposals, and defers each [unchecked site](bug-unaccepted_move_defers_checked_site.md) that was offered that shard.
+`vendor propose` [records accepted moves in the registry](bug-replaced_proposal_hides_withdrawal.md) before it replaces a proposal. An outdated registry, or an `operator.toml` without the new shard, can still miss such a move.
 
 **Test.** `test_site_is_deferred_while_its_proposed_shard_is_unreachable`.
 
-**Cost.** A site that has not accepted the move waits too. During a shard's outage, a merge makes one more request for each page of proposals.
+**Cost.** An unchecked site that has not accepted the move waits too. During a shard's outage, a merge makes one more request for each page of proposals.

@@ -8,6 +8,8 @@
 
 **Fix.** The test waits for readiness, and requires a proven first audit. Its bounds, faults and seed are unchanged.
 
-**Test.** It passed for each of 12 seeds.
+**Test.** It passed for each of 12 seeds. An independent tester (a model) agreed that the test was wrong. Over 20 seeds without the wait, only the first poll exceeded 0.2 s,
+with at most 0.72 s, and the next audit was proven. No promise excludes that election. On real processes, with the leader paused before the first checkpoint,
+an audit that began as the witnesses returned was `incomplete`, and the next, 1 s later, was proven.
 
 **Cost.** None.

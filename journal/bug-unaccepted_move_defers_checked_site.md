@@ -1,0 +1,15 @@
+# A merge deferred a healthy site for a shard that it never used
+
+**Found by** an independent tester (a model).
+
+**How it showed.** The vendor proposed another shard, the owner did not accept, and that shard stopped. Merges exited with 75, where 0.3.0 used the releases.
+Cancelling the proposal needs every shard.
+
+**Cause.** The fix of `former_shard_hides_withdrawal` deferred every site with such a proposal, although the vendor's witnesses cosign a move and so show that a mirror lacks it.
+
+**Fix.** It defers only a site whose witnesses' replies are inconclusive, in pinned merges too.
+
+**Test.** `test_witnesses_show_whether_a_site_moved_to_an_unreachable_shard`. `test_site_is_deferred_while_its_proposed_shard_is_unreachable` had a move that the
+roster's witnesses never saw. It now has no vendor witnesses, as in the original bug, and also tries a pinned merge.
+
+**Cost.** As in 0.3.0, a former shard that lacks both a witness override and the move can hide a withdrawal that the model log lacks. Speed: not measured.
