@@ -11,8 +11,9 @@ successor's releases.
 override has replaced without their knowledge. A verifier cannot tell these from others, so a bundle's `witnessed_at` is now the latest time that a replica
 majority signed too. The witnesses' own time is the new field `cosigned_at`. Nothing signed can exclude a successor between the two times.
 
-**Test.** `tests/unit/witness/test_service.py`, in the test of a successor log.
-`test_renewed_cosignatures_of_an_ended_log_cannot_hide_its_successor`.
+An override of the model log's witnesses had the same effect on `model_witnessed_at`, so it follows the same rule, beside `model_cosigned_at`.
 
-**Cost.** A bundle's `witnessed_at` is usually the time of the last entry, not that of the export. `model_witnessed_at` is unchanged, so it does not
-exclude an override of the model log's witnesses.
+**Test.** `tests/unit/witness/test_service.py`, in the test of a successor log.
+`test_renewed_cosignatures_of_an_ended_log_cannot_hide_its_successor` and `test_renewed_cosignatures_of_the_model_log_prove_no_later_time`.
+
+**Cost.** A bundle's `witnessed_at` is usually the time of the last entry, not that of the export. `model_witnessed_at` is likewise that of the model log's last entry.

@@ -1,5 +1,6 @@
 """Offline verification of an evidence bundle or of fork evidence, with public keys only and no clock."""
 
+import datetime
 import hashlib
 import itertools
 from collections.abc import Callable, Iterator
@@ -16,7 +17,7 @@ from egressgate.audit.checks.fork_evidence import (
     ForkEvidence,
     verify_evidence,
 )
-from egressgate.audit.checks.log_copy import SiteCopy, create_site_history
+from egressgate.audit.checks.log_copy import Copy, LogHistory, create_site_history
 from egressgate.audit.checks.periods import assess_lifetime_cap, assess_recoveries
 from egressgate.audit.checks.receipts import ReceiptIndex
 from egressgate.audit.checks.usage import assess_usage, convert_to_leaf, create_model_history
@@ -89,13 +90,15 @@ def _create_unknown_verdict() -> records.VerdictRecord:
     return records.VerdictRecord([], [], [], [Finding("no-verdict", detail)], Coverage())
 
 
-def _read_proven_time(log: SiteCopy) -> int:
-    """Return the latest time that both quorums signed.
+def _read_proven_time(history: LogHistory[Copy]) -> datetime.datetime | None:
+    """Return the latest time that both quorums signed, or None if `history` is empty.
 
     Witnesses that know nothing of a successor log or an override renew their cosignatures for anyone.
     """
+    if (log := history.newest_copy) is None:
+        return None
     roster = log.state.chain.roster
-    return roster.find_reached_time(roster.read_cosignatures(parse_note(log.checkpoint)))
+    return convert_to_datetime(roster.find_reached_time(roster.read_cosignatures(parse_note(log.checkpoint))))
 
 
 class _BundleVerifier:
@@ -155,8 +158,9 @@ class _BundleVerifier:
         if verdicts:
             assessment.require_coverage(verdict.coverage)
         report = build_report(self._records, assessment, verdict.coverage, traffic=None)
-        proven_time = _read_proven_time(site.copies[report.generation])
-        return msgspec.structs.replace(report, witnessed_at=convert_to_datetime(proven_time))
+        return msgspec.structs.replace(
+            report, witnessed_at=_read_proven_time(site), model_witnessed_at=_read_proven_time(model)
+        )
 
     def verify_digest(self) -> None:
         """Skip the remaining records, and check that the seal states the digest of the file."""

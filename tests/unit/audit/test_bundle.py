@@ -310,3 +310,14 @@ def test_renewed_cosignatures_of_an_ended_log_cannot_hide_its_successor(site, is
     site.start_successor()
     report = verify_lines(site, seal_again(lines, site.log.auditor_key))
     assert report.ok and report.witnessed_at < site.run_audit().witnessed_at < report.cosigned_at
+
+
+def test_renewed_cosignatures_of_the_model_log_prove_no_later_time(site, lines):
+    """Witnesses that an override has replaced cosign their last checkpoint again, with the present time."""
+    signer = site.model.signer
+    renewed = signer.sign_checkpoint(witness_times=[signer.time_seconds + 86_400] * len(signer.witness_keys))
+    record = json.loads(lines[MODEL_CHECKPOINT]) | {"note": renewed.decode()}
+    lines[MODEL_CHECKPOINT] = msgspec.json.encode(record) + b"\n"
+    report = verify_lines(site, seal_again(lines, site.log.auditor_key))
+    assert report.ok and report.model_witnessed_at.timestamp() == signer.time_seconds
+    assert report.model_cosigned_at.timestamp() == signer.time_seconds + 86_400

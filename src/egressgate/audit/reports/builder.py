@@ -98,6 +98,7 @@ def build_summary(
         return verdict
     roster, periods = log.state.chain.roster, list_periods(site, records.receipts)
     model_log = records.model.newest_copy
+    model_time = convert_to_datetime(model_log.read_witness_time()) if model_log else None
     return msgspec.structs.replace(
         verdict,
         site=log.state.chain.enrolment.site,
@@ -107,7 +108,8 @@ def build_summary(
         root_hash=log.compute_root(log.size).hex(),
         witnessed_at=convert_to_datetime(log.read_witness_time()),
         cosigned_at=convert_to_datetime(log.read_witness_time()),
-        model_witnessed_at=convert_to_datetime(model_log.read_witness_time()) if model_log else None,
+        model_witnessed_at=model_time,
+        model_cosigned_at=model_time,
         periods=periods,
         budget=describe_budget(log),
         lifetime=_compute_lifetime(site, periods),

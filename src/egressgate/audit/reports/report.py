@@ -144,6 +144,7 @@ class AuditReport(msgspec.Struct, frozen=True, kw_only=True):
     model_witnessed_at: datetime.datetime | None = None  # and the model log up to this one.
     # The copy's own witnesses had nothing newer at this time. Alone, that excludes no successor or override.
     cosigned_at: datetime.datetime | None = None
+    model_cosigned_at: datetime.datetime | None = None
     is_site_log_current: bool = False
     is_model_log_current: bool = False
     unread_entry_count: int = 0
