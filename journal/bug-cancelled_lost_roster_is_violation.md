@@ -14,6 +14,7 @@ justifies that replica's requests until the journal names another. Their trees a
 
 **Test.** `test_checkpoint_stays_approved_after_a_restore_loses_its_roster`, `test_lost_roster_that_no_audit_could_read_is_no_violation`, and the
 three tests of true violations after it.
+`test_lost_roster_in_a_journal_of_0_3_0_is_no_violation` is expected to fail.
 
 **Cost.** Two more fields in the auditor's journal state, and one roster in the journal for each start and change. A journal of 0.3.0 has no roster, so
 there the violation remains if no audit read the committed chain.

@@ -9,5 +9,6 @@
 **Fix.** The name must start with a UUID, as Hudi's file IDs do, and the token must not have the form of a date.
 
 **Test.** `test_dated_export_is_read_if_the_table_check_is_forbidden`.
+`test_data_file_of_a_table_is_refused_if_the_table_check_is_forbidden` is expected to fail for an ID that is no UUID.
 
 **Cost.** After a denial, a Hudi file with another kind of ID is not recognised.

@@ -15,5 +15,6 @@ A decimal column of scale 3 beside a CSV file with semicolons is [ambiguous](bug
 
 **Test.** `test_labels_that_may_name_one_unit_or_two_need_unit_matching` and
 `test_decimal_with_three_fraction_digits_needs_decimal_mark_beside_csv`.
+`test_comma_before_three_zeros_does_not_split_a_unit` is expected to fail.
 
 **Cost.** Speed was not measured.

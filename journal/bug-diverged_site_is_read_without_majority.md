@@ -19,5 +19,6 @@ That 503 was built and run with two sites and an operator of 0.3.0. Its merge ex
 With the omission, it merged the other site, deferred this one, and reported the conflict with exit code 1. So the attempt was dropped.
 
 **Test.** `test_status_shows_no_unconfirmed_branch_and_hides_no_other_site`, `test_operator_names_a_diverged_site_and_reads_the_others`.
+`test_endpoint_of_0_3_0_distinguishes_a_diverged_site_from_one_without_a_log` is expected to fail.
 
 **Cost.** Until a majority holds one branch, the site's earlier windows are not shown as delivered either. A shard of 0.3.0 gets one more request for each read of a batch.

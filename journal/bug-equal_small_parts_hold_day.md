@@ -20,5 +20,6 @@ Holding it back is the lesser harm: the operator is told, and can rename the fil
 kinds of names of runs. The parts of under 10 units in `test_repeated_export_counts_the_distinct_units_of_all_its_parts` are renamed likewise.
 An independent tester (a model) agreed that both changes are justified, but not that they are as strict: the thresholds are the same, and small
 copies under unrelated names no longer need to be refused, which is the cost below.
+`test_second_export_in_small_parts_with_unrelated_names_is_refused` is expected to fail.
 
 **Cost.** A repeated export in parts of 3 to 9 units under unrelated names is summed twice, with an alert, as in 0.3.0.

@@ -28,6 +28,7 @@ ends it. Accepting breaks the bound, and nobody is told.
 
 **Test.** `test_exact_decimal_outside_csv_counts_without_a_setting` and `test_refusal_of_an_exact_decimal_names_the_setting_that_accepts_it`.
 `test_exact_decimal_in_csv_counts_without_a_setting` is expected to fail.
+`test_rounded_text_outside_csv_does_not_count_beside_the_exact_unit` is expected to fail.
 
 **Cost.** A site with such units in CSV must set `unit_matching = "exact"` when it upgrades, or export them without a fraction. More than half
 can be affected: a snowflake identifier whose sequence bits are 0 is a float. A `%.4f` text that is copied from CSV to another format counts.

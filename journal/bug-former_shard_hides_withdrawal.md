@@ -11,5 +11,6 @@ With the former shard restarted and the new one down, a merge used all 24 withdr
 `vendor propose` [records accepted moves in the registry](bug-replaced_proposal_hides_withdrawal.md) before it replaces a proposal. An outdated registry, or an `operator.toml` without the new shard, can still miss such a move.
 
 **Test.** `test_site_is_deferred_while_its_proposed_shard_is_unreachable`.
+`test_withdrawal_binds_after_a_move_that_the_operators_files_lack` is expected to fail.
 
 **Cost.** An unchecked site that has not accepted the move waits too. During a shard's outage, a merge makes one more request for each page of proposals.

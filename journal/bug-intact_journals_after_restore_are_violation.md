@@ -15,6 +15,7 @@ as a claim of its own.
 
 **Test.** `test_lost_checkpoint_beside_intact_journals_needs_a_replica_majority` and `test_journal_has_the_roster_and_each_signed_tree_once`. The former
 expected failure had a record without signatures, which must stay a violation, and does.
+`test_lost_checkpoint_in_an_intact_journal_of_0_3_0_is_no_violation` is expected to fail.
 
 **Cost.** One note in the journal for each checkpoint; the time was not measured. A record of 0.3.0 has no note, so the bug remains for it.
 

@@ -13,4 +13,4 @@ the detector underestimated the followers' time, changed nothing and was removed
 
 **Test.** `test_leader_stays_if_every_disk_is_equally_slow`.
 
-**Cost.** The script's election took 153 s in one run, because votes split until the timeout has grown. Syncs of over 64 s still prevent elections.
+**Cost.** The script's election took 153 s in one run, because votes split until the timeout has grown. Syncs of over 64 s needed [another fix](bug-slow_syncs_prevent_delivery.md).

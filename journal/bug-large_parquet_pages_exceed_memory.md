@@ -13,6 +13,7 @@
 MiB, down from 1,451.
 
 **Test.** `test_segment_states_the_memory_of_its_pages` and `test_producer_that_takes_every_slot_runs_alone`.
+`test_pages_of_800_mib_and_the_sums_fit_the_limit` is expected to fail.
 
 **Cost.** In single runs, a DuckDB file of 500,000 units with two vectors of 200 went from 1,840 MiB and 3.3 s to 760 MiB and 8.8 s. Under a
 limit of 512 it went from 1,088 MiB and 6.3 s to 539 MiB and 21.7 s.

@@ -11,5 +11,6 @@ named none of the four.
 of the lost checkpoint, and not for a generation that has ended.
 
 **Test.** `test_gap_names_the_destinations_that_only_a_lost_roster_approves`.
+`test_destination_of_a_lost_roster_is_named_if_the_log_is_shorter_or_has_ended` is expected to fail.
 
 **Cost.** One more field in the auditor's journal state.

@@ -11,5 +11,6 @@ The audit was `proven`, with a warning. Version 0.3.0 reported `unjustified-send
 together with the gap, as with a new state directory, is still excused: it looks like a lost checkpoint of 0.3.0, which has no signatures.
 
 **Test.** `test_gap_excuses_no_checkpoint_after_its_audit` and `test_gap_excuses_an_earlier_checkpoint_that_its_audit_could_not_check`.
+`test_gap_excuses_no_invented_checkpoint_that_the_same_audit_reads` is expected to fail.
 
 **Cost.** One more field in the auditor's journal state.

@@ -17,5 +17,6 @@ Space that another program takes shows only in the next report, usually within a
 It now restarts the replicas first, as the script does, and also requires the refusal's reason and the other site's delivery.
 An independent tester (a model) agreed that it is as strict for unequal disks: it fails if a replica uses only its own free space. It no longer covers a disk that shrinks
 within one report's interval. On real processes, shrinking two running replicas' free space just before the releases stopped none.
+`test_one_site_cannot_fill_the_only_small_disk_of_a_shard` is expected to fail.
 
 **Cost.** One more small call to each peer per second. A delivery between a replica's start and its first report gets 503. Speed: not measured.

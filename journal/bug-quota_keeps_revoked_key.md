@@ -10,5 +10,6 @@
 An exemption without a bound would let any site attach a roster that it never logs. So a backlog beyond the doubled bounds still keeps the roster from the shard.
 
 **Test.** `test_shard_stores_a_rotation_but_no_later_release` and `test_former_shard_stores_the_move` in `tests/unit/gate/test_quota_refusals.py`.
+`test_shard_stores_a_rotation_after_a_backlog_of_twice_the_quota` is expected to fail.
 
 **Cost.** A site that keeps signing rosters can store twice its quota, and leave a seventeenth of the space instead of a ninth. Speed: not measured.

@@ -11,5 +11,6 @@ With the new shard down, a merge used both withdrawn releases, and only warned t
 That misses a return to an earlier shard, if the shard in between lacks it and the proposal was replaced.
 
 **Test.** `test_unreachable_shard_in_the_registry_defers_a_site_until_it_left`.
+`test_withdrawal_binds_after_a_return_to_an_earlier_shard` is expected to fail.
 
 **Cost.** During a shard's outage, a merge reads the chains of such sites once more. Speed: not measured.

@@ -11,5 +11,6 @@ The audit was `proven`, without a warning. Version 0.3.0 reported `unjustified-s
 is still accepted, because an owner may rotate the key after a restore. So is one in a journal that never named such a roster, as a follower's may not.
 
 **Test.** `test_retired_owner_key_approves_no_later_request`.
+`test_retired_owner_key_approves_no_request_in_a_journal_that_lacks_the_rotation` is expected to fail.
 
 **Cost.** One more field in the auditor's journal state.

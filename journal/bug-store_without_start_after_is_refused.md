@@ -11,5 +11,6 @@
 **Still open.** In such a store, a complete day with a multiple of 1,000 keys looks truncated, and is refused until it has one more, such as `.keep`.
 
 **Test.** `test_store_that_rejects_start_after_is_refused_only_after_a_full_page`.
+`test_complete_day_of_1000_keys_is_read_from_a_store_that_rejects_start_after` is expected to fail.
 
 **Cost.** One more client if that request is overdue. With 501, each listing waits for one hedge. Not measured.

@@ -12,5 +12,6 @@ and ignored the first URLs that the vendor's record holds.
 so its move while the registry listed no direct site is still missed: it leaves the same files as a move before the first enrolment.
 
 **Test.** `test_move_that_adds_no_host_name_is_detected`.
+`test_move_of_a_vendor_of_0_3_0_is_detected_if_its_registry_lacked_the_site` is expected to fail.
 
 **Cost.** Speed: not measured.

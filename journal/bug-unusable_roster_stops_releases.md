@@ -15,6 +15,7 @@ roster approves it. A linked replica of 0.3.0 is assumed to have its keys.
 **Test.** `test_roster_whose_witness_quorum_is_unreachable_is_not_logged`, `test_key_that_no_replica_has_causes_no_election` and
 `test_replica_keys_that_a_majority_lacks_are_not_logged`. `test_override_follows_an_unwitnessed_roster_of_the_model_log` now gets its
 unwitnessed roster by stopping the old witnesses, and stops the new ones before the override.
+`test_roster_with_wrong_keys_for_reachable_witnesses_stops_no_release` is expected to fail.
 
 **Cost.** A hung replica delays a key change by 3 s.
 

@@ -9,5 +9,6 @@
 **Fix.** Each proposal that the cursor lists counts as at least one event. One that 0.3.0 had already forgotten left no record, and can still get its ID again.
 
 **Test.** `test_proposal_in_a_cursor_of_0_3_0_is_renewed_with_a_new_id`.
+`test_proposal_that_a_cursor_of_0_3_0_lacks_is_renewed_with_a_new_id` is expected to fail.
 
 **Cost.** None.

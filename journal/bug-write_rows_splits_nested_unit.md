@@ -12,6 +12,7 @@ own `str`.
 **Still open.** A member that another exporter wrote as a JSON string, such as an ISO timestamp, is compared as that string.
 
 **Test.** `test_writer_spells_a_unit_the_same_in_rows_and_tables`.
+`test_timestamp_in_a_nested_unit_equals_its_json_string` is expected to fail.
 
 **Cost.** The format is unchanged. Parts of older writers keep the old spelling, so upgrade the writers of such units between two days.
 Speed was not measured.

@@ -3,7 +3,7 @@
 import asyncio
 import dataclasses
 import os
-from contextlib import AbstractContextManager
+from contextlib import AbstractContextManager, suppress
 from pathlib import Path
 from types import SimpleNamespace
 from unittest import mock
@@ -24,12 +24,13 @@ from egressgate.api.merge_state import STORE_MERGE_REPORT
 from egressgate.api.vendor import READ_INVENTORY, READ_RANGES, READ_SITE_LOGS
 from egressgate.errors import ConflictError, InputError, NotFoundError, UnavailableError
 from egressgate.ledger.commands import Withdraw
-from egressgate.ledger.roster import Mirror
+from egressgate.ledger.roster import Mirror, TreeHead, Witness
 from egressgate.ledger.service_proposal import ServiceProposal
 from egressgate.lineage.recipe import Recipe
+from egressgate.tlog.keys import KeyType
 from egressgate.transport.error_body import encode_error
 from egressgate.transport.interfaces import Request, Response
-from tests.support.site_log import START_DATE, VENDOR_KEY
+from tests.support.site_log import START_DATE, VENDOR_KEY, derive_key
 from tests.unit.aggregator.vendor import SimulatedVendor, append_update, intercept_requests, simulate_vendor
 
 
@@ -141,6 +142,28 @@ async def test_witnesses_show_whether_a_site_moved_to_an_unreachable_shard(vendo
         await merge_releases(stop_second_shard(vendor), "second")
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-unaccepted_move_defers_checked_site.md"
+)
+@simulate_vendor(site_count=1, shard_count=2)
+async def test_withdrawal_binds_after_an_override_and_a_move(vendor: SimulatedVendor) -> None:
+    await vendor.deliver_updates()
+    await vendor.witness_log(site := vendor.sites[0])
+    site.witness_keys = [derive_key(f"own-{index}", KeyType.COSIGNATURE) for index in range(4)]
+    witnesses = tuple(
+        Witness(key.verifier.encode(), f"https://{key.verifier.name}.example", "customer")
+        for key in site.witness_keys
+    )
+    site.append_roster(
+        witnesses=witnesses, last_witnessed=TreeHead(site.tree.size, site.tree.compute_root().hex())
+    )
+    await move_site(vendor, 1)
+    site.append_command(Withdraw())
+    await vendor.deliver_log(site)
+    with suppress(UnavailableError):
+        assert (await merge_releases(stop_second_shard(vendor), "week")).release_count == 0
+
+
 @simulate_vendor(site_count=1, shard_count=3)
 async def test_unreachable_shard_in_the_registry_defers_a_site_until_it_left(vendor: SimulatedVendor) -> None:
     vendor.sites[0].append_roster()  # A shard's enrolment replaces the registry's only after epoch 0.
@@ -154,6 +177,44 @@ async def test_unreachable_shard_in_the_registry_defers_a_site_until_it_left(ven
             await merge_releases(stop_second_shard(vendor), "week")
         await move_site(vendor, 2)
         assert (await merge_releases(stop_second_shard(vendor), "week")).release_count == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-former_shard_hides_withdrawal.md")
+@pytest.mark.parametrize("outdated_file", ["registry", "operator.toml"])
+def test_withdrawal_binds_after_a_move_that_the_operators_files_lack(outdated_file: str) -> None:
+    @simulate_vendor(site_count=3, shard_count=2)
+    async def run_scenario(vendor: SimulatedVendor) -> None:
+        await vendor.deliver_updates()
+        await move_site(vendor, 1)
+        vendor.sites[0].append_command(Withdraw())
+        await vendor.deliver_log(vendor.sites[0])
+        session = stop_second_shard(vendor)
+        if outdated_file == "registry":
+            await propose_shard(vendor, 0)
+        else:
+            session = configure_shards(session, vendor.mirrors[0])
+            del vendor.enrolments[1]  # The only other site of the second shard.
+        with omit_vendor_witnesses():
+            assert (await merge_releases(session, "week")).release_count == 2  # Those of the third site.
+
+    run_scenario()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-replaced_proposal_hides_withdrawal.md"
+)
+@simulate_vendor(site_count=1, shard_count=2)
+async def test_withdrawal_binds_after_a_return_to_an_earlier_shard(vendor: SimulatedVendor) -> None:
+    await move_site(vendor, 1)
+    await move_site(vendor, 0)
+    await vendor.deliver_updates()
+    await move_site(vendor, 1)
+    vendor.sites[0].append_command(Withdraw())
+    await vendor.deliver_log(vendor.sites[0])
+    vendor.enrolments[0] = vendor.sites[0].ledger.chain.enrolment
+    await propose_shard(vendor, 0)
+    with omit_vendor_witnesses(), suppress(UnavailableError):
+        assert (await merge_releases(stop_second_shard(vendor), "week")).release_count == 0
 
 
 @simulate_vendor()

@@ -189,16 +189,30 @@ def test_renewed_proposal_has_an_event_with_a_new_id(
     assert len(ids) == len(set(ids)) == 3
 
 
-def test_proposal_in_a_cursor_of_0_3_0_is_renewed_with_a_new_id(site: FakeSite, tmp_path: Path) -> None:
-    stream = events.EventStream(path := tmp_path / "events", site.config.state_directory)
+def count_proposal_ids(site: FakeSite, path: Path, upgrade_index: int) -> int:
+    """Report the proposals A, B, A. After the one at `upgrade_index`, the cursor has the format of 0.3.0."""
+    stream = events.EventStream(path, site.config.state_directory)
     with site.open_auditor() as auditor:
         asyncio.run(auditor.cross_check(TIMEOUT_SECONDS))
         for index, digest in enumerate("aba"):
             proposals = [PendingProposal("plan", digest, [], "")]
             stream.write_new_events(auditor.records, replace(auditor.build_summary(), proposals=proposals))
-            if index == 0:
+            if index == upgrade_index:
                 (cursor_file,) = site.config.state_directory.glob("events/*")
                 cursor = json.loads(cursor_file.read_text())
                 del cursor["proposal_counts"]
                 cursor_file.write_text(json.dumps(cursor))
-    assert len({event["id"] for event in read_events(path) if event["type"] == "proposal"}) == 3
+    return len({event["id"] for event in read_events(path) if event["type"] == "proposal"})
+
+
+def test_proposal_in_a_cursor_of_0_3_0_is_renewed_with_a_new_id(site: FakeSite, tmp_path: Path) -> None:
+    assert count_proposal_ids(site, tmp_path / "events", upgrade_index=0) == 3
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-upgraded_watch_repeats_proposal_id.md"
+)
+def test_proposal_that_a_cursor_of_0_3_0_lacks_is_renewed_with_a_new_id(
+    site: FakeSite, tmp_path: Path
+) -> None:
+    assert count_proposal_ids(site, tmp_path / "events", upgrade_index=1) == 3

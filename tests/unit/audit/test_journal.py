@@ -333,6 +333,18 @@ def test_lost_checkpoint_beside_intact_journals_needs_a_replica_majority(site, e
         assert list_checks(report.violations + report.warnings) == [expected_check]
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-intact_journals_after_restore_are_violation.md"
+)
+def test_lost_checkpoint_in_an_intact_journal_of_0_3_0_is_no_violation(site):
+    backup = copy.deepcopy(site.log)
+    site.log.append_roster()
+    journal_checkpoint(site, WITNESS_URLS[0])  # Version 0.3.0 writes no `signed_tree`.
+    site.log = backup
+    site.log_night()
+    assert site.run_audit().violations == []
+
+
 @pytest.mark.parametrize(("is_sent_again", "state"), [(False, "ok"), (True, "violation")])
 def test_checkpoint_stays_approved_after_a_restore_loses_its_roster(site, is_sent_again, state):
     backup, url = copy.deepcopy(site.log), "https://new.example"
@@ -382,6 +394,17 @@ def test_lost_roster_that_no_audit_could_read_is_no_violation(site, is_journal_r
     assert (report.state, list_checks(report.warnings)) == ("ok", ["journal-gap"])
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-cancelled_lost_roster_is_violation.md"
+)
+def test_lost_roster_in_a_journal_of_0_3_0_is_no_violation(site):
+    journal_lost_roster(site, "https://new.example")
+    site.journals[0] = [
+        msgspec.structs.replace(record, roster_note=None, signed_tree=None) for record in site.journals[0]
+    ]
+    assert site.run_audit().violations == []
+
+
 def test_journalled_roster_without_the_owners_signature_approves_nothing(site):
     journal_lost_roster(site, "https://new.example", is_forged=True)
     report = site.run_audit()
@@ -411,6 +434,18 @@ def test_gap_names_the_destinations_that_only_a_lost_roster_approves(site):
     assert "new.example" not in site.run_audit().warnings[0].detail
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-lost_roster_destination_is_not_named.md"
+)
+@pytest.mark.parametrize("has_successor", [False, True])
+def test_destination_of_a_lost_roster_is_named_if_the_log_is_shorter_or_has_ended(site, has_successor):
+    journal_lost_roster(site, "https://new.example")
+    if has_successor:
+        site.log_night()
+        site.start_successor()
+    assert any("https://new.example" in warning.detail for warning in site.run_audit().warnings)
+
+
 @pytest.mark.parametrize("has_earlier_audit", [False, True])
 @pytest.mark.parametrize(("is_after_rotation", "state"), [(False, "ok"), (True, "violation")])
 def test_retired_owner_key_approves_no_later_request(site, is_after_rotation, state, has_earlier_audit):
@@ -430,10 +465,34 @@ def test_retired_owner_key_approves_no_later_request(site, is_after_rotation, st
     assert site.run_audit().state == state
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-retired_owner_key_justifies_send.md"
+)
+def test_retired_owner_key_approves_no_request_in_a_journal_that_lacks_the_rotation(site):
+    url = "https://new.example"
+    *others, last = site.log.ledger.chain.roster.witnesses
+    note = site.log.sign_roster(witnesses=(*others, msgspec.structs.replace(last, url=url)))
+    site.log.append_roster(owner_key=derive_key("new-owner").verifier.encode())
+    site.log.append_handover()
+    site.publish_checkpoint()
+    site.run_audit()
+    journal_checkpoint(site, url, roster_note=note)
+    assert list_checks(site.run_audit().violations) == ["unjustified-send"]
+
+
 @pytest.mark.parametrize("member_id", [0, 1])
 def test_gap_excuses_no_checkpoint_after_its_audit(site, member_id):
     site.journals[member_id].append(msgspec.structs.replace(site.journals[0][-1], sequence=9))
     assert list_checks(site.run_audit().warnings) == ["journal-gap"]
+    UNJUSTIFIED_SENDS["other tree"](site)
+    assert list_checks(site.run_audit().violations) == ["unjustified-send"]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-old_gap_excuses_invented_checkpoint.md"
+)
+def test_gap_excuses_no_invented_checkpoint_that_the_same_audit_reads(site):
+    site.journals[1].append(msgspec.structs.replace(site.journals[0][-1], sequence=9))
     UNJUSTIFIED_SENDS["other tree"](site)
     assert list_checks(site.run_audit().violations) == ["unjustified-send"]
 

@@ -1,10 +1,12 @@
 """A gate whose site has used its quota retries slowly, and still delivers a change of its roster."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 
 from egressgate.api.shard import DELIVER
+from egressgate.gate import delivery
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.commands import ApprovePlan
 from egressgate.shard import replica
@@ -39,6 +41,17 @@ async def test_shard_stores_a_rotation_but_no_later_release(site, session):
     await asyncio.sleep(2)
     assert list_mirrored_epochs(site) == [1] * 3
     assert list_statuses(await site.release_window(1)) == ["logged"] * 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-quota_keeps_revoked_key.md")
+@mock.patch.object(delivery, "MAX_RANGE_BYTES", 1)  # A backlog of real size takes many deliveries.
+@simulate_owner
+async def test_shard_stores_a_rotation_after_a_backlog_of_twice_the_quota(site, session):
+    for _ in range(4):
+        await exceed_quota(site)
+    await change_roster(site, session, auditor_keys=(derive_key("replacement").verifier.encode(),))
+    await asyncio.sleep(MAX_PAUSE_SECONDS)
+    assert list_mirrored_epochs(site) == [1] * 3
 
 
 @simulate_owner

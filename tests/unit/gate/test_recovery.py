@@ -458,6 +458,19 @@ async def test_roster_whose_witness_quorum_is_unreachable_is_not_logged(site):
     assert (await site.fetch_ledger()).roster_notes == notes
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-unusable_roster_stops_releases.md")
+@simulate_site()
+async def test_roster_with_wrong_keys_for_reachable_witnesses_stops_no_release(site):
+    witnesses = tuple(
+        replace(witness, key=derive_key(f"wrong-{index}", KeyType.COSIGNATURE).verifier.encode())
+        for index, witness in enumerate(start_new_witnesses(site))
+    )
+    change = RosterChange(roster=site.keys.sign_roster(witnesses=witnesses))
+    with pytest.raises(UnavailableError):
+        await site.call_gate("owner", CHANGE_ROSTER, change, timeout_seconds=10)
+    assert list_statuses(await site.release_window()) == ["delivered"] * 2
+
+
 @simulate_site()
 async def test_new_witness_url_follows_a_roster_that_a_restore_has_lost(site):
     *_, last = witnesses = site.keys.ledger.chain.roster.witnesses

@@ -275,6 +275,16 @@ def test_list_of_the_exporters_inputs_is_ignored(tmp_path: Path, input_name: str
     assert compute_values(PLAN, tmp_path) == {"rows": [400]}
 
 
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bug-list_of_inputs_holds_day.md"
+)
+def test_missing_part_of_a_staged_list_is_refused_if_the_others_were_converted(tmp_path: Path) -> None:
+    (tmp_path / "a.csv").write_bytes(DATA)
+    (tmp_path / "parts.md5").write_text(f"{'0' * 32}  /staging/a.jsonl\n{'1' * 32}  /staging/b.jsonl\n")
+    with pytest.raises(InputError):
+        compute_values(PLAN, tmp_path)
+
+
 @pytest.mark.parametrize(
     "prefix",
     [

@@ -383,3 +383,13 @@ def test_reordered_second_export_of_99_units_is_refused(tmp_path: Path) -> None:
     write_table(tmp_path / "b.csv", {"unit": range(99)[::-1]})
     with pytest.raises(InputError):
         compute_totals(PLAN, tmp_path)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bug-equal_small_parts_hold_day.md"
+)
+def test_second_export_in_small_parts_with_unrelated_names_is_refused(tmp_path: Path) -> None:
+    for index in range(34):
+        write_files(tmp_path, f"a{index}.csv", f"b{index}.csv", text=f"unit\na{index}\nb{index}\nc{index}\n")
+    with pytest.raises(InputError):
+        compute_totals(PLAN, tmp_path, is_unattended=True)

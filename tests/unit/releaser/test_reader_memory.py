@@ -185,6 +185,14 @@ def test_listing_of_300_000_files_and_the_sums_fit_the_limit() -> None:
     assert BASE_SIZE_BYTES + overhead_bytes + divide_memory(512, 1, overhead_bytes).sums_bytes <= 512 * 2**20
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-large_parquet_pages_exceed_memory.md"
+)
+def test_pages_of_800_mib_and_the_sums_fit_the_limit() -> None:
+    overhead_bytes = estimate_overhead(1, [], page_memory_bytes=800 * 2**20, thread_count=1)
+    assert BASE_SIZE_BYTES + overhead_bytes + divide_memory(1024, 1, overhead_bytes).sums_bytes <= 2**30
+
+
 def test_unit_labels_that_exceed_the_limit_need_another_pass() -> None:
     layout = compile_layout(encode_plan(COUNT_PLAN), frozenset())
     labels = [str(index).rjust(2**12, "y") for index in range(2**10)]

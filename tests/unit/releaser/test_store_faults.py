@@ -335,6 +335,14 @@ def test_short_listing_that_is_truncated_after_an_empty_marker_is_refused(root: 
                 strict=True, raises=pytest.fail.Exception, reason="Delta Lake names its files as Spark does"
             ),
         ),
+        pytest.param(
+            "file7_1-27-45_20270210010203456.parquet",
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=pytest.fail.Exception,
+                reason="journal/bug-dated_file_is_taken_for_hudi.md",
+            ),
+        ),
     ],
 )
 def test_data_file_of_a_table_is_refused_if_the_table_check_is_forbidden(root: Path, name: str) -> None:
@@ -374,6 +382,17 @@ def test_store_that_rejects_start_after_is_refused_only_after_a_full_page(root: 
     objects = {f"day/{index:03}.csv": DATA for index in range(1000)}
     with pytest.raises(InputError, match="the listing ended after 1000 keys"):
         count_rows(root, reject_offset)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=InputError, reason="journal/bug-store_without_start_after_is_refused.md"
+)
+def test_complete_day_of_1000_keys_is_read_from_a_store_that_rejects_start_after(root: Path) -> None:
+    def reject_offset(request: StoreRequest) -> StoreResponse | None:
+        return StoreResponse(400) if "start-after" in request.query else replace_listing(objects)(request)
+
+    objects = {f"day/.{index:03}": b"" for index in range(999)} | {"day/a.csv": DATA}
+    assert count_rows(root, reject_offset) == 2
 
 
 @pytest.mark.parametrize("is_ordered", [False, True])

@@ -237,6 +237,18 @@ def test_decimal_with_three_fraction_digits_needs_decimal_mark_beside_csv(tmp_pa
     assert count_units(tmp_path, decimal_mark=",") == 1
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-decimal_comma_splits_integer_unit.md"
+)
+@pytest.mark.parametrize(
+    ("name", "cell"), [("a.parquet", 7), ("a.parquet", Decimal("7.000")), ("a.csv", "7")], ids=str
+)
+def test_comma_before_three_zeros_does_not_split_a_unit(tmp_path: Path, name: str, cell: object) -> None:
+    write_table(tmp_path / name, {"unit": [cell]})
+    (tmp_path / "b.csv").write_text('unit,note\n"7,000",a\n')
+    assert count_units(tmp_path, is_unattended=True) <= 1
+
+
 @pytest.mark.parametrize("data_type", [pa.decimal128(18, 3), pa.float32()])
 def test_integer_unit_of_a_fractional_type_counts_beside_csv(tmp_path: Path, data_type: pa.DataType) -> None:
     write_table(tmp_path / "a.parquet", {"unit": pa.array([7, -8, None], data_type)})
@@ -419,6 +431,13 @@ def test_exact_decimal_outside_csv_counts_without_a_setting(tmp_path: Path) -> N
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-exact_decimal_unit_is_skipped.md")
+def test_rounded_text_outside_csv_does_not_count_beside_the_exact_unit(tmp_path: Path) -> None:
+    unit = 1234567890123456789
+    write_table(tmp_path / "a.parquet", {"unit": [str(unit), f"{unit:.4f}"]})
+    assert count_units(tmp_path, is_unattended=True) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-exact_decimal_unit_is_skipped.md")
 def test_exact_decimal_in_csv_counts_without_a_setting(tmp_path: Path) -> None:
     assert count_units(write_exact_decimals(tmp_path / "a.csv"), is_unattended=True) == 4
 
@@ -497,6 +516,13 @@ def test_writer_spells_a_unit_the_same_in_rows_and_tables(
     writer.write_table(pa.table({"unit": column}))
     assert count_units(writer.directory) == 1
     assert compute_totals(PLAN, writer.directory).diagnostics.null_unit_row_count == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-write_rows_splits_nested_unit.md")
+def test_timestamp_in_a_nested_unit_equals_its_json_string(tmp_path: Path) -> None:
+    write_table(tmp_path / "a.egrows", {"unit": [{"id": TIMESTAMP}]})
+    write_table(tmp_path / "b.jsonl", {"unit": [{"id": TIMESTAMP.isoformat()}]})
+    assert count_units(tmp_path, unit_matching="normalized") == 1
 
 
 @pytest.mark.parametrize("file_format", ["parquet", "arrow"])

@@ -2,6 +2,7 @@
 
 import asyncio
 import datetime
+from contextlib import suppress
 from unittest import mock
 
 import pytest
@@ -93,6 +94,21 @@ async def test_one_site_cannot_fill_the_smaller_disks_of_a_shard(vendor: Simulat
     for host in small_hosts:
         assert sum(len(file.content) for file in host.drive.files.values()) <= capacity_bytes
     await vendor.deliver_log(vendor.sites[1])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-one_site_fills_smaller_disks.md")
+@simulate_vendor(site_count=1)
+async def test_one_site_cannot_fill_the_only_small_disk_of_a_shard(vendor: SimulatedVendor) -> None:
+    site, drive, start = vendor.sites[0], vendor.shards[0][2].drive, 0
+    drive.capacity_bytes = 2**17
+    await restart_shard(vendor)
+    with suppress(UnavailableError):
+        while sum(len(leaf.entry) for leaf in site.leaves) < drive.capacity_bytes:
+            for _ in range(20):
+                site.append_command(Pause())
+            start = (await vendor.deliver_log(site, start)).size
+    await asyncio.sleep(2)
+    assert sum(len(file.content) for file in drive.files.values()) <= drive.capacity_bytes
 
 
 @simulate_vendor()
