@@ -17,3 +17,5 @@ A server now closes a reply that has stalled for 60 s, or else the newest, so th
 
 **Cost.** A refused pull waits 0.5 to 3 s unless another replica has room. A pull in such a burst can still exceed its timeout and need repeating: 239 calls did.
 Clients that read slowly on purpose can keep all but one body's share of the 256 MiB.
+
+An independent tester (a model) agreed that the changed `test_equal_replies_share_memory_and_a_stalled_one_is_dropped` is stricter than before, and found that [slow pulls can abort a faster one](bug-slow_site_evicts_faster_pull.md).

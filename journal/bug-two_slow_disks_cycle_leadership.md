@@ -11,3 +11,5 @@
 **Test.** `test_leader_stays_if_every_majority_has_a_slow_disk`; 9 of its 18 cases failed before.
 
 **Cost.** A transfer that meets a follower's write waits for the next heartbeat. Not measured.
+
+**What remains.** For another independent tester (a model), the script delivered in all five runs on a busy machine, but one had three elections. It was not traced. A slow follower that is between two writes still answers.

@@ -69,3 +69,19 @@ def test_later_replies_evict_the_oldest_only_if_it_has_stalled(interval_seconds,
         assert [index for index, each in enumerate(transports) if each.abort.called] == expected_indexes
 
     run_simulation(write_replies())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a server evicts its newest reply")
+def test_retries_of_slow_replies_do_not_evict_a_newer_fast_one():
+    async def write_replies() -> None:
+        unsent = UnsentReplies(4 << 20)
+        writers = [ReplyWriter(mock.Mock(asyncio.Transport), unsent) for _ in range(7)]
+        for index, writer in enumerate(writers):
+            writer.pause_writing()
+            writer.write_reply(b"", bytes([index]) * 2**20)
+            await asyncio.sleep(1)
+            if index >= 3:
+                assert not writers[3].transport.abort.called
+                unsent.record_progress(writers[3])
+
+    run_simulation(write_replies())
