@@ -13,3 +13,7 @@
 **Cost.** A transfer that meets a follower's write waits for the next heartbeat. Not measured.
 
 **What remains.** For another independent tester (a model), the script delivered in all five runs on a busy machine, but one had three elections. It was not traced. A slow follower that is between two writes still answers.
+
+**Still open.** A slow member answers between two writes. An independent tester (a model) saw three elections in one of five runs, with both releases delivered.
+With syncs that vary by 5%, 5 of 40 simulated runs of 90 s had one to three. 0.3.0 had none under a slow leader, and up to four in 19 of 20 runs with two slow
+followers. No fix was attempted. `test_leader_stays_if_the_slow_syncs_of_every_majority_vary` is the expected failure; it shows only with some random draws.

@@ -259,6 +259,26 @@ def test_leader_probe_that_crosses_the_last_transfer_request_starts_no_election(
     assert simulator.members[1].core.election_count == 0
 
 
+async def count_elections(slow_ids: list[int], down_ids: list[int], seconds: float, jitter: float) -> int:
+    """Commit for 60 s in a group of five. A slow sync takes `seconds`, within the fraction `jitter`."""
+    group = RaftGroup(5)
+    await group.start_members()
+    await asyncio.sleep(1)
+    for member_id in slow_ids:
+        group.hosts[member_id].drive.wait_for_sync = lambda: asyncio.sleep(
+            seconds * (group.world.random.uniform(1 - jitter, 1 + jitter) if jitter else 1)
+        )
+    for member_id in down_ids:
+        group.hosts[member_id].kill_process()
+    await wait_until(group.find_leader, 60)
+    term = group.find_leader().term
+    load = asyncio.create_task(propose_forever(group))
+    await asyncio.sleep(60)
+    load.cancel()
+    assert len(group.history) >= 5
+    return max(node.term for node in group.nodes) - term
+
+
 @pytest.mark.parametrize("sync_seconds", [0.6, 1.5, 4])
 @pytest.mark.parametrize(
     ("slow_ids", "down_ids"),
@@ -267,19 +287,15 @@ def test_leader_probe_that_crosses_the_last_transfer_request_starts_no_election(
 async def test_leader_stays_if_every_majority_has_a_slow_disk(
     slow_ids: list[int], down_ids: list[int], sync_seconds: float
 ) -> None:
-    group = RaftGroup(5)
-    await group.start_members()
-    await asyncio.sleep(1)
-    for member_id in slow_ids:
-        group.hosts[member_id].drive.wait_for_sync = functools.partial(asyncio.sleep, sync_seconds)
-    for member_id in down_ids:
-        group.hosts[member_id].kill_process()
-    await wait_until(group.find_leader, 60)
-    term = group.find_leader().term
-    load = asyncio.create_task(propose_forever(group))
-    await asyncio.sleep(60)
-    load.cancel()
-    assert max(node.term for node in group.nodes) == term and len(group.history) >= 5
+    assert await count_elections(slow_ids, down_ids, sync_seconds, 0) == 0
+
+
+@pytest.mark.xfail(
+    strict=False, raises=AssertionError, reason="journal/bug-two_slow_disks_cycle_leadership.md"
+)
+@pytest.mark.parametrize("sync_seconds", [0.4, 0.8, 2])
+async def test_leader_stays_if_the_slow_syncs_of_every_majority_vary(sync_seconds: float) -> None:
+    assert await count_elections([0, 1], [2], sync_seconds, 0.05) == 0
 
 
 @pytest.mark.parametrize(
