@@ -13,7 +13,6 @@ Independent testers (models) read these in the code, or saw them once, and had n
 | Object stores | They ignore system roots that are stored as `TRUSTED CERTIFICATE`. Azure's hierarchical namespace, and unusual characters in its names, are untried |
 | TLS | After `renew-certificates --new-authority`, the first call of a client that is already open may fail |
 | Gate | A blocked `policy resume` seemed to delay `gate recover` by 27 s |
-| Raft | With [two slow disks of five](bug-two_slow_disks_cycle_leadership.md), one of five runs had three elections, which were not traced |
 | Audits | One audit took 13.2 s under many faults |
 | Releaser | Run-end-encoded Arrow labels get a misleading error |
 
