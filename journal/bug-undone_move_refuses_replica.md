@@ -16,3 +16,6 @@ copies could vote twice, so it may neither fence nor succeed without a fence. It
 **Test.** `test_peer_links_with_a_replica_whose_move_a_restore_has_undone`, `test_repeat_of_a_finished_move_does_not_fence_the_new_copy` and `test_fenced_witness_runs_again_after_a_move_back_to_its_machine`.
 
 **Cost.** The old copy is no longer refused once a member of its group moves to its address. The repeat exited with 0 in 0.3.0.
+
+An independent tester (a model) agreed that the script may accept exit code 3 for the repeat: it still requires three ready replicas, and fails without the refusal.
+The load check's `apply_move` is as strict as before: it accepts only the refusal that shows the address to be the requested one, and retries every other.
