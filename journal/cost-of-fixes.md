@@ -19,5 +19,9 @@ python -m benchmarks.fleet_night --nights 1 --forms api api api api serve --faul
 **Result.** The medians tie, although the worst night through the API was slower than any of 0.3.0. A whole run took 1.03 times the CPU time of 0.3.0, within that version's range.
 Everything was delivered, and the history checker passed. Elections were not examined.
 
-**Not measured again.** The fixes after `e10e560`, and every other benchmark. Each `bug-NAME.md` has its own cost, and the
+**Later fixes.** The same method gave 1.11 times the CPU time at `94c9a88`, and 1.09 at `9a44550`, whose latencies are in
+[the manual](../docs/performance.md#340-sites-on-one-machine). The host was busy during the first pair of each. In the two quiet pairs at `94c9a88`, the API's p99 was
+1.06 to 1.20 s against 0.93 to 1.14 s. The cost was not traced to single fixes.
+
+**Not measured again.** Every other benchmark. Each `bug-NAME.md` has its own cost, and the
 [changelog](../CHANGELOG.md#what-the-fixes-cost) lists the largest.

@@ -116,7 +116,9 @@ def enrol_site(
     request_file: Annotated[Path, typer.Argument(metavar="REQUEST")],
     output_file: Annotated[Path, typer.Option("--output", metavar="FILE", help="The response for the site.")],
     config: ConfigOption,
-    shard: Annotated[str | None, typer.Option(help="[default: the shard with the fewest sites]")] = None,
+    shard: Annotated[
+        str | None, typer.Option(help="[default: the reachable shard with the fewest sites]")
+    ] = None,
     timeout_seconds: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
     is_json: JsonOption = False,
 ) -> None:

@@ -6,12 +6,14 @@ from pathlib import Path
 from cryptography import x509
 from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
+from egressgate.errors import InputError
 from egressgate.storage.files import read_bounded_text, write_file
 from egressgate.transport.certificates import load_certificates
 from egressgate.transport.config import ReplicaConfig, TlsConfig
 
-# One code on each line. That of a replica whose address has changed ends with `@` and its old peer address.
+# A header, then one code on each line. That of a replica that moved ends with `@` and its old peer address.
 DESTROYED_CODES_FILE_NAME = "destroyed-copies"
+_HEADER = "egressgate-destroyed-copies/v1"
 _CODE_LENGTH = 12
 
 
@@ -31,7 +33,10 @@ def read_destroyed_codes(key_file: Path) -> list[str]:
     A witness has its own beside its signing key, and a replica has its group's beside its TLS key.
     """
     path = key_file.with_name(DESTROYED_CODES_FILE_NAME)
-    return read_bounded_text(path, "list of retirement codes").split() if path.exists() else []
+    lines = read_bounded_text(path, "list of retirement codes").split() if path.exists() else []
+    if lines and lines[0] != _HEADER:
+        raise InputError(f"{path} must begin with {_HEADER}; a newer version may have written it")
+    return lines[1:]
 
 
 def read_refused_codes(config: ReplicaConfig) -> set[str]:
@@ -41,5 +46,5 @@ def read_refused_codes(config: ReplicaConfig) -> set[str]:
 
 
 def add_destroyed_code(key_file: Path, code: str) -> None:
-    codes = dict.fromkeys([*read_destroyed_codes(key_file), code])
-    write_file(key_file.with_name(DESTROYED_CODES_FILE_NAME), "".join(f"{each}\n" for each in codes).encode())
+    lines = dict.fromkeys([_HEADER, *read_destroyed_codes(key_file), code])
+    write_file(key_file.with_name(DESTROYED_CODES_FILE_NAME), "".join(f"{each}\n" for each in lines).encode())

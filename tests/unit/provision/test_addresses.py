@@ -27,6 +27,7 @@ from egressgate.shard.config import ShardConfig
 from egressgate.transport import certificates
 from egressgate.transport.config import load_config
 from egressgate.transport.interfaces import PeerIdentity
+from egressgate.transport.retirement_code import read_destroyed_codes
 from tests.integration.test_interrupted_commands import iterate_kills
 from tests.support.cluster import run_cli
 from tests.support.machines import allocate_addresses
@@ -245,7 +246,7 @@ def test_repeat_of_a_finished_move_does_not_fence_the_new_copy(tmp_path: Path) -
         moves.move_node(config_file, "gate-1", address, None)
     assert read_files(config_file.parent) == files
     moves.move_node(config_file, "gate-1", next_address, None)
-    assert len((config_file.parent / "gate-0/tls/destroyed-copies").read_text().split()) == 2
+    assert len(read_destroyed_codes(config_file.parent / "gate-0/tls/key.pem")) == 2
 
 
 def test_move_that_keeps_the_address_can_be_repeated_after_a_restore(tmp_path: Path) -> None:
@@ -330,3 +331,9 @@ def test_added_vendor_nodes_trust_the_authority_of_the_operator(tmp_path: Path) 
         assert f"CN={name}, serialNumber=0, for host {hosts[0]}.example" in result.stderr
     set_public_url(config_file, PUBLIC_URL)
     assert (directory / "balancer/tls/ca.pem").read_bytes() == tls.ca_file.read_bytes()
+
+
+def test_unknown_version_of_the_destroyed_codes_is_refused(tmp_path: Path) -> None:
+    (tmp_path / "destroyed-copies").write_text("egressgate-destroyed-copies/v2\n")
+    with pytest.raises(InputError, match="newer version"):
+        read_destroyed_codes(tmp_path / "key.pem")
