@@ -17,3 +17,10 @@ An override of the model log's witnesses had the same effect on `model_witnessed
 `test_renewed_cosignatures_of_an_ended_log_cannot_hide_its_successor` and `test_renewed_cosignatures_of_the_model_log_prove_no_later_time`.
 
 **Cost.** A bundle's `witnessed_at` is usually the time of the last entry, not that of the export. `model_witnessed_at` is likewise that of the model log's last entry.
+
+**Still open.** `test_bundle_cannot_hide_a_successor_from_before_cosigned_at` is expected to fail.
+
+**Review.** An independent tester (a model) could not break `model_cosigned_at` on real processes. Clusters of 0.3.0 and 0.4.0 were exported with both
+versions: without a release, before a merge and after one. Both versions verified all 12 bundles. A bundle that was sealed again with model log
+cosignatures of a month later kept its `model_witnessed_at`, and without the replicas' signatures it failed with `replica-quorum`. A real override of the
+model log's witnesses was not tried. Only the JSON report has `model_cosigned_at`.

@@ -20,3 +20,7 @@ expected failure had a record without signatures, which must stay a violation, a
 **Cost.** One note in the journal for each checkpoint; the time was not measured. A record of 0.3.0 has no note, so the bug remains for it.
 
 An independent tester (a model) agreed that the replacement is stricter: the former test would have excused an invented checkpoint.
+
+The auditor keeps only 257 `signed_trees`, but losing more gave no false violation. An independent tester (a model) lost 257, 258 and 300 trees on the unit
+tests' site, with and without an earlier audit, and with a late repeat of the first tree. All 12 cases gave a `journal-gap`, and all failed without the notes.
+A deferred record keeps its own note, and a replica journals the note again whenever the root changes.

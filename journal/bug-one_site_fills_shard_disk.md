@@ -24,3 +24,5 @@ Several sites together can still take most of a disk that is smaller than their 
 **Review.** An independent tester (a model) agreed that the changed test is as strict as before. Its disks grew from 64 to 128 KiB. It passes at both sizes,
 and fails at both without the quota. Only the larger size also fails without the ratio to the free space. [Unequal disks](bug-one_site_fills_smaller_disks.md) needed another fix.
 Four sites left 0.2 MiB of three disks of 16 MiB: every replica kept running, a fifth site was refused, and the merge exited with 75.
+
+**Still open.** `test_several_sites_leave_disk_space_for_another` is expected to fail: after six sites deliver until they are refused, so is one that stores 0 bytes.

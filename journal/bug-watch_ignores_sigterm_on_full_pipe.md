@@ -18,3 +18,5 @@ occurs, until it is written. A queue in memory would have lost it at a SIGTERM.
 **Cost.** One more synced write for each change of verdict. Only the newest 1,000 unwritten verdicts are kept.
 
 An independent tester (a model) found that the changed full-pipe test checked only one position of the stored cursor. It checks every field again.
+
+**Still open.** `test_full_pipe_loses_no_verdict_beyond_the_pending_limit` is expected to fail. It lowers the limit from 1,000 to 2, and one of four verdicts is lost.

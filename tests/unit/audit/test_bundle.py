@@ -293,8 +293,7 @@ def test_bundle_that_is_exported_during_a_cross_check_accuses_no_one(site, tmp_p
     assert verdicts == {"proven", "incomplete"}
 
 
-@pytest.mark.parametrize("is_standard", [False, True])
-def test_renewed_cosignatures_of_an_ended_log_cannot_hide_its_successor(site, is_standard):
+def verify_bundle_of_ended_log(site, is_standard):
     witnesses = site.log.ledger.chain.roster.witnesses
     site.log.append_roster(
         witnesses=tuple(msgspec.structs.replace(each, is_standard=is_standard) for each in witnesses)
@@ -308,8 +307,21 @@ def test_renewed_cosignatures_of_an_ended_log_cannot_hide_its_successor(site, is
     lines[index] = msgspec.json.encode(json.loads(lines[index]) | {"note": renewed.decode()}) + b"\n"
     site.log.time_seconds += 3600
     site.start_successor()
-    report = verify_lines(site, seal_again(lines, site.log.auditor_key))
+    return verify_lines(site, seal_again(lines, site.log.auditor_key))
+
+
+@pytest.mark.parametrize("is_standard", [False, True])
+def test_renewed_cosignatures_of_an_ended_log_cannot_hide_its_successor(site, is_standard):
+    report = verify_bundle_of_ended_log(site, is_standard)
     assert report.ok and report.witnessed_at < site.run_audit().witnessed_at < report.cosigned_at
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-bundle_hides_successor_releases.md"
+)
+def test_bundle_cannot_hide_a_successor_from_before_cosigned_at(site):
+    report = verify_bundle_of_ended_log(site, is_standard=True)
+    assert not report.ok or report.cosigned_at < site.run_audit().witnessed_at
 
 
 def test_renewed_cosignatures_of_the_model_log_prove_no_later_time(site, lines):

@@ -175,6 +175,36 @@ def test_verdict_that_ends_while_the_pipe_is_full_is_an_event(
         assert list(filter(None, verdicts)) == ["proven", "incomplete", "proven"]
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-watch_ignores_sigterm_on_full_pipe.md"
+)
+def test_full_pipe_loses_no_verdict_beyond_the_pending_limit(
+    site: FakeSite, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    read_descriptor, write_descriptor = os.pipe2(os.O_NONBLOCK)
+    with (
+        os.fdopen(read_descriptor, "rb", buffering=0) as reader,
+        os.fdopen(write_descriptor, "w") as writer,
+        site.open_auditor() as auditor,
+        monkeypatch.context() as patch,
+    ):
+        patch.setattr(sys, "stdout", writer)
+        patch.setattr(events, "MAX_PENDING_VERDICT_COUNT", 2)  # Each verdict takes a synced write.
+        stream = events.EventStream(events.STANDARD_OUTPUT, site.config.state_directory)
+        asyncio.run(auditor.cross_check(TIMEOUT_SECONDS))
+        stream.write_new_events(auditor.records, auditor.build_summary())
+        reader.read()
+        os.write(write_descriptor, bytes(2**22))
+        for urls in ({MODEL_URL}, set()) * 2:
+            site.stopped_urls = urls
+            asyncio.run(auditor.cross_check(TIMEOUT_SECONDS))
+            stream.write_new_events(auditor.records, auditor.build_summary())
+        reader.read()
+        stream.write_new_events(auditor.records, auditor.build_summary())
+        verdicts = [json.loads(line)["verdict"] for line in reader.read().splitlines()]
+        assert verdicts == ["incomplete", "proven"] * 2
+
+
 @pytest.mark.parametrize("digests", [("a", "b", "a", "a"), ("a", None, "a", "b")])
 def test_renewed_proposal_has_an_event_with_a_new_id(
     site: FakeSite, tmp_path: Path, digests: tuple[str | None, ...]

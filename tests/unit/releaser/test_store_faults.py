@@ -10,6 +10,7 @@ import sys
 import threading
 import time
 from fnmatch import fnmatch
+from functools import partial
 from pathlib import Path
 from unittest import mock
 
@@ -432,6 +433,11 @@ def test_token_that_expires_during_retries_is_no_denial(
         count_rows(root, expire_token)
 
 
+def list_like_minio(root: Path, request: StoreRequest) -> StoreResponse:
+    response = answer_request(root / request.path, request)
+    return response._replace(body=re.sub("[\ufffe\uffff]", "\ufffd", response.body.decode()).encode())
+
+
 @pytest.mark.parametrize(
     "values",
     [
@@ -442,18 +448,27 @@ def test_token_that_expires_during_retries_is_no_denial(
     ],
 )
 def test_partition_value_that_xml_cannot_hold_is_read(root: Path, values: list[str]) -> None:
-    def list_like_minio(request: StoreRequest) -> StoreResponse:
-        response = answer_request(root / request.path, request)
-        return response._replace(body=re.sub("[\ufffe\uffff]", "\ufffd", response.body.decode()).encode())
-
     names = [f"bucket/day/x={value}/{name}" for value in values for name in ("a.csv", "b.csv")]
     for name in names:
         (root / name).parent.mkdir(exist_ok=True)
         (root / name).write_bytes(DATA + name[-5:].encode())
-    with serve_object_store(root, list_like_minio) as template:
+    with serve_object_store(root, partial(list_like_minio, root)) as template:
         url = template.format("bucket/day")
         assert [file.path for file in find_outcome_files(url)] == ["bucket/day/a.csv", *sorted(names)]
         assert compute_totals(PLAN, url).diagnostics.row_count == 2 + 3 * len(names)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-noncharacter_in_partition_holds_day.md"
+)
+def test_listing_request_count_does_not_grow_with_each_noncharacter(root: Path) -> None:
+    character_count = 20
+    (directory := root / "bucket/day" / ("x=" + "\ufffe" * character_count)).mkdir()
+    (directory / "a.csv").write_bytes(DATA)
+    intercept = mock.Mock(side_effect=partial(list_like_minio, root))
+    with serve_object_store(root, intercept) as template:
+        find_outcome_files(template.format("bucket/day"))
+    assert intercept.call_count < character_count
 
 
 def test_removed_object_with_a_replacement_character_is_not_skipped(root: Path) -> None:
