@@ -1,5 +1,6 @@
 import asyncio
 import ctypes
+import fcntl
 import random
 import socket
 import struct
@@ -310,6 +311,28 @@ def test_progress_of_an_incomplete_frame_is_reported(configs, organisation, size
             await wait_until(lambda: member.partial_frame_ids)
             assert (set(member.partial_frame_ids), member.frames) == ({1}, [])
             writer.close()
+
+    uvloop.run(run())
+
+
+def test_kernel_queues_at_most_128_kib_of_an_unsent_frame(configs):
+    """A follower counts the arrival of queued bytes as progress, even if their sender has hung."""
+    unsent_bytes_ioctl = 0x894B  # SIOCOUTQNSD
+
+    async def run():
+        async with Member(configs[0]) as member:
+            _, writer = await open_link(configs[0], configs[1].tls, encode_frame(HELLO_FRAME))
+            await wait_until(member.count_peers)
+            drop_incoming_packets(writer.get_extra_info("socket"))
+            (link,) = member.network._peers[1].links
+
+            def count_unsent_bytes():
+                return struct.unpack("i", fcntl.ioctl(link._socket.fileno(), unsent_bytes_ioctl, bytes(4)))[0]
+
+            member.network.send_frame(1, bytes(8 << 20))
+            await wait_until(count_unsent_bytes)
+            assert count_unsent_bytes() <= 128 << 10
+            writer.transport.abort()
 
     uvloop.run(run())
 
