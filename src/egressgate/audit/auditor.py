@@ -296,20 +296,17 @@ class Auditor:
     async def _read_outside_views(
         self, timeout_seconds: float, is_periodic: bool
     ) -> tuple[WitnessReports | None, Assessment]:
-        with self._model.prefetch_head(timeout_seconds) as model_head:
-            # The witnesses precede each signed request: they may know a later roster, which it would need.
-            reports = await read_witnesses(self._peers, self._site.follower, timeout_seconds)
-            # The whole fleet shares the model log's witnesses, so a periodic check accepts recent
-            # cosignatures. An explicit audit must cover everything before its start, and asks them itself.
-            time_seconds = reports.find_median_time() if reports and is_periodic else None
-            model_check = asyncio.create_task(
-                self._model.cross_check(timeout_seconds, time_seconds, model_head)
-            )
-            try:
-                findings = await self._site.read_mirror(timeout_seconds)
-                await model_check
-            finally:
-                model_check.cancel()
+        # The witnesses precede each signed request: they may know a later roster, which it would need.
+        reports = await read_witnesses(self._peers, self._site.follower, timeout_seconds)
+        # The whole fleet shares the model log's witnesses, so a periodic check accepts recent
+        # cosignatures. An explicit audit must cover everything before its start, and asks them itself.
+        time_seconds = reports.find_median_time() if reports and is_periodic else None
+        model_check = asyncio.create_task(self._model.cross_check(timeout_seconds, time_seconds))
+        try:
+            findings = await self._site.read_mirror(timeout_seconds)
+            await model_check
+        finally:
+            model_check.cancel()
         if findings.state == "ok" and self._model.has_quorum:
             await self._proposals.refresh_proposals(timeout_seconds, is_periodic)
         return reports, findings

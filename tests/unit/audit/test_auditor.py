@@ -19,12 +19,14 @@ from egressgate.errors import (
     UpgradeNeededError,
 )
 from egressgate.ledger.commands import Pause, Receipt, SetBudget, Withdraw
+from egressgate.ledger.log_state import HandoverEntry
 from egressgate.ledger.roster import Mirror, Replica
 from egressgate.ledger.statement import parse_statement
+from egressgate.lineage.site_lineage import LineageItem
 from egressgate.lineage.usage import Exclusion
 from egressgate.tlog.keys import KeyType
 from egressgate.tlog.merkle import hash_leaf, verify_inclusion
-from egressgate.tlog.note import parse_note
+from egressgate.tlog.note import Note, parse_note, sign_text
 from egressgate.tlog.policy import parse_policy
 from egressgate.tlog.proof import parse_tlog_proof
 from egressgate.transport.config import write_config
@@ -251,6 +253,21 @@ def test_audit_that_loses_the_race_to_store_adopts_the_other_copy(site):
     assert (report.state, report.tree_size) == ("ok", 10)
 
 
+def test_model_log_head_is_read_after_the_wait_for_witnesses(site, monkeypatch):
+    """The head names the key that must sign the next replies, and the vendor may rotate it in that wait."""
+    send_request, request_counts = site.send_request, []
+
+    async def delay_witnesses(base_url, *arguments):
+        if base_url in WITNESS_URLS and not request_counts:
+            for _ in range(100):
+                await asyncio.sleep(0)
+            request_counts.append(sum(url == MODEL_URL for url, _ in site.requests))
+        return await send_request(base_url, *arguments)
+
+    monkeypatch.setattr(site, "send_request", delay_witnesses)
+    assert (site.run_audit().state, request_counts[0]) == ("ok", 0)
+
+
 def test_key_rotation_and_withdrawal_verify(site):
     new_key = derive_key("replacement", KeyType.COSIGNATURE)
     site.log.append_roster(
@@ -338,6 +355,39 @@ def test_model_pull_returns_the_newest_or_the_named_version(site):
         site.merge_version("second")
         assert asyncio.run(auditor.pull_model())[1] == site.model.models[1]
         assert asyncio.run(auditor.pull_model(1))[1] == site.model.models[0]
+
+
+@pytest.mark.parametrize(
+    "path",
+    [
+        "/v1/model-head",
+        pytest.param(
+            "/v1/model",
+            marks=pytest.mark.xfail(
+                strict=True, raises=UnavailableError, reason="retries keep the former key"
+            ),
+        ),
+    ],
+)
+def test_model_pull_succeeds_if_the_log_key_is_rotated_before_a_request(site, path):
+    site.merge_version()
+    signer = site.model.signer
+    new_key = derive_key("replacement").rename_key(signer.log_key.verifier.name)
+
+    def rotate_log_key(_, request_path):
+        if request_path == path and signer.log_key is not new_key:
+            signer.append_roster(log_key=new_key.verifier.encode())
+            note = parse_note(signer.sign_checkpoint())  # A handover needs both log keys' signatures.
+            checkpoint = Note(note.text, (*note.signatures, sign_text(note.text, new_key))).encode().decode()
+            signer.append_leaf(HandoverEntry(time=signer.time_seconds, checkpoint=checkpoint).build_leaf())
+            signer.log_key = new_key
+            site.model.items += [LineageItem(entry=leaf.entry) for leaf in signer.leaves[-2:]]
+            site.model_checkpoint = signer.sign_checkpoint()
+            site.routers[MODEL_URL] = site._create_model_router()
+
+    site.before_request = rotate_log_key
+    with site.open_auditor() as auditor:
+        assert asyncio.run(auditor.pull_model(None, TIMEOUT_SECONDS))[1] == site.model.models[0]
 
 
 def test_receipts_that_the_gate_lacks_so_far_date_their_own_releases(site):

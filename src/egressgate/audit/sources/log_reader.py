@@ -3,8 +3,6 @@
 import asyncio
 import math
 from abc import ABC, abstractmethod
-from collections.abc import Awaitable, Iterator
-from contextlib import contextmanager
 from typing import ClassVar, Generic, Literal, TypeVar
 
 from egressgate.audit.checks.log_copy import Copy, LogHistory, Position
@@ -75,20 +73,10 @@ class LogReader(ABC, Generic[Copy, Head]):
         await self._apply_head(head, timeout_seconds)
         return True
 
-    @contextmanager
-    def prefetch_head(self, timeout_seconds: float) -> Iterator[Awaitable[Head]]:
-        """Start reading the leader's head, for a later `refresh_view`."""
-        task = asyncio.create_task(self._read_head(True, timeout_seconds))
-        try:
-            yield task
-        finally:
-            if not (task.cancel() or task.cancelled()):
-                task.exception()  # Otherwise asyncio logs a failure that nobody has awaited.
-
-    async def refresh_view(self, timeout_seconds: float, prefetch: Awaitable[Head] | None = None) -> None:
+    async def refresh_view(self, timeout_seconds: float) -> None:
         """Follow the leader's head or, without a quorum, that of any verified replica."""
         try:
-            head = await (prefetch or self._read_head(True, timeout_seconds))
+            head = await self._read_head(True, timeout_seconds)
             self.has_quorum, self._quorum_finding = True, None
         except UnavailableError as quorum_error:
             self.has_quorum = False

@@ -1,6 +1,6 @@
 """Reads the model log: every entry and manifest, this site's usage records, and model files."""
 
-from collections.abc import Awaitable, Sequence
+from collections.abc import Sequence
 from contextlib import suppress
 
 from egressgate.api import model_log
@@ -35,14 +35,9 @@ class ModelReader(LogReader[ModelCopy, model_log.ModelHead]):
         self._relayed_reports: dict[Witness, tuple[int, LogReport]] = {}
         self.client = GroupClient(peers.outbound_http, urls, history=peers.history)
 
-    async def cross_check(
-        self,
-        timeout_seconds: float,
-        time_seconds: int | None = None,
-        prefetch: Awaitable[model_log.ModelHead] | None = None,
-    ) -> None:
+    async def cross_check(self, timeout_seconds: float, time_seconds: int | None = None) -> None:
         """With `time_seconds`, skip each witness whose cosignature in the head is new, and of that time."""
-        await self.refresh_view(timeout_seconds, prefetch)
+        await self.refresh_view(timeout_seconds)
         relayed_reports, self._relayed_reports = self._relayed_reports, {}
         known_reports = {
             witness: report
