@@ -11,6 +11,8 @@ Cancelling the proposal needs every shard.
 
 **Test.** `test_witnesses_show_whether_a_site_moved_to_an_unreachable_shard`. `test_site_is_deferred_while_its_proposed_shard_is_unreachable` had a move that the
 roster's witnesses never saw. It now has no vendor witnesses, as in the original bug, and also tries a pinned merge.
+An independent tester (a model) agreed that it is as strict for that bug: it keeps every assertion, and fails if either kind of merge ignores the move.
+It no longer covers a move that the roster's vendor witnesses never saw, which is the cost below.
 `test_withdrawal_binds_after_an_override_and_a_move` is expected to fail.
 
 **Cost.** As in 0.3.0, a former shard that lacks both a witness override and the move can hide a withdrawal that the model log lacks. Speed: not measured.

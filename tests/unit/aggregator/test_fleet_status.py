@@ -3,10 +3,12 @@
 import asyncio
 import datetime
 import random
+from unittest import mock
 
 import pytest
 
 from egressgate.aggregator.fleet import FleetSite, fetch_fleet_status, summarize_arrivals
+from egressgate.aggregator.mirror_heads import HeadReader, SiteRead
 from egressgate.api.vendor import READ_STATUS, StatusRequest
 from egressgate.ledger.commands import Close, Pause, Resume, SetBudget, Withdraw
 from egressgate.ledger.period import SECONDS_PER_DAY
@@ -202,3 +204,21 @@ async def test_later_delivery_of_a_closed_successor_keeps_past_nights_closed(ven
     site.append_command(Withdraw(last_window=START_DATE))
     await vendor.deliver_log(site)
     assert await fetch_states(vendor, range(4, 5)) == ["closed"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="heads and states are read separately")
+@simulate_vendor(site_count=1)
+async def test_shard_that_is_emptied_after_its_heads_were_read_is_detected(vendor: SimulatedVendor) -> None:
+    hosts, fetch_heads = vendor.shards[0], HeadReader.fetch_heads
+    backups = [host.drive.take_backup() for host in hosts]
+    await vendor.deliver_updates()
+
+    async def fetch_heads_and_restore_shard(reader: HeadReader, reads: list[SiteRead]) -> None:
+        await fetch_heads(reader, reads)
+        for host, backup in zip(hosts, backups, strict=True):
+            host.restore_backup(backup)
+        await vendor.start_hosts(hosts)
+
+    with mock.patch.object(HeadReader, "fetch_heads", fetch_heads_and_restore_shard):
+        (site,) = await fetch_fleet_status(vendor.session, START_DATE)
+    assert site.state in ("behind", "unknown")

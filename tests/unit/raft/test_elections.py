@@ -314,3 +314,17 @@ async def test_slow_tls_record_causes_no_election_while_a_client_waits(transfer_
             await asyncio.sleep(5 + 0.05 * index)
             await leader.propose(record)
     assert leader.is_leader and leader.term == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a frame's progress counts at any rate")
+async def test_leader_is_replaced_while_a_client_waits_if_only_its_links_are_slow() -> None:
+    """One frame occupies the leader's links for 20 s, while the followers' link has no bandwidth limit."""
+    group = RaftGroup()
+    await group.start_members()
+    group.network.block_links(group.names[:1], group.names[1:], one_way=True)
+    with group.nodes[1].monitor_leader(), group.nodes[2].monitor_leader():
+        for _ in range(200):
+            for follower in group.nodes[1:]:
+                follower._driver.handle_partial_frame(0)
+            await asyncio.sleep(0.1)
+    assert any(node.is_leader for node in group.nodes[1:])
