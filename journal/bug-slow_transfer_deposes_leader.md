@@ -17,6 +17,6 @@ Five replicas at 8 Mbit/s with 150 ms each way had an occasional one, and a vers
 longest stall to between 0.1 and 0.4 s, but a version of 60 MiB still caused three elections on a busy machine, so it was left out.
 
 **Test.** `test_progress_of_an_incomplete_frame_is_reported`. `test_slow_tls_record_causes_no_election_while_a_client_waits` and
-`test_decoding_a_large_version_in_a_worker_does_not_block_heartbeats` are expected failures.
+`test_decoding_a_large_version_in_a_worker_does_not_block_heartbeats` are expected failures. The latter is not strict: it measures time, and passed in one run of the whole suite.
 
 **Cost.** One more Raft step for each read that completes no frame and has under 32 KiB. Not measured.
