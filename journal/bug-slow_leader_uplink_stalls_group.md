@@ -18,3 +18,5 @@ No fix was tried. It needs a measurement of the other links, and undoing the rul
 
 **Cost.** More writes for a large frame, whose transfer also pauses sooner while the sender's event loop is blocked. On a busy machine, a frame of 30 MiB over loopback took
 0.10 and 0.19 s of CPU time (two medians of seven), against 0.14 and 0.15 s.
+
+**Follow-up.** `.ci/test-newest` found that no peer link opened under the Python of conda-forge, whose `socket` module lacks `TCP_NOTSENT_LOWAT`. The constant is now defined here.

@@ -61,6 +61,7 @@ OTHER_GROUP_PROTOCOL = "egressgate-other-group"
 MAX_WRITE_BUFFER_BYTES = 32 << 20  # A frame of any valid size is accepted while less than this is queued.
 # The kernel sends a hung process's queued bytes, and followers count their arrival as the leader's progress.
 MAX_UNSENT_KERNEL_BYTES = 32 << 10
+TCP_NOTSENT_LOWAT = 25  # From linux/tcp.h. The `socket` module of some builds of Python lacks it.
 
 logger = logging.getLogger(__name__)
 
@@ -186,7 +187,7 @@ class _Link(asyncio.Protocol):
         if first_frame != HELLO_FRAME:
             raise UpgradeNeededError(f"member {self.member_id} does not use {HELLO_FRAME.decode()}")
         _limit_silence(self._socket, PEER_TIMEOUT_SECONDS)
-        set_socket_option(self._socket, socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, MAX_UNSENT_KERNEL_BYTES)
+        set_socket_option(self._socket, socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, MAX_UNSENT_KERNEL_BYTES)
         self._network.add_link(self)
         self.is_established = True
         self.is_setup_finished.set()
