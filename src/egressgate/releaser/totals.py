@@ -11,8 +11,9 @@ from itertools import count
 
 import pyarrow as pa
 
+from egressgate.errors import InputError
 from egressgate.privacy.plan import Plan, encode_plan
-from egressgate.releaser.causes import Anomaly, Cause, CauseCounter
+from egressgate.releaser.causes import Anomaly, Cause, CauseCounter, UnitConflict
 from egressgate.releaser.options import (
     DEFAULT_MEMORY_LIMIT_MIB,
     DEFAULT_READ_OPTIONS,
@@ -38,7 +39,7 @@ from egressgate.releaser.sums.batches import EncodedBatch
 from egressgate.releaser.sums.layout import Layout, compile_layout
 from egressgate.releaser.sums.register import UNREGISTERED_STATUS, load_register
 from egressgate.releaser.sums.resources import choose_thread_count, divide_memory, estimate_overhead
-from egressgate.releaser.sums.units import skip_varying_units
+from egressgate.releaser.sums.units import has_varying_units
 
 
 def compute_totals(
@@ -121,12 +122,13 @@ def compute_file_totals(
     text_formats = {file.format for file in files} & {"csv", "jsonl"}
     has_semicolons = cache(partial(has_semicolon_file, files, layout))
 
+    def check_unit_type(batch: EncodedBatch, path: str) -> None:
+        if text_formats and has_varying_units(
+            batch.units, batch.unit_type, text_formats, has_semicolons, layout
+        ):
+            raise InputError(f"{path}: column {layout.unit_column!r}: {UnitConflict.MIXED_FORMATS}")
+
     def skip_unusable_units(batch: EncodedBatch) -> EncodedBatch:
-        if text_formats:
-            units, anomalies = skip_varying_units(
-                batch.units, batch.unit_type, text_formats, has_semicolons, layout
-            )
-            batch = batch._replace(units=units, anomalies=batch.anomalies + anomalies)
         return register.skip_other_units(batch) if register else batch
 
     def read_unit_hashes(file: OutcomeFile, limit: int) -> set[int]:
@@ -149,6 +151,7 @@ def compute_file_totals(
                     if pass_index == 0:
                         causes.add_anomalies(batch.anomalies, path)
                         counts.add_batch(batch, sources)
+                        check_unit_type(read_batch, path)
                     accumulator.add_batch(batch)
             if not accumulator.finish_pass():
                 break

@@ -64,37 +64,31 @@ def encode_units(array: pa.Array, layout: Layout, anomalies: list[Anomaly], has_
     return Units(keys, key_hashes, spelling_hashes if layout.options.unit_matching is None else key_hashes)
 
 
-def skip_varying_units(
+def has_varying_units(
     units: Units,
     unit_type: pa.DataType,
     text_formats: Collection[str],
     has_semicolon_file: Callable[[], bool],
     layout: Layout,
-) -> tuple[Units, list[Anomaly]]:
-    """Skip the typed units that may have other labels in the day's text files, and so count twice.
+) -> bool:
+    """Return whether typed `units` may have other labels in the day's text files, and so count twice.
 
     `text_formats` are those of the day's files, and are not empty. The float32 0.7 may be `0.6999999881`
     there, and the decimal 7.000 may be `7,000`.
     """
-    data_type, cause = get_value_type(unit_type), Cause.MIXED_FORMAT_UNIT
+    data_type, keys = get_value_type(unit_type), units.keys
+    used_keys = (
+        bytes(keys.elements[keys.get_offset(row) : keys.get_offset(row + 1)])
+        for row, status in enumerate(keys.statuses or bytes(keys.row_count))
+        if status == RowStatus.USED
+    )
     if data_type in (pa.float16(), pa.float32()):
-        is_varying, cause = True, Cause.ROUNDED_UNIT
-    elif pa.types.is_decimal(data_type):
+        return any(b"." in key for key in used_keys)
+    if pa.types.is_decimal(data_type):
         is_varying = data_type.scale == 3 and layout.options.decimal_mark is None and has_semicolon_file()
     else:
         is_varying = _has_varying_text(data_type) or (pa.types.is_nested(data_type) and "csv" in text_formats)
-    if not is_varying:
-        return units, []
-    keys, skipped_count = units.keys, 0
-    statuses = bytearray(keys.statuses or keys.row_count)
-    for row, status in enumerate(statuses):
-        key = bytes(keys.elements[keys.get_offset(row) : keys.get_offset(row + 1)])
-        is_integral_float = cause == Cause.ROUNDED_UNIT and key.removeprefix(b"-").isdigit()
-        if status == RowStatus.USED and not is_integral_float:
-            statuses[row] = RowStatus.NULL_VALUE
-            skipped_count += 1
-    anomaly = Anomaly(cause, f"column {layout.unit_column!r}", skipped_count)
-    return units._replace(keys=keys._replace(statuses=bytes(statuses))), [anomaly] if skipped_count else []
+    return is_varying and next(used_keys, None) is not None
 
 
 def _has_varying_text(data_type: pa.DataType, is_member: bool = False) -> bool:
