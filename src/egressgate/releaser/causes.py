@@ -105,6 +105,10 @@ class UnitConflict(StrEnum):
         "day's text files; save units as text or integers, save the whole day as Parquet or Arrow, or for "
         "decimal units set decimal_mark in releaser.toml"
     )
+    UNDECLARED_DECIMALS = (
+        "some units are exact decimals from 2^53, and others may be either such decimals or rounded floats; "
+        'save units without a fraction, or set unit_matching to "exact" in releaser.toml if all are exact'
+    )
 
 
 class Anomaly(NamedTuple):

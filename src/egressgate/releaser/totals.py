@@ -156,6 +156,8 @@ def compute_file_totals(
             if not accumulator.finish_pass():
                 break
             pa.default_memory_pool().release_unused()  # The next pass has new threads, with new buffers.
+    if counts.has_exact_decimal and Cause.ROUNDED_UNIT.name.lower() in causes.get_counts():
+        raise InputError(f"column {layout.unit_column!r}: {UnitConflict.UNDECLARED_DECIMALS}")
     results = accumulator.get_results()
     with convert_file_errors("cannot compare the outcome files"):
         column_names = compile_layout(encoded_plan, frozenset(), options).column_names
@@ -185,6 +187,7 @@ class _RowCounts:
         self.boundary_unit_hashes: dict[OutcomeFile, tuple[bytes, bytes]] = {}  # Of the first and last rows.
         self.unit_checksums = Counter[OutcomeFile]()  # Of plain text files. They ignore the order of rows.
         self.null_unit_count = self.unregistered_unit_count = 0
+        self.has_exact_decimal = False
 
     def add_batch(self, batch: EncodedBatch, sources: list[tuple[OutcomeFile, int]]) -> None:
         def get_unit_hash(index: int) -> bytes:
@@ -204,6 +207,7 @@ class _RowCounts:
             row += row_count
         self.null_unit_count += statuses.count(RowStatus.NULL_VALUE)
         self.unregistered_unit_count += statuses.count(UNREGISTERED_STATUS)
+        self.has_exact_decimal |= batch.units.has_exact_decimal
 
 
 def _list_table_anomalies(

@@ -414,9 +414,14 @@ def write_exact_decimals(path: Path) -> Path:
 
 def test_refusal_of_an_exact_decimal_names_the_setting_that_accepts_it(tmp_path: Path) -> None:
     path = write_exact_decimals(tmp_path / "a.csv")
-    with pytest.raises(InputError, match='unit_matching to "exact"'):
-        count_units(path)
+    check_refusal(path, 'unit_matching to "exact"')
     assert count_units(path, unit_matching="exact") == 4
+
+
+@pytest.mark.parametrize(("unit", "unit_count"), [(10**16, 1), (10**16 + 1, 2)])
+def test_single_large_decimal_holds_no_day_back(tmp_path: Path, unit: int, unit_count: int) -> None:
+    path = write_table(tmp_path / "a.csv", {"unit": [str(10**16 + 3), f"{unit}.00"]})
+    assert count_units(path, is_unattended=True) == unit_count
 
 
 def test_exact_decimal_outside_csv_counts_without_a_setting(tmp_path: Path) -> None:
@@ -434,6 +439,12 @@ def test_rounded_text_outside_csv_does_not_count_beside_the_exact_unit(tmp_path:
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-exact_decimal_unit_is_skipped.md")
+def test_exact_decimals_that_all_equal_a_float_count_in_csv(tmp_path: Path) -> None:
+    path = write_table(tmp_path / "a.csv", {"unit": [f"{2**60 + 4096 * index}.00" for index in range(3)]})
+    assert count_units(path, is_unattended=True) == 3
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="journal/bug-exact_decimal_unit_is_skipped.md")
 def test_exact_decimal_in_csv_counts_without_a_setting(tmp_path: Path) -> None:
     assert count_units(write_exact_decimals(tmp_path / "a.csv"), is_unattended=True) == 4
 

@@ -41,6 +41,7 @@ class Units(NamedTuple):
     keys: Rows
     key_hashes: bytes
     spelling_hashes: bytes
+    has_exact_decimal: bool = False  # A label has the form of a rounded float, but digits that no float has.
 
     def list_key_hashes(self) -> Iterator[int]:
         """Yield the key hash of each row that has a usable unit."""
@@ -52,7 +53,7 @@ def encode_units(array: pa.Array, layout: Layout, anomalies: list[Anomaly], has_
     """Return each row's unit. An unusable label becomes null, and is added to `anomalies`."""
     labels = view_texts(convert_to_unit_text(array, layout.unit_column))
     is_exact = layout.options.unit_matching == "exact"
-    texts, statuses, key_hashes, spelling_hashes, fault_counts, call_count = read_units(
+    texts, statuses, key_hashes, spelling_hashes, fault_counts, call_count, has_exact_decimal = read_units(
         labels, is_exact, has_typed_nulls, _FOLD_CACHE.table, normalize_label
     )
     _FOLD_CACHE.add_calls(call_count)
@@ -61,7 +62,8 @@ def encode_units(array: pa.Array, layout: Layout, anomalies: list[Anomaly], has_
             anomalies.append(Anomaly(cause, f"column {layout.unit_column!r}", count))
     keys = labels if texts is None else view_texts(build_text_array(*texts))
     keys = keys._replace(statuses=statuses if any(fault_counts) else labels.statuses)
-    return Units(keys, key_hashes, spelling_hashes if layout.options.unit_matching is None else key_hashes)
+    spelling_hashes = spelling_hashes if layout.options.unit_matching is None else key_hashes
+    return Units(keys, key_hashes, spelling_hashes, has_exact_decimal)
 
 
 def has_varying_units(
