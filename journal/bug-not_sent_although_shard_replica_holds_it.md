@@ -9,11 +9,8 @@
 
 **Fix.** Before it says `not-sent`, an audit asks every replica of the shard.
 
-**Still open.** A delivery that no shard replica stored is still `not-sent` if a restore erased its record before any audit read it. An independent tester (a model)
-showed this with a paused shard. The journals and mirrors are then the same as after a reboot without that request, so a fix would have to withhold `not-sent` after
-every reboot, which replicas do not report to auditors.
+A delivery that no shard replica stored is [another bug](bug-not_sent_after_unstored_delivery.md).
 
-**Test.** `test_never_sent_is_not_claimed_without_every_shard_replica`. The open case is the expected failure
-`test_unstored_delivery_is_not_reported_as_never_sent_after_a_restore`.
+**Test.** `test_never_sent_is_not_claimed_without_every_shard_replica`.
 
 **Cost.** With a shard replica down, an unsent release is `no-receipt`. An audit that finds an unsent entry makes one more request to each replica. Speed was not measured.

@@ -191,9 +191,6 @@ async def test_unstored_delivery_is_sent_after_a_reboot(deployment, clients):
     assert await audit_unstored_delivery(deployment, clients, is_restored=False) == "sent"
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-not_sent_although_shard_replica_holds_it.md"
-)
 @simulate_deployment
 async def test_unstored_delivery_is_not_reported_as_never_sent_after_a_restore(deployment, clients):
     assert await audit_unstored_delivery(deployment, clients, is_restored=True) != "not-sent"

@@ -125,6 +125,7 @@ class FakeSite:
         self.witnesses: list[LogView] = []
         self.journals: list[list[gate.SendRecord]] = [[], [], []]
         self.journal_id = "first"
+        self.process_id: str | None = "first"  # None for replicas of version 0.3.0.
         self.has_quorum = True
         self.halt_reason: str | None = None
         self.plan_proposal: str | None = None
@@ -247,7 +248,11 @@ class FakeSite:
         await asyncio.sleep(0)
         if base_url in self.stopped_urls:
             raise UnavailableError(f"cannot connect to {base_url}")
-        return await self.routers[base_url].handle_request(request)
+        response = await self.routers[base_url].handle_request(request)
+        if request.path == gate.READ_JOURNAL.path and self.process_id is not None:
+            headers = {**response.headers, gate.PROCESS_ID_HEADER: self.process_id}
+            return msgspec.structs.replace(response, headers=headers)
+        return response
 
     def _write_config(self, directory: Path) -> AuditorConfig:
         write_config(directory / "trust.toml", self.trust)

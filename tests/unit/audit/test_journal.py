@@ -18,6 +18,7 @@ from tests.support.site_log import derive_key
 
 
 def test_never_sent_differs_from_sent_without_a_receipt(site):
+    site.run_audit()
     site.log_night()
     site.journal_delivery()
     site.log_night()
@@ -26,6 +27,7 @@ def test_never_sent_differs_from_sent_without_a_receipt(site):
 
 
 def test_never_sent_is_not_claimed_while_a_journal_is_unread(site):
+    site.run_audit()
     site.log_night()
     site.stopped_urls = {GATE_URLS[2]}
     report = site.run_audit()
@@ -195,6 +197,7 @@ def test_read_under_an_archived_chain_is_justified_once_the_log_has_that_chain(s
 
 
 def test_never_sent_is_not_claimed_without_the_shard(site):
+    site.run_audit()
     site.log_night()
     site.stopped_urls = {SHARD_URL}
     assert site.run_audit().releases[-1].delivery == "no-receipt"
@@ -208,10 +211,41 @@ def second_shard_url(monkeypatch):
 
 
 def test_never_sent_is_not_claimed_without_every_shard_replica(second_shard_url, site):
+    site.run_audit()
     site.log_night()
     site.stopped_urls = {second_shard_url}
     report = site.run_audit()
     assert (report.verdict, report.releases[-1].delivery) == ("proven", "no-receipt")
+
+
+@pytest.mark.parametrize("has_earlier_audit", [False, True])
+def test_never_sent_is_claimed_only_after_an_audit_of_the_same_processes(site, has_earlier_audit):
+    if has_earlier_audit:
+        site.run_audit()
+    site.log_night()
+    site.process_id = "second"
+    assert site.run_audit().warnings == []
+    site.log_night()
+    assert [row.delivery for row in site.run_audit().releases[4:]] == ["no-receipt"] * 2 + ["not-sent"] * 2
+
+
+def test_never_sent_is_not_claimed_for_replicas_of_0_3_0(site):
+    site.process_id = None
+    site.run_audit()
+    site.log_night()
+    assert site.run_audit().releases[-1].delivery == "no-receipt"
+
+
+def test_never_sent_is_not_claimed_for_an_entry_that_precedes_a_restart_during_an_audit(site):
+    def restart_replicas(url: str, path: str) -> None:
+        if path == "/v1/journal" and site.process_id == "first":
+            site.log_night()
+            site.process_id = "second"
+
+    site.run_audit()
+    site.before_request = restart_replicas
+    site.run_audit()
+    assert site.run_audit().releases[-1].delivery == "no-receipt"
 
 
 def test_never_sent_is_not_claimed_by_the_first_audit_of_a_replaced_journal(site):

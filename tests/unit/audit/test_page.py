@@ -216,6 +216,7 @@ def test_release_table_pages_and_searches_by_field(page: Page, site: FakeSite, r
 def test_status_finds_exactly_its_releases_as_a_filter_and_as_a_search(page: Page, tmp_path: Path) -> None:
     site = FakeSite(tmp_path)
     site.run_nights().merge_version(exclusions=[Exclusion(5, "stale")])
+    site.run_audit()
     site.run_nights().log.append_command(Withdraw(queries=("tasks",)))
     site.log_night()
     site.journal_delivery()

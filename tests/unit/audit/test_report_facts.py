@@ -45,6 +45,7 @@ def is_page_green(report: AuditReport) -> bool:
 
 
 def test_releases_that_were_never_sent_did_not_leave_and_warn_after_an_hour(site: FakeSite) -> None:
+    site.run_audit()
     site.log_night()
     assert is_page_green(site.run_audit())
     site.log_night()
@@ -233,6 +234,7 @@ def test_supplied_weights_may_derive_from_everything_that_left_before(
     site: FakeSite, is_published: bool
 ) -> None:
     site.merge_version()
+    site.run_audit()
     site.run_nights().log_night()  # Of these two nights, the second is never sent before the weights.
     site.supply_weights(is_published)
     report = site.run_audit()

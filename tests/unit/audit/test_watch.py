@@ -125,6 +125,7 @@ def test_running_watch_is_incomplete_while_the_gate_refuses_it(site: FakeSite) -
 
 
 def test_status_changes_when_an_unsent_release_is_sent(site: FakeSite) -> None:
+    site.run_audit()
     site.log_night()
     with site.open_auditor() as auditor:
         for delivery in ("not-sent", "sent"):

@@ -73,6 +73,12 @@ class JournalState(msgspec.Struct, kw_only=True):
     min_branch_epoch: int = 0  # Follows the last logged change of the owner's key that this replica has had.
     # The sum of all journals' `gap_count` when each record of this one was last decided.
     decided_gap_count: int = 0
+    process_id: str | None = None  # Of the process that served the last page. Version 0.3.0 reports none.
+
+    def record_process_id(self, process_id: str | None) -> None:
+        """Any restart may have been a restore, which leaves no gap if no audit had read the lost records."""
+        if process_id is None or process_id != self.process_id:
+            self.process_id, self.gap_position = process_id, UNKNOWN_POSITION
 
     def record_gap(self) -> None:
         self.gap_count += 1

@@ -5,7 +5,7 @@ from contextlib import suppress
 
 import msgspec
 
-from egressgate.api.gate import READ_JOURNAL, JournalReply, JournalRequest
+from egressgate.api.gate import PROCESS_ID_HEADER, READ_JOURNAL, JournalReply, JournalRequest
 from egressgate.audit.checks.journal_gaps import JournalGaps, find_unjournalled_ranges
 from egressgate.audit.checks.log_copy import Position
 from egressgate.audit.checks.send_journal import (
@@ -20,11 +20,11 @@ from egressgate.audit.reports.report import Traffic
 from egressgate.audit.sources.peers import Peers
 from egressgate.audit.sources.site_reader import SiteReader
 from egressgate.audit.store import AuditStore
-from egressgate.errors import UnavailableError, VerificationError
+from egressgate.errors import EgressGateError, UnavailableError, VerificationError
 from egressgate.ledger.chain import RosterChain
 from egressgate.transport.call_history import Candidate
 from egressgate.transport.calls import Attempt, run_call
-from egressgate.transport.rpc import call_endpoint
+from egressgate.transport.rpc import Call
 from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, MAX_DOWNLOAD_SECONDS, STRAGGLER_SECONDS
 
 MAX_PAGE_COUNT = 4096  # Of one journal in one audit; the next audit continues.
@@ -70,7 +70,6 @@ class JournalReader:
             assessment.lags.append(Finding("undecided-send", detail))
         traffic = Traffic(
             sent_ranges=merge_ranges([each for state in states for each in state.sent_ranges]),
-            # A restored journal shows no gap if no audit had read the records that it lost.
             complete_from=vendor_position or UNKNOWN_POSITION,
         )
         unjournalled_ranges = []
@@ -81,11 +80,17 @@ class JournalReader:
         unjournalled_end = max(
             ((generation, end) for generation, _, end in unjournalled_ranges), default=(0, 0)
         )
-        for member_id, state in enumerate(states):
+        for state in states:
             if unjournalled_end > state.unjournalled_end:
                 state.unjournalled_end, state.gap_position = unjournalled_end, UNKNOWN_POSITION
-            if state.gap_position == UNKNOWN_POSITION and is_log_complete:
-                state.gap_position = history.position
+        committed_position = UNKNOWN_POSITION
+        if is_log_complete and any(state.gap_position == UNKNOWN_POSITION for state in states):
+            # The copy predates the journals' pages, so a lost record may be of a later entry.
+            with suppress(EgressGateError):
+                committed_position = await self._site.read_committed_position(timeout_seconds)
+        for member_id, state in enumerate(states):
+            if state.gap_position == UNKNOWN_POSITION:
+                state.gap_position = committed_position
             # If a concurrent audit stored its state first, the next audit continues from that one.
             if (data := msgspec.msgpack.encode(state)) != stored.get(member_id):
                 self._store.swap_journal_state(member_id, stored.get(member_id), data)
@@ -121,8 +126,11 @@ class JournalReader:
 
         async def fetch_page(attempt: Attempt[int]) -> JournalReply:
             http, url = attempt.bind_client(self._peers.gate_http), self._urls[attempt.target]
-            request = JournalRequest(offset=states[attempt.target].offset)
-            return await call_endpoint(http, url, READ_JOURNAL, request, attempt.timeout_seconds)
+            call = Call(READ_JOURNAL, JournalRequest(offset=states[attempt.target].offset), None)
+            response = await http.send_request(url, call.request, attempt.timeout_seconds)
+            page = call.decode_reply(response)
+            states[attempt.target].record_process_id(response.headers.get(PROCESS_ID_HEADER))
+            return page
 
         answers = await run_call(
             self._peers.history,

@@ -56,6 +56,11 @@ class SiteReader(LogReader[SiteCopy, gate.HeadReply]):
         chain = verify_chain(reply.ledger.roster_notes).verify_anchor(self.history.anchor)
         return chain.select_longer(self.history.chain or chain), reply.halt_reason is not None
 
+    async def read_committed_position(self, timeout_seconds: float) -> Position:
+        """Return the position that bounds every entry which any replica has sent so far."""
+        ledger = (await await_reply(self._client.call(gate.GET_POLICY, Empty(), timeout_seconds))).ledger
+        return max(self.history.position, (ledger.chain.roster.generation, ledger.size))
+
     async def read_stop(self, timeout_seconds: float) -> None:
         """Ask the leader for a stop, or a pause that is not witnessed yet. Neither has a proof.
 
