@@ -8,7 +8,7 @@
 
 **Fix.** The archive cannot tell a command that never arrived from one whose reply and entry are both lost, so the successor takes the stricter reading. After unacknowledged commands, each field of the budget and the lifetime cap has the stricter of its values, including the lookback, the run count and the payload cap. Those commands are not simply dropped, because the forfeited period and lifetime spend must still cover them. An unacknowledged resume leaves the successor paused. So does a change of plan, which is repeated: it may both add and remove queries, so neither plan is safe without the owner's decision.
 
-**Open.** An unacknowledged closure is still repeated, like a pause or a withdrawal. `site close` may have timed out after the gate logged it, and a repeat then exits with 0 and signs nothing. Once the gate and the mirror have lost the entry, that archive equals the one of a closure that was never sent. A pause in its place would make a confirmed closure reversible. `test_successor_omits_a_closure_that_was_never_sent` is expected to fail.
+An unacknowledged closure [becomes a pause](bug-successor_repeats_unsent_closure.md).
 
 **Test.** `test_successor_omits_only_an_unacknowledged_relaxation` in `tests/unit/gate/test_owner_recovery.py`, and `tests/unit/owner/test_unacknowledged.py`.
 

@@ -14,7 +14,7 @@ import msgspec
 
 from egressgate.api.log import Acknowledgement
 from egressgate.ledger.chain import RosterChain, RosterNotes, TrustAnchor, verify_chain
-from egressgate.ledger.commands import Command, Withdraw
+from egressgate.ledger.commands import Close, Command, Withdraw
 from egressgate.ledger.period import convert_to_date
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.ledger.statement import parse_statement
@@ -31,10 +31,17 @@ class CommandCopy(msgspec.Struct, frozen=True, kw_only=True):
     payload: bytes
     acknowledgement: Acknowledgement | None = None  # None if the outcome is unknown, or in a bootstrap.
     log_time: int = 0  # Of the ledger that the command was signed for; 0 if unknown.
+    is_observed: bool = False  # Of a closure without `acknowledgement`: the gate has shown a closed ledger.
 
     @property
     def command(self) -> Command:
         return parse_statement(self.note, Command).body
+
+    @property
+    def is_unconfirmed_closure(self) -> bool:
+        """A copy without `log_time` is from a bootstrap, or from 0.3.0, which never set `is_observed`."""
+        is_confirmed = self.acknowledgement or self.is_observed or not self.log_time
+        return not is_confirmed and isinstance(self.command.action, Close)
 
     def find_withdrawal(self) -> Withdraw | None:
         """Return the command's withdrawal, ending by its own date, so that repeating it adds no window."""
@@ -100,6 +107,12 @@ class Archive:
         generation = ledger.chain.roster.generation
         copies = self.list_commands(generation, ledger.next_sequence)
         return [self._get_command_file(generation, copy) for copy in copies if copy.acknowledgement]
+
+    def confirm_closure(self, generation: int) -> None:
+        """Record that the gate has logged the closure, so that a successor repeats it."""
+        for copy in self.list_commands(generation):
+            if copy.is_unconfirmed_closure:
+                self.store_command(generation, msgspec.structs.replace(copy, is_observed=True))
 
     def store_stop(self) -> None:
         """Record a stop, which no witness or mirror can restore until a signed pause has replaced it."""

@@ -237,7 +237,10 @@ def select_restored_actions(
     plan = ledger.next_plan or ledger.plan
     withdrawals = [*logged_withdrawals, *filter(None, map(CommandCopy.find_withdrawal, lost_copies))]
     is_paused, is_closed = ledger.is_paused, ledger.is_closed
-    lost_actions = [(copy.command.action, copy.payload) for copy in lost_copies]
+    lost_actions = [
+        (commands.Pause() if copy.is_unconfirmed_closure else copy.command.action, copy.payload)
+        for copy in lost_copies
+    ]
     for action, payload in lost_actions + [(each, b"") for each in restrictions]:
         match action:
             case SetBudget():

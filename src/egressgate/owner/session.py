@@ -68,6 +68,8 @@ class LogSession:
 async def fetch_policy(session: LogSession) -> gate.PolicyReply:
     reply = await session.call_endpoint(gate.GET_POLICY, Empty())
     session.archive.extend_chain(reply.ledger.roster_notes)
+    if reply.ledger.is_closed:
+        session.archive.confirm_closure(reply.ledger.chain.roster.generation)
     return reply
 
 

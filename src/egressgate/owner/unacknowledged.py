@@ -13,6 +13,7 @@ from egressgate.ledger.canonical import MAX_COUNT
 from egressgate.ledger.commands import (
     Action,
     ApprovePlan,
+    Close,
     Pause,
     PeriodLength,
     Resume,
@@ -55,6 +56,8 @@ def compute_restrictions(
                 is_restricted, plan = is_unknown and plan != copy.payload, copy.payload
             case Pause():
                 is_paused = True
+            case Close():  # A pause refuses the same releases, and is reversible.
+                is_restricted, is_paused = is_unknown and copy.is_unconfirmed_closure, True
             case Resume():
                 is_restricted = is_paused = is_unknown and is_paused
         if is_restricted:
@@ -64,6 +67,7 @@ def compute_restrictions(
         "set-lifetime-cap": cap,
         "approve-plan": Pause(),
         "resume": Pause(),
+        "close": Pause(),
     }
     return {name: each for name, each in actions.items() if each and name in names}
 

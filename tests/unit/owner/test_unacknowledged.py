@@ -5,11 +5,11 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from egressgate.ledger.commands import Action, Close, Command, SetBudget
+from egressgate.ledger.commands import Action, Close, Command, Resume, SetBudget
 from egressgate.owner.archive import CommandCopy
 from egressgate.owner.policy import build_approval
 from egressgate.owner.recovery import Successor
-from egressgate.owner.session import LogSession, submit_action
+from egressgate.owner.session import LogSession, fetch_policy, submit_action
 from egressgate.privacy.plan import decode_plan
 from tests.unit.gate.site import SimulatedSite, simulate_site
 from tests.unit.gate.test_owner_recovery import open_session, recover_site, restore_hosts, simulate_owner
@@ -80,11 +80,33 @@ def test_successors_are_paused_after_an_unacknowledged_plan(tmp_path: Path, is_a
     run_scenario()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a logged closure whose reply was lost leaves the same archive"
-)
 @simulate_owner
 async def test_successor_omits_a_closure_that_was_never_sent(site: SimulatedSite, session: LogSession):
     await archive_unsent_actions(site, session, [(Close(), b"")])
+    assert (await start_successor(site, session)).unacknowledged_commands == ("close",)
+    ledger = await site.fetch_ledger()
+    assert (ledger.is_paused, ledger.is_closed) == (True, False)
+    await submit_action(session, ledger, Resume())
+    assert (await start_successor(site, session)).unacknowledged_commands == ()
+    ledger = await site.fetch_ledger()
+    assert (ledger.is_paused, ledger.is_closed) == (False, False)
+
+
+@simulate_owner
+async def test_successors_repeat_a_closure_that_the_gate_has_shown(site: SimulatedSite, session: LogSession):
+    await archive_unsent_actions(site, session, [(Close(), b"")])
+    await site.submit_action(Close())
+    assert (await fetch_policy(session)).ledger.is_closed
+    for _ in range(2):
+        assert (await start_successor(site, session)).unacknowledged_commands == ()
+        assert (await site.fetch_ledger()).is_closed
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-successor_repeats_unsent_closure.md"
+)
+@simulate_owner
+async def test_successor_omits_a_closure_that_0_3_0_never_sent(site: SimulatedSite, session: LogSession):
+    await archive_unsent_actions(site, session, [(Close(), b"")], has_log_time=False)
     await start_successor(site, session)
     assert not (await site.fetch_ledger()).is_closed
