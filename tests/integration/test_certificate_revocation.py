@@ -163,8 +163,9 @@ def test_restored_file_of_a_finished_revocation_is_not_resumed(cluster: RunningC
 
 
 def read_change_files(editor: RosterEditor) -> dict[Path, bytes]:
-    names = "log/pending-change.json", "owner/archive/rosters.json"
-    return {path: path.read_bytes() for path in map(editor.organisation.directory.joinpath, names)}
+    directory = editor.organisation.directory
+    paths = *directory.glob("log/pending-change.*"), directory / "owner/archive/rosters.json"
+    return {path: path.read_bytes() for path in paths}
 
 
 def restore_files(backup: dict[Path, bytes]) -> None:
@@ -200,14 +201,24 @@ def test_restored_file_of_a_finished_replacement_does_not_block_another(cluster:
     assert [replica.serial for replica in roster.replicas] == [0, 1, 1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an interrupted command leaves the same files")
 def test_backup_of_an_interrupted_revocation_is_not_resumed(cluster: RunningCluster) -> None:
     editor = RosterEditor(cluster.get_config("owner"))
     with patch.object(editor, "_install_keys", side_effect=InterruptedError), pytest.raises(InterruptedError):
         editor.revoke_certificate("releaser")
     backup = read_change_files(editor)
-    editor.revoke_certificate("releaser")
+    assert editor.revoke_certificate("releaser").is_resumed
     restore_files(backup)
+    result = editor.revoke_certificate("releaser")
+    assert (result.roster.epoch, result.is_resumed) == (2, False)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-restored_pending_change_revokes_nothing.md"
+)
+def test_disk_snapshot_of_an_interrupted_revocation_is_not_resumed(cluster: RunningCluster) -> None:
+    editor = RosterEditor(cluster.get_config("owner"))
+    with patch.object(editor, "_remove_pending_change"):  # A snapshot restores the change times too.
+        editor.revoke_certificate("releaser")
     assert editor.revoke_certificate("releaser").roster.epoch == 2
 
 

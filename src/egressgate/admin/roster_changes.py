@@ -85,6 +85,7 @@ class _PendingChange(msgspec.Struct, frozen=True, kw_only=True):
     description: str
     roster: Roster
     is_submitted: bool = True  # False until this directory sends the roster.
+    marker_ctime_ns: int | None = None  # Of the submission marker. No copy of a file keeps its change time.
 
     def is_finished_elsewhere(self, chain: RosterChain) -> bool:
         """Return whether this file is from a backup: another copy logged its roster, or a later change."""
@@ -116,6 +117,7 @@ class RosterEditor:
             self._tls = owner.config.tls
             self.organisation = Organisation(directory, load_site_record(directory).layout)
         self._pending_file = self.organisation.log_directory / "pending-change.json"
+        self._marker_file = self._pending_file.with_suffix(".submitted")
         self._config_file = config_file
         self._timeout_seconds = timeout_seconds
 
@@ -188,7 +190,7 @@ class RosterEditor:
             return prepared
         # A second session has the owner's new certificate, and so can retry after the old one is revoked.
         result = self._change_roster(description, prepare_revocation, is_prepare_only=False)
-        return replace(result, is_resumed=prepared.is_resumed)
+        return replace(result, is_resumed=prepared.is_resumed and result.is_resumed)
 
     def rotate_key(
         self,
@@ -266,7 +268,7 @@ class RosterEditor:
         """Forget the unfinished change and return its description. The log may still have committed it."""
         with self.organisation.hold_lock(self._timeout_seconds):
             pending = self._read_pending_change()
-            self._pending_file.unlink(missing_ok=True)
+            self._remove_pending_change()
             if pending is not None:
                 return pending.description
             for member_id in range(len(self.organisation.layout.list_replicas())):
@@ -326,7 +328,7 @@ class RosterEditor:
         roster = pending.roster
         if roster in chain.rosters and roster.generation < chain.roster.generation:
             self._install_keys(chain)
-            self._pending_file.unlink()
+            self._remove_pending_change()
             return 0  # It is in the successor's genesis entry.
         if roster in chain.rosters:  # The key that signed it may be deleted by now.
             note = chain.notes[roster.epoch]
@@ -334,14 +336,19 @@ class RosterEditor:
             if not self._is_model_log:
                 await require_long_chain_support(self._config_file, chain, roster)
             (note,) = session.signer.sign_statements([roster], chain.rosters[: roster.epoch][-1].owner_key)
+        # Only these are safe to make twice. A second replacement could revoke a healthy replica.
+        if pending.description.startswith(("revoke-certificate", "rotate-key")):
+            if not self._marker_file.exists():
+                write_file(self._marker_file, b"")
+            pending = replace(pending, marker_ctime_ns=self._read_marker_ctime_ns())
         write_json_file(self._pending_file, replace(pending, is_submitted=True))
         try:
             acknowledgement = await session.submit_roster(note)
         except (ConflictError, RefusedError):
-            self._pending_file.unlink()
+            self._remove_pending_change()
             raise
         self._install_keys(session.archive.read_chain())
-        self._pending_file.unlink()
+        self._remove_pending_change()
         return acknowledgement.index
 
     async def _refresh_chain(self, session: LogSession) -> tuple[RosterChain, TreeHead | None]:
@@ -414,7 +421,18 @@ class RosterEditor:
         organisation.write_replica_serials(chain)
 
     def _read_pending_change(self) -> _PendingChange | None:
-        return read_json_file(self._pending_file, _PendingChange) if self._pending_file.exists() else None
+        if not self._pending_file.exists():
+            return None
+        pending = read_json_file(self._pending_file, _PendingChange)
+        is_copy = pending.marker_ctime_ns not in (None, self._read_marker_ctime_ns())
+        return replace(pending, is_submitted=False) if is_copy else pending
+
+    def _read_marker_ctime_ns(self) -> int | None:
+        return self._marker_file.stat().st_ctime_ns if self._marker_file.exists() else None
+
+    def _remove_pending_change(self) -> None:
+        self._pending_file.unlink(missing_ok=True)
+        self._marker_file.unlink(missing_ok=True)
 
 
 async def _check_no_command_is_lost(session: LogSession) -> None:
