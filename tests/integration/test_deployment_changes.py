@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 import msgspec
 import pytest
 import tomli_w
+from msgspec.structs import replace
 
 from egressgate.admin.roster_changes import RosterEditor
 from egressgate.aggregator.config import OperatorConfig
@@ -18,13 +19,17 @@ from egressgate.cluster.control import Cluster
 from egressgate.cluster.ports import allocate_ports
 from egressgate.cluster.provisioning import SiteDefinition, provision_cluster
 from egressgate.cluster.runtime import generate_runtime_root
+from egressgate.errors import InputError
+from egressgate.ledger.service_proposal import get_key_name
 from egressgate.owner.policy import build_budget
 from egressgate.provision.layout import Address, NodeSettings, SiteLayout, VendorLayout
 from egressgate.provision.site import initialize_site, join_site
 from egressgate.provision.vendor import enrol_sites, load_vendor_record
+from egressgate.tlog.keys import KeyType
 from egressgate.transport.config import load_config
 from tests.support.cluster import START_TIME, RunningCluster, run_cli, wait_until
 from tests.support.release_load import LOAD_PLAN, run_release_load
+from tests.support.site_log import derive_key
 
 HOSTS = ("127.0.0.1", "127.0.0.2", "127.0.0.3")
 # Runs a node that the topology file does not list, on the cluster's simulated clock.
@@ -109,6 +114,24 @@ def test_all_witnesses_change_under_load(cluster):
         load.wait_for_progress()
         assert cluster.run_as("operator", "model", "merge", "--label", "first")["release_count"] > 0
     assert cluster.run_as("auditor", "audit")["warnings"] == []
+
+
+def test_wrong_witness_key_or_url_changes_nothing(cluster):
+    first, second, *others = get_spare_witnesses(cluster)
+    other_key = derive_key(get_key_name(first), KeyType.COSIGNATURE).verifier.encode()
+    for config_file in (cluster.get_config("owner"), cluster.operator_config):
+        editor = RosterEditor(config_file)
+        for witnesses in (
+            (replace(first, key=other_key), second),
+            (replace(first, key=second.key), replace(second, key=first.key)),
+            (replace(first, url=cluster.get_node("shard-0-0").url), second),
+        ):
+            with pytest.raises(InputError, match=f"nothing was changed.*{witnesses[0].url}"):
+                editor.set_witnesses((*witnesses, *others))
+        assert (editor.get_chain().roster.epoch, editor.cancel_change()) == (0, None)
+    cluster.run_release(0, "--query", "count-0")
+    cluster.get_config("auditor").unlink()  # The change must not depend on the auditor's files.
+    assert RosterEditor(cluster.get_config("owner")).set_witnesses((first, second, *others)).roster.epoch == 1
 
 
 def test_override_replaces_a_lost_quorum_and_audits_flag_it(cluster, tmp_path):

@@ -5,6 +5,7 @@ signs the roster and the log commits it; then the replaced keys are deleted. The
 that was interrupted at any step, with the same keys.
 """
 
+import asyncio
 import contextlib
 import itertools
 import time
@@ -16,12 +17,14 @@ import msgspec
 from msgspec.structs import replace
 
 from egressgate.admin.long_chains import require_long_chain_support
+from egressgate.admin.owner_audit import load_auditor_config
 from egressgate.admin.replacement import (
     check_reported_serials,
     is_authority_external,
     require_signing_majority,
     write_replacement,
 )
+from egressgate.admin.witness_keys import find_key_mismatches
 from egressgate.aggregator.config import OperatorConfig
 from egressgate.api.log import Empty
 from egressgate.api.model_log import READ_MODEL_HEAD, ModelHeadRequest
@@ -225,6 +228,7 @@ class RosterEditor:
             "witnesses": tuple(witnesses),
             "witness_threshold": compute_witness_threshold(witnesses) if threshold is None else threshold,
         }
+        self._check_witness_keys(build_next_roster(self.read_archived_chain(), **fields))
 
         def prepare_witnesses(chain: RosterChain, last_witnessed: TreeHead | None) -> Roster:
             if is_override and last_witnessed is None:
@@ -276,6 +280,22 @@ class RosterEditor:
                     result_file.unlink()
                     return f"replace-replica {member_id}"
         return None
+
+    def _check_witness_keys(self, roster: Roster) -> None:
+        _check_structure(roster)
+        current_witnesses = self.read_archived_chain().roster.witnesses
+        known_pairs = {(each.key, each.url) for each in current_witnesses if not each.is_standard}
+        witnesses = [
+            each
+            for each in roster.witnesses
+            if not each.is_standard and (each.key, each.url) not in known_pairs
+        ]
+        path, mismatches = self._config_file, []
+        with contextlib.suppress(InputError):  # The auditor's files may exist only on another machine.
+            config = load_config(path, OperatorConfig) if self._is_model_log else load_auditor_config(path)
+            mismatches = asyncio.run(find_key_mismatches(config.outbound, witnesses))
+        if mismatches:
+            raise InputError(f"nothing was changed: {'; '.join(mismatches)}")
 
     def _restore_owner_access(self) -> None:
         """Reissue the owner's certificate until the gate accepts it. A backup may hold a revoked one."""

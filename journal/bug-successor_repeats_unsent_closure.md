@@ -1,0 +1,17 @@
+# A successor repeated a closure that never reached the gate
+
+**Found by.** An independent tester (a model).
+
+**How it showed.** `site close` was killed after it archived its command, and the site stayed open. After the gate and its shard lost their disks, `gate recover` closed the site for good.
+
+**Cause.** The archive stores a command before it is sent. A repeat of `site close` that found the site closed exited with 0 and recorded nothing, so a confirmed closure left the same archive as an unsent one.
+
+**Fix.** Every owner's command that reads a closed ledger records that in the closure's copy, before it reports anything. A successor repeats a closure that was acknowledged or observed. It replaces any other
+with a pause, which refuses the same releases, and `gate recover` names it in `unacknowledged_commands`. Later acknowledged commands do not confirm a closure, because they may belong to a successor that omitted it.
+
+**Open.** Version 0.3.0 recorded no observation, so its copy of a closure whose repeat exited with 0 equals that of an unsent one. The former must stay permanent, so both are repeated.
+`test_successor_omits_a_closure_that_0_3_0_never_sent` is expected to fail.
+
+**Test.** `test_successor_omits_a_closure_that_was_never_sent` and `test_successors_repeat_a_closure_that_the_gate_has_shown` in `tests/unit/owner/test_unacknowledged.py`.
+
+**Cost.** One optional field in a command's copy. If a closure timed out, only an audit saw it, and the mirror lost it too, the owner must close the successor again.
