@@ -1,6 +1,7 @@
 """Selects and reads the releases of the next version: everything new, or what a dry run used."""
 
 import contextlib
+import dataclasses
 import datetime
 from collections.abc import Collection, Iterable, Mapping, Sequence
 
@@ -9,7 +10,7 @@ from msgspec.structs import replace
 from egressgate.aggregator.earlier_entries import drop_excluded_updates
 from egressgate.aggregator.inventory import locate_sites
 from egressgate.aggregator.mirror_heads import SiteRead
-from egressgate.aggregator.proposals import fetch_service_proposals, fetch_site_chains
+from egressgate.aggregator.proposals import fetch_service_proposals
 from egressgate.aggregator.registry import REBUILD_ADVICE
 from egressgate.aggregator.release_reader import open_release_store, read_releases
 from egressgate.aggregator.session import Session
@@ -146,27 +147,28 @@ async def _find_unconfirmed_moves(
     enrolments: Mapping[int, Enrolment],
     shard_errors: Mapping[str, UnavailableError],
 ) -> dict[int, str]:
-    """Return, by slot, the error of the shard that a proposal or `registry` has as the site's next one.
+    """Return, by slot, why a shard to which the site may have moved has not answered.
 
-    A site's former shard may lack its move, while the next one has acknowledged a withdrawal.
+    A site's former shard may lack its move, while the next one has acknowledged a withdrawal. A proposal can
+    have replaced an accepted one, so a site that has any may be on any shard.
     """
-    if not shard_errors:
+    if session.config is None:
         return {}
-    shards = {
-        slot: each.mirror.shard
-        for slot, each in registry.items()
-        if each.mirror is not None and each.mirror.shard in shard_errors and each != enrolments[slot]
-    }
-    for slot, chain in (
-        await fetch_site_chains(session, {slot: enrolments[slot] for slot in shards})
-    ).items():
-        if any(mirror.shard == shards[slot] for mirror in chain.list_mirrors()):
-            del shards[slot]  # `registry` is outdated.
+    configured_shards, records = {each.shard for each in session.config.shards}, {}
     with contextlib.suppress(UpgradeNeededError):  # A model log of 0.2.0 has no proposals.
-        for slot, record in (await fetch_service_proposals(session, enrolments)).items():
-            if (shard := record.parse_proposal().parse_mirror().shard) in shard_errors:
-                shards[slot] = shard
-    return {slot: str(shard_errors[shard]) for slot, shard in shards.items()}
+        # Without `config` the archive is not read, so a damaged one does not stop an ordinary merge.
+        reader = session if shard_errors else dataclasses.replace(session, config=None)
+        records = await fetch_service_proposals(reader, enrolments)
+    if shard_errors:
+        reason = str(shard_errors[min(shard_errors)])
+        return {slot: reason for slot in enrolments if slot in records or registry[slot] != enrolments[slot]}
+    return {
+        slot: f"operator.toml does not list {shard}"
+        for slot, enrolment in enrolments.items()
+        if slot in records
+        and (shard := records[slot].parse_proposal().parse_mirror().shard) not in configured_shards
+        and shard != (enrolment.mirror and enrolment.mirror.shard)
+    }
 
 
 def _apply_input_limit(

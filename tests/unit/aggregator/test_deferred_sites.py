@@ -165,7 +165,7 @@ async def test_withdrawal_binds_after_an_override_and_a_move(vendor: SimulatedVe
 
 
 @simulate_vendor(site_count=1, shard_count=3)
-async def test_unreachable_shard_in_the_registry_defers_a_site_until_it_left(vendor: SimulatedVendor) -> None:
+async def test_site_with_a_replaced_proposal_waits_for_every_shard(vendor: SimulatedVendor) -> None:
     vendor.sites[0].append_roster()  # A shard's enrolment replaces the registry's only after epoch 0.
     vendor.sites[0].append_handover()
     await vendor.deliver_updates()
@@ -176,10 +176,12 @@ async def test_unreachable_shard_in_the_registry_defers_a_site_until_it_left(ven
         with pytest.raises(UnavailableError, match="may have moved"):
             await merge_releases(stop_second_shard(vendor), "week")
         await move_site(vendor, 2)
-        assert (await merge_releases(stop_second_shard(vendor), "week")).release_count == 2
+        with pytest.raises(UnavailableError, match="may have moved"):
+            await merge_releases(session := stop_second_shard(vendor), "week")
+        session = configure_shards(session, *session.config.shards[::2])
+        assert (await merge_releases(session, "week")).release_count == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-former_shard_hides_withdrawal.md")
 @pytest.mark.parametrize("outdated_file", ["registry", "operator.toml"])
 def test_withdrawal_binds_after_a_move_that_the_operators_files_lack(outdated_file: str) -> None:
     @simulate_vendor(site_count=3, shard_count=2)
@@ -200,9 +202,6 @@ def test_withdrawal_binds_after_a_move_that_the_operators_files_lack(outdated_fi
     run_scenario()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-replaced_proposal_hides_withdrawal.md"
-)
 @simulate_vendor(site_count=1, shard_count=2)
 async def test_withdrawal_binds_after_a_return_to_an_earlier_shard(vendor: SimulatedVendor) -> None:
     await move_site(vendor, 1)
