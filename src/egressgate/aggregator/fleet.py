@@ -94,12 +94,17 @@ async def fetch_fleet_status(session: Session, window: datetime.date) -> list[Fl
         try:
             if slots[0] in location_errors:  # So are the shard's other slots.
                 raise location_errors[slots[0]]
-            await HeadReader(group, witnesses, timeout_seconds).fetch_heads(reads)
+            head_reader = HeadReader(group, witnesses, timeout_seconds)
+            await head_reader.fetch_heads(reads)
             statuses: Sequence[vendor.WindowStatus | vendor.SiteStatus]
             try:
                 statuses = (await group.call(vendor.READ_WINDOW_STATUS, request, timeout_seconds)).sites
             except NotFoundError:  # A replica of 0.2.0.
                 statuses = (await group.call(vendor.READ_STATUS, request, timeout_seconds)).sites
+            # A restore between the two requests would make a delivered window appear incomplete.
+            await head_reader.detect_lost_entries(
+                [read for read, status in zip(reads, statuses, strict=True) if status.state != "delivered"]
+            )
             sites = []
             for read, status in zip(reads, statuses, strict=True):
                 site = FleetSite(

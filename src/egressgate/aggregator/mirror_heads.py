@@ -120,6 +120,16 @@ class HeadReader:
                     f"the mirror of {read.enrolment.site} is unavailable: {read.unavailable_reason}"
                 )
 
+    async def detect_lost_entries(self, reads: Sequence[SiteRead]) -> None:
+        """After `fetch_heads`, make `is_behind` true for each read whose mirror has since become shorter."""
+        repeats = [SiteRead(read.slot, read.enrolment, []) for read in reads]
+        await self._fetch_mirrored(repeats)
+        for read, repeat in zip(reads, repeats, strict=True):
+            if repeat.mirrored < read.mirrored:
+                read.witnessed = read.witnessed._replace(position=max(read.witnessed.position, read.mirrored))
+                read.mirrored, read.roster = repeat.mirrored, repeat.roster
+                read.unavailable_reason = repeat.unavailable_reason
+
     def fail_unconfirmed_reads(self, reads: Sequence[SiteRead]) -> None:
         """After `fetch_heads`, fail each read of which a silent witness or shard may know more."""
         for read in reads:

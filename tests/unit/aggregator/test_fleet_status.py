@@ -206,7 +206,6 @@ async def test_later_delivery_of_a_closed_successor_keeps_past_nights_closed(ven
     assert await fetch_states(vendor, range(4, 5)) == ["closed"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="heads and states are read separately")
 @simulate_vendor(site_count=1)
 async def test_shard_that_is_emptied_after_its_heads_were_read_is_detected(vendor: SimulatedVendor) -> None:
     hosts, fetch_heads = vendor.shards[0], HeadReader.fetch_heads
