@@ -51,6 +51,8 @@ def write_vendor_layout(config_file: Path, layout: VendorLayout, editor: ConfigE
         tuple(replace(witness, url=new_urls.get(witness.url, witness.url)) for witness in group)
         for group in record.witness_groups
     )
+    if record.first_model_log_urls is None and layout.model_log != record.layout.model_log:
+        record = replace(record, first_model_log_urls=())  # Unknown, and not necessarily the present ones.
     changed_files = editor.write_changes()
     write_vendor_record(config_file.parent, replace(record, layout=layout, witness_groups=witness_groups))
     return changed_files

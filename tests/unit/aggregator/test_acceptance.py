@@ -87,10 +87,14 @@ def test_move_that_adds_no_host_name_is_detected(tmp_path: Path, has_other_autho
     assert find_unchanged_model_log_urls(directory) is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-unrecorded_move_shown_accepted.md")
-def test_move_of_a_vendor_of_0_3_0_is_detected_if_its_registry_lacked_the_site(tmp_path: Path) -> None:
+@pytest.mark.parametrize("is_moved_by_0_3_0", [False, pytest.param(True, marks=DIRECT_URL_FAILURE)])
+def test_move_of_a_vendor_of_0_3_0_is_detected_if_its_registry_lacked_the_site(
+    tmp_path: Path, is_moved_by_0_3_0: bool
+) -> None:
     initialize_vendor(directory := tmp_path / "vendor", VENDOR)  # Like a backup from before the enrolment.
     write_vendor_record(directory, replace(load_vendor_record(directory), first_model_log_urls=None))
     node = VENDOR.list_replicas()[2]
     move_node(directory / "operator.toml", node.name, Address(node.address.host, 7500), None)
+    if is_moved_by_0_3_0:
+        write_vendor_record(directory, replace(load_vendor_record(directory), first_model_log_urls=None))
     assert find_unchanged_model_log_urls(directory) is None
