@@ -270,6 +270,26 @@ def test_records_that_are_briefly_unreadable_on_every_member_are_served_again(is
     run_simulation(run_scenario())
 
 
+def test_record_that_stays_damaged_does_not_hide_an_earlier_recovered_one() -> None:
+    async def run_scenario() -> None:
+        shard, branch = SimulatedShard(0, 3), build_branches(0)[0]
+        await shard.start_hosts()
+        ranges = itertools.pairwise([0, *branch.sizes])
+        heads = [await shard.deliver_range(0, branch, start, end) for start, end in ranges]
+        await asyncio.sleep(2)
+        contents = [host.drive.files[ENTRY_FILE_NAME].content for host in shard.hosts]
+        for content, offset in itertools.product(contents, (100, -100)):
+            content[offset] ^= 1
+        await asyncio.sleep(60)
+        assert (await shard.read_head(0, branch)).size == 0
+        for content in contents:
+            content[100] ^= 1
+        await asyncio.sleep(60)
+        assert await shard.read_head(0, branch) == heads[-2]
+
+    run_simulation(run_scenario())
+
+
 def test_member_starts_after_a_failed_write_left_an_unreadable_tail() -> None:
     async def run_scenario() -> None:
         shard = SimulatedShard(0, 3)

@@ -241,14 +241,14 @@ class RecordLog:
         index = self._random.randint(1, self.synced_index + 1)
         while True:
             await asyncio.sleep(SCRUB_INTERVAL_SECONDS * self._random.uniform(0.5, 1.5))
-            index = index if index <= self.synced_index else 1
+            start_index = end_index = index = index if index <= self.synced_index else 1
             try:
                 if index <= self.synced_index:
-                    end_index = index + len(self._file.read_entries(index, self.synced_index))
-                    if any(index <= each < end_index for each in self._store.totals.damaged_indexes):
-                        self.schedule_rebuild(_INTACT_RECORD_DETAIL)
-                    index = end_index
+                    end_index = index = index + len(self._file.read_entries(index, self.synced_index))
             except DamagedEntryError as error:
                 if error.index not in self._store.totals.damaged_indexes:
                     self._schedule_reload(error)
-                index = max(index, error.index) + 1
+                end_index, index = error.index, max(index, error.index) + 1
+            skipped = [each for each in self._store.totals.damaged_indexes if start_index <= each < end_index]
+            if any(map(self._is_record_intact, skipped)):
+                self.schedule_rebuild(_INTACT_RECORD_DETAIL)
