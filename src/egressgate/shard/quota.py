@@ -29,6 +29,8 @@ class SiteQuota:
         self._quota_mib = quota_mib
         # By key: the heads at the last refusal, and its reason.
         self._refusals: dict[str, tuple[Heads, str]] = {}
+        # By key: the heads at the last refusal, and the newest chain of a delivery that was refused at them.
+        self._pending_chains: dict[str, tuple[Heads, RosterChain]] = {}
 
     def check_delivery(self, snapshot: Snapshot, chain: RosterChain, size_bytes: int) -> None:
         """Raise unless the site of `snapshot` may store `size_bytes` more. Its gate then retries."""
@@ -45,7 +47,17 @@ class SiteQuota:
             if self._refusals.get(snapshot.key) != (refusal := (snapshot.heads, reason)):
                 self._refusals[snapshot.key] = refusal
                 logger.warning("refusing the deliveries of %s: %s", snapshot.key, reason)
+            self._pending_chains[snapshot.key] = (snapshot.heads, self.select_pending_chain(snapshot, chain))
             raise UnavailableError(QUOTA_REFUSAL_PREFIX + reason)
+
+    def select_pending_chain(self, snapshot: Snapshot, chain: RosterChain) -> RosterChain:
+        """Return the chain of the refused deliveries after `snapshot` if it extends `chain`, or else `chain`.
+
+        No stored checkpoint proves that chain, so one that diverges from it is not an error.
+        """
+        heads, pending = self._pending_chains.get(snapshot.key, (None, chain))
+        is_extension = heads == snapshot.heads and pending.notes[: len(chain.notes)] == chain.notes
+        return pending if is_extension else chain
 
     def find_refusal(self, snapshot: Snapshot) -> str | None:
         """Return why the leaves after `snapshot` are refused, if they are. They may include a withdrawal."""

@@ -169,6 +169,7 @@ class SiteEndpoints:
 
     async def _read_page(self, request: shard.MirrorReadRequest, signer: VerifierKey) -> shard.MirrorPage:
         mirror, chain = await self._read_mirror(request, signer)
+        self._authorize_pending_reader(chain, signer)
         # A refilled log keeps one checkpoint of each page, so each may have to fit one delivery later.
         is_replica = signer in chain.roster.list_replica_keys()
         max_size_bytes = shard.MAX_RANGE_BYTES if is_replica else PAGE_SIZE_BYTES
@@ -186,7 +187,8 @@ class SiteEndpoints:
         return shard.MirrorPage(leaves=leaves, checkpoint=checkpoint, receipts=receipts)
 
     async def _read_proposal(self, request: shard.MirrorRequest, signer: VerifierKey) -> shard.Proposal:
-        await self._read_mirror(request, signer)
+        _, chain = await self._read_mirror(request, signer)
+        self._authorize_pending_reader(chain, signer)
         if (record := (await self._replica.confirm_state(PROPOSAL_KEY)).proposal) is None:
             return shard.Proposal(proposal=None, plan=None)
         return shard.Proposal(proposal=record.proposal, plan=record.plan)
@@ -225,6 +227,14 @@ class SiteEndpoints:
         snapshot, chain = await self._confirm_site(request.roster_notes, None)
         authorize_reader(chain, signer)
         return snapshot.find_mirror(chain.enrolment.format_origin(request.generation)), chain
+
+    def _authorize_pending_reader(self, chain: RosterChain, signer: VerifierKey) -> None:
+        """Apply the rosters that the quota keeps out of the mirror.
+
+        Heads and deliveries are exempt, so that a restored gate that has lost those rosters can continue.
+        """
+        snapshot = self._store.get_snapshot(chain.enrolment.origin)
+        authorize_reader(self._replica.quota.select_pending_chain(snapshot, chain), signer)
 
     async def _confirm_site(
         self, roster_notes: RosterNotes, record: bytes | None

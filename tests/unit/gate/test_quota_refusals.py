@@ -1,15 +1,22 @@
 """A gate whose site has used its quota retries slowly, and still delivers a change of its roster."""
 
 import asyncio
+import random
+from pathlib import Path
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
-from egressgate.api.shard import DELIVER
+from egressgate.api.shard import DELIVER, READ_MIRROR, MirrorPage, MirrorReadRequest
+from egressgate.errors import AuthorizationError
 from egressgate.gate import delivery
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.commands import ApprovePlan
 from egressgate.shard import replica
+from egressgate.tlog.keys import SigningKey, parse_verifier_key
+from egressgate.transport.rpc import call_endpoint
+from egressgate.transport.signed import Credentials
 from egressgate.transport.timing import MAX_PAUSE_SECONDS
 from tests.support.site_log import derive_key
 from tests.unit.gate.site import SimulatedSite, list_statuses, simulate_site
@@ -43,15 +50,53 @@ async def test_shard_stores_a_rotation_but_no_later_release(site, session):
     assert list_statuses(await site.release_window(1)) == ["logged"] * 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-quota_keeps_revoked_key.md")
+RESTART_FAILURE = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bug-quota_keeps_revoked_key.md"
+)
+
+
+@pytest.mark.parametrize("event", ["none", "move", "restart", pytest.param("outage", marks=RESTART_FAILURE)])
 @mock.patch.object(delivery, "MAX_RANGE_BYTES", 1)  # A backlog of real size takes many deliveries.
-@simulate_owner
-async def test_shard_stores_a_rotation_after_a_backlog_of_twice_the_quota(site, session):
-    for _ in range(4):
-        await exceed_quota(site)
-    await change_roster(site, session, auditor_keys=(derive_key("replacement").verifier.encode(),))
-    await asyncio.sleep(MAX_PAUSE_SECONDS)
-    assert list_mirrored_epochs(site) == [1] * 3
+def test_shard_refuses_a_key_that_is_rotated_after_a_backlog_of_twice_the_quota(
+    tmp_path: Path, event: str
+) -> None:
+    @simulate_owner
+    async def run_scenario(site, session):
+        chain, old_key, new_key = site.keys.ledger.chain, site.keys.auditor_key, derive_key("replacement")
+        mirror, request = (
+            chain.enrolment.mirror,
+            MirrorReadRequest(roster_notes=chain.notes, generation=0, start=0),
+        )
+
+        async def read_page(url: str, key: SigningKey) -> MirrorPage:
+            credentials = Credentials(key, mirror.shard, parse_verifier_key(mirror.key), random.Random(0))
+            return await call_endpoint(
+                site.world.create_client("auditor", None), url, READ_MIRROR, request, 5, credentials
+            )
+
+        for _ in range(4):
+            await exceed_quota(site)
+        assert (await read_page(mirror.urls[0], old_key)).leaves
+        if event == "move":
+            replica.DEFAULT_SITE_QUOTA_MIB = 100  # Only the new shard starts with it.
+            await move_to_new_shard(site, session)
+        await change_roster(site, session, auditor_keys=(new_key.verifier.encode(),))
+        await asyncio.sleep(MAX_PAUSE_SECONDS)
+        for host in site.gates if event == "outage" else ():
+            host.kill_process()
+        for host in site.shards if event in ("restart", "outage") else ():
+            host.kill_process()
+            host.start_process()
+        await asyncio.sleep(2 * MAX_PAUSE_SECONDS)
+        assert list_mirrored_epochs(site) == [0] * 3
+        for url in mirror.urls:
+            with pytest.raises(AuthorizationError):
+                await read_page(url, old_key)
+        if event != "move":
+            request = replace(request, roster_notes=session.archive.read_chain().notes)
+            assert (await read_page(mirror.urls[0], new_key)).leaves
+
+    run_scenario(tmp_path)
 
 
 @simulate_owner
