@@ -103,7 +103,7 @@ async def fetch_fleet_status(session: Session, window: datetime.date) -> list[Fl
                 statuses = (await group.call(vendor.READ_STATUS, request, timeout_seconds)).sites
             # A restore between the two requests would make a delivered window appear incomplete.
             await head_reader.detect_lost_entries(
-                [read for read, status in zip(reads, statuses, strict=True) if status.state != "delivered"]
+                [read for index, read in enumerate(reads) if statuses[index].state != "delivered"]
             )
             sites = []
             for read, status in zip(reads, statuses, strict=True):
