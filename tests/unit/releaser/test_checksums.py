@@ -260,18 +260,21 @@ def test_size_in_a_list_is_not_part_of_the_name(
 
 
 @pytest.mark.parametrize(
-    "input_name",
+    ("list_name", "input_name"),
     [
-        "a.jsonl",
+        ("raw.md5", "a.jsonl"),
+        ("inputs.md5", "a.csv"),
+        ("Input-Files.md5", "a.csv"),
         pytest.param(
+            "raw.md5",
             "a.csv",
             marks=pytest.mark.xfail(strict=True, raises=InputError, reason="it looks like a damaged copy"),
         ),
     ],
 )
-def test_list_of_the_exporters_inputs_is_ignored(tmp_path: Path, input_name: str) -> None:
+def test_list_of_the_exporters_inputs_is_ignored(tmp_path: Path, list_name: str, input_name: str) -> None:
     (tmp_path / "a.csv").write_bytes(DATA)
-    (tmp_path / "inputs.md5").write_text(f"{'0' * 32}  /raw/{input_name}\n{'1' * 32}  /raw/b.csv\n")
+    (tmp_path / list_name).write_text(f"{'0' * 32}  /raw/{input_name}\n{'1' * 32}  /raw/b.csv\n")
     assert compute_values(PLAN, tmp_path) == {"rows": [400]}
 
 
@@ -286,11 +289,13 @@ def test_missing_part_of_a_staged_list_is_refused_if_the_others_were_converted(t
 
 
 @pytest.mark.parametrize(
-    "prefix",
+    ("list_name", "prefix"),
     [
-        "/raw/",
+        ("raw.md5", "/raw/"),
+        *(("inputs.md5", prefix) for prefix in ("/raw/", "", "day/")),
         *(
             pytest.param(
+                "raw.md5",
                 prefix,
                 marks=pytest.mark.xfail(strict=True, raises=InputError, reason="b.json may be a lost part"),
             )
@@ -298,11 +303,23 @@ def test_missing_part_of_a_staged_list_is_refused_if_the_others_were_converted(t
         ),
     ],
 )
-def test_input_with_the_stem_of_an_output_requires_no_other_input(tmp_path: Path, prefix: str) -> None:
+def test_input_with_the_stem_of_an_output_requires_no_other_input(
+    tmp_path: Path, list_name: str, prefix: str
+) -> None:
     (directory := tmp_path / "day").mkdir()
     (directory / "a.jsonl").write_text('{"unit": "a"}\n')
-    (directory / "inputs.md5").write_text(f"{MD5}  {prefix}a.json\n{MD5}  {prefix}b.json\n")
+    (directory / list_name).write_text(f"{MD5}  {prefix}a.json\n{MD5}  {prefix}b.json\n")
     assert compute_values(PLAN, directory) == {"rows": [1]}
+
+
+@pytest.mark.parametrize("prefix", ["", "day/"])
+def test_list_named_inputs_covers_the_outcome_files_that_it_names(tmp_path: Path, prefix: str) -> None:
+    (directory := tmp_path / "day").mkdir()
+    (directory / "a.csv").write_bytes(DATA[:512])
+    for names, message in ((["a.csv"], "does not match"), (["a.csv", "b.csv"], "it is missing")):
+        (directory / "inputs.md5").write_text("".join(f"{MD5}  {prefix}{name}\n" for name in names))
+        with pytest.raises(InputError, match=message):
+            compute_values(PLAN, directory)
 
 
 @pytest.mark.parametrize("list_name", ["1 a.csv.md5", "checksums/1 a.csv.md5", "checksums/MD5SUMS"])

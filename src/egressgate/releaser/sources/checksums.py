@@ -22,6 +22,7 @@ from egressgate.releaser.sources.store import FileEntry, Store, convert_file_err
 _ALGORITHMS = ("md5", "sha1", "sha256", "sha512")
 _ALGORITHM = f"({'|'.join(_ALGORITHMS)})"
 _DIGEST_LIST_NAME = re.compile(rf"{_ALGORITHM}sums(?:\.txt)?$|(.+)\.{_ALGORITHM}$", re.IGNORECASE)
+_INPUT_LIST_STEM = re.compile(r"(?<![a-z])inputs?(?![a-z])", re.IGNORECASE)
 _SIZE_FIELD = re.compile(r"^\d+\s+|\s+\d+$")
 # Hadoop's .NAME.crc is this magic, a chunk size, and the CRC-32 of each chunk, all of 4 big-endian bytes.
 _HADOOP_MAGIC = b"crc\0"
@@ -193,12 +194,14 @@ def _read_digest_list(
             prefix = ""  # The names are those of another directory's files, which `entries` lacks.
         # A list such as inputs.sha256 may describe other files, even one with the stem of an outcome file.
         matches = [path for path in _resolve_names(names, directory, prefix) if _has_stem(sorted_paths, path)]
-        is_input_list = (
-            bool(matches)
-            and not f"{directory}/".endswith(f"/{prefix.lstrip('/')}")
-            and entries.keys().isdisjoint([*matches, *map(_remove_codec_suffix, matches)])
-            and not any(_has_prefix(sorted_paths, f"{_remove_codec_suffix(path)}.") for path in matches)
+        has_own_prefix = f"{directory}/".endswith(f"/{prefix.lstrip('/')}")
+        has_equal_format = not entries.keys().isdisjoint(matches) or any(
+            path in entries or _has_prefix(sorted_paths, f"{path}.")
+            for path in map(_remove_codec_suffix, matches)
         )
+        if _INPUT_LIST_STEM.search(default_name) and not (has_own_prefix and has_equal_format):
+            return
+        is_input_list = bool(matches) and not has_own_prefix and not has_equal_format
         is_about_outcomes = bool(list_algorithm) or (
             bool(matches or (prefix and entries)) and not is_input_list
         )
