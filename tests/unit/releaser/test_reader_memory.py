@@ -247,6 +247,17 @@ def test_rows_that_repeat_a_long_cell_have_bounded_batches(
     assert peak_bytes < 2**24
 
 
+def test_distinct_long_labels_of_a_dictionary_are_not_copied_at_once(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(f"{READERS}.shared_values.MAX_EXPANDED_SIZE_BYTES", 2**20)
+    labels = pa.array([str(index).ljust(2**16, "y") for index in range(256)]).dictionary_encode()
+    path = write_table(tmp_path / "a.arrow", {"unit": range(len(labels)), "x": labels})
+    row_count, peak_bytes = count_rows_with_peak_memory(LABEL_PLAN, path)
+    assert row_count == len(labels)
+    assert peak_bytes < 1.5 * labels.dictionary.nbytes
+
+
 def test_repeated_long_json_cell_is_bounded_beside_a_uuid_label(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -17,13 +17,20 @@ _INDIRECT_ARRAY_TYPES = (pa.DictionaryArray, pa.StringViewArray, pa.BinaryViewAr
 
 
 def _list_expanded_columns(columns: Mapping[str, pa.Array], layout: Layout) -> list[pa.Array]:
-    """Return the columns whose shared values are copied for each row. A label's dictionary is not."""
+    """Return the columns whose shared values are copied for each row.
+
+    A label is copied once for each batch, so its dictionary counts only above MAX_EXPANDED_SIZE_BYTES.
+    """
     copied_names = {layout.unit_column, *(column.name for column in layout.value_columns)}
     return [
         column
         for name, column in columns.items()
         if _has_shared_values(column.type)
-        and (not pa.types.is_dictionary(column.type) or normalize_label(name) in copied_names)
+        and (
+            not pa.types.is_dictionary(column.type)
+            or normalize_label(name) in copied_names
+            or column.dictionary.get_total_buffer_size() > MAX_EXPANDED_SIZE_BYTES
+        )
     ]
 
 
