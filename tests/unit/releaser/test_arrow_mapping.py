@@ -225,3 +225,11 @@ def test_big_endian_text_view_is_refused_by_name(tmp_path: Path) -> None:
     (tmp_path / "a.arrows").write_bytes(encode_big_endian_stream(pa.array(KEYS, pa.string_view()), [1, 1]))
     with pytest.raises(InputError, match="big-endian values of type string_view"):
         compute_totals(build_plan(Query(name="q", kind="count", clip_norm=1)), tmp_path)
+
+
+def test_run_end_encoded_column_is_refused_for_its_type(tmp_path: Path) -> None:
+    units = pa.array(["a", "a", "b"], pa.run_end_encoded(pa.int32(), pa.string()))
+    feather.write_feather(pa.table({"unit": units}), tmp_path / "a.arrow")
+    plan = Plan(privacy_unit="unit", queries=(Query(name="q", kind="count", clip_norm=1),))
+    with pytest.raises(InputError, match=r"type run_end_encoded.* cannot be read"):
+        compute_totals(plan, tmp_path)

@@ -249,12 +249,10 @@ class ColumnReader:
 
     def _read_storage(self, start: int, end: int) -> pa.Array:
         data_type = self.field.storage_type
-        if isinstance(data_type, pa.UnionType | pa.RunEndEncodedType):
-            raise InputError(f"a column of the plan holds values of type {data_type}, which cannot be read")
         if pa.types.is_null(data_type):
             return pa.Array.from_buffers(data_type, end - start, [None])
-        buffers = [self._read_validity(start, end)]
         first, last = self._locate_values(start, end)
+        buffers = [self._read_validity(start, end)]
         children = [child.read_rows(first, last) for child in self.children]
         if offset_type := _OFFSET_TYPES.get(data_type.id):
             buffers.append(self._read_offsets(offset_type, start, end, first))
@@ -277,6 +275,8 @@ class ColumnReader:
     def _locate_values(self, start: int, end: int) -> tuple[int, int]:
         """Return the range of the rows in the children, or in the bytes of a text."""
         data_type = self.field.storage_type
+        if isinstance(data_type, pa.UnionType | pa.RunEndEncodedType):
+            raise InputError(f"a column of the plan holds values of type {data_type}, which cannot be read")
         if (offset_type := _OFFSET_TYPES.get(data_type.id)) is None:
             width = getattr(data_type, "list_size", 1)
             return start * width, end * width
