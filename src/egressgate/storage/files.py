@@ -6,6 +6,7 @@ import logging
 import mmap
 import os
 import secrets
+import stat
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -108,12 +109,17 @@ def write_file(path: Path, data: bytes, *, is_secret: bool = False) -> None:
 
 
 def write_state_file(path: Path, data: bytes, *, is_secret: bool = False) -> None:
-    """Like `write_file`, but root gives the file to its directory's owner, whose service must read it."""
+    """Like `write_file`, but the owner and any group that may write the directory can read the file."""
     create_directory(path.parent)
     with open_output_file(path, is_secret=is_secret) as file:
         file.write(data)
+        directory_status = path.resolve().parent.stat()
+        if directory_status.st_mode & stat.S_IWGRP:
+            with suppress(OSError):  # Only root and the group's members can assign a group.
+                os.fchown(file.fileno(), -1, directory_status.st_gid)
+                os.fchmod(file.fileno(), stat.S_IMODE(os.fstat(file.fileno()).st_mode) | stat.S_IRGRP)
         with suppress(OSError):  # Other users, and some file systems, cannot change an owner.
-            os.fchown(file.fileno(), path.resolve().parent.stat().st_uid, -1)
+            os.fchown(file.fileno(), directory_status.st_uid, -1)
 
 
 def create_directory(directory: Path, mode: int = 0o755) -> None:
