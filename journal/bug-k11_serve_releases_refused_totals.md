@@ -14,6 +14,9 @@ refusal is what shows that the same file's `1.234` is misread, so it needs `deci
 back has a step at which one unit decides whether the vendor gets a day. Nor can ambiguous labels count: if they are two units, then
 merging them, or using only one spelling, lets one unit reverse the other's contribution, which doubles the sensitivity.
 
+Nor can such a day leave uncharged. Its noise differs from that of a day with one usable row, so it has that release's privacy cost, and a missing charge
+in the log would itself show that no row was usable.
+
 **Test.** `test_grouped_digits_are_read_only_if_the_cell_is_unambiguous`. `test_day_without_a_readable_value_is_not_spent_on_noise` is
 expected to fail.
 

@@ -17,7 +17,19 @@ theirs, and the earlier rows are decoded in the measured batches. That replaces 
 limit. The script's peak is 139 MiB.
 
 **Still open.** A column with pages in a delta encoding, which pyarrow cannot decode as a dictionary. In `DELTA_BYTE_ARRAY`, a row may also repeat the
-previous one, and only the prefix lengths in every page bound a batch. Reading those would decompress and download each such column twice, so it was not built.
+previous one, and only the prefix lengths in every page bound a batch.
+
+**Failed attempts.** The first read those lengths only if the footer's size statistics showed much more text than the pages hold. pyarrow omits the prefixes
+from that statistic, and stated 65,538 bytes for 64 MiB. The second read them in every large column of that encoding, with 100 more lines of Python. It bounded
+the batches, except for lists of several texts, but slowed every ordinary file of that encoding, so it was not kept. A native decoder was not tried, and would
+still download each such column twice.
+
+| `DELTA_BYTE_ARRAY` units | Without the attempt | With it |
+| --- | --- | --- |
+| One label of 60,000 bytes in 30,000 rows: pyarrow's peak | 2,289 MiB | 22 MiB |
+| 1,000,000 UUIDs in one file: CPU time of three runs | 0.29 to 0.43 s | 0.86 to 1.19 s |
+| The same in 250 files | 0.22 s | 1.02 to 1.29 s |
+| Requests to an object store for the one file | 59 | 156 |
 
 **Test.** `test_rows_that_repeat_a_long_cell_have_bounded_batches` and the tests after it. The one for a delta encoding is expected to fail.
 

@@ -292,3 +292,10 @@ def test_serials_file_without_an_origin_applies_until_a_roster_confirms_it(tmp_p
     ReplicaSerials(path, "site").add_roster(verify_chain(CHAINS[1]).roster)
     assert ReplicaSerials(path, "site").stored_serials == (1, 0, 0)
     assert ReplicaSerials(path, "other").stored_serials == ()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-other_site_claims_serials_file.md")
+def test_serials_file_without_an_origin_applies_to_two_sites_with_equal_serials(tmp_path: Path) -> None:
+    (path := tmp_path / "serials.json").write_text('{"format":1,"minimum_serials":[1,0,0]}')
+    ReplicaSerials(path, "other").add_roster(verify_chain(CHAINS[1]).roster)
+    assert not ReplicaSerials(path, "site").is_current(OLD_IDENTITY)
