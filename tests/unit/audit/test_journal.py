@@ -1,5 +1,6 @@
 """Reconciliation of the send journals with the log."""
 
+import asyncio
 import copy
 from contextlib import closing
 
@@ -13,7 +14,7 @@ from egressgate.errors import UnavailableError
 from egressgate.ledger.roster import Mirror, Witness
 from egressgate.tlog.keys import KeyType
 from tests.support import site_log
-from tests.support.audit_site import GATE_URLS, SHARD_URL, WITNESS_URLS, list_checks
+from tests.support.audit_site import GATE_URLS, SHARD_URL, TIMEOUT_SECONDS, WITNESS_URLS, list_checks
 from tests.support.site_log import derive_key
 
 
@@ -459,6 +460,38 @@ def test_lost_roster_justifies_no_request_after_the_restore(site):
     assert [each.check for each in site.run_audit().violations] == ["unjustified-send"]
 
 
+@pytest.mark.parametrize(("changes", "state"), [({}, "ok"), ({"sha256": bytes(32)}, "violation")])
+def test_delivery_beyond_the_copy_is_checked_under_its_lost_roster(site, changes, state):
+    earlier_view = site.gate[0]
+    site.log_night()
+    backup = copy.deepcopy(site.log)
+    site.log.append_roster()
+    site.gate[0].roster_notes = notes = site.log.ledger.roster_notes
+    site.journal_delivery(roster_note=notes[-1], **changes)
+    site.log = backup
+    journal_checkpoint(site, WITNESS_URLS[0], roster_note=notes[0])
+    site.gate[0], site.witnesses = earlier_view, [earlier_view] * len(WITNESS_URLS)
+    assert site.run_audit().state == "ok"
+    site.publish_checkpoint()
+    assert site.run_audit().state == state
+
+
+def test_destination_of_a_committed_roster_is_no_gap(site):
+    *others, last = site.log.ledger.chain.roster.witnesses
+    site.log.append_roster(witnesses=(*others, msgspec.structs.replace(last, url="https://new.example")))
+    journal_checkpoint(site, "https://new.example", roster_note=site.log.ledger.roster_notes[-1])
+    assert site.run_audit().warnings == site.run_audit().warnings == []
+
+
+def test_acknowledgement_covers_only_the_destinations_that_it_names(site):
+    for url in ("https://new.example", "https://other.example"):
+        journal_lost_roster(site, url)
+        with site.open_auditor() as auditor:
+            assert url in asyncio.run(auditor.run_audit(TIMEOUT_SECONDS)).warnings[0].detail
+            auditor.acknowledge_gaps("restore", lambda items, _: [items[0].sign_note(site.log.owner_key)])
+        assert site.run_audit().warnings == []
+
+
 def test_gap_names_the_destinations_that_only_a_lost_roster_approves(site):
     journal_lost_roster(site, "https://new.example")
     site.log_night()
@@ -468,9 +501,6 @@ def test_gap_names_the_destinations_that_only_a_lost_roster_approves(site):
     assert "new.example" not in site.run_audit().warnings[0].detail
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-lost_roster_destination_is_not_named.md"
-)
 @pytest.mark.parametrize("has_successor", [False, True])
 def test_destination_of_a_lost_roster_is_named_if_the_log_is_shorter_or_has_ended(site, has_successor):
     journal_lost_roster(site, "https://new.example")
@@ -499,9 +529,6 @@ def test_retired_owner_key_approves_no_later_request(site, is_after_rotation, st
     assert site.run_audit().state == state
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-retired_owner_key_justifies_send.md"
-)
 def test_retired_owner_key_approves_no_request_in_a_journal_that_lacks_the_rotation(site):
     url = "https://new.example"
     *others, last = site.log.ledger.chain.roster.witnesses
@@ -514,6 +541,25 @@ def test_retired_owner_key_approves_no_request_in_a_journal_that_lacks_the_rotat
     assert list_checks(site.run_audit().violations) == ["unjustified-send"]
 
 
+@pytest.mark.parametrize("cause", ["read", "earlier time", "first audit"])
+def test_request_under_a_retired_key_that_a_restore_may_explain_is_named(site, cause):
+    url, earlier_time = "https://new.example", site.log.time_seconds - 1
+    *others, last = site.log.ledger.chain.roster.witnesses
+    note = site.log.sign_roster(witnesses=(*others, msgspec.structs.replace(last, url=url)))
+    site.log.append_roster(owner_key=derive_key("new-owner").verifier.encode())
+    site.log.append_handover()
+    site.publish_checkpoint()
+    if cause != "first audit":
+        site.run_audit()
+    if cause == "read":
+        body = msgspec.msgpack.encode(LogQuery(origin=site.origin))
+        site.journal_request(f"{url}/v1/report", body, roster_note=note, epoch=1)
+    else:
+        journal_checkpoint(site, url, roster_note=note, time=earlier_time + (cause == "first audit"))
+    report = site.run_audit()
+    assert report.state == "ok" and url in report.warnings[0].detail
+
+
 @pytest.mark.parametrize("member_id", [0, 1])
 def test_gap_excuses_no_checkpoint_after_its_audit(site, member_id):
     site.journals[member_id].append(msgspec.structs.replace(site.journals[0][-1], sequence=9))
@@ -522,10 +568,45 @@ def test_gap_excuses_no_checkpoint_after_its_audit(site, member_id):
     assert list_checks(site.run_audit().violations) == ["unjustified-send"]
 
 
+@pytest.mark.parametrize("has_minority_note", [False, True])
+@pytest.mark.parametrize("member_id", [0, 1])
+def test_gap_excuses_no_invented_checkpoint_that_the_same_audit_reads(site, member_id, has_minority_note):
+    site.journals[member_id].append(msgspec.structs.replace(site.journals[0][-1], sequence=9))
+    journal_signed_checkpoint(site)
+    backup = copy.deepcopy(site.log)
+    site.log.append_roster()
+    note = site.log.sign_checkpoint(replica_times=[site.log.time_seconds], witness_times=[])
+    journal_checkpoint(site, WITNESS_URLS[0], signed_tree=note if has_minority_note else None)
+    site.log = backup
+    site.log_night()
+    assert list_checks(site.run_audit().violations) == ["unjustified-send"]
+
+
+def journal_signed_checkpoint(site):
+    roster_note, signed_tree = site.log.ledger.roster_notes[-1], site.log.sign_checkpoint(witness_times=[])
+    journal_checkpoint(site, WITNESS_URLS[0], roster_note=roster_note, signed_tree=signed_tree)
+
+
+@pytest.mark.parametrize("cause", ["damaged record", "downgrade"])
+def test_gap_excuses_a_checkpoint_whose_signatures_the_journal_may_lack(site, cause):
+    journal_signed_checkpoint(site)
+    backup = copy.deepcopy(site.log)
+    site.log.append_roster()
+    if cause == "downgrade":
+        site.process_id = None
+        site.journals[1].append(msgspec.structs.replace(site.journals[0][0], sequence=9))
+        journal_checkpoint(site, WITNESS_URLS[1])
+    else:
+        journal_checkpoint(site, WITNESS_URLS[1], sequence=9)
+    site.log = backup
+    site.log_night()
+    assert site.run_audit().state == "ok"
+
+
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="journal/bug-old_gap_excuses_invented_checkpoint.md"
 )
-def test_gap_excuses_no_invented_checkpoint_that_the_same_audit_reads(site):
+def test_gap_excuses_no_invented_checkpoint_in_a_journal_of_0_3_0(site):
     site.journals[1].append(msgspec.structs.replace(site.journals[0][-1], sequence=9))
     UNJUSTIFIED_SENDS["other tree"](site)
     assert list_checks(site.run_audit().violations) == ["unjustified-send"]

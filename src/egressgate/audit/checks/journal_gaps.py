@@ -16,12 +16,20 @@ from egressgate.ledger.statement import parse_statement
 class JournalGaps:
     states: Sequence[JournalState]  # By member ID.
     unjournalled_ranges: list[Range]  # Entries with a receipt, whose delivery no journal records.
+    unlogged_urls: Sequence[list[str]] = ()  # By member ID: destinations that only a lost roster approves.
+
+    def _list_gap_counts(self, member_id: int) -> list[tuple[str, int]]:
+        state = self.states[member_id]
+        gap_counts = [(state.journal_id, state.gap_count)] if state.gap_count else []
+        return gap_counts + [(url, 1) for url in self.unlogged_urls[member_id]]
 
     def build_acknowledgement(self, chain: RosterChain, reason: str) -> GapAcknowledgement:
         """Return the statement that covers exactly these gaps. It changes only if they do."""
         return GapAcknowledgement(
             origin=chain.enrolment.origin,
-            gap_counts=tuple((state.journal_id, state.gap_count) for state in self.states if state.gap_count),
+            gap_counts=tuple(
+                each for index in range(len(self.states)) for each in self._list_gap_counts(index)
+            ),
             unjournalled_ranges=tuple(self.unjournalled_ranges),
             reason=reason,
         )
@@ -37,11 +45,11 @@ class JournalGaps:
         statements = [statement for statement in statements if statement.origin == chain.enrolment.origin]
         gaps = [
             (
-                _describe_gap(member_id, state, chain),
-                [each for each in statements if (state.journal_id, state.gap_count) in each.gap_counts],
+                _describe_gap(member_id, state, self.unlogged_urls[member_id]),
+                [each for each in statements if set(gap_counts) <= set(each.gap_counts)],
             )
             for member_id, state in enumerate(self.states)
-            if state.gap_count
+            if (gap_counts := self._list_gap_counts(member_id))
         ] + [
             (
                 f"no send journal records the delivery of entries {start} to {end - 1}"
@@ -60,13 +68,17 @@ class JournalGaps:
         return assessment
 
 
-def _describe_gap(member_id: int, state: JournalState, chain: RosterChain) -> str:
+def list_unlogged_urls(state: JournalState, chain: RosterChain) -> list[str]:
     logged_urls = {member.url.rstrip("/") for roster in chain.rosters for member in roster.witnesses}
     logged_urls.update(url.rstrip("/") for mirror in chain.list_mirrors() for url in mirror.urls)
-    urls = ", ".join(url for url in state.unlogged_urls if url not in logged_urls)
+    return [url for url in state.unlogged_urls if url not in logged_urls]
+
+
+def _describe_gap(member_id: int, state: JournalState, unlogged_urls: list[str]) -> str:
+    urls = ", ".join(unlogged_urls)
+    loss = f"has lost records, or was replaced (gap count {state.gap_count})"
     return (
-        f"the send journal of replica {member_id} has lost records, or was replaced "
-        f"(gap count {state.gap_count})"
+        f"the send journal of replica {member_id} {loss if state.gap_count else 'differs from the log'}"
         + ", or names entries that the gate has lost" * state.has_lost_tree
         + f"; only a roster that the log lacks approves its requests to {urls}" * bool(urls)
     )

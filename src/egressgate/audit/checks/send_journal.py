@@ -22,6 +22,7 @@ from egressgate.audit.findings import Finding
 from egressgate.audit.store import AuditStore
 from egressgate.errors import UpgradeNeededError, VerificationError
 from egressgate.ledger.chain import RosterChain, RosterNotes, verify_chain
+from egressgate.ledger.log_state import RosterEntry
 from egressgate.ledger.roster import Roster
 from egressgate.ledger.statement import parse_statement
 from egressgate.tlog.checkpoint import Checkpoint
@@ -74,6 +75,10 @@ class JournalState(msgspec.Struct, kw_only=True):
     # The sum of all journals' `gap_count` when each record of this one was last decided.
     decided_gap_count: int = 0
     process_id: str | None = None  # Of the process that served the last page. Version 0.3.0 reports none.
+    read_epoch_count: int = 0  # Of the log's chain, before this journal was last read to its end.
+    expects_signed_trees: bool = False  # The replica journals each tree's signatures, and none can be lost.
+    unsigned_trees: list[Tree] = []  # Those of `deferred` that lacked the expected signatures.
+    delivery_notes: dict[bytes, RosterNotes] = {}  # The `replica_notes` of deferred deliveries, by digest.
 
     def record_process_id(self, process_id: str | None) -> None:
         """Any restart may have been a restore, which leaves no gap if no audit had read the lost records."""
@@ -88,7 +93,7 @@ class JournalState(msgspec.Struct, kw_only=True):
         if self.next_sequence >= self.counted_sequence:
             self.counted_sequence, self.counted_time = self.next_sequence, self.last_time
         self.offset = self.next_sequence = self.min_branch_epoch = self.decided_gap_count = 0
-        self.replica_notes = ()
+        self.replica_notes, self.read_epoch_count, self.expects_signed_trees = (), 0, False
 
 
 class _LostTreeError(Exception):
@@ -168,6 +173,7 @@ class SendChecker:
                     state.record_gap()
                 state.request_count += record.max_send_count
                 state.size_bytes += record.max_send_count * record.size_bytes
+            state.expects_signed_trees &= record.sequence == state.next_sequence
             state.next_sequence, state.last_time = record.sequence + 1, record.time
             self._apply_new_record(state, record)
         has_more = page.next_offset > state.offset
@@ -192,7 +198,18 @@ class SendChecker:
         deferred, state.deferred = state.deferred, []
         approved, state.approved_checkpoints = state.approved_checkpoints, []
         for record in deferred:
-            self._apply_record(state, record, was_approved=record in approved)
+            notes = state.delivery_notes.get(record.sha256)
+            checker = self._get_replica_checker(notes) if notes else self
+            checker = checker if record.url in checker._paths_by_url else self
+            checker._apply_record(state, record, was_approved=record in approved)
+        if not state.deferred:
+            state.unsigned_trees, state.delivery_notes = [], {}
+
+    def _get_replica_checker(self, notes: RosterNotes) -> "SendChecker":
+        if notes not in self._replica_checkers:
+            checker = SendChecker(self._history, self._store, verify_chain(notes), is_chain_final=False)
+            self._replica_checkers = {notes: checker}
+        return self._replica_checkers[notes]
 
     def _may_be_false(self, violation: Finding) -> bool:
         """Return whether versions up to 0.3.0 stored such a violation against honest gates too."""
@@ -206,19 +223,51 @@ class SendChecker:
     def _apply_new_record(self, state: JournalState, record: SendRecord) -> None:
         """Also accept what the replica's own chain justifies, because the log may have lost that."""
         if record.roster_note is not None:
-            self._set_replica_notes(state, self._link_roster(state, record.roster_note))
+            self._set_replica_notes(state, notes := self._link_roster(state, record.roster_note))
+            state.expects_signed_trees = bool(notes) and (state.expects_signed_trees or not state.gap_count)
+        self._track_signed_trees(state, record)
         was_approved = is_justified = False
-        if notes := state.replica_notes:
-            if (checker := self._replica_checkers.get(notes)) is None:
-                checker = SendChecker(self._history, self._store, verify_chain(notes), is_chain_final=False)
-                self._replica_checkers = {notes: checker}
+        if (notes := state.replica_notes) and not self._follows_owner_rotation(state, record):
+            checker = self._get_replica_checker(notes)
             path = checker._paths_by_url.get(record.url)
             if not (was_approved := path == witness.ADD_CHECKPOINT_PATH):
                 with suppress(VerificationError):
                     is_justified = checker._verify_record(state, record, path)
+                    if path == shard.DELIVER.path and not is_justified and (record.epoch or 0) < len(notes):
+                        state.delivery_notes[record.sha256] = notes  # The copy lacks its entries so far.
             if path is not None and record.url not in self._paths_by_url:
                 state.unlogged_urls = sorted({*state.unlogged_urls, record.url.removesuffix(path)})
         self._apply_record(state, record, was_approved=was_approved, is_justified=is_justified)
+
+    def _track_signed_trees(self, state: JournalState, record: SendRecord) -> None:
+        if record.tree_size is None or record.root is None or record.start is not None:
+            return
+        self._keep_signed_tree(state, record)
+        tree = (record.generation, record.tree_size, record.root)
+        if state.process_id is None:
+            state.expects_signed_trees = False
+        elif record.tree_size > 0 and (tree in state.signed_trees or self._has_tree(tree)):
+            state.expects_signed_trees |= record.signed_tree is not None
+        elif state.expects_signed_trees and tree not in state.unsigned_trees:
+            state.unsigned_trees = [*state.unsigned_trees[-MAX_DEFERRED_COUNT:], tree]
+
+    def _follows_owner_rotation(self, state: JournalState, record: SendRecord) -> bool:
+        """Return whether `replica_notes` lacks a rotation that precedes `record`, by audit order and time.
+
+        A replica that is restored to a lost roster still sends reads under it, until it has caught up.
+        """
+        notes = {
+            self._chain.notes[roster.epoch]
+            for previous, roster in pairwise(self._chain.rosters[: state.read_epoch_count])
+            if roster.owner_key != previous.owner_key
+        }.difference(state.replica_notes)
+        if not notes or record.url.endswith(_RECOVERY_PATHS):
+            return False
+        return any(
+            isinstance(entry, RosterEntry) and entry.roster in notes and 0 < entry.time <= record.time
+            for log in self._history.copies.values()
+            for entry in log.control_entries.values()
+        )
 
     def _link_roster(self, state: JournalState, note: str) -> RosterNotes:
         """Return the `replica_notes` that end with `note`. They are empty unless the owner signed it."""
@@ -296,9 +345,10 @@ class SendChecker:
         if path == witness.ADD_CHECKPOINT_PATH:
             if record.size_bytes > MAX_CHECKPOINT_REQUEST_BYTES:
                 raise VerificationError("journal", "the body is too large for a checkpoint")
-            is_signed = (record.generation, record.tree_size, record.root) in state.signed_trees
+            tree = (record.generation, record.tree_size, record.root)
             # A replica signs only a tree that it has stored. A gap explains no record after its audit.
-            may_be_lost = is_signed or self._gap_count > state.decided_gap_count
+            has_new_gap = self._gap_count > state.decided_gap_count
+            may_be_lost = tree in state.signed_trees or (has_new_gap and tree not in state.unsigned_trees)
             return self._verify_tree(record, is_witnessed=False, may_be_lost=may_be_lost)
         if path == shard.READ_MIRROR.path:
             request = shard.MirrorReadRequest(roster_notes=self._chain.notes, generation=0, start=0)

@@ -6,7 +6,7 @@ from contextlib import suppress
 import msgspec
 
 from egressgate.api.gate import PROCESS_ID_HEADER, READ_JOURNAL, JournalReply, JournalRequest
-from egressgate.audit.checks.journal_gaps import JournalGaps, find_unjournalled_ranges
+from egressgate.audit.checks.journal_gaps import JournalGaps, find_unjournalled_ranges, list_unlogged_urls
 from egressgate.audit.checks.log_copy import Position
 from egressgate.audit.checks.send_journal import (
     MAX_DEFERRED_COUNT,
@@ -61,7 +61,7 @@ class JournalReader:
             self._decode_state(stored.get(member_id)) for member_id in range(len(chain.roster.replicas))
         ]
         is_log_complete = self._site.is_confirmed
-        failures, has_undecided_send = await self._read_journals(states, chain, timeout_seconds)
+        failures, has_undecided_send, newest_chain = await self._read_journals(states, chain, timeout_seconds)
         if has_undecided_send:
             detail = (
                 "the log does not justify a journalled request that a restore may explain; start every "
@@ -106,7 +106,8 @@ class JournalReader:
             has_unsent = any(traffic.classify_entry(generation, index) == "not-sent" for index in indexes)
             if has_unsent and await self._site.may_mirror_exceed(generation, size, timeout_seconds):
                 traffic.complete_from = UNKNOWN_POSITION
-        self.traffic, self.gaps = traffic, JournalGaps(states, unjournalled_ranges)
+        unlogged_urls = [list_unlogged_urls(state, newest_chain) for state in states]
+        self.traffic, self.gaps = traffic, JournalGaps(states, unjournalled_ranges, unlogged_urls)
         assessment.merge(self.gaps.assess_gaps(chain, self._store.read_acknowledgements()))
         return assessment
 
@@ -148,10 +149,10 @@ class JournalReader:
 
     async def _read_journals(
         self, states: Sequence[JournalState], chain: RosterChain, timeout_seconds: float
-    ) -> tuple[dict[int, str], bool]:
+    ) -> tuple[dict[int, str], bool, RosterChain]:
         """Advance `states`. Return, by member ID, why a journal was not read to its end.
 
-        Also return whether a record that conflicts with the log could not be decided.
+        Also return whether a record that conflicts with the log could not be decided, and the newest chain.
         """
         unchecked = [(state, list(state.violations)) for state in states if state.epoch_count == 0]
         checker = SendChecker(self._site.history, self._store, chain, is_chain_final=False)
@@ -160,7 +161,9 @@ class JournalReader:
                 checker.recheck_violations(state)
             checker.retry_deferred(state)
         failures = await self._read_pages(states, checker, timeout_seconds)
-        if checker.needs_newer_chain:
+        for member_id in range(len(states)) - failures.keys():
+            states[member_id].read_epoch_count = len(chain.notes)
+        if checker.needs_newer_chain or any(list_unlogged_urls(state, chain) for state in states):
             # A replica may have acted on a roster change that is not witnessed yet. The chain that the leader
             # has committed now includes every change that the records read so far could have used.
             with suppress(UnavailableError, VerificationError):
@@ -185,7 +188,7 @@ class JournalReader:
             for state, violations in unchecked:
                 if removed := [each for each in violations if each not in state.violations]:
                     state.violations, state.epoch_count = removed + state.violations, 0
-        return failures, checker.needs_newer_chain
+        return failures, checker.needs_newer_chain, chain
 
     async def _read_pages(
         self, states: Sequence[JournalState], checker: SendChecker, timeout_seconds: float
