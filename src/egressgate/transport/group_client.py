@@ -21,7 +21,7 @@ from egressgate.transport.calls import Answers, Attempt, run_call
 from egressgate.transport.coding_negotiation import CodingNegotiator
 from egressgate.transport.interfaces import HttpClient
 from egressgate.transport.rpc import Call, Endpoint, Message, Reply
-from egressgate.transport.signed import Credentials
+from egressgate.transport.signed import Credentials, ReplyKeyError
 from egressgate.transport.throttling import RequestTooLargeError
 from egressgate.transport.timing import MAX_CALL_SECONDS, MAX_DOWNLOAD_SECONDS, MIN_BYTES_PER_SECOND
 
@@ -65,10 +65,12 @@ class GroupClient:
         timeout_seconds: float,
         *,
         is_download: bool = False,
+        raises_key_error: bool = False,
     ) -> Reply:
         """Return the first reply, or raise the first error that a retry cannot resolve.
 
         With `is_download`, the time in which a reply makes progress does not count towards the timeout.
+        With `raises_key_error`, the first `ReplyKeyError` ends the call.
         """
         url, reply = await _call_group(
             self._history,
@@ -76,6 +78,7 @@ class GroupClient:
             {None: self.http},
             Call(endpoint, message, self._credentials),
             timeout_seconds,
+            raises_key_error=raises_key_error,
             fan_out="leader",
             first_index=self.leader_id,
             max_transfer_seconds=MAX_DOWNLOAD_SECONDS if is_download else 0,
@@ -151,6 +154,7 @@ async def _call_group(
     call: Call[Reply],
     timeout_seconds: float,
     negotiator: CodingNegotiator | None = None,
+    raises_key_error: bool = False,
     **options: Any,
 ) -> tuple[str, Reply]:
     """Return the URL that replied, and its reply. `options` are those of `run_call`."""
@@ -178,7 +182,9 @@ async def _call_group(
         except EgressGateError as error:
             if isinstance(error, NotLeaderError):
                 redirect_ids[attempt.target] = error.leader_id
-            if isinstance(error, UnavailableError):
+            if isinstance(error, UnavailableError) and not (
+                raises_key_error and isinstance(error, ReplyKeyError)
+            ):
                 raise
             return _Refusal(error)
 

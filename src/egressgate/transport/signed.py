@@ -80,13 +80,18 @@ def sign_reply(response: Response, request_digest: bytes, reply_key: SigningKey)
     return Response(response.status, response.body, {**response.headers, SIGNATURE_HEADER: signature})
 
 
+class ReplyKeyError(UnreachableError):
+    """A reply has a signature that `Credentials.reply_key` does not verify, as after a key rotation."""
+
+
 def verify_reply(response: Response, request_digest: bytes, credentials: Credentials) -> None:
     """Raise `UnreachableError` unless the audience signed `response`: any intermediary could have sent it."""
     try:
         signature = _decode_signature(response.headers)
         credentials.reply_key.verify_message(_create_reply_message(response, request_digest), signature)
     except (KeyError, ValueError, VerificationError, UpgradeNeededError):
-        raise UnreachableError(
+        error_type = ReplyKeyError if SIGNATURE_HEADER in response.headers else UnreachableError
+        raise error_type(
             f"the reply with HTTP status {response.status} has no valid signature of {credentials.audience}"
         ) from None
 

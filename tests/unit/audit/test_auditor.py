@@ -357,18 +357,7 @@ def test_model_pull_returns_the_newest_or_the_named_version(site):
         assert asyncio.run(auditor.pull_model(1))[1] == site.model.models[0]
 
 
-@pytest.mark.parametrize(
-    "path",
-    [
-        "/v1/model-head",
-        pytest.param(
-            "/v1/model",
-            marks=pytest.mark.xfail(
-                strict=True, raises=UnavailableError, reason="retries keep the former key"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("path", ["/v1/model-head", "/v1/lineage", "/v1/model"])
 def test_model_pull_succeeds_if_the_log_key_is_rotated_before_a_request(site, path):
     site.merge_version()
     signer = site.model.signer
@@ -388,6 +377,7 @@ def test_model_pull_succeeds_if_the_log_key_is_rotated_before_a_request(site, pa
     site.before_request = rotate_log_key
     with site.open_auditor() as auditor:
         assert asyncio.run(auditor.pull_model(None, TIMEOUT_SECONDS))[1] == site.model.models[0]
+    assert signer.log_key is new_key
 
 
 def test_receipts_that_the_gate_lacks_so_far_date_their_own_releases(site):

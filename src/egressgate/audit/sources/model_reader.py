@@ -13,12 +13,14 @@ from egressgate.audit.sources.peers import Peers, await_reply
 from egressgate.audit.sources.witness_reader import read_witnesses
 from egressgate.audit.store import AuditStore
 from egressgate.errors import UnavailableError, VerificationError
-from egressgate.ledger.chain import RosterNotes, TrustAnchor, verify_chain
+from egressgate.ledger.chain import RosterChain, TrustAnchor, verify_chain
 from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.roster import Witness
 from egressgate.lineage.manifest import Manifest, verify_model
 from egressgate.tlog.keys import parse_verifier_key
 from egressgate.transport.group_client import GroupClient
+from egressgate.transport.rpc import Endpoint, Message, Reply
+from egressgate.transport.signed import ReplyKeyError
 from egressgate.transport.timing import MAX_COSIGNATURE_AGE_SECONDS
 
 
@@ -51,11 +53,10 @@ class ModelReader(LogReader[ModelCopy, model_log.ModelHead]):
 
     async def read_model(self, manifest: Manifest, timeout_seconds: float) -> bytes:
         """Return the model file, if it is the one that the verified `manifest` names."""
-        client, site_notes = self._get_signed_client()
-        request = model_log.ModelRequest(roster_notes=site_notes, version=manifest.version)
-        reply = await await_reply(
-            client.call(model_log.READ_MODEL, request, timeout_seconds, is_download=True)
+        request = model_log.ModelRequest(
+            roster_notes=_require_chain(self._site.chain).notes, version=manifest.version
         )
+        reply = await await_reply(self._call_signed(model_log.READ_MODEL, request, timeout_seconds))
         verify_model(manifest, reply.model)
         return reply.model
 
@@ -71,11 +72,9 @@ class ModelReader(LogReader[ModelCopy, model_log.ModelHead]):
         self, head: model_log.ModelHead, findings: Assessment, timeout_seconds: float
     ) -> None:
         async def read_page(start: int, end: int) -> list[Leaf]:
-            client, site_notes = self._get_signed_client()
+            site_notes = _require_chain(self._site.chain).notes
             request = model_log.LineageRequest(roster_notes=site_notes, start=start, end=end)
-            page = await await_reply(
-                client.call(model_log.READ_LINEAGE, request, timeout_seconds, is_download=True)
-            )
+            page = await await_reply(self._call_signed(model_log.READ_LINEAGE, request, timeout_seconds))
             return [convert_to_leaf(item) for item in page.items]
 
         if head.roster_notes:
@@ -97,10 +96,25 @@ class ModelReader(LogReader[ModelCopy, model_log.ModelHead]):
             return witness.url if witness.url.startswith(f"{public_url}/") else f"{public_url}/{node_name}"
         return witness.url
 
-    def _get_signed_client(self) -> tuple[GroupClient, RosterNotes]:
-        """Return the client for signed requests, and the site's chain, which authorizes them."""
-        chain, site_chain = self.history.chain, self._site.chain
-        if chain is None or site_chain is None:
-            raise UnavailableError("the roster of the model log or of the site is not known yet")
-        client = self._peers.get_signed_client(self._urls, self.history.anchor.origin, chain.roster.log_key)
-        return client, site_chain.notes
+    async def _call_signed(
+        self, endpoint: Endpoint[Message, Reply], message: Message, timeout_seconds: float
+    ) -> Reply:
+        """The log key signs the reply, and may have been rotated since the last head."""
+        with suppress(ReplyKeyError):
+            return await self._get_signed_client().call(
+                endpoint, message, timeout_seconds, is_download=True, raises_key_error=True
+            )
+        with suppress(UnavailableError):  # Without a leader, another replica may still use the known key.
+            if notes := (await self._read_head(True, timeout_seconds)).roster_notes:
+                self.history.add_chain(verify_chain(notes))
+        return await self._get_signed_client().call(endpoint, message, timeout_seconds, is_download=True)
+
+    def _get_signed_client(self) -> GroupClient:
+        log_key = _require_chain(self.history.chain).roster.log_key
+        return self._peers.get_signed_client(self._urls, self.history.anchor.origin, log_key)
+
+
+def _require_chain(chain: RosterChain | None) -> RosterChain:
+    if chain is None:
+        raise UnavailableError("the roster of the model log or of the site is not known yet")
+    return chain
