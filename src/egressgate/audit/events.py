@@ -2,7 +2,7 @@
 
 Events are derived from the verified logs, so none is lost while the watch is down. A cursor is stored only
 after its events are durable: a crash repeats at most one batch, with the same IDs, and never skips one.
-No log records a verdict, so its event is stored in the cursor until it is written.
+No log records a verdict, so its event is queued in a file beside the cursor until it is written.
 """
 
 import asyncio
@@ -33,7 +33,6 @@ from egressgate.transport.timing import POLL_INTERVAL_SECONDS
 EVENT_FORMAT = 1
 CURSOR_FORMAT = 1
 BATCH_EVENT_COUNT = 1000
-MAX_PENDING_VERDICT_COUNT = 1000  # Beyond it, the oldest are dropped.
 STANDARD_OUTPUT = Path("-")
 
 Event = dict[str, Any]
@@ -50,7 +49,9 @@ class _Cursor(msgspec.Struct, kw_only=True):
     checks: list[str] = []
     proposal_digests: list[str] = []  # Of the pending proposals that have an event.
     proposal_counts: dict[str, int] = {}  # The events of each proposal, by digest.
-    pending_verdicts: list[Event] = []  # Oldest first.
+    # The byte range of the unwritten events in the verdict file.
+    verdict_start_offset: int = 0
+    verdict_end_offset: int = 0
 
 
 class EventStream:
@@ -60,6 +61,7 @@ class EventStream:
         self._path = path if path == STANDARD_OUTPUT else path.absolute()
         name = compute_digest(os.fsencode(self._path))[:16]
         self._cursor_file = state_directory / "events" / f"cursor-{name}.json"
+        self._verdict_file = self._cursor_file.with_name(f"verdicts-{name}.jsonl")
         self._unwritten = bytearray()  # The part of a batch for which stdout had no room.
         self._unwritten_cursor: _Cursor | None = None  # The cursor after that batch.
         if path == STANDARD_OUTPUT:
@@ -75,7 +77,7 @@ class EventStream:
         if not self._flush_batch():
             return False
         cursor = self._read_cursor()
-        events = _list_events(records, summary, cursor)
+        events = itertools.chain(_list_events(records, summary, cursor), self._read_verdicts(cursor))
         while batch := list(itertools.islice(events, BATCH_EVENT_COUNT)):
             common = {"format": EVENT_FORMAT, "site": summary.site}
             self._unwritten += msgspec.json.Encoder().encode_lines([common | event for event in batch])
@@ -95,11 +97,35 @@ class EventStream:
         checks = sorted({finding.check for finding in summary.violations + summary.warnings})
         if (summary.state, checks) == (stored_cursor.state, stored_cursor.checks):
             return
-        event = _create_verdict_event(summary, stored_cursor.state)
+        line = msgspec.json.encode(_create_verdict_event(summary, stored_cursor.state)) + b"\n"
+        if is_empty := stored_cursor.verdict_start_offset == stored_cursor.verdict_end_offset:
+            write_file(self._verdict_file, line)
+        else:
+            with self._verdict_file.open("ab") as file:
+                file.truncate(stored_cursor.verdict_end_offset)  # A crash may have left a further line.
+                file.write(line)
+                file.flush()
+                os.fsync(file.fileno())
         for cursor in filter(None, (stored_cursor, self._unwritten_cursor)):
             cursor.state, cursor.checks = summary.state, checks
-            cursor.pending_verdicts = [*cursor.pending_verdicts, event][-MAX_PENDING_VERDICT_COUNT:]
+            if is_empty:
+                cursor.verdict_start_offset = cursor.verdict_end_offset = 0
+            cursor.verdict_end_offset += len(line)
         write_file(self._cursor_file, msgspec.json.encode(stored_cursor))
+
+    def _read_verdicts(self, cursor: _Cursor) -> Iterator[Event]:
+        while cursor.verdict_start_offset < cursor.verdict_end_offset:
+            try:
+                with self._verdict_file.open("rb") as file:
+                    file.seek(cursor.verdict_start_offset)
+                    event = msgspec.json.decode(line := file.readline(), type=Event)
+            except (OSError, msgspec.DecodeError) as error:
+                raise CorruptStateError(
+                    f"{self._verdict_file} is damaged ({error}); "
+                    f"delete {self._cursor_file} to write all events again"
+                ) from error
+            cursor.verdict_start_offset += len(line)
+            yield event
 
     def _lock_cursor(self) -> None:
         """Every process has another stdout, so two that shared its cursor would each miss events."""
@@ -172,8 +198,6 @@ def _list_events(records: VerifiedRecords, summary: AuditReport, cursor: _Cursor
         yield from _list_delivery_events(generation, records, cursor)
     yield from _list_version_events(records, cursor)
     yield from _list_proposal_events(summary, cursor)
-    while cursor.pending_verdicts:
-        yield cursor.pending_verdicts.pop(0)
 
 
 def _create_verdict_event(summary: AuditReport, previous_state: str | None) -> Event:
@@ -258,8 +282,6 @@ def _list_version_events(records: VerifiedRecords, cursor: _Cursor) -> Iterator[
 def _list_proposal_events(summary: AuditReport, cursor: _Cursor) -> Iterator[Event]:
     if summary.proposals is None:
         return
-    # A cursor of 0.3.0 has no counts.
-    cursor.proposal_counts = dict.fromkeys(cursor.proposal_digests, 1) | cursor.proposal_counts
     digests = [proposal.sha256 for proposal in summary.proposals]
     cursor.proposal_digests = [digest for digest in cursor.proposal_digests if digest in digests]
     for proposal in summary.proposals:
@@ -271,7 +293,6 @@ def _list_proposal_events(summary: AuditReport, cursor: _Cursor) -> Iterator[Eve
             yield {
                 "type": "proposal",
                 # The vendor may propose the same again, after another proposal or a change of the policy.
-                "id": f"{summary.origin}/proposal/{proposal.sha256}/{len(summary.policy_changes)}"
-                + f"/{count}" * (count > 1),
+                "id": f"{summary.origin}/proposal/{proposal.sha256}/{len(summary.policy_changes)}/{count}",
                 "time": datetime.datetime.now(datetime.UTC).replace(microsecond=0),
             } | msgspec.structs.asdict(proposal)

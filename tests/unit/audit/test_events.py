@@ -53,7 +53,7 @@ def test_each_change_is_one_event_and_a_rotated_file_continues(site: FakeSite, t
 
 def test_cursor_of_a_later_format_asks_for_an_upgrade(site: FakeSite, tmp_path: Path) -> None:
     write_events(site, tmp_path / "events")
-    (cursor_file,) = (site.config.state_directory / "events").iterdir()
+    (cursor_file,) = site.config.state_directory.glob("events/cursor-*")
     cursor_file.write_text('{"format": 2}')
     with pytest.raises(UpgradeNeededError, match="has format 2"):
         write_events(site, tmp_path / "events")
@@ -138,9 +138,9 @@ def test_full_pipe_neither_blocks_the_watch_nor_loses_events(
         stream = events.EventStream(events.STANDARD_OUTPUT, site.config.state_directory)
         os.write(write_descriptor, bytes(2**22))
         assert not stream.write_new_events(auditor.records, auditor.build_summary())
-        (cursor_file,) = site.config.state_directory.glob("events/*")
+        (cursor_file,) = site.config.state_directory.glob("events/cursor-*")
         cursor = json.loads(cursor_file.read_text())
-        assert {name for name in cursor if cursor[name]} == {"format", "state", "pending_verdicts"}
+        assert {name for name in cursor if cursor[name]} == {"format", "state", "verdict_end_offset"}
         reader.read()
         asyncio.run(stream.drain_batch())
         assert stream.write_new_events(auditor.records, auditor.build_summary())
@@ -175,12 +175,7 @@ def test_verdict_that_ends_while_the_pipe_is_full_is_an_event(
         assert list(filter(None, verdicts)) == ["proven", "incomplete", "proven"]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-watch_ignores_sigterm_on_full_pipe.md"
-)
-def test_full_pipe_loses_no_verdict_beyond_the_pending_limit(
-    site: FakeSite, monkeypatch: pytest.MonkeyPatch
-) -> None:
+def test_full_pipe_loses_no_verdict_beyond_one_batch(site: FakeSite, monkeypatch: pytest.MonkeyPatch) -> None:
     read_descriptor, write_descriptor = os.pipe2(os.O_NONBLOCK)
     with (
         os.fdopen(read_descriptor, "rb", buffering=0) as reader,
@@ -189,20 +184,25 @@ def test_full_pipe_loses_no_verdict_beyond_the_pending_limit(
         monkeypatch.context() as patch,
     ):
         patch.setattr(sys, "stdout", writer)
-        patch.setattr(events, "MAX_PENDING_VERDICT_COUNT", 2)  # Each verdict takes a synced write.
+        patch.setattr(os, "fsync", lambda _: None)  # Each verdict takes several syncs.
         stream = events.EventStream(events.STANDARD_OUTPUT, site.config.state_directory)
         asyncio.run(auditor.cross_check(TIMEOUT_SECONDS))
         stream.write_new_events(auditor.records, auditor.build_summary())
         reader.read()
         os.write(write_descriptor, bytes(2**22))
-        for urls in ({MODEL_URL}, set()) * 2:
+        summaries = []
+        for urls in ({MODEL_URL}, set()):
             site.stopped_urls = urls
             asyncio.run(auditor.cross_check(TIMEOUT_SECONDS))
-            stream.write_new_events(auditor.records, auditor.build_summary())
+            summaries.append(auditor.build_summary())
+        for summary in summaries * 501:
+            stream.write_new_events(auditor.records, summary)
         reader.read()
-        stream.write_new_events(auditor.records, auditor.build_summary())
-        verdicts = [json.loads(line)["verdict"] for line in reader.read().splitlines()]
-        assert verdicts == ["incomplete", "proven"] * 2
+        output = b""
+        while not stream.write_new_events(auditor.records, summaries[-1]):
+            output += reader.read()
+        verdicts = [json.loads(line)["verdict"] for line in (output + reader.read()).splitlines()]
+        assert verdicts == ["incomplete", "proven"] * 501
 
 
 @pytest.mark.parametrize("digests", [("a", "b", "a", "a"), ("a", None, "a", "b")])
@@ -220,7 +220,7 @@ def test_renewed_proposal_has_an_event_with_a_new_id(
 
 
 def count_proposal_ids(site: FakeSite, path: Path, upgrade_index: int) -> int:
-    """Report the proposals A, B, A. After the one at `upgrade_index`, the cursor has the format of 0.3.0."""
+    """Report the proposals A, B, A. Up to `upgrade_index`, the IDs and the cursor are those of 0.3.0."""
     stream = events.EventStream(path, site.config.state_directory)
     with site.open_auditor() as auditor:
         asyncio.run(auditor.cross_check(TIMEOUT_SECONDS))
@@ -228,20 +228,20 @@ def count_proposal_ids(site: FakeSite, path: Path, upgrade_index: int) -> int:
             proposals = [PendingProposal("plan", digest, [], "")]
             stream.write_new_events(auditor.records, replace(auditor.build_summary(), proposals=proposals))
             if index == upgrade_index:
-                (cursor_file,) = site.config.state_directory.glob("events/*")
+                (cursor_file,) = site.config.state_directory.glob("events/cursor-*")
                 cursor = json.loads(cursor_file.read_text())
                 del cursor["proposal_counts"]
                 cursor_file.write_text(json.dumps(cursor))
-    return len({event["id"] for event in read_events(path) if event["type"] == "proposal"})
+                path.unlink()
+        change_count = len(auditor.build_summary().policy_changes)
+    legacy_ids = {f"{site.origin}/proposal/{digest}/{change_count}" for digest in "aba"[: upgrade_index + 1]}
+    return len(legacy_ids | {event["id"] for event in read_events(path) if event["type"] == "proposal"})
 
 
 def test_proposal_in_a_cursor_of_0_3_0_is_renewed_with_a_new_id(site: FakeSite, tmp_path: Path) -> None:
     assert count_proposal_ids(site, tmp_path / "events", upgrade_index=0) == 3
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-upgraded_watch_repeats_proposal_id.md"
-)
 def test_proposal_that_a_cursor_of_0_3_0_lacks_is_renewed_with_a_new_id(
     site: FakeSite, tmp_path: Path
 ) -> None:
