@@ -17,6 +17,7 @@ three tests of true violations after it.
 `test_lost_roster_in_a_journal_of_0_3_0_is_no_violation` is expected to fail.
 
 **Cost.** Two more fields in the auditor's journal state, and one roster in the journal for each start and change. A journal of 0.3.0 has no roster, so
-there the violation remains if no audit read the committed chain.
+there the violation remains if no audit read the committed chain. No auditor can fix that: the restore erased the gate's only copy of the owner's approval, so the
+log and the journals are the same as those of a gate that sent to an unapproved URL.
 
 An independent tester (a model) agreed that the rewritten test is as strict for journals of this version. Its former record, without a roster, is one that only 0.3.0 writes.

@@ -19,6 +19,10 @@ expected failure had a record without signatures, which must stay a violation, a
 
 **Cost.** One note in the journal for each checkpoint; the time was not measured. A record of 0.3.0 has no note, so the bug remains for it.
 
+**No fix exists for records of 0.3.0.** The expected failure and the `other tree` case of `test_send_that_the_log_does_not_justify_is_a_permanent_violation` give the auditor
+the same input: gapless journals, and one record with a size and a root that the log lacks. The restore erased the entries and signatures, and the witnesses, which were down, hold
+nothing. One case must be `violated`, and the other must not.
+
 An independent tester (a model) agreed that the replacement is stricter: the former test would have excused an invented checkpoint.
 
 The auditor keeps only 257 `signed_trees`, but losing more gave no false violation. An independent tester (a model) lost 257, 258 and 300 trees on the unit

@@ -7,10 +7,10 @@ named none of the four.
 
 **Cause.** A request that a [journalled roster](bug-cancelled_lost_roster_is_violation.md) justified was only counted.
 
-**Fix.** The replica's `journal-gap` names each such destination that the log's chain lacks. That warning appears only once the log has reached the size
-of the lost checkpoint, and not for a generation that has ended.
+**Fix.** The replica's `journal-gap` names each such destination that the committed chain lacks. At first that needed a counted gap, which does not exist while the log is
+shorter than the lost checkpoint, or once its generation has ended. Now the destination alone causes the warning, and an acknowledgement lists it. Counting a gap was
+rejected: a witness's move uses its URL before the roster is committed, and that warning must end by itself.
 
-**Test.** `test_gap_names_the_destinations_that_only_a_lost_roster_approves`.
-`test_destination_of_a_lost_roster_is_named_if_the_log_is_shorter_or_has_ended` is expected to fail.
+**Test.** `test_gap_names_the_destinations_that_only_a_lost_roster_approves`, the two tests before it, and the one after it.
 
-**Cost.** One more field in the auditor's journal state.
+**Cost.** One more field in the auditor's journal state, and one more request in each audit of such a site.

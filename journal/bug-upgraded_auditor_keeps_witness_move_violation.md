@@ -11,4 +11,4 @@ and stored an `unjustified-send` for the requests to the new URL. If one was a c
 
 **Test.** `test_upgrade_rechecks_a_request_that_preceded_its_witness_url`.
 
-**Cost.** Such a violation is also dropped if the journal has lost its record. An auditor that stays on 0.3.0 keeps the false verdict.
+**Cost.** Such a violation is also dropped if the journal has lost its record, and [its size is valid](bug-recheck_clears_true_violation.md). An auditor that stays on 0.3.0 keeps the false verdict.

@@ -154,6 +154,17 @@ def test_upgrade_rechecks_a_request_that_preceded_its_witness_url(site, name, st
     assert site.run_audit().state == state
 
 
+@pytest.mark.parametrize(("name", "state"), [("roster", "ok"), ("rows", "violation")])
+def test_upgrade_checks_the_size_of_a_request_whose_record_is_lost(site, name, state):
+    url, notes = "https://new.example", site.log.ledger.roster_notes
+    body = msgspec.msgpack.encode(AddRoster(roster_notes=notes)) if name == "roster" else bytes(100_000)
+    site.journal_request(f"{url}/v1/add-roster", body)
+    store_legacy_violation(site, site.journals[0][-1].url, "no roster approves this destination")
+    site.journals[0].pop()
+    move_last_witness(site, url)
+    assert site.run_audit().state == state
+
+
 @pytest.mark.parametrize("is_upgrade", [False, True])
 def test_unwitnessed_checkpoint_that_a_restore_lost_is_only_a_gap(site, is_upgrade):
     url = WITNESS_URLS[0] + "/add-checkpoint"

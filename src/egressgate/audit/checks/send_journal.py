@@ -39,7 +39,7 @@ UNKNOWN_POSITION: Position = (2**32, 0)  # Beyond every entry.
 _RECOVERY_PATHS = (witness.REPORT_LOG.path, shard.READ_MIRROR_HEAD.path, shard.READ_MIRROR.path)
 _WITNESS_PATHS = (witness.ADD_CHECKPOINT_PATH, witness.ADD_ROSTER.path, witness.REPORT_LOG.path)
 _UNAPPROVED_REASON = "no roster approves this destination"
-_VIOLATION_PATTERN = re.compile(r"record \d+, \d+ bytes to (?P<url>\S+): (?P<reason>.*)")
+_VIOLATION_PATTERN = re.compile(r"record \d+, (?P<size>\d+) bytes to (?P<url>\S+): (?P<reason>.*)")
 
 Range = tuple[int, int, int]  # The generation, start and end of some entries.
 Tree = tuple[int, int, bytes]  # A generation, size and root.
@@ -217,8 +217,21 @@ class SendChecker:
         if match is None or (path := self._paths_by_url.get(match["url"])) is None:
             return False
         if match["reason"] == _UNAPPROVED_REASON:  # A pending handover can use the next roster's URLs.
+            if not self._is_expected_size(path, int(match["size"])):
+                return False  # The journal may have lost the record, so that only its size can be checked.
             return path in _RECOVERY_PATHS + _WITNESS_PATHS or match["url"].endswith(f"/{path}")
         return path == witness.ADD_CHECKPOINT_PATH and match["reason"].startswith("its tree of size")
+
+    def _is_expected_size(self, path: str, size_bytes: int) -> bool:
+        if path == witness.ADD_CHECKPOINT_PATH:
+            return size_bytes <= MAX_CHECKPOINT_REQUEST_BYTES
+        if path == shard.READ_MIRROR.path:
+            request = shard.MirrorReadRequest(roster_notes=self._chain.notes, generation=0, start=0)
+            return size_bytes <= len(msgspec.msgpack.encode(request)) + MAX_START_ENCODING_BYTES
+        return path == shard.DELIVER.path or any(
+            request_path == path and len(msgspec.msgpack.encode(message)) == size_bytes
+            for request_path, message in _iterate_fixed_requests(self._chain)
+        )
 
     def _apply_new_record(self, state: JournalState, record: SendRecord) -> None:
         """Also accept what the replica's own chain justifies, because the log may have lost that."""
@@ -343,7 +356,7 @@ class SendChecker:
         if path == shard.DELIVER.path:
             return self._verify_delivery(record)
         if path == witness.ADD_CHECKPOINT_PATH:
-            if record.size_bytes > MAX_CHECKPOINT_REQUEST_BYTES:
+            if not self._is_expected_size(path, record.size_bytes):
                 raise VerificationError("journal", "the body is too large for a checkpoint")
             tree = (record.generation, record.tree_size, record.root)
             # A replica signs only a tree that it has stored. A gap explains no record after its audit.
@@ -351,8 +364,7 @@ class SendChecker:
             may_be_lost = tree in state.signed_trees or (has_new_gap and tree not in state.unsigned_trees)
             return self._verify_tree(record, is_witnessed=False, may_be_lost=may_be_lost)
         if path == shard.READ_MIRROR.path:
-            request = shard.MirrorReadRequest(roster_notes=self._chain.notes, generation=0, start=0)
-            is_expected = record.size_bytes <= len(msgspec.msgpack.encode(request)) + MAX_START_ENCODING_BYTES
+            is_expected = self._is_expected_size(path, record.size_bytes)
         else:
             is_expected = self._is_fixed_request(path, record.sha256)
         return is_expected or self._defer_for_chain(record, "the body is not one that this endpoint needs")
