@@ -7,10 +7,14 @@ With the former shard restarted and the new one down, a merge used all 24 withdr
 
 **Cause.** A merge trusted a reachable former shard to know of every move, but the gate delivers that roster to it afterwards, and may fail to.
 
-**Fix.** While a shard is unreachable, a merge reads the service proposals, and defers each [unchecked site](bug-unaccepted_move_defers_checked_site.md) that was offered that shard.
-`vendor propose` [records accepted moves in the registry](bug-replaced_proposal_hides_withdrawal.md) before it replaces a proposal. An outdated registry, or an `operator.toml` without the new shard, can still miss such a move.
+**Fix.** While any shard is unreachable, a merge defers each [unchecked site](bug-unaccepted_move_defers_checked_site.md) that has a service proposal, or another enrolment than the registry's.
+It also defers one whose proposal names a shard that `operator.toml` lacks. A first fix deferred only the sites that were offered the unreachable shard, which
+[a later proposal](bug-replaced_proposal_hides_withdrawal.md) defeated.
 
-**Test.** `test_site_is_deferred_while_its_proposed_shard_is_unreachable`.
-`test_withdrawal_binds_after_a_move_that_the_operators_files_lack` is expected to fail.
+**Still open** if `operator.toml` lacks the new shard and the proposal was replaced too. With a registry from before the move, no file or reachable service then names that shard.
+They hold what they would for a site that declined a move to a shard that was since removed, and deferring that site would never end.
 
-**Cost.** An unchecked site that has not accepted the move waits too. During a shard's outage, a merge makes one more request for each page of proposals.
+**Test.** `test_site_is_deferred_while_its_proposed_shard_is_unreachable`, and `test_withdrawal_binds_after_a_move_that_the_operators_files_lack`, whose case `both` is expected to fail.
+
+**Cost.** An unchecked site with a proposal waits during any shard's outage, and until a retired shard is deleted from `operator.toml`. Every merge makes one more request
+for each 32 slots, one after another, which was not measured. Parsing 1,000 proposals took 0.05 s.

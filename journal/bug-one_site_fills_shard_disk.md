@@ -26,3 +26,5 @@ and fails at both without the quota. Only the larger size also fails without the
 Four sites left 0.2 MiB of three disks of 16 MiB: every replica kept running, a fifth site was refused, and the merge exited with 75.
 
 **Still open.** `test_several_sites_leave_disk_space_for_another` is expected to fail: after six sites deliver until they are refused, so is one that stores 0 bytes.
+A stricter ratio in the disk's last eighth was tried, of 1 and of 1/8 instead of 8. The test failed with both. Under any ratio, each further site takes a fraction of what is left.
+Reserving space for each site needs their number, and a shard does not know of a site before its first delivery. A `site_quota_mib` that the disk can give every site avoids it.

@@ -7,10 +7,10 @@ With the new shard down, a merge used both withdrawn releases, and only warned t
 
 **Cause.** The registry recorded the move, but the former shard's enrolment replaced it, and the proposal no longer named the unreachable shard.
 
-**Fix.** An unchecked site is deferred if the registry's shard is unreachable, unless the mirrored roster chain shows that the site has left it.
-That misses a return to an earlier shard, if the shard in between lacks it and the proposal was replaced.
+**Fix.** An unchecked site with any proposal [waits for every shard](bug-former_shard_hides_withdrawal.md). A first fix waited for the registry's shard, unless the mirrored chain showed
+that the site had left it. That missed a return to that shard, and an outdated registry.
 
-**Test.** `test_unreachable_shard_in_the_registry_defers_a_site_until_it_left`.
-`test_withdrawal_binds_after_a_return_to_an_earlier_shard` is expected to fail.
+**Test.** `test_withdrawal_binds_after_a_return_to_an_earlier_shard` and `test_site_with_a_replaced_proposal_waits_for_every_shard`.
+The latter used to require a merge while a shard that the site had left was down. It now requires a deferral, and the merge once `operator.toml` omits that shard.
 
-**Cost.** During a shard's outage, a merge reads the chains of such sites once more. Speed: not measured.
+**Cost.** That deferral.

@@ -15,4 +15,8 @@ An independent tester (a model) agreed that it is as strict for that bug: it kee
 It no longer covers a move that the roster's vendor witnesses never saw, which is the cost below.
 `test_withdrawal_binds_after_an_override_and_a_move` is expected to fail.
 
+**Still open.** Deferring checked sites too was tried again. That test then passes, and `test_witnesses_show_whether_a_site_moved_to_an_unreachable_shard` fails, which is this bug.
+An override bypasses the vendor's witnesses, so every reachable node holds the same bytes whether the owner ignored the proposal, or overrode, moved and withdrew.
+No rule merges the first site and defers the second. The first takes one outage, and the second an override and three outages, so the merge proceeds.
+
 **Cost.** As in 0.3.0, a former shard that lacks both a witness override and the move can hide a withdrawal that the model log lacks. Speed: not measured.

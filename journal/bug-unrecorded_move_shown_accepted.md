@@ -9,9 +9,12 @@ After `vendor propose`, `fleet proposals` showed `accepted`, although the audito
 and ignored the first URLs that the vendor's record holds.
 
 **Fix.** It reads the certificate that `node.toml` names, and recorded URLs take precedence. A vendor that an earlier release created has none,
-so its move while the registry listed no direct site is still missed: it leaves the same files as a move before the first enrolment.
+so a move now records that they are unknown.
+
+**Still open** for a move that 0.3.0 made while the registry listed no direct site. It leaves the same files as a move before the first enrolment, which
+[must show `accepted`](bug-accepted_proposal_of_0_3_0_is_unknown.md).
 
 **Test.** `test_move_that_adds_no_host_name_is_detected`.
-`test_move_of_a_vendor_of_0_3_0_is_detected_if_its_registry_lacked_the_site` is expected to fail.
+`test_move_of_a_vendor_of_0_3_0_is_detected_if_its_registry_lacked_the_site`, whose case of a move by 0.3.0 is expected to fail.
 
 **Cost.** Speed: not measured.

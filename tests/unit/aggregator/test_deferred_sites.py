@@ -182,7 +182,14 @@ async def test_site_with_a_replaced_proposal_waits_for_every_shard(vendor: Simul
         assert (await merge_releases(session, "week")).release_count == 2
 
 
-@pytest.mark.parametrize("outdated_file", ["registry", "operator.toml"])
+UNKNOWN_SHARD_FAILURE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-former_shard_hides_withdrawal.md"
+)
+
+
+@pytest.mark.parametrize(
+    "outdated_file", ["registry", "operator.toml", pytest.param("both", marks=UNKNOWN_SHARD_FAILURE)]
+)
 def test_withdrawal_binds_after_a_move_that_the_operators_files_lack(outdated_file: str) -> None:
     @simulate_vendor(site_count=3, shard_count=2)
     async def run_scenario(vendor: SimulatedVendor) -> None:
@@ -191,9 +198,9 @@ def test_withdrawal_binds_after_a_move_that_the_operators_files_lack(outdated_fi
         vendor.sites[0].append_command(Withdraw())
         await vendor.deliver_log(vendor.sites[0])
         session = stop_second_shard(vendor)
-        if outdated_file == "registry":
+        if outdated_file != "operator.toml":
             await propose_shard(vendor, 0)
-        else:
+        if outdated_file != "registry":
             session = configure_shards(session, vendor.mirrors[0])
             del vendor.enrolments[1]  # The only other site of the second shard.
         with omit_vendor_witnesses():
