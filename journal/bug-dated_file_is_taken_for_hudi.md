@@ -11,4 +11,5 @@
 **Test.** `test_dated_export_is_read_if_the_table_check_is_forbidden`.
 `test_data_file_of_a_table_is_refused_if_the_table_check_is_forbidden` is expected to fail for an ID that is no UUID.
 
-**Cost.** After a denial, a Hudi file with another kind of ID is not recognised.
+**Cost.** After a denial, a Hudi file with another kind of ID is not recognised. No rule exists: a plain export, which must leave, can have the same
+name and bytes, and then gets the same replies from the store.

@@ -14,7 +14,8 @@ marks copies only if it names a run of the exporter.
 **Test.** `test_large_equal_files_are_copies_only_under_an_unread_partition_that_names_a_run`.
 `test_second_export_under_a_partition_that_names_no_run_is_refused` is expected to fail.
 
-**Cost.** A copy under a partition of any other name, such as `v=2`, is summed twice, as in 0.3.0.
+**Cost.** A copy under a partition of any other name, such as `v=2`, is summed twice, as in 0.3.0. No rule exists: a correct table that is partitioned by `v`
+can have the same names and bytes, and refusing it was this bug.
 
 **Changed test.** An independent tester (a model) agreed that this test is as strict as the one that it replaces: it keeps the refusal at
 100 units under `attempt=`, and the cases of 99 units and of a partition that the plan reads.

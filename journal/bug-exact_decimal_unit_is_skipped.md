@@ -34,5 +34,6 @@ ends it. Accepting breaks the bound, and nobody is told.
 `test_rounded_text_outside_csv_does_not_count_beside_the_exact_unit` is expected to fail.
 
 **Cost.** A site with such units in CSV must set `unit_matching = "exact"` when it upgrades, or export them without a fraction. More than half
-can be affected: a snowflake identifier whose sequence bits are 0 is a float. A `%.4f` text that is copied from CSV to another format counts.
+can be affected: a snowflake identifier whose sequence bits are 0 is a float. A `%.4f` text that is copied from CSV to another format counts,
+because an exact decimal has the same text.
 A unit that is the only one of its kind, in a day that has the other kind, decides whether the day leaves. Speed was not measured.

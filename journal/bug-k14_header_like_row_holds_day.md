@@ -16,4 +16,5 @@ row of that export.
 `test_row_whose_unit_and_other_cells_are_all_column_names_holds_no_day_back` is expected to fail.
 `test_second_header_with_another_unit_column_and_a_numeric_name_is_refused` is expected to fail.
 
-**Cost.** A second header that renames the unit column and also adds a numeric name is read as a row.
+**Cost.** A second header that renames the unit column and also adds a numeric name is read as a row. No rule exists: `x,2027,note` is also a correct row
+of the unit `x`, and refusing it was this bug.

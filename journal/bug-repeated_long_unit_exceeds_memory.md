@@ -31,7 +31,8 @@ still download each such column twice.
 | The same in 250 files | 0.22 s | 1.02 to 1.29 s |
 | Requests to an object store for the one file | 59 | 156 |
 
-**Test.** `test_rows_that_repeat_a_long_cell_have_bounded_batches` and the tests after it. The one for a delta encoding is expected to fail.
+**Test.** `test_rows_that_repeat_a_long_cell_have_bounded_batches` and the tests after it.
+`test_rows_that_repeat_a_long_prefix_in_a_delta_encoding_have_bounded_batches` is expected to fail.
 
 **Cost.** Millions of instructions under Cachegrind for one `compute_totals` on one thread, of a sum and a histogram over 1,000,000 rows.
 Each is the difference between a process with two calls and one with a single call, measured once.

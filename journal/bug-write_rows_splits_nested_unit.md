@@ -10,6 +10,7 @@
 own `str`.
 
 **Still open.** A member that another exporter wrote as a JSON string, such as an ISO timestamp, is compared as that string.
+Parsing such strings was tried. It joined that pair, but split the JSON object from its own text in a CSV cell, which is one unit now.
 
 **Test.** `test_writer_spells_a_unit_the_same_in_rows_and_tables`.
 `test_timestamp_in_a_nested_unit_equals_its_json_string` is expected to fail.
