@@ -110,6 +110,21 @@ def test_crashes_repeat_events_and_never_skip_one(
     }
 
 
+def test_torn_line_in_the_verdict_file_loses_no_verdict(
+    site: FakeSite, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    stream = events.EventStream(path := tmp_path / "events", site.config.state_directory)
+    with site.open_auditor() as auditor:
+        with monkeypatch.context() as patch:
+            patch.setattr(stream, "_flush_batch", lambda: False)
+            stream.write_new_events(auditor.records, auditor.build_summary())
+        (verdict_file,) = site.config.state_directory.glob("events/verdicts-*")
+        verdict_file.write_bytes(verdict_file.read_bytes() + b'{"type":')
+        asyncio.run(auditor.cross_check(TIMEOUT_SECONDS))
+        stream.write_new_events(auditor.records, auditor.build_summary())
+    assert [each["verdict"] for each in read_events(path) if "verdict" in each] == ["incomplete", "proven"]
+
+
 def test_unusable_destination_is_refused_at_the_start(tmp_path: Path) -> None:
     with pytest.raises(InputError, match="cannot append events"):
         events.EventStream(tmp_path / "absent" / "events", tmp_path)
