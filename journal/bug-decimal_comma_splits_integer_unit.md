@@ -9,7 +9,7 @@
 **Fix.** Only a text that can group digits keeps its comma. Without `unit_matching`, the pair is ambiguous. `7,000` still needs
 `decimal_mark`.
 
-A decimal column of scale 3 beside a CSV file with semicolons is [refused](bug-one_typed_row_holds_day_back.md) without that setting.
+A decimal column of scale 3 beside a CSV file with semicolons is [ambiguous](bug-one_typed_row_holds_day_back.md) without that setting.
 
 **Still open.** Without `decimal_mark`, `7,000` beside an integer column or another text file. It may be 7, 7000 or a label of its own.
 

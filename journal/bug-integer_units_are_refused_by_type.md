@@ -7,15 +7,15 @@ pyarrow infers a scale from the cells, so one unit could also cause the refusal.
 
 **Cause.** [The check of unit types](bug-timestamp_unit_splits_between_formats.md) covered days whose texts agree.
 
-**Fix.** Beside a text file, float16 and float32 are refused only for a fractional cell. A decimal of
+**Fix.** float16 and float32 are not refused. Beside a text file, only their fractional cells are skipped, as `rounded_unit`. A decimal of
 scale 3 is refused only beside a CSV header with semicolons, the only dialect that may have an undeclared decimal comma.
 
-**Test.** `test_integer_unit_of_a_fractional_type_counts_beside_csv` and `test_fractional_float32_unit_is_refused_only_beside_a_text_file`,
+**Test.** `test_integer_unit_of_a_fractional_type_counts_beside_csv` and `test_fractional_float32_unit_is_skipped_only_beside_a_text_file`,
 which replaces the float32 case of the refusal's test.
 
 **Review.** Another developer (a model) found the replacement less strict: it omitted the refusal by `release`, Arrow files, table parts and the empty text
 file. Those cases are restored, and pass. Days of float16, float32, decimal and padded binary units from pyarrow, pandas, Polars and DuckDB gave
 `release` no wrong total. Under `serve`, the split below occurs with Polars' `decimal_comma=True`, which writes `"7,000"` between commas or tabs.
 
-**Cost.** One fractional float32 [holds a mixed day back](bug-one_typed_row_holds_day_back.md), even if the text file is empty. A quoted `7,000` in a
+**Cost.** `serve` sends a mixed day without its fractional float32 rows, with an alert, even if the text file is empty. A quoted `7,000` in a
 comma-separated file splits from a decimal, as it does from an integer. With scale 3, each CSV header is read once more. Speed was not measured.

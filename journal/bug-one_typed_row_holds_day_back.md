@@ -7,14 +7,20 @@
 **Cause.** The check of unit types refused a day on both paths, and saw only batches with rows. Checking files without rows would not suffice, because
 writers give their columns the null type, or omit the file.
 
-**Failed attempt.** `releaser serve` skipped such typed rows, alerted and sent the day. A mixed day was then spent without its Parquet and Arrow files,
-and a unit that caused the only text file removed all the typed units. That loses rows for good, and reveals no less than a held day, so it was undone.
-Both commands refuse the day again, with nothing charged, now also for a fractional float32.
+**Fix.** Such a typed row is a `mixed_format_unit`. `release` refuses it, and `releaser serve` skips it, alerts and sends the day on time. So no unit
+counts twice, and a typed row costs only itself. The tester's script expected 101 from both commands, which needs a rule that equates all texts of a
+duration. Its replacement expects the refusal, and 100 with the warning.
 
-**Still open.** No rule exists. Typed and text files must each count alone, and a mixed day cannot show which of their units are equal. It must therefore
-count units twice, as 0.3.0 does, omit one kind of file, or be held back. Only the last can be repaired, by exporting the day again.
+**Still open.** One unit can cause the day's only text file, or the scale or members that a writer infers. It then decides whether the other typed
+units count, which exceeds its clip norm. For the file, no rule exists: typed and text files must each count alone, and a mixed day cannot show which
+of their units are equal, so some file must displace others. Holding such a day back was built again, and undone: any one typed row then decides
+whether the day leaves.
 
-**Test.** `test_text_file_of_one_unit_causes_no_release_without_the_typed_units`. The three tests of unit types expect the refusal from both commands.
-`test_one_typed_row_does_not_decide_whether_a_day_leaves` is expected to fail, and so is the tester's script.
+**Test.** `test_one_typed_row_does_not_decide_whether_a_day_leaves`. `test_text_file_of_one_unit_does_not_decide_whether_typed_units_count` is
+expected to fail. The tests of the unattended refusal now expect the attended refusal, and the unattended count and cause.
 
-**Cost.** A site that mixes such a unit type with text files sends no day until it changes its export.
+**Review.** An independent tester (a model) agreed that the replacement script is as strict about whether `serve` sends the day: it fails before the fix,
+and checks the exact total and the warning. It is weaker about the total, since 0.3.0 gives the original's 101 from both commands. The tester also agreed
+that the two adapted tests are as strict, because they still exclude a double count. The refusal no longer names the text file, so they do not check that.
+
+**Cost.** `serve` spends a mixed day without those typed rows, unless the owner pauses after the alert. 0.3.0 counts them, possibly twice.

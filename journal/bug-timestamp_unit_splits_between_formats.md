@@ -37,5 +37,5 @@ A register needs no check of its type: rows with another text are unregistered, 
 (`test_register_with_another_text_for_a_unit_reports_its_rows`).
 
 **Cost.** Two text labels that spell one instant are now one unit. A mixed day is refused even if its texts agree, so
-[float32 has a rule on the cell instead](bug-integer_units_are_refused_by_type.md). Skipping those rows under `serve`
-[was tried and undone](bug-one_typed_row_holds_day_back.md).
+[float32 has a rule on the cell instead](bug-integer_units_are_refused_by_type.md). Under `serve`, the refusal
+[became a skipped row](bug-one_typed_row_holds_day_back.md).

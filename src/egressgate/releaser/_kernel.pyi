@@ -49,12 +49,12 @@ def read_units(
     fold_table: bytes,
     normalize_text: Callable[[str], str],
     /,
-) -> tuple[tuple[bytes, bytes] | None, bytes, bytes, bytes, tuple[int, ...], int, bool]:
+) -> tuple[tuple[bytes, bytes] | None, bytes, bytes, bytes, tuple[int, ...], int]:
     """Apply unit_text.h to each label. A key is the spelling if `is_exact`, and otherwise is normalized.
 
     Return the keys' offsets and cells (None if they equal `labels`), the row statuses, the hashes of the keys
-    and of the spellings, the row count of each UnitFault, the number of calls of `normalize_text`, and
-    whether a label is ZERO_FRACTION_EXACT. A hash has 64 bits, under a key that is random for each process.
+    and of the spellings, the row count of each UnitFault, and the number of calls of `normalize_text`.
+    A hash has 64 bits, under a key that is random for each process.
     `fold_table` is empty, or caches that function for each code point below 2**16 as uint16, with 0 for none.
     """
 

@@ -3,7 +3,6 @@
 A correct exporter can write a `Cause` for one unit, so none may delay an unattended release. Readers
 therefore report an Anomaly and continue, and only `CauseCounter` decides what follows. No correct exporter
 writes a `FramingFault`, which is an InputError on both paths, like a missing column or a damaged file.
-So is a `UnitConflict`, with which any release would either omit valid rows or count units twice.
 """
 
 from collections import Counter
@@ -31,6 +30,11 @@ class Cause(Enum):
     ROUNDED_UNIT = (
         "a unit is a floating-point number that may have lost digits; save units as text or integers, "
         'or set unit_matching to "exact" in releaser.toml if they are exact decimals with a fraction of zeros'
+    )
+    MIXED_FORMAT_UNIT = (
+        "exporters write different texts for the type of a unit column, so its units may count again in the "
+        "day's text files; save units as text or integers, save the whole day as Parquet or Arrow, or for "
+        "decimal units set decimal_mark in releaser.toml"
     )
     NESTED_UNIT = (
         "the only row of a file has several values as its unit, so it may be a whole table; write one JSON "
@@ -94,20 +98,6 @@ class FramingFault(StrEnum):
         '"rfc4180" if it doubles a quote, as pandas does, to "backslash" if it escapes one, as Spark does, '
         'to "escaped" if it escapes delimiters instead of quoting, as PostgreSQL\'s text COPY does, or to '
         '"none" if it neither quotes nor escapes'
-    )
-
-
-class UnitConflict(StrEnum):
-    """Each value describes why the export of the unit column defines no units, and the remedy."""
-
-    MIXED_FORMATS = (
-        "exporters write different texts for the type of a unit column, so its units may count again in the "
-        "day's text files; save units as text or integers, save the whole day as Parquet or Arrow, or for "
-        "decimal units set decimal_mark in releaser.toml"
-    )
-    UNDECLARED_DECIMALS = (
-        "some units are exact decimals from 2^53, and others may be either such decimals or rounded floats; "
-        'save units without a fraction, or set unit_matching to "exact" in releaser.toml if all are exact'
     )
 
 

@@ -11,9 +11,8 @@ from itertools import count
 
 import pyarrow as pa
 
-from egressgate.errors import InputError
 from egressgate.privacy.plan import Plan, encode_plan
-from egressgate.releaser.causes import Anomaly, Cause, CauseCounter, UnitConflict
+from egressgate.releaser.causes import Anomaly, Cause, CauseCounter
 from egressgate.releaser.options import (
     DEFAULT_MEMORY_LIMIT_MIB,
     DEFAULT_READ_OPTIONS,
@@ -39,7 +38,7 @@ from egressgate.releaser.sums.batches import EncodedBatch
 from egressgate.releaser.sums.layout import Layout, compile_layout
 from egressgate.releaser.sums.register import UNREGISTERED_STATUS, load_register
 from egressgate.releaser.sums.resources import choose_thread_count, divide_memory, estimate_overhead
-from egressgate.releaser.sums.units import has_varying_units
+from egressgate.releaser.sums.units import skip_varying_units
 
 
 def compute_totals(
@@ -122,13 +121,12 @@ def compute_file_totals(
     text_formats = {file.format for file in files} & {"csv", "jsonl"}
     has_semicolons = cache(partial(has_semicolon_file, files, layout))
 
-    def check_unit_type(batch: EncodedBatch, path: str) -> None:
-        if text_formats and has_varying_units(
-            batch.units, batch.unit_type, text_formats, has_semicolons, layout
-        ):
-            raise InputError(f"{path}: column {layout.unit_column!r}: {UnitConflict.MIXED_FORMATS}")
-
     def skip_unusable_units(batch: EncodedBatch) -> EncodedBatch:
+        if text_formats:
+            units, anomalies = skip_varying_units(
+                batch.units, batch.unit_type, text_formats, has_semicolons, layout
+            )
+            batch = batch._replace(units=units, anomalies=batch.anomalies + anomalies)
         return register.skip_other_units(batch) if register else batch
 
     def read_unit_hashes(file: OutcomeFile, limit: int) -> set[int]:
@@ -151,13 +149,10 @@ def compute_file_totals(
                     if pass_index == 0:
                         causes.add_anomalies(batch.anomalies, path)
                         counts.add_batch(batch, sources)
-                        check_unit_type(read_batch, path)
                     accumulator.add_batch(batch)
             if not accumulator.finish_pass():
                 break
             pa.default_memory_pool().release_unused()  # The next pass has new threads, with new buffers.
-    if counts.has_exact_decimal and Cause.ROUNDED_UNIT.name.lower() in causes.get_counts():
-        raise InputError(f"column {layout.unit_column!r}: {UnitConflict.UNDECLARED_DECIMALS}")
     results = accumulator.get_results()
     with convert_file_errors("cannot compare the outcome files"):
         column_names = compile_layout(encoded_plan, frozenset(), options).column_names
@@ -187,7 +182,6 @@ class _RowCounts:
         self.boundary_unit_hashes: dict[OutcomeFile, tuple[bytes, bytes]] = {}  # Of the first and last rows.
         self.unit_checksums = Counter[OutcomeFile]()  # Of plain text files. They ignore the order of rows.
         self.null_unit_count = self.unregistered_unit_count = 0
-        self.has_exact_decimal = False
 
     def add_batch(self, batch: EncodedBatch, sources: list[tuple[OutcomeFile, int]]) -> None:
         def get_unit_hash(index: int) -> bytes:
@@ -207,7 +201,6 @@ class _RowCounts:
             row += row_count
         self.null_unit_count += statuses.count(RowStatus.NULL_VALUE)
         self.unregistered_unit_count += statuses.count(UNREGISTERED_STATUS)
-        self.has_exact_decimal |= batch.units.has_exact_decimal
 
 
 def _list_table_anomalies(

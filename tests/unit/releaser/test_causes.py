@@ -68,7 +68,7 @@ CASES = [
 
 def test_every_cause_has_a_case() -> None:
     """test_discovery.py, test_framing.py and test_units.py have the others."""
-    other_causes = {Cause.EQUAL_FILES, Cause.UNQUOTED_DELIMITER}
+    other_causes = {Cause.EQUAL_FILES, Cause.UNQUOTED_DELIMITER, Cause.MIXED_FORMAT_UNIT}
     assert {case[0] for case in CASES} == set(Cause) - other_causes
 
 

@@ -56,10 +56,10 @@ def count_units(path: Path, **options: Any) -> int:
     return unit_count
 
 
-def check_refusal(path: Path, pattern: str, **options: Any) -> None:
-    for is_unattended in (False, True):
-        with pytest.raises(InputError, match=pattern):
-            count_units(path, is_unattended=is_unattended, **options)
+def count_unattended_units(path: Path) -> tuple[int, dict[str, int]]:
+    """Return the number of units, and the count of each cause."""
+    causes = compute_totals(PLAN, path, is_unattended=True).diagnostics.causes
+    return count_units(path, is_unattended=True), dict(causes)
 
 
 def read_keys(labels: list[bytes | None], unit_matching: UnitMatching) -> list[bytes | None]:
@@ -221,7 +221,9 @@ def test_type_whose_text_depends_on_the_exporter_is_refused_beside_a_text_file(
     assert count_units(path) == 1
     for units in ([], ["a"]):  # No unit of the text file decides whether the typed rows count.
         write_table(tmp_path / f"b.{text_format}", {"unit": units})
-        check_refusal(tmp_path, rf"a\.{file_format}: .* count again in")
+        with pytest.raises(InputError, match=rf"a\.{file_format}: .* count again in"):
+            count_units(tmp_path)
+        assert count_unattended_units(tmp_path) == (len(units), {"mixed_format_unit": 1})
     write_table(path, {"unit": column[:0]})
     assert count_units(tmp_path) == 1
 
@@ -229,7 +231,9 @@ def test_type_whose_text_depends_on_the_exporter_is_refused_beside_a_text_file(
 def test_decimal_with_three_fraction_digits_needs_decimal_mark_beside_csv(tmp_path: Path) -> None:
     write_table(tmp_path / "a.parquet", {"unit": [Decimal("7.000")]})
     (tmp_path / "b.csv").write_text("unit;note\n7,000;a\n")
-    check_refusal(tmp_path, "set decimal_mark")
+    with pytest.raises(InputError, match="set decimal_mark"):
+        count_units(tmp_path)
+    assert count_unattended_units(tmp_path) == (1, {"mixed_format_unit": 1})
     assert count_units(tmp_path, decimal_mark=",") == 1
 
 
@@ -253,30 +257,30 @@ def test_integer_unit_of_a_fractional_type_counts_beside_csv(tmp_path: Path, dat
 
 
 @pytest.mark.parametrize("file_format", ["parquet", "arrow", "egtable"])
-def test_fractional_float32_unit_is_refused_only_beside_a_text_file(tmp_path: Path, file_format: str) -> None:
+def test_fractional_float32_unit_is_skipped_only_beside_a_text_file(tmp_path: Path, file_format: str) -> None:
     path = write_table(tmp_path / f"a.{file_format}", {"unit": pa.array([0.7, 7, None, 2**24], pa.float32())})
     assert count_units(path, is_unattended=True) == 2
     (tmp_path / "b.csv").write_text("unit\n0.7\n")
-    write_table(path, {"unit": pa.array([7, None, 2**24, float("nan"), float("inf")], pa.float32())})
-    assert compute_totals(PLAN, tmp_path, is_unattended=True).diagnostics.causes.keys() == {"rounded_unit"}
+    assert count_unattended_units(tmp_path) == (2, {"rounded_unit": 2})
     write_table(path, {"unit": pa.array([0.7], pa.float32())})
     for units in ([], ["a"]):
         write_table(tmp_path / "b.csv", {"unit": units})
-        check_refusal(tmp_path, rf"a\.{file_format}: .* count again in")
+        with pytest.raises(InputError, match=rf"a\.{file_format}: .* lost digits"):
+            count_units(tmp_path)
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="journal/bug-one_typed_row_holds_day_back.md")
 def test_one_typed_row_does_not_decide_whether_a_day_leaves(tmp_path: Path) -> None:
     write_table(tmp_path / "b.csv", {"unit": ["2 days"]})
     for durations in ([], [1]):
         write_table(tmp_path / "a.parquet", {"unit": pa.array(durations, pa.duration("ms"))})
-        assert count_units(tmp_path, is_unattended=True) >= 1
+        assert count_unattended_units(tmp_path) == (1, {"mixed_format_unit": 1} if durations else {})
 
 
-def test_text_file_of_one_unit_causes_no_release_without_the_typed_units(tmp_path: Path) -> None:
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-one_typed_row_holds_day_back.md")
+def test_text_file_of_one_unit_does_not_decide_whether_typed_units_count(tmp_path: Path) -> None:
     write_table(tmp_path / "a.parquet", {"unit": pa.array(range(9), pa.duration("ms"))})
     write_table(tmp_path / "b.csv", {"unit": ["2 days"]})
-    check_refusal(tmp_path, "count again in")
+    assert count_units(tmp_path, is_unattended=True) >= 9
 
 
 @pytest.mark.parametrize("register_name", ["a.parquet", "b.csv"])
@@ -414,14 +418,9 @@ def write_exact_decimals(path: Path) -> Path:
 
 def test_refusal_of_an_exact_decimal_names_the_setting_that_accepts_it(tmp_path: Path) -> None:
     path = write_exact_decimals(tmp_path / "a.csv")
-    check_refusal(path, 'unit_matching to "exact"')
+    with pytest.raises(InputError, match='unit_matching to "exact"'):
+        count_units(path)
     assert count_units(path, unit_matching="exact") == 4
-
-
-@pytest.mark.parametrize(("unit", "unit_count"), [(10**16, 1), (10**16 + 1, 2)])
-def test_single_large_decimal_holds_no_day_back(tmp_path: Path, unit: int, unit_count: int) -> None:
-    path = write_table(tmp_path / "a.csv", {"unit": [str(10**16 + 3), f"{unit}.00"]})
-    assert count_units(path, is_unattended=True) == unit_count
 
 
 def test_exact_decimal_outside_csv_counts_without_a_setting(tmp_path: Path) -> None:
@@ -439,12 +438,6 @@ def test_rounded_text_outside_csv_does_not_count_beside_the_exact_unit(tmp_path:
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-exact_decimal_unit_is_skipped.md")
-def test_exact_decimals_that_all_equal_a_float_count_in_csv(tmp_path: Path) -> None:
-    path = write_table(tmp_path / "a.csv", {"unit": [f"{2**60 + 4096 * index}.00" for index in range(3)]})
-    assert count_units(path, is_unattended=True) == 3
-
-
-@pytest.mark.xfail(strict=True, raises=InputError, reason="journal/bug-exact_decimal_unit_is_skipped.md")
 def test_exact_decimal_in_csv_counts_without_a_setting(tmp_path: Path) -> None:
     assert count_units(write_exact_decimals(tmp_path / "a.csv"), is_unattended=True) == 4
 

@@ -21,7 +21,7 @@ typedef struct {
     KeyTable call_results; /* From a label to the Span, in `result_texts`, that `normalize_text` gave. */
     Arena result_texts;
     bool is_ascii, has_upper_case, has_backslash; /* Of the CLASSIFIED_ROW_COUNT rows around the current one. */
-    bool has_failed, has_exact_decimal;
+    bool has_failed;
     ByteVector blob, normalized, spelling, key; /* Capacity for the current row. */
     TextColumn keys;                            /* Empty for as long as each key equals its label. */
     uint8_t *statuses;
@@ -121,11 +121,7 @@ static UnitFault read_text(UnitReader *reader, Span label, Span *spelling, Span 
     if (!is_ascii) *spelling = label = make_span(skip_byte_order_marks(label.start, end), end);
     Span normalized = *key = normalize_label(reader, label, is_ascii);
     if (is_ascii && !may_be_special(normalized)) return UNIT_USABLE;
-    if (!reader->is_exact) {
-        ZeroFraction fraction = classify_zero_fraction(normalized, !reader->has_typed_nulls);
-        if (fraction == ZERO_FRACTION_AMBIGUOUS) return UNIT_ROUNDED;
-        if (fraction == ZERO_FRACTION_EXACT) reader->has_exact_decimal = true;
-    }
+    if (!reader->is_exact && may_be_rounded_integer(normalized, !reader->has_typed_nulls)) return UNIT_ROUNDED;
     char *output = reserve_output(reader, &reader->key, normalized);
     if (output == NULL || !canonicalize_text(key, true, output)) return UNIT_ROUNDED;
     if (!is_equal(label, *key) && (output = reserve_output(reader, &reader->spelling, label)) != NULL)
@@ -229,9 +225,9 @@ static PyObject *build_units(UnitReader *reader) {
         reader->has_failed = !key_table_initialize(&reader->call_results, sizeof(Span));
         read_rows(reader);
         if (!reader->has_failed) {
-            result = Py_BuildValue("NOOO(nnnnn)nN", export_keys(&reader->keys), statuses, key_hashes,
+            result = Py_BuildValue("NOOO(nnnnn)n", export_keys(&reader->keys), statuses, key_hashes,
                                    spelling_hashes, counts[0], counts[1], counts[2], counts[3], counts[4],
-                                   (Py_ssize_t)reader->call_count, PyBool_FromLong(reader->has_exact_decimal));
+                                   (Py_ssize_t)reader->call_count);
         } else if (!PyErr_Occurred()) {
             PyErr_NoMemory();
         }

@@ -192,23 +192,23 @@ bool canonicalize_text(Span *text, bool is_normalized, char *output) {
            expand_exponent(text, digit, letter, is_normalized, output);
 }
 
-ZeroFraction classify_zero_fraction(Span text, bool is_delimited) {
-    if (text.size_bytes <= DBL_DECIMAL_DIG) return ZERO_FRACTION_NONE;
+bool may_be_rounded_integer(Span text, bool is_delimited) {
+    if (text.size_bytes <= DBL_DECIMAL_DIG) return false;
     const char *end = text.start + text.size_bytes, *digit = text.start + (*text.start == '-');
     const char *point = skip_digits(digit, end), *zeros = end;
-    if (end - point < 2 || (*point != '.' && *point != ',') || *digit == '0') return ZERO_FRACTION_NONE;
-    if (end - point > 2 && !is_delimited) return ZERO_FRACTION_NONE;
+    if (end - point < 2 || (*point != '.' && *point != ',') || *digit == '0') return false;
+    if (end - point > 2 && !is_delimited) return false;
     while (zeros[-1] == '0') zeros--;
     size_t digit_count = (size_t)(point - digit);
     char digits[DBL_MAX_10_EXP + 2] = {0}, float_digits[sizeof digits];
-    if (zeros != point + 1 || digit_count >= sizeof digits) return ZERO_FRACTION_NONE;
+    if (zeros != point + 1 || digit_count >= sizeof digits) return false;
     double value = strtod(memcpy(digits, digit, digit_count), NULL);
-    if (value < (double)FLOAT64_INTEGER_LIMIT) return ZERO_FRACTION_NONE;
+    if (value < (double)FLOAT64_INTEGER_LIMIT) return false;
     /* A writer of the shortest digits pads them with zeros, as in 1234567890123456800.0. */
     if (end - point == 2 && digit_count - strspn(digits + DBL_DECIMAL_DIG, "0") == DBL_DECIMAL_DIG && point[-1] == '0')
-        return ZERO_FRACTION_AMBIGUOUS;
+        return true;
     snprintf(float_digits, sizeof float_digits, "%.0f", value);
-    return strcmp(digits, float_digits) == 0 ? ZERO_FRACTION_AMBIGUOUS : ZERO_FRACTION_EXACT;
+    return strcmp(digits, float_digits) == 0;
 }
 
 UnitFault find_marker(Span label, Span normalized) {

@@ -48,16 +48,10 @@ static inline bool may_be_special(Span text) {
  * A timestamp or a time follows time_text.h. Return false for a number that may have been rounded. */
 bool canonicalize_text(Span *text, bool is_normalized, char *output);
 
-typedef enum {
-    ZERO_FRACTION_NONE,      /* No float from 2^53 is written in this form. */
-    ZERO_FRACTION_AMBIGUOUS, /* Both such a float and an exact decimal can have this text. */
-    ZERO_FRACTION_EXACT,     /* The same form, with digits that no float has. */
-} ZeroFraction;
-
-/* Compare `text` with what a float from 2^53 gives without an exponent.
+/* Return whether `text` is what a float from 2^53 gives without an exponent. An exact decimal can have that text too.
  *
  * Only writers of delimited text have a float format such as %.2f, so elsewhere several zeros show a decimal. */
-ZeroFraction classify_zero_fraction(Span text, bool is_delimited);
+bool may_be_rounded_integer(Span text, bool is_delimited);
 
 /* Return whether `text` is quoted as Python's `repr` quotes bytes. */
 static inline bool is_bytes_literal(Span text) {

@@ -70,8 +70,7 @@ class Accumulator:
 
     def add_batch(self, batch: EncodedBatch) -> None:
         """Add `batch`, or queue it. A queued batch that fails makes a later call raise."""
-        units = batch.units
-        arguments = (units.keys, units.key_hashes, units.spelling_hashes, batch.labels, batch.numbers)
+        arguments = (*batch.units, batch.labels, batch.numbers)
         with _explain_memory_error():
             if not self._executors:
                 self._shards[0].kernel.add_batch(*arguments)

@@ -41,7 +41,6 @@ class Units(NamedTuple):
     keys: Rows
     key_hashes: bytes
     spelling_hashes: bytes
-    has_exact_decimal: bool = False  # A label has the form of a rounded float, but digits that no float has.
 
     def list_key_hashes(self) -> Iterator[int]:
         """Yield the key hash of each row that has a usable unit."""
@@ -53,7 +52,7 @@ def encode_units(array: pa.Array, layout: Layout, anomalies: list[Anomaly], has_
     """Return each row's unit. An unusable label becomes null, and is added to `anomalies`."""
     labels = view_texts(convert_to_unit_text(array, layout.unit_column))
     is_exact = layout.options.unit_matching == "exact"
-    texts, statuses, key_hashes, spelling_hashes, fault_counts, call_count, has_exact_decimal = read_units(
+    texts, statuses, key_hashes, spelling_hashes, fault_counts, call_count = read_units(
         labels, is_exact, has_typed_nulls, _FOLD_CACHE.table, normalize_label
     )
     _FOLD_CACHE.add_calls(call_count)
@@ -62,35 +61,40 @@ def encode_units(array: pa.Array, layout: Layout, anomalies: list[Anomaly], has_
             anomalies.append(Anomaly(cause, f"column {layout.unit_column!r}", count))
     keys = labels if texts is None else view_texts(build_text_array(*texts))
     keys = keys._replace(statuses=statuses if any(fault_counts) else labels.statuses)
-    spelling_hashes = spelling_hashes if layout.options.unit_matching is None else key_hashes
-    return Units(keys, key_hashes, spelling_hashes, has_exact_decimal)
+    return Units(keys, key_hashes, spelling_hashes if layout.options.unit_matching is None else key_hashes)
 
 
-def has_varying_units(
+def skip_varying_units(
     units: Units,
     unit_type: pa.DataType,
     text_formats: Collection[str],
     has_semicolon_file: Callable[[], bool],
     layout: Layout,
-) -> bool:
-    """Return whether typed `units` may have other labels in the day's text files, and so count twice.
+) -> tuple[Units, list[Anomaly]]:
+    """Skip the typed units that may have other labels in the day's text files, and so count twice.
 
     `text_formats` are those of the day's files, and are not empty. The float32 0.7 may be `0.6999999881`
     there, and the decimal 7.000 may be `7,000`.
     """
-    data_type, keys = get_value_type(unit_type), units.keys
-    used_keys = (
-        bytes(keys.elements[keys.get_offset(row) : keys.get_offset(row + 1)])
-        for row, status in enumerate(keys.statuses or bytes(keys.row_count))
-        if status == RowStatus.USED
-    )
+    data_type, cause = get_value_type(unit_type), Cause.MIXED_FORMAT_UNIT
     if data_type in (pa.float16(), pa.float32()):
-        return any(b"." in key for key in used_keys)
-    if pa.types.is_decimal(data_type):
+        is_varying, cause = True, Cause.ROUNDED_UNIT
+    elif pa.types.is_decimal(data_type):
         is_varying = data_type.scale == 3 and layout.options.decimal_mark is None and has_semicolon_file()
     else:
         is_varying = _has_varying_text(data_type) or (pa.types.is_nested(data_type) and "csv" in text_formats)
-    return is_varying and next(used_keys, None) is not None
+    if not is_varying:
+        return units, []
+    keys, skipped_count = units.keys, 0
+    statuses = bytearray(keys.statuses or keys.row_count)
+    for row, status in enumerate(statuses):
+        key = bytes(keys.elements[keys.get_offset(row) : keys.get_offset(row + 1)])
+        is_integral_float = cause == Cause.ROUNDED_UNIT and key.removeprefix(b"-").isdigit()
+        if status == RowStatus.USED and not is_integral_float:
+            statuses[row] = RowStatus.NULL_VALUE
+            skipped_count += 1
+    anomaly = Anomaly(cause, f"column {layout.unit_column!r}", skipped_count)
+    return units._replace(keys=keys._replace(statuses=bytes(statuses))), [anomaly] if skipped_count else []
 
 
 def _has_varying_text(data_type: pa.DataType, is_member: bool = False) -> bool:
