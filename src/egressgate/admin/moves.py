@@ -190,8 +190,11 @@ def _refuse_repeated_move(organisation: Organisation, node: NodeLayout, tls: Tls
     line_sets = [set(read_destroyed_codes(path)) for path in _list_peer_key_files(organisation, node)]
     if node.role == "witness" or not line_sets:
         return
-    codes = {line.partition("@")[0] for line in set.intersection(*line_sets)}  # No peer lists its own copies.
-    if codes and compute_retirement_code(tls) not in codes:  # A restore can bring back a fenced key.
+    own_lines = read_destroyed_codes(organisation.get_tls_config(node.directory_name).key_file)
+    lines = set.intersection(*line_sets).difference(own_lines)  # No replica lists its own copies.
+    # A restore can bring back the address and the key of a fenced copy.
+    is_moved = any(line.partition("@")[2] != node.address.format_socket(1) for line in lines)
+    if is_moved and compute_retirement_code(tls) not in {line.partition("@")[0] for line in lines}:
         raise RefusedError(
             f"{node.name} was already moved with --disk-destroyed, and has the address "
             f"{node.address.format_socket(0)}; copy its directory there, and node.toml and "

@@ -259,6 +259,24 @@ def test_move_that_keeps_the_address_can_be_repeated_after_a_restore(tmp_path: P
     assert (directory / "tls/key.pem").read_bytes() != (backup_directory / "gate-1/tls/key.pem").read_bytes()
 
 
+def test_move_of_a_peer_without_a_directory_is_not_taken_for_a_repeat(tmp_path: Path) -> None:
+    _, config_file = provision_directories(tmp_path, None)
+    shutil.rmtree(moves.move_node(config_file, "gate-2", allocate_addresses(25)[0], None).directory)
+    moves.move_node(config_file, "gate-1", load_site_record(config_file.parent).layout.replicas[1], None)
+    assert len(read_destroyed_codes(config_file.parent / "gate-0/tls/key.pem")) == 2
+
+
+def test_move_after_an_undone_move_and_a_replacement_is_no_repeat(tmp_path: Path) -> None:
+    _, config_file = provision_directories(tmp_path, None)
+    backup_directory = shutil.copytree(config_file.parent, tmp_path / "backup")
+    moves.move_node(config_file, "gate-1", allocate_addresses(25)[0], None)
+    shutil.copytree(backup_directory, config_file.parent, dirs_exist_ok=True)
+    organisation = RosterEditor(config_file).organisation
+    write_replacement(organisation, node := organisation.layout.list_replicas()[1], 1, 0)
+    moves.move_node(config_file, "gate-1", node.address, None)
+    assert len(read_destroyed_codes(config_file.parent / "gate-0/tls/key.pem")) == 2
+
+
 def test_replacement_still_refuses_the_destroyed_copy_of_a_peer(tmp_path: Path) -> None:
     _, config_file = provision_directories(tmp_path, None)
     moves.move_node(config_file, "gate-1", allocate_addresses(25)[0], None)
