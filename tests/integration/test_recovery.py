@@ -1,11 +1,12 @@
 """`egressgate gate recover`, after every replica of a gate lost data."""
 
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from egressgate.admin.roster_changes import RosterEditor
-from egressgate.errors import RefusedError
+from egressgate.errors import RefusedError, UnavailableError
 from egressgate.owner.client import Owner
 from tests.support.cluster import TODAY, run_cli, wait_until
 
@@ -59,6 +60,22 @@ def test_site_with_a_successor_exports_its_final_evidence(cluster, tmp_path, is_
     assert cluster.run_as("owner", "gate", "recover")["successor"] is not None
     cluster.run_as("owner", "site", "close", "--confirm", "site-0000", "--export", tmp_path / "bundle")
     assert (tmp_path / "bundle").exists()
+
+
+def test_waiting_command_releases_the_lock_once_the_gate_halts(cluster):
+    owner = Owner(cluster.get_config("owner"), timeout_seconds=150)
+    owner.pause_releases()
+    wait_for_mirror(cluster)
+    command_count = len(owner.archive.list_commands(0))
+    cluster.kill_nodes(*(witnesses := [f"witness-{index}" for index in range(4)]))
+    with ThreadPoolExecutor() as executor:
+        resume = executor.submit(owner.resume_releases)
+        wait_until(lambda: len(owner.archive.list_commands(0)) > command_count)
+        cluster.erase_disks(*(members := cluster.list_members(GATE)))
+        cluster.start_nodes([*witnesses, *members])
+        assert cluster.run_as("owner", "gate", "recover")["successor"] is None
+        assert isinstance(resume.exception(), UnavailableError)
+    assert owner.get_policy().is_paused
 
 
 def test_healthy_gate_is_unchanged(cluster):

@@ -69,6 +69,7 @@ from egressgate.transport.config import load_config, load_signing_key
 from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, DEFAULT_TIMEOUT_SECONDS
 
 _ROSTER_GROWTH_BYTES = 512  # A successor's roster adds a checkpoint, and a later key may have a longer name.
+_KEY_CHANGES = "revoke-certificate", "rotate-key"
 
 KeyKind = Literal["replica", "log", "auditor", "owner"]
 # Writes the new keys and returns the next roster, given the chain and the last witnessed checkpoint if known.
@@ -342,7 +343,9 @@ class RosterEditor:
             return RosterResult(roster=pending.roster, index=index, is_resumed=is_resumed)
 
         with self.organisation.hold_lock(self._timeout_seconds):
-            return self._client.run_operation(run_change)
+            # A recovery may need any other change.
+            aborts_on_halt = description.startswith(_KEY_CHANGES) and not self._is_model_log
+            return self._client.run_operation(run_change, aborts_on_halt=aborts_on_halt)
 
     async def _commit_roster(self, session: LogSession, chain: RosterChain, pending: _PendingChange) -> int:
         roster = pending.roster
@@ -357,7 +360,7 @@ class RosterEditor:
                 await require_long_chain_support(self._config_file, chain, roster)
             (note,) = session.signer.sign_statements([roster], chain.rosters[: roster.epoch][-1].owner_key)
         # Only these are safe to make twice. A second replacement could revoke a healthy replica.
-        if pending.description.startswith(("revoke-certificate", "rotate-key")):
+        if pending.description.startswith(_KEY_CHANGES):
             if not self._marker_file.exists():
                 write_file(self._marker_file, b"")
             pending = replace(pending, marker_ctime_ns=self._read_marker_ctime_ns())
@@ -424,8 +427,9 @@ class RosterEditor:
         """Put the auditor's new key in use, and delete each key file that the chain has retired."""
         organisation = self.organisation
         for key_file in organisation.log_directory.glob("auditor-*.key"):
-            if load_signing_key(key_file).verifier.encode() in chain.roster.auditor_keys:
+            if (key := load_signing_key(key_file).verifier.encode()) in chain.roster.auditor_keys:
                 write_file(organisation.directory / AUDITOR_KEY_PATH, key_file.read_bytes(), is_secret=True)
+            if any(key in roster.auditor_keys for roster in chain.rosters):
                 key_file.unlink()
         retired_keys = set().union(*map(_list_public_keys, chain.rosters)) - _list_public_keys(chain.roster)
         # A cancelled or interrupted rotation has lost its epoch, and its key must reach no further replica.

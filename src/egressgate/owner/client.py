@@ -10,7 +10,8 @@ from typing import Self, TypeVar
 
 import msgspec
 
-from egressgate.api.log import Acknowledgement
+from egressgate.api.gate import GET_POLICY
+from egressgate.api.log import Acknowledgement, Empty
 from egressgate.api.policy_version import PolicyVersionClient
 from egressgate.api.replica_serials import refuse_replaced_replicas
 from egressgate.api.stop import StopReply
@@ -46,7 +47,7 @@ from egressgate.transport.config import TlsConfig, load_config
 from egressgate.transport.group_client import GroupClient
 from egressgate.transport.http_client import create_internal_client
 from egressgate.transport.site_config import read_time_seconds
-from egressgate.transport.timing import DEFAULT_TIMEOUT_SECONDS
+from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, DEFAULT_TIMEOUT_SECONDS
 
 Result = TypeVar("Result")
 
@@ -72,7 +73,11 @@ class LogClient:
         return self
 
     def run_operation(
-        self, operation: Callable[[LogSession], Awaitable[Result]], *, is_exclusive: bool = True
+        self,
+        operation: Callable[[LogSession], Awaitable[Result]],
+        *,
+        is_exclusive: bool = True,
+        aborts_on_halt: bool = False,
     ) -> Result:
         end_time = min(self._deadline, time.monotonic() + self._timeout_seconds)  # It covers the lock too.
 
@@ -82,7 +87,10 @@ class LogClient:
                 http = refuse_replaced_replicas(connections, self.archive.find_chain)
                 deadline = asyncio.get_running_loop().time() + end_time - time.monotonic()
                 group = GroupClient(PolicyVersionClient(http), self._urls)
-                return await operation(LogSession(group, self._signer, self.archive, deadline))
+                result = operation(LogSession(group, self._signer, self.archive, deadline))
+                return await (
+                    _abort_on_halt(result, GroupClient(http, self._urls)) if aborts_on_halt else result
+                )
 
         lock = hold_lock(self.archive.directory / "lock", max(0.0, end_time - time.monotonic()))
         with lock if is_exclusive else contextlib.nullcontext():
@@ -123,11 +131,13 @@ class Owner(LogClient):
     def change_limits(self, build_change: BuildChange) -> tuple[Acknowledgement, Policy]:
         """Log the change that `build_change` derives from the current policy. Return the new one too."""
         time_seconds = int(read_time_seconds(self.config.clock_file))
-        return self.run_operation(lambda session: submit_limits(session, build_change, time_seconds))
+        return self.run_operation(
+            lambda session: submit_limits(session, build_change, time_seconds), aborts_on_halt=True
+        )
 
     def activate_format(self) -> Acknowledgement | None:
         """Activate the newest log format. Returns None if it was active."""
-        return self.run_operation(lambda session: submit_activation(session))
+        return self.run_operation(lambda session: submit_activation(session), aborts_on_halt=True)
 
     def approve_plan(self, plan: Plan) -> Acknowledgement:
         return self.change_limits(lambda _: LimitChange(plan=plan))[0]
@@ -137,7 +147,7 @@ class Owner(LogClient):
         if (stop := self._stop_releases()) is not None:
             report_stop(stop)
         try:
-            return self.run_operation(lambda session: submit_pause(session, stop))
+            return self.run_operation(lambda session: submit_pause(session, stop), aborts_on_halt=True)
         except EgressGateError as error:
             if stop is not None and isinstance(error, UnavailableError):
                 return PauseResult(stop=stop, is_signed=False, delay_reason=str(error))
@@ -148,7 +158,7 @@ class Owner(LogClient):
     def resume_releases(self) -> Acknowledgement:
         """End the pause, unless releases are stopped again after this call has begun."""
         stop_id = self.archive.read_stop_id()  # The wait for the lock or the gate may be long.
-        return self.run_operation(lambda session: submit_resume(session, stop_id))
+        return self.run_operation(lambda session: submit_resume(session, stop_id), aborts_on_halt=True)
 
     def withdraw_releases(self, selection: Withdraw) -> Acknowledgement:
         try:
@@ -170,7 +180,7 @@ class Owner(LogClient):
                 )
             return await submit_action(session, ledger, selection)
 
-        return self.run_operation(submit_withdrawal)
+        return self.run_operation(submit_withdrawal, aborts_on_halt=True)
 
     def close_site(self) -> Acknowledgement | None:
         """Refuse new releases permanently. Returns None if the site was already closed."""
@@ -181,7 +191,7 @@ class Owner(LogClient):
 
         with contextlib.suppress(RefusedError):  # The site is closed already.
             self._stop_releases()
-        return self.run_operation(submit_close)
+        return self.run_operation(submit_close, aborts_on_halt=True)
 
     def recover_gate(
         self, *, skips_former_shard: bool = False, skips_lost_witnesses: bool = False
@@ -204,3 +214,25 @@ class Owner(LogClient):
         self.archive.renew_stop_id()
         # Another command may hold the lock for its whole timeout, waiting for the witnesses.
         return self.run_operation(submit_stop, is_exclusive=False)
+
+
+async def _abort_on_halt(result: Awaitable[Result], client: GroupClient) -> Result:
+    """Await `result` until the gate halts. It then needs `gate recover`, which needs the caller's lock."""
+
+    async def wait_for_halt() -> str:
+        while True:
+            await asyncio.sleep(CALL_TIMEOUT_SECONDS)
+            with contextlib.suppress(EgressGateError):
+                if reason := (await client.call(GET_POLICY, Empty(), CALL_TIMEOUT_SECONDS)).halt_reason:
+                    return reason
+
+    task, halt_task = asyncio.ensure_future(result), asyncio.create_task(wait_for_halt())
+    try:
+        await asyncio.wait((task, halt_task), return_when=asyncio.FIRST_COMPLETED)
+        if task.done():
+            return task.result()
+        raise UnavailableError(f"the command's outcome is unknown, because {halt_task.result()}")
+    finally:
+        task.cancel()
+        halt_task.cancel()
+        await asyncio.wait((task, halt_task))
