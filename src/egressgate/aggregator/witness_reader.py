@@ -24,6 +24,7 @@ from egressgate.transport.call_history import CallHistory, Candidate
 from egressgate.transport.calls import Attempt, run_call
 from egressgate.transport.interfaces import HttpClient
 from egressgate.transport.rpc import call_endpoint
+from egressgate.transport.throttling import ServerBusyError
 from egressgate.transport.timing import STRAGGLER_SECONDS
 
 _MAX_REQUESTS_PER_WITNESS = 8
@@ -49,7 +50,10 @@ class WitnessVerdict(NamedTuple):
 
 
 class WitnessReader:
-    """Lasts for one operation, in which a witness that failed once is not asked again."""
+    """Lasts for one operation, in which a witness that failed once is not asked again.
+
+    A busy witness fails only once it has been busy for `timeout_seconds`.
+    """
 
     def __init__(
         self, http: HttpClient, urls: Collection[str], timeout_seconds: float, former_urls: Iterable[str] = ()
@@ -62,6 +66,7 @@ class WitnessReader:
             url: asyncio.Semaphore(_MAX_REQUESTS_PER_WITNESS) for url in (*urls, *former_urls)
         }
         self._failed_urls: set[str] = set()
+        self._busy_start_times: dict[str, float] = {}
 
     async def fetch_verdicts(self, sites: Sequence[MirroredSite]) -> list[WitnessVerdict]:
         """Return what the witnesses show of each site's log, under the quorum rule of its own roster."""
@@ -101,7 +106,9 @@ class WitnessReader:
             * (1 + len(sites)),  # An attempt has this many requests.
             straggler_seconds=STRAGGLER_SECONDS,
         )
-        self._failed_urls.update(answers.errors)
+        self._failed_urls.update(
+            url for url, error in answers.errors.items() if not isinstance(error, ServerBusyError)
+        )
         verdicts, current_urls = [], self._current_urls.intersection(urls)
         for site, positions in zip(sites, proven, strict=True):
             verdict = judge_replies(site, positions)
@@ -153,6 +160,13 @@ class WitnessReader:
             start_time = loop.time()
             try:
                 yield
+                self._busy_start_times.pop(url, None)
+            except ServerBusyError as error:
+                busy_seconds = loop.time() - self._busy_start_times.setdefault(url, start_time)
+                if busy_seconds + error.retry_after_seconds > self._timeout_seconds:
+                    self._failed_urls.add(url)
+                    raise UnavailableError(f"{url} is busy for over {self._timeout_seconds} s") from None
+                raise
             except UnavailableError:
                 # A repeat that connects ends the lost handshakes before it, long before their timeout.
                 if semaphore is self._semaphores[url] or loop.time() - start_time > self._timeout_seconds / 2:

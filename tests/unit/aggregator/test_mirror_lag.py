@@ -24,6 +24,10 @@ from egressgate.errors import UnavailableError
 from egressgate.ledger.commands import Withdraw
 from egressgate.ledger.roster import Witness
 from egressgate.tlog.keys import KeyType
+from egressgate.transport.error_body import OverloadedError, encode_error
+from egressgate.transport.interfaces import Request, Response
+from tests.simulation.path_faults import Fault, inject_faults
+from tests.simulation.runtime.loop import run_simulation
 from tests.support.site_log import START_DATE, SiteLogBuilder, derive_key
 from tests.unit.aggregator.vendor import SimulatedVendor, append_update, simulate_vendor, start_successor
 
@@ -242,3 +246,26 @@ async def test_unregistered_withdrawal_binds_if_only_own_witnesses_have_it(vendo
     await vendor.deliver_updates()
     site.append_command(Withdraw())  # The mirror is restored to before this entry.
     assert (await merge_releases(vendor.session, "week")).release_count == 2  # Those of the other site.
+
+
+@simulate_vendor(site_count=1)
+async def test_merge_asks_a_busy_witness_again(vendor: SimulatedVendor) -> None:
+    await vendor.deliver_updates()
+    inject_faults(vendor.world, vendor.witnesses, [Fault("busy", host.name) for host in vendor.witnesses[:2]])
+    preview, _ = await preview_merge(vendor.session, "first")
+    assert (preview.release_count, preview.deferred_sites) == (2, {})
+
+
+def test_witness_that_stays_busy_costs_one_timeout_for_all_batches() -> None:
+    class BusyClient:
+        async def send_request(self, base_url: str, request: Request, timeout_seconds: float) -> Response:
+            return encode_error(OverloadedError("the queue is full", 1))
+
+    async def run() -> None:
+        reader = WitnessReader(BusyClient(), ["https://witness-0", "https://witness-1"], 5)
+        site = MirroredSite(SiteLogBuilder().ledger.chain.enrolment, LogPosition(), None)
+        for _ in range(3):
+            assert await reader.fetch_verdicts([site]) == [WitnessVerdict(is_pending=True)]
+        assert 4 <= asyncio.get_running_loop().time() <= 5.5
+
+    run_simulation(run())
