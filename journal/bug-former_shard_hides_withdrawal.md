@@ -16,5 +16,6 @@ They hold what they would for a site that declined a move to a shard that was si
 
 **Test.** `test_site_is_deferred_while_its_proposed_shard_is_unreachable`, and `test_withdrawal_binds_after_a_move_that_the_operators_files_lack`, whose case `both` is expected to fail.
 
-**Cost.** An unchecked site with a proposal waits during any shard's outage, and until a retired shard is deleted from `operator.toml`. Every merge makes one more request
-for each 32 slots, one after another, which was not measured. Parsing 1,000 proposals took 0.05 s.
+**Cost.** An unchecked site with a proposal waits during any shard's outage, and until a retired shard is deleted from `operator.toml`. A merge makes one more request
+for each page of 32 slots that has an unchecked site, one after another, which was not measured. Reading every page in every merge failed
+`test_replaced_model_log_replica_gets_no_version`. Parsing 1,000 proposals took 0.05 s.

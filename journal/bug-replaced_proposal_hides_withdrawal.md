@@ -12,5 +12,6 @@ that the site had left it. That missed a return to that shard, and an outdated r
 
 **Test.** `test_withdrawal_binds_after_a_return_to_an_earlier_shard` and `test_site_with_a_replaced_proposal_waits_for_every_shard`.
 The latter used to require a merge while a shard that the site had left was down. It now requires a deferral, and the merge once `operator.toml` omits that shard.
+An independent tester (a model) agreed that it is as strict about withdrawals, and that the availability which it no longer requires is the fix's cost.
 
 **Cost.** That deferral.

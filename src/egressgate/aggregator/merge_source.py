@@ -17,7 +17,6 @@ from egressgate.aggregator.session import Session
 from egressgate.aggregator.version_attempt import VersionAttempt
 from egressgate.api.merge_state import RegisteredWithdrawal
 from egressgate.errors import InputError, RefusedError, UnavailableError, UpgradeNeededError
-from egressgate.ledger.roster import Enrolment
 from egressgate.lineage.manifest import compute_staleness
 from egressgate.lineage.preview import MergePin
 from egressgate.lineage.recipe import MERGE_ALGORITHM, SEPARATE_CLIP_ALGORITHM, Recipe
@@ -37,6 +36,7 @@ async def read_new_releases(
 ) -> MergeInput:
     """Read every mirror up to its head, and record in `attempt` the sites that are deferred or unchecked."""
     reads, plans = await read_releases(session, site_reads, store, attempt.history)
+    await _fail_unconfirmed_moves(session, attempt, reads)
     staleness = compute_staleness(attempt.history.manifests, attempt.version - 1, MERGE_ALGORITHM)
     expiring_versions = {version for version, count in staleness.items() if count == recipe.max_staleness}
     _apply_input_limit(reads.values(), excluded_sites, max_input_bytes, expiring_versions)
@@ -87,7 +87,6 @@ async def read_pinned_releases(
             list(read.releases.frontiers),
             roster_head=read.roster_head,
             withdrawal=read.withdrawal,
-            unconfirmed_move=read.unconfirmed_move,
             includes_earlier_entries=read.includes_earlier_entries,
         )
         for slot, read in reads.items()
@@ -95,6 +94,7 @@ async def read_pinned_releases(
     ]
     with open_release_store() as later_store:
         later_reads, _ = await read_releases(session, later, later_store, attempt.history)
+    await _fail_unconfirmed_moves(session, attempt, later_reads)
     _raise_first_error(later_reads.values())
     attempt.unchecked_sites.extend(
         read.enrolment.site for read in later_reads.values() if not read.witnessed.is_conclusive
@@ -121,7 +121,7 @@ def refuse_later_withdrawals(used: Definitions, later_reads: Mapping[int, SiteRe
 async def create_reads(session: Session, attempt: VersionAttempt, recipe: Recipe) -> list[SiteRead]:
     """Return a read from the cursor of each site that the registry lists, and defer any other."""
     enrolments, errors, unregistered_sites, shard_errors = await locate_sites(session, attempt.enrolments)
-    moves = await _find_unconfirmed_moves(session, attempt.enrolments, enrolments, shard_errors)
+    attempt.shard_errors.extend(str(shard_errors[shard]) for shard in sorted(shard_errors))
     for site in unregistered_sites:
         attempt.deferred_sites[site] = f"the registry has no enrolment for its mirrored log; {REBUILD_ADVICE}"
     positions = await session.model_log_client.fetch_withdrawal_positions()
@@ -134,41 +134,39 @@ async def create_reads(session: Session, attempt: VersionAttempt, recipe: Recipe
             withdrawal=positions.get(cursor.origin, RegisteredWithdrawal()),
             includes_earlier_entries=recipe.algorithm >= SEPARATE_CLIP_ALGORITHM,
             error=errors.get(cursor.slot),
-            unconfirmed_move=moves.get(cursor.slot),
         )
         for cursor in attempt.cursors
         if (enrolment := enrolments.get(cursor.slot)) is not None
     ]
 
 
-async def _find_unconfirmed_moves(
-    session: Session,
-    registry: Mapping[int, Enrolment],
-    enrolments: Mapping[int, Enrolment],
-    shard_errors: Mapping[str, UnavailableError],
-) -> dict[int, str]:
-    """Return, by slot, why a shard to which the site may have moved has not answered.
+async def _fail_unconfirmed_moves(
+    session: Session, attempt: VersionAttempt, reads: Mapping[int, SiteRead]
+) -> None:
+    """Fail the read of each unchecked site that may have moved to a shard that has not answered.
 
     A site's former shard may lack its move, while the next one has acknowledged a withdrawal. A proposal can
     have replaced an accepted one, so a site that has any may be on any shard.
     """
     if session.config is None:
-        return {}
+        return
+    unchecked = {
+        slot: read for slot, read in reads.items() if read.releases and not read.witnessed.is_conclusive
+    }
     configured_shards, records = {each.shard for each in session.config.shards}, {}
     with contextlib.suppress(UpgradeNeededError):  # A model log of 0.2.0 has no proposals.
         # Without `config` the archive is not read, so a damaged one does not stop an ordinary merge.
-        reader = session if shard_errors else dataclasses.replace(session, config=None)
-        records = await fetch_service_proposals(reader, enrolments)
-    if shard_errors:
-        reason = str(shard_errors[min(shard_errors)])
-        return {slot: reason for slot in enrolments if slot in records or registry[slot] != enrolments[slot]}
-    return {
-        slot: f"operator.toml does not list {shard}"
-        for slot, enrolment in enrolments.items()
-        if slot in records
-        and (shard := records[slot].parse_proposal().parse_mirror().shard) not in configured_shards
-        and shard != (enrolment.mirror and enrolment.mirror.shard)
-    }
+        reader = session if attempt.shard_errors else dataclasses.replace(session, config=None)
+        records = await fetch_service_proposals(reader, unchecked)
+    for slot, read in unchecked.items():
+        reasons, mirror = list(attempt.shard_errors), read.enrolment.mirror
+        if slot in records:
+            shard = records[slot].parse_proposal().parse_mirror().shard
+            if shard not in configured_shards and shard != (mirror and mirror.shard):
+                reasons.append(f"operator.toml does not list {shard}")
+        if reasons and (slot in records or attempt.enrolments[slot] != read.enrolment):
+            read.releases = None
+            read.error = UnavailableError(f"{read.enrolment.site} may have moved, and {reasons[0]}")
 
 
 def _apply_input_limit(

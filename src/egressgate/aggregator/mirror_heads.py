@@ -38,7 +38,6 @@ class SiteRead:
     mirrored: LogPosition = field(default_factory=LogPosition)
     roster: Roster | None = None  # The mirror's newest.
     unavailable_reason: str | None = None  # From the shard.
-    unconfirmed_move: str | None = None  # The error of an unreachable shard to which the site may have moved.
     witnessed: WitnessVerdict = field(default_factory=WitnessVerdict)
 
     @property
@@ -131,15 +130,9 @@ class HeadReader:
                 read.unavailable_reason = repeat.unavailable_reason
 
     def fail_unconfirmed_reads(self, reads: Sequence[SiteRead]) -> None:
-        """After `fetch_heads`, fail each read of which a silent witness or shard may know more."""
+        """After `fetch_heads`, fail each read of which a silent witness may know more."""
         for read in reads:
-            if read.error is not None or read.witnessed.is_conclusive:
-                continue
-            if read.unconfirmed_move is not None:
-                read.error = UnavailableError(
-                    f"{read.enrolment.site} may have moved, and {read.unconfirmed_move}"
-                )
-            elif read.witnessed.is_pending:
+            if read.error is None and read.witnessed.is_pending:
                 read.error = UnavailableError(
                     f"the mirror of {read.enrolment.site} may be behind: too few of its witnesses have "
                     "replied; check them, the operator's firewall and [outbound] in operator.toml"

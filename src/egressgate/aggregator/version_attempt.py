@@ -34,6 +34,7 @@ class VersionAttempt:
     salt_seed: bytes
     deferred_sites: dict[str, str] = field(default_factory=dict)
     unchecked_sites: list[str] = field(default_factory=list)
+    shard_errors: list[str] = field(default_factory=list)  # Of the shards that did not list their sites.
 
     @property
     def version(self) -> int:

@@ -21,6 +21,7 @@ from egressgate.aggregator.statistics_export import export_statistics
 from egressgate.aggregator.versions import merge_preview, merge_releases, preview_merge
 from egressgate.aggregator.witness_reader import WitnessReader
 from egressgate.api.merge_state import STORE_MERGE_REPORT
+from egressgate.api.proposals import READ_PROPOSAL_PAGE
 from egressgate.api.vendor import READ_INVENTORY, READ_RANGES, READ_SITE_LOGS
 from egressgate.errors import ConflictError, InputError, NotFoundError, UnavailableError
 from egressgate.ledger.commands import Withdraw
@@ -133,7 +134,8 @@ async def test_site_is_deferred_while_its_proposed_shard_is_unreachable(vendor: 
 async def test_witnesses_show_whether_a_site_moved_to_an_unreachable_shard(vendor: SimulatedVendor) -> None:
     await vendor.deliver_updates()
     await propose_shard(vendor, 1)
-    assert (await merge_releases(stop_second_shard(vendor), "first")).release_count == 2
+    session = fail_requests(stop_second_shard(vendor), READ_PROPOSAL_PAGE.path, UnavailableError)
+    assert (await merge_releases(session, "first")).release_count == 2
     await vendor.start_hosts(vendor.shards[1])
     await vendor.deliver_updates(age_days=1)
     await move_site(vendor, 1)
