@@ -1,6 +1,8 @@
 """A node that is moved as destroyed, although its old machine returns."""
 
+import asyncio
 import contextlib
+import random
 import shutil
 import subprocess
 import sys
@@ -11,7 +13,16 @@ import pytest
 from msgspec.structs import replace
 
 from egressgate.admin.moves import move_node
+from egressgate.admin.retirement import NodeFilesConfig
+from egressgate.aggregator.config import OperatorConfig
+from egressgate.api.witness import EXCHANGE_FENCING_TOKENS, REPORT_LOG, FencingTokens, LogQuery
+from egressgate.errors import UnavailableError
 from egressgate.provision.layout import Address
+from egressgate.transport.config import load_config, load_signing_key
+from egressgate.transport.http_client import create_outbound_client
+from egressgate.transport.retirement_code import compute_retirement_code, read_destroyed_codes
+from egressgate.transport.rpc import call_endpoint
+from egressgate.transport.signed import Credentials
 from tests.support.cluster import run_cli, wait_until
 from tests.support.machines import MachineCluster, allocate_addresses, provision_machines
 
@@ -50,15 +61,44 @@ def test_old_copy_of_a_witness_stops_and_stays_stopped(cluster: MachineCluster) 
 
 
 @contextlib.contextmanager
-def run_old_copy(command: str, config_file: Path) -> Iterator[Path]:
+def run_old_copy(command: str, config_file: Path, setup_code: str = "") -> Iterator[Path]:
     """Yield its log file."""
-    arguments = [sys.executable, "-m", "egressgate", command, "serve", "--config", config_file]
+    program = f"{setup_code}\nimport egressgate.__main__"
+    arguments = [sys.executable, "-c", program, command, "serve", "--config", config_file]
     log_file = config_file.with_name("log")
     with log_file.open("w") as log, subprocess.Popen(arguments, stderr=log) as process:
         try:
             yield log_file
         finally:
             process.kill()
+
+
+def test_old_copy_of_a_witness_stops_at_its_catch_up(cluster: MachineCluster) -> None:
+    names = ["witness-0", "witness-1", "witness-2"]
+    old_url, *peer_urls = (cluster.get_node(name).url for name in names)
+    old_file = move_as_destroyed(cluster, "witness-0")
+    key = load_signing_key(old_file.parent / "keys/witness.key")
+    credentials = Credentials(key, key.verifier.name, key.verifier, random.Random(0))
+
+    async def request_report() -> None:
+        outbound, message = (
+            load_config(cluster.operator_config, OperatorConfig).outbound,
+            FencingTokens(tokens=[]),
+        )
+        async with create_outbound_client(outbound) as http, asyncio.timeout(120):
+            for url in peer_urls:
+                while not (await call_endpoint(http, url, EXCHANGE_FENCING_TOKENS, message, 30)).tokens:  # noqa: ASYNC110
+                    await asyncio.sleep(0.05)
+            with pytest.raises(UnavailableError):
+                await call_endpoint(http, old_url, REPORT_LOG, LogQuery(origin="log"), 30, credentials)
+
+    # The peers are down during its only periodic exchange.
+    setup_code = "from egressgate.witness import fencing; fencing.MIN_DELAY_SECONDS = 3600"
+    with run_old_copy("witness", old_file, setup_code) as log_file:
+        wait_until(lambda: "listening on" in log_file.read_text())
+        cluster.start_nodes(names)
+        asyncio.run(request_report())
+        wait_until(lambda: "--disk-destroyed" in log_file.read_text())
 
 
 def test_peer_links_only_with_the_new_copy_of_a_replica(cluster: MachineCluster) -> None:
@@ -116,3 +156,17 @@ def test_old_copy_of_a_witness_that_reaches_no_peer_does_not_start(cluster: Mach
     with run_old_copy("witness", old_file) as log_file:
         wait_until(lambda: any(text in log_file.read_text() for text in ("listening on", "--disk-destroyed")))
         assert "listening on" not in log_file.read_text()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-restored_move_fences_wrong_copy.md"
+)
+def test_move_fences_a_copy_that_a_restored_directory_never_held(cluster: MachineCluster) -> None:
+    directory, (second_address, third_address) = cluster.operator_config.parent, allocate_addresses(15, 16)
+    tls = load_config(directory / "witness-0/node.toml", NodeFilesConfig).tls
+    backup_directory = shutil.copytree(directory, cluster.directory / "backup")
+    move_node(cluster.operator_config, "witness-0", second_address, compute_retirement_code(tls))
+    second_code = compute_retirement_code(tls)
+    shutil.copytree(backup_directory, directory, dirs_exist_ok=True)
+    move_node(cluster.operator_config, "witness-0", third_address, None)
+    assert second_code in read_destroyed_codes(directory / "witness-0/keys/witness.key")

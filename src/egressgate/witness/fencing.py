@@ -6,16 +6,20 @@ peers the tokens of the destroyed ones. A witness that receives its own token st
 
 import asyncio
 import contextlib
+import dataclasses
 import hashlib
+from http import HTTPStatus
+
+from msgspec.structs import replace
 
 from egressgate.api.witness import EXCHANGE_FENCING_TOKENS, MAX_FENCING_TOKEN_COUNT, FencingTokens
 from egressgate.errors import EgressGateError, InputError
 from egressgate.node.environment import Environment
 from egressgate.storage.files import write_file
 from egressgate.tlog.keys import SigningKey
-from egressgate.transport.interfaces import Request
+from egressgate.transport.interfaces import Request, Response
 from egressgate.transport.retirement_code import compute_retirement_code, read_destroyed_codes
-from egressgate.transport.rpc import call_endpoint
+from egressgate.transport.rpc import Call
 from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
 from egressgate.witness.config import WitnessConfig
 from egressgate.witness.service import WitnessService
@@ -29,7 +33,7 @@ MAX_SITE_DELAY_SECONDS = 3600.0  # For a site's own witness without tokens. Ever
 class FencedWitnessService(WitnessService):
     def __init__(self, config: WitnessConfig, key: SigningKey, environment: Environment) -> None:
         """Raises `InputError` if this copy has been fenced."""
-        super().__init__(config, key, environment)
+        super().__init__(config, key, dataclasses.replace(environment, http=self))
         self._router.add_endpoint(EXCHANGE_FENCING_TOKENS, self._handle_exchange, None)
         own_code, codes = compute_retirement_code(config.tls), read_destroyed_codes(config.key_file)
         self._config = config
@@ -40,10 +44,17 @@ class FencedWitnessService(WitnessService):
         self._own_token = None if own_code in codes else _compute_token(key, own_code)
         self._destroyed_tokens = [_compute_token(key, code) for code in codes[-MAX_FENCING_TOKEN_COUNT:]]
         self._peer_tokens: list[bytes] = []  # Not durable, because the peers repeat them.
+        self._call = Call(EXCHANGE_FENCING_TOKENS, FencingTokens(tokens=self._destroyed_tokens), None)
+        self._unchecked_urls = set(config.peer_urls)  # They have answered no exchange since the start.
+        self._fenced = asyncio.Event()
         self._check_marker()
 
     async def run(self) -> None:
-        coroutines = (super().run(), *map(self._exchange_tokens, self._config.peer_urls))
+        coroutines = (
+            super().run(),
+            self._wait_until_fenced(),
+            *map(self._repeat_exchanges, self._config.peer_urls),
+        )
         tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
         try:
             await asyncio.gather(*tasks)
@@ -57,20 +68,35 @@ class FencedWitnessService(WitnessService):
         self._peer_tokens = list(tokens)[:MAX_FENCING_TOKEN_COUNT]
         return FencingTokens(tokens=self._peer_tokens)
 
-    async def _exchange_tokens(self, peer_url: str) -> None:
-        """Run until the peer has this copy's token, and then raise `InputError`."""
-        message, delay_seconds = FencingTokens(tokens=self._destroyed_tokens), MIN_DELAY_SECONDS
-        is_frequent = message.tokens or self._config.vendor_keys
+    async def send_request(self, base_url: str, request: Request, timeout_seconds: float) -> Response:
+        """Send a request of a catch-up. A rebooted copy signs nothing before that, so it is fenced first."""
+        if base_url in self._unchecked_urls:
+            exchange = replace(request, path=self._call.request.path, body=self._call.request.body)
+            await self._exchange_tokens(base_url, exchange, timeout_seconds)
+        return await self._http.send_request(base_url, request, timeout_seconds)
+
+    async def _exchange_tokens(self, peer_url: str, request: Request, timeout_seconds: float) -> None:
+        """Raise `InputError` if the peer has this copy's token. A peer of 0.3.0 answers 404."""
+        response, tokens = await self._http.send_request(peer_url, request, timeout_seconds), []
+        with contextlib.suppress(EgressGateError):
+            tokens = self._call.decode_reply(response).tokens
+        if self._own_token in tokens:
+            self._fenced.set()
+            raise InputError("this copy is fenced")
+        if response.status in (HTTPStatus.OK, HTTPStatus.NOT_FOUND):
+            self._unchecked_urls.discard(peer_url)
+
+    async def _wait_until_fenced(self) -> None:
+        await self._fenced.wait()
+        write_file(self._marker_file, b"")
+        self._check_marker()
+
+    async def _repeat_exchanges(self, peer_url: str) -> None:
+        delay_seconds = MIN_DELAY_SECONDS
+        is_frequent = self._destroyed_tokens or self._config.vendor_keys
         while True:
-            tokens = []
             with contextlib.suppress(EgressGateError):
-                reply = await call_endpoint(
-                    self._http, peer_url, EXCHANGE_FENCING_TOKENS, message, CALL_TIMEOUT_SECONDS
-                )
-                tokens = reply.tokens
-            if self._own_token in tokens:
-                write_file(self._marker_file, b"")
-                self._check_marker()
+                await self._exchange_tokens(peer_url, self._call.request, CALL_TIMEOUT_SECONDS)
             await asyncio.sleep(delay_seconds)
             delay_seconds = min(
                 2 * delay_seconds, MAX_DELAY_SECONDS if is_frequent else MAX_SITE_DELAY_SECONDS
