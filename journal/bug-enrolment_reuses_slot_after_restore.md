@@ -12,6 +12,11 @@
 services start. Only refusing that documented use would fix it. The same holds for a site that was enrolled that way, and that a restore loses before it has delivered. The command warns of
 such an enrolment, and `rebuild-registry` later resolves a shared slot.
 
+No choice of a slot fixes either case. An enrolment without the services leaves its only record in the directory, so after the restore no input depends on how many there were, and any slot may be taken.
+Requiring the services was tried on real processes. The first enrolment then exits with 75, which breaks the documented use of 0.3.0, so it was dropped.
+
+In a run of the second case, both sites delivered. The merge deferred the lost site and named `rebuild-registry`, which rejected it, and that site's audit was incomplete with "slot 0 does not belong to first".
+
 **Test.** `test_first_backup_does_not_let_the_registry_alone_choose_a_slot` in `tests/integration/test_registry_recovery.py`.
 `test_first_backup_assigns_no_slot_twice_while_all_services_are_down`.
 `test_first_disk_snapshot_assigns_no_slot_twice_while_all_services_are_down` is expected to fail.

@@ -11,3 +11,6 @@
 **Test.** `test_configuration_without_peer_urls_is_refused`.
 
 **Cost.** A hand-written configuration without the key needs it before the upgrade.
+
+**Review.** An independent tester (a model) accepted this entry of `EXPECTED_DIFFERENCES` in `tests/upgrade/interface.py`. Run against 0.3.0 without it, the check shows only that the key became required.
+No default is safe, 0.3.0 wrote the key into every configuration that it generated, and the changelog has the upgrade step.

@@ -13,3 +13,6 @@ An independent tester (a model) agreed that `test_cancelled_operation_leaves_no_
 the mock, which would have hidden `_release_files`, and the assertions are the same.
 
 **Cost.** Bad input takes one more request, and up to 2 s more if the gate is down. The result is then the input error.
+
+**Review.** An independent tester (a model) accepted this entry of `EXPECTED_DIFFERENCES` in `tests/upgrade/interface.py`. Run against 0.3.0 without it, the check shows only exit code 0 in place of 2, without `ok` and `error`,
+for an absent file of a released window. A retry must return the original, and the changelog has the upgrade step. The added command for an unreleased window shows no difference, so the check still covers an absent file.

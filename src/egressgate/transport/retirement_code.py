@@ -33,7 +33,10 @@ def read_destroyed_codes(key_file: Path) -> list[str]:
     A witness has its own beside its signing key, and a replica has its group's beside its TLS key.
     """
     path = key_file.with_name(DESTROYED_CODES_FILE_NAME)
-    lines = read_bounded_text(path, "list of retirement codes").split() if path.exists() else []
+    try:
+        lines = read_bounded_text(path, "list of retirement codes").split() if path.exists() else []
+    except UnicodeDecodeError as error:
+        raise InputError(f"{path} is not UTF-8 text: {error}") from None
     if lines and lines[0] != _HEADER:
         raise InputError(f"{path} must begin with {_HEADER}; a newer version may have written it")
     return lines[1:]

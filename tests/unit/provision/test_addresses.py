@@ -355,3 +355,9 @@ def test_unknown_version_of_the_destroyed_codes_is_refused(tmp_path: Path) -> No
     (tmp_path / "destroyed-copies").write_text("egressgate-destroyed-copies/v2\n")
     with pytest.raises(InputError, match="newer version"):
         read_destroyed_codes(tmp_path / "key.pem")
+
+
+def test_destroyed_codes_in_another_encoding_are_refused(tmp_path: Path) -> None:
+    (tmp_path / "destroyed-copies").write_text("egressgate-destroyed-copies/v1\n", "utf-16")
+    with pytest.raises(InputError, match="not UTF-8"):
+        read_destroyed_codes(tmp_path / "key.pem")
