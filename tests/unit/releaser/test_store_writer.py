@@ -122,6 +122,31 @@ def test_refused_upload_is_an_error_without_a_credential(tmp_path: Path) -> None
     assert SECRET_KEY not in str(error.value)
 
 
+def test_expired_session_token_is_replaced_by_the_rotated_one(tmp_path: Path) -> None:
+    def rotate_token(token: str) -> None:
+        path.write_text(f"[default]\naws_access_key_id=a\naws_secret_access_key=b\naws_session_token={token}")
+
+    def refuse_expired_token(request: StoreRequest) -> StoreResponse | None:
+        is_current = path.read_text().endswith(request.headers["x-amz-security-token"])
+        return None if is_current else StoreResponse(400)  # The reply to HEAD has no error code.
+
+    with (
+        serve_object_store(tmp_path, refuse_expired_token) as template,
+        pytest.MonkeyPatch.context() as patch,
+    ):
+        patch.delenv("AWS_ACCESS_KEY_ID")
+        patch.setenv("AWS_SHARED_CREDENTIALS_FILE", str(path := tmp_path / "credentials"))
+        rotate_token("first")
+        writer = OutcomeWriter("s3://" + template.format("bucket").partition("@")[2], WINDOW)
+        writer.write_rows([], "a")
+        rotate_token("second")
+        writer.write_rows([], "b")
+        rotate_token("third")
+        writer.mark_complete()
+    names = {path.name for path in (tmp_path / writer.directory).iterdir()}
+    assert names == {"a.egrows", "b.egrows", "_SUCCESS"}
+
+
 def test_revoked_google_key_is_replaced_by_the_rotated_one(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

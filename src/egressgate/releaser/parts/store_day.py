@@ -33,7 +33,12 @@ from egressgate.releaser.parts.completion import (
 )
 from egressgate.releaser.parts.part_format import add_nonce
 from egressgate.releaser.sources.marker import MARKER_FILE_NAME, Marker, encode_marker, read_marker
-from egressgate.releaser.sources.store import FileEntry, build_change_error, convert_file_errors
+from egressgate.releaser.sources.store import (
+    BadRequestError,
+    FileEntry,
+    build_change_error,
+    convert_file_errors,
+)
 
 if TYPE_CHECKING:
     from egressgate.releaser.sources.object_store import ObjectStore
@@ -59,8 +64,8 @@ class StoreDay:
             return self._retry_after_denial(lambda: self._store.find_file(path)) is not None
 
     def _retry_after_denial(self, request: Callable[[], object]) -> object:
-        """Make the first request of a call. A client keeps its key, even if that was rotated and revoked."""
-        with suppress(PermissionError):
+        """Make the first request of a call. A client keeps its key, even if that is revoked or expired."""
+        with suppress(PermissionError, BadRequestError):
             return request()
         self._store.load_credentials()
         return request()

@@ -19,7 +19,7 @@ from egressgate.releaser.sources.hedging import Hedger
 from egressgate.releaser.sources.marker import MARKER_FILE_NAME
 from egressgate.releaser.sources.object_listing import fetch_first_page, list_objects
 from egressgate.releaser.sources.replaced_keys import restore_replaced_keys
-from egressgate.releaser.sources.store import FileEntry, build_change_error
+from egressgate.releaser.sources.store import BadRequestError, FileEntry, build_change_error
 from egressgate.releaser.sources.store_urls import BucketUrl, build_clients
 
 if TYPE_CHECKING:
@@ -256,6 +256,8 @@ class ObjectStore:
                 raise _InvalidKeyError(message) from None
             if _DENIAL_PATTERN.search(summary) and not _EXPIRY_PATTERN.search(summary):
                 raise PermissionError(message) from None
+            if "status code: 400 " in summary:
+                raise BadRequestError(message) from None
             raise (FileNotFoundError if isinstance(error, FileNotFoundError) else OSError)(message) from None
 
 

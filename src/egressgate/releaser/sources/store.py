@@ -9,6 +9,10 @@ from egressgate.errors import FileChangedError, InputError
 MAX_FILE_COUNT = 1_000_000
 
 
+class BadRequestError(OSError):
+    """HTTP status 400. S3 gives it for an expired session token, and names no cause in a reply to HEAD."""
+
+
 class FileEntry(NamedTuple):
     path: str
     size_bytes: int
