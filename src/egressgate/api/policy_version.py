@@ -6,7 +6,9 @@ which only a client that is still running sends again. Programs up to 0.3.0 igno
 """
 
 import re
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager
+from contextvars import ContextVar
 from http import HTTPStatus
 from typing import NamedTuple
 
@@ -14,6 +16,9 @@ from msgspec.structs import replace
 
 from egressgate.api.gate import GET_PLAN, GET_POLICY, RELEASE, SUBMIT_COMMAND
 from egressgate.api.stop import STOP
+from egressgate.errors import ConflictError
+from egressgate.ledger.site_ledger import SiteLedger
+from egressgate.transport.error_body import encode_error
 from egressgate.transport.interfaces import HttpClient, Request, Response
 
 POLICY_VERSION_HEADER = "egressgate-policy-version"
@@ -23,6 +28,8 @@ UNCHECKED_HEADER = "egressgate-unchecked"
 # In a release request: admit nothing if the window has any release.
 NEW_WINDOW_HEADER = "egressgate-if-new-window"
 _HEADER_PATTERN = re.compile(r"[0-9]{1,18}(,[0-9]{1,18}){4}")
+# One for each task, because concurrent releases can share a client.
+_pinned_position: ContextVar[tuple[int, int] | None] = ContextVar("pinned_position", default=None)
 
 
 class PolicyVersion(NamedTuple):
@@ -43,6 +50,16 @@ class PolicyVersion(NamedTuple):
 def parse_policy_version(headers: Mapping[str, str]) -> PolicyVersion | None:
     value = headers.get(POLICY_VERSION_HEADER, "")
     return PolicyVersion(*map(int, value.split(","))) if _HEADER_PATTERN.fullmatch(value) else None
+
+
+@contextmanager
+def pin_policy(ledger: SiteLedger) -> Iterator[None]:
+    """In the block, a request that a command after `ledger` has outdated ends with ConflictError."""
+    token = _pinned_position.set((ledger.chain.roster.generation, ledger.next_sequence))
+    try:
+        yield
+    finally:
+        _pinned_position.reset(token)
 
 
 class PolicyVersionClient:
@@ -69,13 +86,20 @@ class PolicyVersionClient:
             return await self._send_once(base_url, request, timeout_seconds)
         if self.requires_new_window:
             request = _add_headers(request, {NEW_WINDOW_HEADER: "1"})
+        pinned_position = _pinned_position.get()
         while True:
             version = self._sent_version = self._version
             stated = version or PolicyVersion(0, 0, 0, 0, 0)
             if request.path == SUBMIT_COMMAND.path:  # A resume must not end a stop that followed its start.
                 stated = stated._replace(stop_count=self._first_stop_count or 0)
+            if pinned_position and not stated.is_paused:  # The gate detects a lost pause by its position.
+                stated = stated._replace(generation=pinned_position[0], sequence=pinned_position[1])
             request = _add_headers(request, stated.build_headers())
             response = await self._send_once(base_url, request, timeout_seconds)
+            if pinned_position and response.status == HTTPStatus.SERVICE_UNAVAILABLE:
+                current = parse_policy_version(response.headers)
+                if current is not None and current.position > pinned_position:
+                    return encode_error(ConflictError("the owner signed a command after the files were read"))
             is_outdated = response.status == HTTPStatus.SERVICE_UNAVAILABLE and self._version != version
             # A hedged copy with a newer version may take effect although this one was refused.
             is_superseded = request.path != STOP.path and self._sent_version != version

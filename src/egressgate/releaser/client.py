@@ -5,7 +5,7 @@ import contextlib
 import datetime
 import functools
 import random
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping
 from os import PathLike
 from pathlib import Path
 from typing import Literal, Self
@@ -15,7 +15,7 @@ import msgspec
 from egressgate.api.announcement import ANNOUNCE, CHECK_PATHS, Announcement
 from egressgate.api.gate import GET_PLAN, GET_POLICY, GET_ROSTER, RELEASE, ReleaseReply, ReleaseRequest
 from egressgate.api.log import Empty, RosterView
-from egressgate.api.policy_version import PolicyVersionClient
+from egressgate.api.policy_version import PolicyVersionClient, pin_policy
 from egressgate.api.replica_serials import ReplicaSerials, get_serials_file
 from egressgate.api.vouching import VouchedGroupClient
 from egressgate.api.withdrawals import GET_WITHDRAWN, WithdrawnRequest
@@ -42,6 +42,7 @@ from egressgate.releaser.sending.verification import verify_reply
 from egressgate.releaser.sources.client_calls import ClientCalls
 from egressgate.releaser.sources.files import Location, find_outcome_files
 from egressgate.releaser.sources.marker import check_base_version
+from egressgate.releaser.sources.store import FileEntry
 from egressgate.releaser.totals import compute_totals_in_thread
 from egressgate.transport.config import load_config
 from egressgate.transport.http_client import CertificateReloadingClient, create_internal_client
@@ -247,6 +248,13 @@ class ReleaseClient:
             if dropped and not planned_names:
                 request = _build_request(encoded_plan, dropped, window, base_version, wait_for, attempt_id)
                 return await self._submit_request(request, encoded_plan, deadline)
+            policy_scope: contextlib.AbstractContextManager[None] = contextlib.nullcontext()
+            record_files = None
+            if self._read_options.unit_register or self.config.schedule:
+                ledger = await self.fetch_ledger(deadline - loop.time())
+                record_files = functools.partial(self._record_files, ledger, window, files.entries)
+                if self._read_options.unit_register:  # The owner may pause, remove a unit and resume.
+                    policy_scope = pin_policy(ledger)
             announcement_timeout_seconds = min((deadline - loop.time()) / 2, _ANNOUNCEMENT_TIMEOUT_SECONDS)
             await self.announce_release(
                 encoded_plan, window, query_names=planned_names, timeout_seconds=announcement_timeout_seconds
@@ -260,21 +268,38 @@ class ReleaseClient:
                 encoded_plan, {**totals.payloads, **dropped}, window, base_version, wait_for, attempt_id
             )
             try:
-                report = await self._submit_request(request, encoded_plan, deadline)
+                with policy_scope:
+                    report = await self._submit_request(request, encoded_plan, deadline, record_files)
             except ConflictError:
-                continue  # The owner approved another plan while the files were read.
-            if self.config.schedule and any(
-                each.index is not None and not each.duplicate for each in report.releases
-            ):
-                path = get_manual_days_file(self.config)
-                await asyncio.to_thread(
-                    record_manual_release, path, self.config.schedule, window, files.entries
-                )
+                continue  # The owner changed the plan or the pinned policy while the files were read.
             diagnostics = totals.diagnostics
             return msgspec.structs.replace(
                 report, warnings=diagnostics.list_warnings(), diagnostics=diagnostics
             )
-        raise UnavailableError(f"the plan was replaced {_MAX_PLAN_ATTEMPT_COUNT} times during the run")
+        raise UnavailableError(f"the plan or policy changed {_MAX_PLAN_ATTEMPT_COUNT} times during the run")
+
+    async def _record_files(
+        self,
+        earlier_ledger: SiteLedger,
+        window: datetime.date,
+        entries: list[FileEntry],
+        releases: Collection[Release],
+        deadline: float,
+    ) -> bool:
+        """Record `entries` for the scheduler if the gate has committed their totals. Return True if done."""
+        if (schedule := self.config.schedule) is None:
+            return True
+        is_committed = any(each.index is not None and not each.duplicate for each in releases)
+        names = [each.query for each in releases if each.status == "pending"]
+        names = [name for name in names if not earlier_ledger.is_released(window, name)]
+        if names and not is_committed:  # `pending` does not say whether a release is committed.
+            with contextlib.suppress(EgressGateError):
+                ledger = await self.fetch_ledger((deadline - asyncio.get_running_loop().time()) / 2)
+                is_committed = any(ledger.is_released(window, name) for name in names)
+        if is_committed:
+            path = get_manual_days_file(self.config)
+            await asyncio.to_thread(record_manual_release, path, schedule, window, entries)
+        return is_committed
 
     async def submit_totals(
         self,
@@ -362,7 +387,11 @@ class ReleaseClient:
         return await gate.call(RELEASE, request, deadline - loop.time())
 
     async def _submit_request(
-        self, request: ReleaseRequest, encoded_plan: bytes, deadline: float
+        self,
+        request: ReleaseRequest,
+        encoded_plan: bytes,
+        deadline: float,
+        record_files: Callable[[Collection[Release], float], Awaitable[bool]] | None = None,
     ) -> ReleaseReport:
         """Resend unfinished queries until each is refused or reaches `request.wait_for`, or `deadline`."""
         loop = asyncio.get_running_loop()
@@ -390,6 +419,8 @@ class ReleaseClient:
                 # A verified proof stays valid, even if a new leader cannot repeat it yet.
                 if release.index is not None or releases[release.query].index is None:
                     releases[release.query] = release
+            if record_files is not None and await record_files(releases.values(), deadline):
+                record_files = None
             unfinished = {
                 name: payload
                 for name, payload in request.totals.items()

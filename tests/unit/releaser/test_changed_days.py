@@ -11,13 +11,14 @@ from typing import Any
 import pytest
 from msgspec.structs import replace
 
+from egressgate.gate.sequencer import Sequencer
 from egressgate.ledger.commands import Pause, Resume, Withdraw
 from egressgate.privacy.payload import decode_values
 from egressgate.privacy.plan import decode_plan
 from egressgate.releaser.client import ReleaseClient
 from egressgate.releaser.config import ReleaserConfig, ScheduleConfig
 from egressgate.releaser.options import ReadOptions
-from egressgate.releaser.sending.sent_days import get_manual_days_file, prepare_sent_days_file
+from egressgate.releaser.sending.sent_days import SentDays, get_manual_days_file, prepare_sent_days_file
 from egressgate.transport.config import TlsConfig
 from tests.support.site_log import START_DATE
 from tests.unit.releaser.outcomes import rewrite_in_place
@@ -150,6 +151,55 @@ def test_new_register_applies_and_moves_the_send_time_only_with_a_command_of_the
     assert submissions == [(expected_count, None)]
 
 
+def test_pause_and_resume_after_the_last_check_cause_another_reading(
+    tmp_path: Path, submissions: list[tuple[int, int | None]]
+) -> None:
+    async def scenario(site: ClientSite) -> None:
+        options = ReadOptions(unit_register=register_file)
+        async with run_scheduler(site, tmp_path, read_options=options) as scheduler:
+            await sleep_until_offset(site, -15)
+            publish_day(tmp_path, 2)
+            await sleep_until_offset(site, -0.8)
+            await site.submit_action(Pause())
+            replace_file(register_file, "contract_id\na\n")
+            await site.submit_action(Resume())
+            assert await list_released_ages(site, 0) == []
+            assert (scheduler.metrics.error_count, scheduler.metrics.day_counts) == (0, {"waiting": 2})
+            assert await list_released_ages(site, 1) == [1, 2]
+
+    (register_file := tmp_path / "register/a.csv").parent.mkdir()
+    register_file.write_text("contract_id\na\nb\n")
+    publish_day(tmp_path, 1)
+    run_scenario(scenario)
+    assert submissions == [(2, None), (1, None), (1, None)]
+
+
+def test_manual_release_reads_the_register_again_after_a_pause(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def run_slowly(function: Callable[..., Any], *arguments: object, **options: object) -> Any:
+        result = function(*arguments, **options)
+        await asyncio.sleep(5 if function.__name__ == "compute_file_totals" else 0)
+        return result
+
+    async def scenario(site: ClientSite) -> None:
+        task = asyncio.create_task(site.create_client().release(day_directory, START_DATE))
+        await asyncio.sleep(1)
+        await site.submit_action(Pause())
+        replace_file(register_file, "contract_id\na\n")
+        await site.submit_action(Resume())
+        report = await task
+        assert (report.exit_code, report.diagnostics.unregistered_unit_row_count) == (0, 1)
+
+    (register_file := tmp_path / "register/a.csv").parent.mkdir()
+    register_file.write_text("contract_id\na\nb\n")
+    monkeypatch.setattr("asyncio.to_thread", run_slowly)
+    options = ReadOptions(unit_register=register_file)
+    monkeypatch.setattr(ReleaserConfig, "get_read_options", lambda _: options)
+    day_directory = publish_day(tmp_path, 0).directory
+    run_scenario(scenario)
+
+
 @pytest.mark.parametrize(("change", "expected_count"), [("rewritten", 1), ("mode", 2)])
 def test_new_change_time_causes_another_reading_before_the_send_time(
     tmp_path: Path, submissions: list[tuple[int, int | None]], change: str, expected_count: int
@@ -204,6 +254,29 @@ def test_file_that_a_manual_release_lacks_is_reported(
 
     monkeypatch.chdir(tmp_path)
     day_directory = publish_day(tmp_path, age_days, is_complete=False).directory
+    run_scenario(scenario)
+
+
+@pytest.mark.parametrize("committer", ["this_run", "earlier_run", "none"])
+def test_pending_manual_release_is_recorded_only_if_its_totals_are_committed(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, committer: str
+) -> None:
+    async def scenario(site: ClientSite) -> None:
+        client = site.create_client()
+        client.config = replace(client.config, schedule=ScheduleConfig(directory=tmp_path))
+        for host in site.witnesses:
+            host.kill_process()
+        if committer == "earlier_run":
+            await site.create_client().release(day_directory, START_DATE, timeout_seconds=3)
+        elif committer == "none":
+            monkeypatch.setattr(Sequencer, "submit_request", lambda *_: asyncio.sleep(1, {}))
+        report = await client.release(day_directory, START_DATE, timeout_seconds=3)
+        assert {release.status for release in report.releases} == {"pending"}
+        records = SentDays(get_manual_days_file(client.config)).get_file_versions()
+        assert (START_DATE in records) == (committer == "this_run")
+
+    monkeypatch.chdir(tmp_path)
+    day_directory = publish_day(tmp_path, 0).directory
     run_scenario(scenario)
 
 

@@ -16,6 +16,7 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 
 from egressgate.api.announcement import ANNOUNCEMENT_LIFETIME_SECONDS, PATH_CHECK_LEADS_SECONDS
+from egressgate.api.policy_version import pin_policy
 from egressgate.api.vouching import VOUCHER_LIFETIME_SECONDS
 from egressgate.errors import ConflictError, EgressGateError
 from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
@@ -145,12 +146,17 @@ class Scheduler:
         started_days = _StartedDays()
         announcer = asyncio.create_task(self._announce_first_day(client, started_days, send_time_seconds))
         try:
-            days = await self._read_until_send_time(client, ledger, started_days, send_time_seconds)
+            ledger, days = await self._read_until_send_time(client, ledger, started_days, send_time_seconds)
         finally:
             announcer.cancel()
-        for day in days:
-            with self.metrics.report_errors(f"window {day.window} was not released"):
-                await self._submit_day(client, day)
+        for index, day in enumerate(days):
+            with self.metrics.report_errors(f"window {day.window} was not released"), pin_policy(ledger):
+                try:
+                    await self._submit_day(client, day)
+                except ConflictError as error:
+                    self.metrics.day_counts["waiting"] += len(days) - index
+                    logger.warning("windows from %s on wait for the next attempt: %s", day.window, error)
+                    return
 
     async def _announce_first_day(
         self, client: ReleaseClient, started_days: _StartedDays, send_time_seconds: int
@@ -176,14 +182,14 @@ class Scheduler:
 
     async def _read_until_send_time(
         self, client: ReleaseClient, ledger: SiteLedger, started_days: _StartedDays, send_time_seconds: int
-    ) -> list[_PreparedDay]:
+    ) -> tuple[SiteLedger, list[_PreparedDay]]:
         self.metrics.start_reading()
         try:
             days = await self._prepare_days(client, ledger, send_time_seconds, started_days)
         finally:
             read_seconds = self.metrics.finish_reading()
         if not days:
-            return []
+            return ledger, []
         self.metrics.read_seconds = read_seconds
         if read_seconds > self._lead_seconds / 2:
             logger.warning(
@@ -195,8 +201,8 @@ class Scheduler:
 
     async def _wait_for_send_time(
         self, client: ReleaseClient, ledger: SiteLedger, days: list[_PreparedDay]
-    ) -> list[_PreparedDay]:
-        """Return, at a send time, the days whose files are still those that were read.
+    ) -> tuple[SiteLedger, list[_PreparedDay]]:
+        """Return, at a send time, the last ledger and the days whose files are still those that were read.
 
         After slow reading or listing, that is a later send time, never the moment at which either ended.
         Whatever depends on the rows, logging included, comes before it.
@@ -213,7 +219,7 @@ class Scheduler:
             await self._sleep_until(listing_time_seconds)
             start_seconds = asyncio.get_running_loop().time()
             if not (days := [day for day in days if await self._is_unchanged(client, ledger, day)]):
-                return []
+                return ledger, []
             listing_seconds = asyncio.get_running_loop().time() - start_seconds
             is_on_time = self._get_time_seconds() < send_time_seconds - policy_lead_seconds
             await self._sleep_until(send_time_seconds - policy_lead_seconds)
@@ -221,14 +227,14 @@ class Scheduler:
             if ledger.is_paused:
                 self.metrics.day_counts["waiting"] += len(days)
                 logger.warning("the owner paused releases, so the totals that were read are dropped")
-                return []
+                return ledger, []
             days = [day for day in days if not is_settled(ledger, day.window)]
             # An owner can pause, delete files or units and resume, so both are checked after any command.
             if ledger.next_sequence != previous_sequence:
                 await self._reread_days(client, ledger, days, self._has_new_register)
             elif is_on_time or self._get_time_seconds() < send_time_seconds:
                 await self._sleep_until(send_time_seconds)
-                return days
+                return ledger, days
             send_time_seconds = self._find_send_time(self._get_time_seconds() + listing_seconds)
 
     async def _refresh_days(
