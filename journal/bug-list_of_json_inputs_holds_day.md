@@ -16,6 +16,6 @@ exporter's list arrived without its parts. A held day can be repaired, unlike a 
 **Still open.** A list of inputs under another name. No rule exists: its directory equals, in names and bytes, one that lost a part.
 
 **Test.** `test_input_with_the_stem_of_an_output_requires_no_other_input`, of which two cases with `raw.md5` are expected to fail, and
-`test_list_named_inputs_covers_the_outcome_files_that_it_names`.
+`test_list_named_inputs_covers_the_outcome_files_that_it_names`. An independent tester (a model) agreed that each earlier expected failure remains with `raw.md5`.
 
 **Cost.** A list of outputs that is named `inputs.sha256`, and was written in a staging directory, is not verified. Speed was not measured.

@@ -312,9 +312,11 @@ def test_input_with_the_stem_of_an_output_requires_no_other_input(
     assert compute_values(PLAN, directory) == {"rows": [1]}
 
 
-@pytest.mark.parametrize("prefix", ["", "day/"])
+@pytest.mark.parametrize("prefix", ["", "day/", "../day/", "{root}/link/"])
 def test_list_named_inputs_covers_the_outcome_files_that_it_names(tmp_path: Path, prefix: str) -> None:
     (directory := tmp_path / "day").mkdir()
+    (tmp_path / "link").symlink_to(directory)
+    prefix = prefix.format(root=tmp_path)
     (directory / "a.csv").write_bytes(DATA[:512])
     for names, message in ((["a.csv"], "does not match"), (["a.csv", "b.csv"], "it is missing")):
         (directory / "inputs.md5").write_text("".join(f"{MD5}  {prefix}{name}\n" for name in names))

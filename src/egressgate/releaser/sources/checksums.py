@@ -195,6 +195,9 @@ def _read_digest_list(
         # A list such as inputs.sha256 may describe other files, even one with the stem of an outcome file.
         matches = [path for path in _resolve_names(names, directory, prefix) if _has_stem(sorted_paths, path)]
         has_own_prefix = f"{directory}/".endswith(f"/{prefix.lstrip('/')}")
+        if matches and store.is_local and not has_own_prefix:
+            with suppress(OSError, ValueError):  # `prefix` may reach `directory` through a symbolic link.
+                has_own_prefix = Path(directory, prefix).samefile(directory)
         has_equal_format = not entries.keys().isdisjoint(matches) or any(
             path in entries or _has_prefix(sorted_paths, f"{path}.")
             for path in map(_remove_codec_suffix, matches)
