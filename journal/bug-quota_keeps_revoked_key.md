@@ -16,5 +16,6 @@ it could lock that gate out for good; none of that was tried. So a restarted rep
 
 **Test.** `test_shard_stores_a_rotation_but_no_later_release` and `test_former_shard_stores_the_move` in `tests/unit/gate/test_quota_refusals.py`.
 `test_shard_refuses_a_key_that_is_rotated_after_a_backlog_of_twice_the_quota`, whose case `outage` is expected to fail.
+An independent tester (a model) agreed that it is as strict about the promise as the expected failure that it replaced: each replica must refuse the key, but need not store the roster.
 
 **Cost.** A site that keeps signing rosters can store twice its quota, and leave a seventeenth of the space instead of a ninth. One chain in memory for each refused site. Speed: not measured.

@@ -122,7 +122,7 @@ class _ServiceProposer:
         site = chain.enrolment.site
         shard = self._shard or (previous.parse_mirror() if previous else chain.list_mirrors()[-1]).shard
         if shard not in self._mirrors:
-            raise NotFoundError(f"the shard of {site} is {shard}, which the operator's configuration lacks")
+            raise NotFoundError(f"operator.toml lacks {shard}, the present or proposed shard of {site}")
         witnesses = self._find_live_witnesses(chain.roster.witnesses)
         if self._group is not None:
             # A witness catches up from half of its group, which must meet every quorum of the site.

@@ -160,10 +160,13 @@ async def _fail_unconfirmed_moves(
         records = await fetch_service_proposals(reader, unchecked)
     for slot, read in unchecked.items():
         reasons, mirror = list(attempt.shard_errors), read.enrolment.mirror
-        if slot in records:
+        if slot in records and mirror is not None:
             shard = records[slot].parse_proposal().parse_mirror().shard
-            if shard not in configured_shards and shard != (mirror and mirror.shard):
-                reasons.append(f"operator.toml does not list {shard}")
+            if shard not in configured_shards and shard != mirror.shard:
+                reasons.append(
+                    f"operator.toml does not list {shard}; update that file, or, if {shard} is retired, "
+                    f"run `vendor propose --site {read.enrolment.site} --shard {mirror.shard}`"
+                )
         if reasons and (slot in records or attempt.enrolments[slot] != read.enrolment):
             read.releases = None
             read.error = UnavailableError(f"{read.enrolment.site} may have moved, and {reasons[0]}")

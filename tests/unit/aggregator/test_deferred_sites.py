@@ -184,6 +184,18 @@ async def test_site_with_a_replaced_proposal_waits_for_every_shard(vendor: Simul
         assert (await merge_releases(session, "week")).release_count == 2
 
 
+@simulate_vendor(site_count=1, shard_count=2)
+async def test_deferral_for_a_retired_shard_names_its_remedy(vendor: SimulatedVendor) -> None:
+    await vendor.deliver_updates()
+    await propose_shard(vendor, 1)
+    session = configure_shards(vendor.session, vendor.mirrors[0])
+    with omit_vendor_witnesses():
+        with pytest.raises(UnavailableError, match="`vendor propose --site site-0000 --shard shard-0`"):
+            await merge_releases(session, "week")
+        await propose_shard(vendor, 0)
+        assert (await merge_releases(session, "week")).release_count == 2
+
+
 UNKNOWN_SHARD_FAILURE = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="journal/bug-former_shard_hides_withdrawal.md"
 )
