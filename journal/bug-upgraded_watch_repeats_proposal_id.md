@@ -12,3 +12,5 @@
 the IDs of 0.3.0 themselves.
 
 **Cost.** A proposal event that 0.3.0 wrote just before a crash is repeated with another ID, if the next start is the upgrade.
+
+An independent tester (a model) agreed that the changed tests are as strict.

@@ -18,3 +18,4 @@ occurs, until it is written. A queue in memory would have lost it at a SIGTERM. 
 **Cost.** Two more synced writes for each change of verdict. While the pipe is full, the file grows by one line for each.
 
 An independent tester (a model) found that the changed full-pipe test checked only one position of the stored cursor. It checks every field again.
+Another agreed that the test with 1,002 verdicts is stricter than the expected failure that it replaced. On real processes, queued verdicts outlasted two SIGKILLs.

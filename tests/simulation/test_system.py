@@ -165,6 +165,7 @@ async def audit_unstored_delivery(deployment: Deployment, clients: SiteClients, 
     await wait_until_ready(deployment)
     await clients.release_window(clients.get_today(), ["tasks"], 30)
     await asyncio.sleep(5)  # Its delivery completes.
+    await clients.run_audit(10, keeps_state=True)  # A first audit never reports `not-sent`.
     network, gates = deployment.world.network, clients.site.hosts
     network.block_links([host.name for host in gates], [host.name for host in deployment.shard_hosts])
     backups = [host.drive.take_backup() for host in gates]
@@ -182,7 +183,7 @@ async def audit_unstored_delivery(deployment: Deployment, clients: SiteClients, 
             host.restore_backup(backup)
         host.start_process()
     await release
-    _, row = (await clients.run_audit(10)).releases
+    _, row = (await clients.run_audit(10, keeps_state=True)).releases
     return row.delivery
 
 

@@ -133,7 +133,8 @@ class SendRecord(msgspec.Struct, frozen=True, array_like=True):
     wire_size_bytes: int | None = None  # Of the body as it was sent, if that was deflated.
     # Evidence that outlasts a restore of the log. After a start, each is set only when its subject changes.
     roster_note: str | None = None  # The replica's newest roster, from this record on.
-    signed_tree: bytes | None = None  # The note of an `add-checkpoint`, which a replica majority has signed.
+    # The note of an `add-checkpoint`, which a replica majority has signed. Empty in a record of 0.3.0.
+    signed_tree: bytes | None = b""
 
 
 class JournalRequest(Message, frozen=True, kw_only=True):

@@ -201,7 +201,7 @@ class SiteClients:
             if status.state not in ("ok", "lagging"):
                 raise ViolationError("P3-false-alarm", f"{status}")
 
-    async def run_audit(self, timeout_seconds: float | None = None) -> AuditReport:
+    async def run_audit(self, timeout_seconds: float | None = None, keeps_state: bool = False) -> AuditReport:
         """No verdict is "violated", and "proven" covers everything that was acknowledged before the call."""
         history = self._history
         indexes = [
@@ -210,7 +210,8 @@ class SiteClients:
         expected_size = max(indexes, default=-1) + 1
         expected_version = max((result.version for result, _ in history.merges), default=0)
         with contextlib.ExitStack() as cleanup:
-            is_first_audit = self._random.random() < 0.5  # No stored copy then makes up for a stale source.
+            # In a first audit, no stored copy makes up for a stale source.
+            is_first_audit = not keeps_state and self._random.random() < 0.5
             auditor = (
                 create_auditor(self._deployment, self.site, cleanup) if is_first_audit else self._auditor
             )

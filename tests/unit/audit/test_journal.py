@@ -266,6 +266,14 @@ def test_never_sent_is_not_claimed_by_the_first_audit_of_a_replaced_journal(site
     assert site.run_audit().releases[-1].delivery == "no-receipt"
 
 
+def test_never_sent_is_not_claimed_after_a_delivery_that_no_journal_records(site):
+    site.run_audit()
+    record_count = len(site.journals[0])
+    site.run_nights().log_night()
+    del site.journals[0][record_count:]
+    assert site.run_audit().releases[-1].delivery == "no-receipt"
+
+
 @pytest.mark.parametrize("has_shrunk", [False, True])
 def test_requests_that_reuse_lost_sequence_numbers_are_counted(site, has_shrunk):
     site.run_audit()
@@ -446,7 +454,7 @@ def test_lost_roster_that_no_audit_could_read_is_no_violation(site, is_journal_r
 def test_lost_roster_in_a_journal_of_0_3_0_is_no_violation(site):
     journal_lost_roster(site, "https://new.example")
     site.journals[0] = [
-        msgspec.structs.replace(record, roster_note=None, signed_tree=None) for record in site.journals[0]
+        msgspec.structs.replace(record, roster_note=None, signed_tree=b"") for record in site.journals[0]
     ]
     assert site.run_audit().violations == []
 
@@ -571,6 +579,31 @@ def test_request_under_a_retired_key_that_a_restore_may_explain_is_named(site, c
     assert report.state == "ok" and url in report.warnings[0].detail
 
 
+@pytest.mark.parametrize("is_rotation_journalled", [False, True])
+@pytest.mark.parametrize(
+    ("request_kind", "state"), [("read", "ok"), ("probe", "ok"), ("unlogged tree", "violation")]
+)
+def test_retired_owner_key_approves_a_rollback_check(site, request_kind, state, is_rotation_journalled):
+    url, head = "https://new.example", site.log.ledger.build_checkpoint()
+    *others, last = site.log.ledger.chain.roster.witnesses
+    witness = msgspec.structs.replace(last, url=url, is_standard=request_kind != "read")
+    note = site.log.sign_roster(witnesses=(*others, witness))
+    site.log.append_roster(owner_key=derive_key("new-owner").verifier.encode())
+    if is_rotation_journalled:
+        journal_checkpoint(site, WITNESS_URLS[0], roster_note=site.log.ledger.roster_notes[-1])
+    site.log.append_handover()
+    site.publish_checkpoint()
+    site.run_audit()
+    if request_kind == "read":
+        body = msgspec.msgpack.encode(LogQuery(origin=site.origin))
+        site.journal_request(f"{url}/v1/report", body, roster_note=note, epoch=1)
+    else:
+        root = head.root if request_kind == "probe" else bytes(32)
+        site.journal_request(f"{url}/add-checkpoint", b"x", roster_note=note, tree_size=head.size, root=root)
+    report = site.run_audit()
+    assert report.state == state and url in (report.violations or report.warnings)[0].detail
+
+
 @pytest.mark.parametrize("member_id", [0, 1])
 def test_gap_excuses_no_checkpoint_after_its_audit(site, member_id):
     site.journals[member_id].append(msgspec.structs.replace(site.journals[0][-1], sequence=9))
@@ -598,13 +631,13 @@ def journal_signed_checkpoint(site):
     journal_checkpoint(site, WITNESS_URLS[0], roster_note=roster_note, signed_tree=signed_tree)
 
 
-@pytest.mark.parametrize("cause", ["damaged record", "downgrade"])
+@pytest.mark.parametrize("cause", ["damaged record", "downgrade", "downgrade and upgrade"])
 def test_gap_excuses_a_checkpoint_whose_signatures_the_journal_may_lack(site, cause):
     journal_signed_checkpoint(site)
     backup = copy.deepcopy(site.log)
     site.log.append_roster()
-    if cause == "downgrade":
-        site.process_id = None
+    if cause != "damaged record":
+        site.process_id = None if cause == "downgrade" else "second"
         site.journals[1].append(msgspec.structs.replace(site.journals[0][0], sequence=9))
         journal_checkpoint(site, WITNESS_URLS[1])
     else:

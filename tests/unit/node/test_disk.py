@@ -179,12 +179,12 @@ def test_witness_keeps_all_readable_records_after_a_read_error(disk, monkeypatch
 
 def test_send_journal_continues_after_an_unreadable_last_page(disk, monkeypatch):
     journal = SendJournal(disk, random.Random(0))
-    records = [SendRecord(sequence, 0, f"url-{sequence}", 1, b"", 0) for sequence in range(200)]
+    records = [SendRecord(index, 0, f"url-{index}", 1, b"", 0, signed_tree=None) for index in range(200)]
     for record in records:
         journal.record_request(record)
     inject_unreadable_pages(monkeypatch, {journal.read_page(0).next_offset // mmap.PAGESIZE})
     journal = SendJournal(disk, random.Random(0))
-    journal.record_request(record := SendRecord(journal.next_sequence, 0, "url", 1, b"", 0))
+    journal.record_request(record := SendRecord(journal.next_sequence, 0, "url", 1, b"", 0, signed_tree=None))
     assert journal.read_page(0).records[-1] == record and record.sequence > len(records)
     monkeypatch.undo()
     assert journal.read_page(0).records == [*records, record]

@@ -240,7 +240,9 @@ class SendChecker:
             state.expects_signed_trees = bool(notes) and (state.expects_signed_trees or not state.gap_count)
         self._track_signed_trees(state, record)
         was_approved = is_justified = False
-        if (notes := state.replica_notes) and not self._follows_owner_rotation(state, record):
+        if (notes := state.replica_notes) and (
+            not self._follows_owner_rotation(state, record) or self._is_read_request(record, notes)
+        ):
             checker = self._get_replica_checker(notes)
             path = checker._paths_by_url.get(record.url)
             if not (was_approved := path == witness.ADD_CHECKPOINT_PATH):
@@ -257,7 +259,7 @@ class SendChecker:
             return
         self._keep_signed_tree(state, record)
         tree = (record.generation, record.tree_size, record.root)
-        if state.process_id is None:
+        if record.signed_tree == b"":  # Version 0.3.0 wrote or served it.
             state.expects_signed_trees = False
         elif record.tree_size > 0 and (tree in state.signed_trees or self._has_tree(tree)):
             state.expects_signed_trees |= record.signed_tree is not None
@@ -265,29 +267,38 @@ class SendChecker:
             state.unsigned_trees = [*state.unsigned_trees[-MAX_DEFERRED_COUNT:], tree]
 
     def _follows_owner_rotation(self, state: JournalState, record: SendRecord) -> bool:
-        """Return whether `replica_notes` lacks a rotation that precedes `record`, by audit order and time.
+        """Return whether `replica_notes` lacks a rotation that precedes `record`.
 
-        A replica that is restored to a lost roster still sends reads under it, until it has caught up.
+        The journal itself shows that order, or else both the order of the audits and the times do.
         """
+        if state.replica_notes[: state.min_branch_epoch] != self._chain.notes[: state.min_branch_epoch]:
+            return True
         notes = {
             self._chain.notes[roster.epoch]
             for previous, roster in pairwise(self._chain.rosters[: state.read_epoch_count])
             if roster.owner_key != previous.owner_key
         }.difference(state.replica_notes)
-        if not notes or record.url.endswith(_RECOVERY_PATHS):
-            return False
-        return any(
+        return bool(notes) and any(
             isinstance(entry, RosterEntry) and entry.roster in notes and 0 < entry.time <= record.time
             for log in self._history.copies.values()
             for entry in log.control_entries.values()
+        )
+
+    def _is_read_request(self, record: SendRecord, notes: RosterNotes) -> bool:
+        """A replica that is restored to a lost roster reads under it. A standard witness has no query."""
+        if record.tree_size is None or record.root is None or record.tree_size < 1:
+            return record.url.endswith(_RECOVERY_PATHS)
+        return self._has_tree((record.generation, record.tree_size, record.root)) and any(
+            member.is_standard and record.url == member.url.rstrip("/") + witness.ADD_CHECKPOINT_PATH
+            for member in verify_chain(notes).roster.witnesses
         )
 
     def _link_roster(self, state: JournalState, note: str) -> RosterNotes:
         """Return the `replica_notes` that end with `note`. They are empty unless the owner signed it."""
         for notes in (self._chain.notes, state.replica_notes):
             with suppress(VerificationError, UpgradeNeededError):
-                if (epoch := parse_statement(note, Roster).body.epoch) >= state.min_branch_epoch:
-                    return verify_chain((*notes[:epoch], note)).verify_anchor(self._history.anchor).notes
+                epoch = parse_statement(note, Roster).body.epoch
+                return verify_chain((*notes[:epoch], note)).verify_anchor(self._history.anchor).notes
         return ()
 
     def _set_replica_notes(self, state: JournalState, notes: RosterNotes) -> None:
@@ -297,20 +308,21 @@ class SendChecker:
             state.replica_notes = ()
             for previous, roster in pairwise(log.state.chain.rosters[: len(notes)]):
                 if roster.owner_key != previous.owner_key:
-                    state.min_branch_epoch = roster.epoch + 1
+                    state.min_branch_epoch = max(state.min_branch_epoch, roster.epoch + 1)
 
     def _has_tree(self, tree: Tree) -> bool:
         generation, size, root = tree
         return (log := self._history.copies.get(generation)) is not None and log.has_prefix(size, root)
 
     def _keep_signed_tree(self, state: JournalState, record: SendRecord) -> None:
-        if record.signed_tree is None or record.tree_size is None or record.root is None:
+        if not record.signed_tree or record.tree_size is None or record.root is None:
             return
         tree = (record.generation, record.tree_size, record.root)
         if record.tree_size < 1 or tree in state.signed_trees or self._has_tree(tree):
             return
         expected = Checkpoint(self._chain.enrolment.format_origin(record.generation), *tree[1:])
-        replica_rosters = verify_chain(state.replica_notes).rosters if state.replica_notes else ()
+        has_valid_notes = state.replica_notes and not self._follows_owner_rotation(state, record)
+        replica_rosters = verify_chain(state.replica_notes).rosters if has_valid_notes else ()
         for roster in reversed((*self._chain.rosters, *replica_rosters)):
             with suppress(VerificationError):
                 if roster.verify_replica_signatures(parse_note(record.signed_tree)) == expected:
