@@ -65,6 +65,7 @@ class RaftCore:
         self.is_damaged = False
         # Asked before an unverified member starts an election. If it says no, the pre-vote is repeated.
         self.confirm_branch: Callable[[], bool] = lambda: True
+        self.slow_link_term: int | None = None  # In this term, a partial frame does not count as a heartbeat.
         self.election_count = 0
         self._leaderless_term_count = 0  # The terms that this member has entered since it last knew a leader.
         self._deferral_count = 0  # The elections that it has left to others since then.
@@ -133,6 +134,7 @@ class RaftCore:
             self._wait_for_leader(now_seconds)
         if isinstance(self.role, Followership) and sender_id == self.role.leader_id:
             self.role.silence_start_seconds = max(self.role.silence_start_seconds, now_seconds)
+            self.role.partial_frame_size_bytes = 0
         is_current_term = message.term == self.replica.vote.term
         match message:
             case AppendRequest():
@@ -170,13 +172,15 @@ class RaftCore:
         else:
             self._start_pre_vote(now_seconds)
 
-    def handle_partial_frame(self, sender_id: int, now_seconds: float) -> None:
+    def handle_partial_frame(self, sender_id: int, size_bytes: int, now_seconds: float) -> None:
         """A large frame blocks heartbeats or their replies, so its progress counts in their place."""
         role = self.role
         if isinstance(role, Leadership):
             role.allow_blocked_link(self._timing.election_timeout_seconds)
         elif isinstance(role, Followership) and role.leader_id == sender_id:
-            self._trust_leader(role, max(now_seconds, role.silence_start_seconds))
+            role.partial_frame_size_bytes += size_bytes
+            if self.slow_link_term != self.replica.vote.term:
+                self._trust_leader(role, max(now_seconds, role.silence_start_seconds))
             if now_seconds >= role.next_partial_reply_seconds:
                 role.next_partial_reply_seconds = now_seconds + self._timing.heartbeat_seconds
                 self._outbox.append((sender_id, role.create_partial_frame_reply()))

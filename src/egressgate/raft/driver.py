@@ -129,8 +129,8 @@ class RaftDriver:
     def receive_frame(self, member_id: int, frame: bytes) -> None:
         self._run_step(self._handle_frame, member_id, frame)
 
-    def handle_partial_frame(self, member_id: int) -> None:
-        self._run_step(self.core.handle_partial_frame, member_id, self._loop.time())
+    def handle_partial_frame(self, member_id: int, size_bytes: int) -> None:
+        self._run_step(self.core.handle_partial_frame, member_id, size_bytes, self._loop.time())
 
     def handle_disconnect(self, member_id: int) -> None:
         self._calls.handle_disconnect(member_id)

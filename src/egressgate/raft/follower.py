@@ -28,6 +28,7 @@ class Followership:
         self._acknowledged_index = 0
         self._accepted_sequence = 0
         self.next_partial_reply_seconds = 0.0
+        self.partial_frame_size_bytes = 0  # Received since the leader's last message.
 
     def handle_request(self, request: AppendRequest, *, is_verifying: bool) -> AppendReply | None:
         """Return the reply, or `None` if it is not needed or must wait for `handle_own_write`."""

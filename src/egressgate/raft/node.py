@@ -15,6 +15,7 @@ from egressgate.raft.follower import Followership
 from egressgate.raft.leader import Leadership, count_named_incarnations
 from egressgate.raft.messages import MAX_NUMBER, CallKind, CommitNotice, encode_frame
 from egressgate.raft.requests import PendingRequests
+from egressgate.raft.slow_link import SlowLinkDetector
 from egressgate.raft.storage import RaftStorage
 from egressgate.raft.timing import RaftTiming
 from egressgate.storage.derived_state import DerivedState, StateMachine
@@ -72,7 +73,12 @@ class RaftNode:
                 self._requests,
                 self._calls,
             )
-            await self._driver.run_tasks([functools.partial(self._detector.detect_forever, self._driver)])
+            link_detector = SlowLinkDetector(
+                self._driver.core, self._requests.changes, self._timing, self._calls
+            )
+            await self._driver.run_tasks(
+                [functools.partial(self._detector.detect_forever, self._driver), link_detector.detect_forever]
+            )
 
     @property
     def is_loaded(self) -> bool:

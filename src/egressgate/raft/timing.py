@@ -29,6 +29,10 @@ class RaftTiming:
     hold_down_seconds: float = 3.0
     # Both failure detectors wait longer while an entry that exceeds one batch crosses a link at this rate.
     min_link_bytes_per_second: float = 8e6
+    # A leader's link below that rate is slow if those between the followers are faster by this factor.
+    max_link_rate_ratio: float = 5.0
+    # A follower measures its links at a slow frame only if no other has arrived for this time.
+    link_probe_hold_down_seconds: float = 60.0
 
     @cached_property
     def probe_silence_seconds(self) -> float:

@@ -168,7 +168,7 @@ class _Link(asyncio.Protocol):
             self._reject_link(error)
             return
         if not frames and self.is_established:
-            self._network.report_partial_frame(self.member_id)
+            self._network.report_partial_frame(self.member_id, len(data))
         for frame in frames:
             if self.is_established:  # The previous frame may have revoked this link's certificate.
                 self._network.deliver_frame(self.member_id, frame)
@@ -371,10 +371,10 @@ class TlsPeerNetwork:
         except Exception as error:
             self._record_failure(error)
 
-    def report_partial_frame(self, member_id: int) -> None:
+    def report_partial_frame(self, member_id: int, size_bytes: int) -> None:
         try:
             if self._receiver is not None:
-                self._receiver.handle_partial_frame(member_id)
+                self._receiver.handle_partial_frame(member_id, size_bytes)
         except Exception as error:
             self._record_failure(error)
 

@@ -15,6 +15,8 @@ from tests.simulation.raft.group import RaftGroup
 from tests.simulation.raft.scripted_schedules import create_simulator
 from tests.simulation.runtime.loop import wait_until
 
+SLOW_BYTES_PER_SECOND = 100_000
+
 
 def deliver_packets(simulator: CoreSimulator, sender_id: int, receiver_id: int) -> None:
     for packet in [each for each in simulator.packets if each[:2] == (sender_id, receiver_id)]:
@@ -149,10 +151,11 @@ async def test_unverified_member_does_not_keep_a_verified_majority_idle(is_fifth
 async def test_leader_outlasts_a_large_frame_only_while_that_makes_progress(has_progress: bool) -> None:
     group = RaftGroup()
     leader = await group.start_members()
+    group.network.faults.bytes_per_second = SLOW_BYTES_PER_SECOND
     group.network.block_links(group.names[:1], group.names[1:], one_way=True)
     for _ in range(200):
         for follower in group.nodes[1:] if has_progress else ():
-            follower._driver.handle_partial_frame(0)
+            follower._driver.handle_partial_frame(0, SLOW_BYTES_PER_SECOND // 10)
         await asyncio.sleep(0.1)
     group.network.heal_links()
     await asyncio.sleep(5)
@@ -316,15 +319,43 @@ async def test_slow_tls_record_causes_no_election_while_a_client_waits(transfer_
     assert leader.is_leader and leader.term == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a frame's progress counts at any rate")
-async def test_leader_is_replaced_while_a_client_waits_if_only_its_links_are_slow() -> None:
-    """One frame occupies the leader's links for 20 s, while the followers' link has no bandwidth limit."""
+async def send_slow_frame(group: RaftGroup, duration_seconds: int) -> None:
+    """Occupy the leader's outbound links with one frame at `SLOW_BYTES_PER_SECOND`."""
+    leader = group.find_leader()
+    group.network.block_links([group.names[leader.member_id]], group.names, one_way=True)
+    for _ in range(10 * duration_seconds):
+        for node in group.nodes:
+            if node is not leader:
+                node._driver.handle_partial_frame(leader.member_id, SLOW_BYTES_PER_SECOND // 10)
+        await asyncio.sleep(0.1)
+
+
+@pytest.mark.parametrize("member_count", [3, 5])
+async def test_leader_is_replaced_while_a_client_waits_if_only_its_links_are_slow(member_count: int) -> None:
+    group = RaftGroup(member_count)
+    await group.start_members()
+    with group.nodes[1].monitor_leader(), group.nodes[2].monitor_leader():
+        await send_slow_frame(group, 3)
+    assert [node.term for node in group.nodes[1:] if node.is_leader] == [2]
+
+
+@pytest.mark.parametrize(("member_count", "down_ids"), [(3, [2]), (5, [3, 4])])
+async def test_leader_with_slow_links_stays_if_every_majority_needs_it(
+    member_count: int, down_ids: list[int]
+) -> None:
+    group = RaftGroup(member_count)
+    leader = await group.start_members()
+    for member_id in down_ids:
+        group.hosts[member_id].kill_process()
+    await send_slow_frame(group, 20)
+    assert leader.is_leader and leader.term == 1
+
+
+async def test_probe_that_overestimates_the_links_restarts_a_transfer_only_once() -> None:
     group = RaftGroup()
     await group.start_members()
-    group.network.block_links(group.names[:1], group.names[1:], one_way=True)
-    with group.nodes[1].monitor_leader(), group.nodes[2].monitor_leader():
-        for _ in range(200):
-            for follower in group.nodes[1:]:
-                follower._driver.handle_partial_frame(0)
-            await asyncio.sleep(0.1)
-    assert any(node.is_leader for node in group.nodes[1:])
+    await send_slow_frame(group, 3)
+    group.network.heal_links()
+    await asyncio.sleep(1)
+    await send_slow_frame(group, 100)
+    assert group.find_leader().term == 2

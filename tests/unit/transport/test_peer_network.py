@@ -78,7 +78,7 @@ class Member:
     def receive_frame(self, member_id, frame):
         self.frames.append((member_id, frame))
 
-    def handle_partial_frame(self, member_id):
+    def handle_partial_frame(self, member_id, size_bytes):
         self.partial_frame_ids.append(member_id)
 
     def handle_disconnect(self, member_id):

@@ -1,0 +1,68 @@
+"""Replaces a leader whose links are far slower than those between its followers.
+
+A follower counts the progress of a large frame as heartbeats, because an election would only restart the
+transfer if all links are slow. It stops doing so once it has measured that its own links are much faster.
+"""
+
+import asyncio
+import logging
+
+from egressgate.node.waiting import ChangeSignal
+from egressgate.raft.calls import CallChannel
+from egressgate.raft.core import RaftCore
+from egressgate.raft.follower import Followership
+from egressgate.raft.timing import RaftTiming
+from egressgate.storage.entries import MAX_BATCH_SIZE_BYTES
+
+logger = logging.getLogger(__name__)
+
+
+class SlowLinkDetector:
+    def __init__(self, core: RaftCore, changes: ChangeSignal, timing: RaftTiming, calls: CallChannel) -> None:
+        self._core = core
+        self._changes = changes
+        self._timing = timing
+        self._calls = calls
+
+    async def detect_forever(self) -> None:
+        core, timing, loop = self._core, self._timing, asyncio.get_running_loop()
+        next_probe_time = loop.time()
+        while True:
+            size_bytes = await self._wait_for_slow_frame()
+            term = core.replica.vote.term
+            if loop.time() >= next_probe_time and await self._has_faster_quorum(size_bytes):
+                logger.warning("the leader of term %d has a far slower link than other members", term)
+                core.slow_link_term = term
+            # A traffic shaper's burst can hide a slow link from the probe. Each slow frame extends the
+            # hold-down, so such an error cannot restart the same transfer repeatedly.
+            next_probe_time = loop.time() + timing.link_probe_hold_down_seconds
+
+    def _get_partial_size_bytes(self) -> int:
+        return role.partial_frame_size_bytes if isinstance(role := self._core.role, Followership) else 0
+
+    async def _wait_for_slow_frame(self) -> int:
+        """Wait until a frame has blocked heartbeats for an election timeout. Return that interval's bytes."""
+        while True:
+            await self._changes.wait_until(lambda: self._get_partial_size_bytes() > 0)
+            start_size_bytes = self._get_partial_size_bytes()
+            is_blocked = await self._changes.confirm_stall(
+                lambda: self._get_partial_size_bytes() == 0, self._timing.election_timeout_seconds
+            )
+            if is_blocked and (size_bytes := self._get_partial_size_bytes() - start_size_bytes) > 0:
+                return size_bytes
+
+    async def _has_faster_quorum(self, received_size_bytes: int) -> bool:
+        """Return whether a probe reaches a majority, without the leader, at a multiple of its rate."""
+        replica, timing = self._core.replica, self._timing
+        bytes_per_second = received_size_bytes / timing.election_timeout_seconds
+        if bytes_per_second >= timing.min_link_bytes_per_second:
+            return False
+        size_bytes = min(received_size_bytes, MAX_BATCH_SIZE_BYTES)
+        timeout_seconds = size_bytes / (timing.max_link_rate_ratio * bytes_per_second)
+        probes = [
+            self._calls.probe_link(member_id, size_bytes, timeout_seconds)
+            for member_id in replica.list_peer_ids()
+            if member_id != self._core.leader_id
+        ]
+        results = await asyncio.gather(*probes, return_exceptions=True)
+        return results.count(None) >= replica.member_count // 2
