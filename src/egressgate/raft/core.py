@@ -78,6 +78,8 @@ class RaftCore:
         self._vote_sync_seconds = 0.0  # How long that last took.
         self._is_disk_probe_due = False
         self._write_in_flight: Write | None = None
+        # Until this time, the last write is evidence of a slow disk. See `record_write_duration`.
+        self._slow_disk_end_seconds = now_seconds
         # The driver calls `handle_timer` at this time. Clients try member 0 first, so it starts at once.
         self.deadline_seconds = now_seconds
         if replica.member_id != 0:
@@ -124,6 +126,13 @@ class RaftCore:
             self.role.handle_own_write()
         elif isinstance(self.role, Followership) and (reply := self.role.handle_own_write()):
             self._outbox.append((self.role.leader_id, reply))
+
+    def record_write_duration(self, duration_seconds: float, now_seconds: float) -> None:
+        """After a slow write, stay out of leadership transfers for as long as it took."""
+        if duration_seconds > self._timing.heartbeat_seconds:
+            self._slow_disk_end_seconds = now_seconds + duration_seconds
+        else:
+            self._slow_disk_end_seconds = now_seconds
 
     def handle_message(self, sender_id: int, message: Message, now_seconds: float) -> None:
         if isinstance(message, _REPLY_TYPES) and not self._is_own_reply(message):
@@ -263,7 +272,7 @@ class RaftCore:
 
         The leader's copy has the current term, which distinguishes it from the request of `probe_leader`.
         """
-        if isinstance(role := self.role, Followership):
+        if isinstance(role := self.role, Followership) and now_seconds >= self._slow_disk_end_seconds:
             role.reachable_members = {self.replica.member_id: self.replica.is_verified}
             role.transfer_end_seconds = now_seconds + self._timing.election_timeout_seconds
             request = self._create_vote_request(is_pre_vote=True)
@@ -312,14 +321,15 @@ class RaftCore:
             return
         # Its vote would wait for a pending write, and the successor in a transfer would count even a refusal.
         is_writing = self._write_in_flight is not None or self._is_disk_probe_due
-        if isinstance(role, Leadership):
-            if role.is_transferring and (is_writing or role.is_own_sync_behind()):
-                return
-        elif is_writing and is_term_newer:
-            return
         has_leader = isinstance(role, Leadership) or (
             isinstance(role, Followership) and not role.is_leader_suspected
         )
+        is_vote_slow = is_writing or (has_leader and now_seconds < self._slow_disk_end_seconds)
+        if isinstance(role, Leadership):
+            if role.is_transferring and (is_vote_slow or role.is_own_sync_behind()):
+                return
+        elif is_vote_slow and is_term_newer:
+            return
         # Two members that both win a pre-vote can split the election, which costs a term and a timeout.
         is_new_grantee = sender_id not in self._pre_vote_grantee_ids
         has_rival = is_new_grantee and now_seconds < self._next_grant_seconds

@@ -322,6 +322,8 @@ class RaftDriver:
             elif (write := self._pending_write) is not None:
                 self._pending_write = None
                 await self.storage.store_changes(write)
+                now_seconds = self._loop.time()
+                self.core.record_write_duration(now_seconds - self.write_start_seconds, now_seconds)
                 self._run_step(self.core.confirm_write)
             else:
                 self._writer_wakeup = self._loop.create_future()

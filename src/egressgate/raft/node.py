@@ -49,7 +49,8 @@ class RaftNode:
         self._derived = DerivedState(environment.disk, state_machine, _MAX_UNSAVED_SIZE_BYTES)
         self._requests = PendingRequests()
         self._calls = CallChannel(self._send_call_frame, environment.random.randrange(1, MAX_NUMBER))
-        self._detector = LeaderFaultDetector(self._requests.changes, timing, peers, self.transfer_leadership)
+        transfer_leadership = functools.partial(self.transfer_leadership, is_for_slow_sync=True)
+        self._detector = LeaderFaultDetector(self._requests.changes, timing, peers, transfer_leadership)
         self.monitor_leader = self._detector.monitor_leader
         self._driver: RaftDriver | None = None  # Set once the storage is open.
 
@@ -270,8 +271,13 @@ class RaftNode:
     def is_follower_silent(self, member_id: int) -> bool:
         return self.is_leader and self._require_leadership()[1].is_follower_silent(member_id)
 
-    async def transfer_leadership(self, successor_id: int | None = None) -> None:
-        """Try for one election timeout to make a follower the leader. Proposals are refused meanwhile."""
+    async def transfer_leadership(
+        self, successor_id: int | None = None, *, is_for_slow_sync: bool = False
+    ) -> None:
+        """Try for one election timeout to make a follower the leader. Proposals are refused meanwhile.
+
+        With `is_for_slow_sync`, the attempt ends once this member has caught up.
+        """
         if not self.is_leader:
             return
         driver, leadership = self._require_leadership()
@@ -282,6 +288,8 @@ class RaftNode:
         is_needed = leadership.is_own_sync_behind() and commit_index <= driver.replica.log.durable_index
 
         def is_finished() -> bool:
+            if is_for_slow_sync and not leadership.is_own_sync_behind():
+                return True
             # The successor may need this member's vote, so wait for its first request.
             has_successor = self.leader_id not in (None, self.member_id)
             return has_successor or (is_needed and driver.replica.commit_index > commit_index)

@@ -293,9 +293,6 @@ async def test_leader_stays_if_every_majority_has_a_slow_disk(
     assert await count_elections(slow_ids, down_ids, sync_seconds, 0) == 0
 
 
-@pytest.mark.xfail(
-    strict=False, raises=AssertionError, reason="journal/bug-two_slow_disks_cycle_leadership.md"
-)
 @pytest.mark.parametrize("sync_seconds", [0.4, 0.8, 2])
 async def test_leader_stays_if_the_slow_syncs_of_every_majority_vary(sync_seconds: float) -> None:
     assert await count_elections([0, 1], [2], sync_seconds, 0.05) == 0
