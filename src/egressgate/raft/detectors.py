@@ -81,14 +81,17 @@ class LeaderFaultDetector:
         driver.schedule_flush()
         # The kernel of a hung leader acknowledges the probe within this time. Without that, only a new
         # connection distinguishes a dead machine from a link that a firewall has forgotten.
-        wait_seconds = self._timing.stagger_seconds
+        link = self._peers.read_link_state(role.leader_id)
+        wait_seconds = max(self._timing.stagger_seconds, link.round_trip_seconds)
         if not await self._changes.confirm_stall(has_progress, wait_seconds):
             return False
         self._peers.repair_link(role.leader_id)
-        return await self._changes.confirm_stall(has_progress, wait_seconds) and (
+        is_silent = await self._changes.confirm_stall(has_progress, wait_seconds) and (
             not self._peers.repair_link(role.leader_id)
             or await self._changes.confirm_stall(has_progress, self._timing.heartbeat_seconds)
         )
+        # On a slow link, only the kernel sees the progress of a TLS record.
+        return is_silent and self._peers.read_link_state(role.leader_id).received_bytes <= link.received_bytes
 
     async def _is_own_sync_slow(self, driver: RaftDriver, role: Leadership) -> bool:
         applicable_index = role.get_applicable_index()

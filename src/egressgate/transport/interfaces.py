@@ -24,6 +24,13 @@ class PeerReceiver(Protocol):
         """Take note that the connection to `member_id` closed. This is a hint: it may be late or absent."""
 
 
+class LinkState(NamedTuple):
+    """The kernel's view of the connections to one member. Both values are 0 without a connection."""
+
+    received_bytes: int = 0  # It includes the bytes of an incomplete TLS record.
+    round_trip_seconds: float = 0.0  # The smoothed value, which includes queueing delays.
+
+
 class PeerNetwork(Protocol):
     """Authenticated frames within one replica group. Frames may be lost, repeated or reordered."""
 
@@ -34,6 +41,8 @@ class PeerNetwork(Protocol):
 
     def repair_link(self, member_id: int) -> bool:
         """Dial now if the link has unacknowledged data. Return whether a dial has just been accepted."""
+
+    def read_link_state(self, member_id: int) -> LinkState: ...
 
     def get_link_serial(self, member_id: int) -> int | None:
         """Return the serial of the certificate to which `send_frame` would send now; None without a link."""

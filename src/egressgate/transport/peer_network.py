@@ -30,11 +30,12 @@ from egressgate.storage.group_identity import GroupIdentity
 from egressgate.transport.certificates import read_identity
 from egressgate.transport.config import ReplicaConfig, parse_address
 from egressgate.transport.frame_parser import MAX_FRAME_BYTES, FrameParser, encode_frame, encode_frame_header
-from egressgate.transport.interfaces import PeerIdentity, PeerReceiver
+from egressgate.transport.interfaces import LinkState, PeerIdentity, PeerReceiver
 from egressgate.transport.resolver import Resolver
 from egressgate.transport.retirement_code import compute_certificate_code, read_refused_codes
 from egressgate.transport.sliced_write import write_message
 from egressgate.transport.sockets import (
+    TransferState,
     create_listener,
     enable_keepalive,
     race_addresses,
@@ -108,6 +109,9 @@ class _Link(asyncio.Protocol):
         self._recent_frames[-1].append(frame)
         write_message(self.transport, encode_frame_header(frame), frame)
         return True
+
+    def read_state(self) -> TransferState:
+        return read_transfer_state(self._socket)
 
     def mark_stall(self) -> None:
         """If data is unacknowledged, count this link as stalled until the next acknowledgement."""
@@ -259,6 +263,13 @@ class TlsPeerNetwork:
         for link in peer.links[-1:]:
             link.mark_stall()
         return asyncio.get_running_loop().time() - peer.connect_time < MIN_OVERDUE_SECONDS
+
+    def read_link_state(self, member_id: int) -> LinkState:
+        states = [link.read_state() for link in self._peers[member_id].links]
+        return LinkState(
+            sum(state.received_bytes for state in states),
+            max((state.round_trip_seconds for state in states), default=0.0),
+        )
 
     def get_link_serial(self, member_id: int) -> int | None:
         links = self._peers[member_id].links

@@ -13,7 +13,14 @@ import msgspec
 from egressgate.errors import EgressGateError, InputError, UnavailableError
 from egressgate.node.environment import Service
 from egressgate.transport.error_body import encode_error
-from egressgate.transport.interfaces import PeerIdentity, PeerReceiver, Request, RequestProgress, Response
+from egressgate.transport.interfaces import (
+    LinkState,
+    PeerIdentity,
+    PeerReceiver,
+    Request,
+    RequestProgress,
+    Response,
+)
 from egressgate.transport.timing import MIN_BYTES_PER_SECOND, MIN_OVERDUE_SECONDS
 from tests.simulation.runtime.loop import Process, get_loop_seconds
 
@@ -28,6 +35,7 @@ class LinkFaults:
     reordering_probability: float = 0.0
     max_reordering_seconds: float = 0.5
     max_latency_seconds: float = 0.001
+    base_latency_seconds: float = 0.0  # Added to each packet's random latency.
     bytes_per_second: float = math.inf
 
 
@@ -70,6 +78,13 @@ class Network:
         """Return the hosts and clients that have sent `name` a packet."""
         return {source for source, destination in self._last_arrival_seconds if destination == name}
 
+    def read_link_state(self, source: str, destination: str) -> LinkState:
+        """Only the growth of `received_bytes` is modelled, while a frame crosses a bandwidth limit."""
+        faults = self.faults
+        busy_time = min(get_loop_seconds(), self._last_arrival_seconds.get((source, destination), 0.0))
+        received_bytes = int(busy_time * faults.bytes_per_second) if faults.bytes_per_second < math.inf else 0
+        return LinkState(received_bytes, 2 * faults.base_latency_seconds)
+
     def heal_links(self) -> None:
         for links in (self.blocked_links, self.refused_links, self.slow_links, self.lost_connect_counts):
             links.clear()
@@ -82,7 +97,7 @@ class Network:
             return []
         arrival_seconds = (
             asyncio.get_running_loop().time() + (0.1 + 0.9 * draw()) * faults.max_latency_seconds
-        )
+        ) + faults.base_latency_seconds
         if draw() < faults.reordering_probability:
             arrival_seconds += draw() * faults.max_reordering_seconds
         else:
@@ -112,6 +127,9 @@ class FakePeerNetwork:
 
     def repair_link(self, member_id: int) -> bool:
         return False
+
+    def read_link_state(self, member_id: int) -> LinkState:
+        return self._network.read_link_state(self._member_names[member_id], self._process.name)
 
     def get_link_serial(self, member_id: int) -> int | None:
         if member_id == self._closed_member_id:

@@ -298,10 +298,19 @@ async def test_leader_stays_if_the_slow_syncs_of_every_majority_vary(sync_second
     assert await count_elections([0, 1], [2], sync_seconds, 0.05) == 0
 
 
-@pytest.mark.parametrize(
-    "transfer_seconds",
-    [0.01, pytest.param(0.3, marks=pytest.mark.xfail(strict=True, reason="a probe's timeout is fixed"))],
-)
+async def test_long_round_trip_causes_no_suspicion_while_a_client_waits(
+    caplog: pytest.LogCaptureFixture,
+) -> None:
+    group = RaftGroup()
+    group.network.faults.base_latency_seconds = 0.15
+    await group.start_members()
+    with group.nodes[1].monitor_leader(), group.nodes[2].monitor_leader():
+        await asyncio.sleep(30)
+    assert "does not answer" not in caplog.text
+    assert group.find_leader().term == 1
+
+
+@pytest.mark.parametrize("transfer_seconds", [0.01, 0.3])
 async def test_slow_tls_record_causes_no_election_while_a_client_waits(transfer_seconds: float) -> None:
     """A TLS record exceeds TCP's initial window, so it shows no progress for one round trip."""
     group, record = RaftGroup(5), bytes(16 << 10)

@@ -1,6 +1,7 @@
 import asyncio
 import ctypes
 import fcntl
+import os
 import random
 import socket
 import struct
@@ -310,6 +311,26 @@ def test_progress_of_an_incomplete_frame_is_reported(configs, organisation, size
             writer.write(encode_frame(bytes(size_bytes))[:-1])
             await wait_until(lambda: member.partial_frame_ids)
             assert (set(member.partial_frame_ids), member.frames) == ({1}, [])
+            writer.close()
+
+    uvloop.run(run())
+
+
+def test_link_state_counts_the_bytes_of_an_incomplete_tls_record(configs):
+    record_prefix = bytes.fromhex("1703031000") + bytes(100)  # Application data, with 100 of 4,096 bytes.
+
+    async def run():
+        async with Member(configs[0]) as member:
+            assert member.network.read_link_state(1) == (0, 0)
+            _, writer = await open_link(configs[0], configs[1].tls, encode_frame(HELLO_FRAME))
+            await wait_until(member.count_peers)
+            state = member.network.read_link_state(1)
+            assert state.round_trip_seconds > 0
+            member.partial_frame_ids.clear()
+            os.write(writer.get_extra_info("socket").fileno(), record_prefix)
+            expected_bytes = state.received_bytes + len(record_prefix)
+            await wait_until(lambda: member.network.read_link_state(1).received_bytes == expected_bytes)
+            assert not member.partial_frame_ids
             writer.close()
 
     uvloop.run(run())
