@@ -223,7 +223,16 @@ class _HttpConnection(MessageReader[HttpRequestParser]):
         method, path = self.parser.get_method().decode(), self._url.decode("latin-1")
         reads_heartbeats = headers.get(heartbeats.HEARTBEATS_HEADER) == heartbeats.HEARTBEATS_VERSION
         send_heartbeat = self._send_heartbeat if reads_heartbeats and method != "HEAD" else None
-        self._request = Request(method, path, b"", headers, self._peer, send_heartbeat=send_heartbeat)
+        self._writer.record_signer(None)
+        self._request = Request(
+            method,
+            path,
+            b"",
+            headers,
+            self._peer,
+            send_heartbeat=send_heartbeat,
+            record_signer=self._writer.record_signer,
+        )
         try:
             self._max_request_bytes = server.handler.get_max_request_bytes(self._request)
             check_request_size(int(headers.get("content-length", 0)), self._max_request_bytes)

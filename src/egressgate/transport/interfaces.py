@@ -109,6 +109,8 @@ class Request(msgspec.Struct, frozen=True):
     # Set by a server, if the client reads heartbeats. A call promises the reply, or another call, within the
     # given number of seconds. The client sends no hedge until then.
     send_heartbeat: Callable[[float], None] | None = None
+    # Set by a server, which shares its reply memory among signers. It gets the request's verified public key.
+    record_signer: Callable[[bytes], None] | None = None
 
 
 class Response(msgspec.Struct, frozen=True):

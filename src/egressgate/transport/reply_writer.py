@@ -1,7 +1,7 @@
 """Writes each reply as fast as its client reads, and bounds the memory of the replies that wait."""
 
 import asyncio
-from collections import deque
+from collections import Counter, deque
 from dataclasses import dataclass, field
 
 from egressgate.transport.sliced_write import SLICE_SIZE_BYTES
@@ -49,10 +49,15 @@ class UnsentReplies:
                 self.size_bytes -= len(body.content)
 
     def _evict_body(self) -> None:
-        """Evict a stalled body, or else the newest. Its clients retry, and must not evict the older ones."""
+        """Evict a stalled body, or else the newest of the signer that has the most.
+
+        Its clients retry, and must evict neither the older bodies nor those of signers that have fewer.
+        """
         body = min(self._bodies, key=lambda each: each.progress_time)
         if self._loop.time() - body.progress_time < MAX_STALL_SECONDS:
-            body = self._bodies[-1]
+            signers = {each: {writer.signer for writer in each.writers} for each in self._bodies}
+            body_counts = Counter(signer for each in signers.values() for signer in each)
+            body = max(reversed(signers), key=lambda each: min(body_counts[key] for key in signers[each]))
         for writer in list(body.writers):
             writer.abort_connection()
 
@@ -62,6 +67,7 @@ class ReplyWriter:
 
     def __init__(self, transport: asyncio.Transport, unsent: UnsentReplies) -> None:
         self.transport = transport
+        self.signer: bytes | None = None  # The public key that signed the current request.
         self._unsent = unsent
         self._slices: deque[bytes | memoryview] = deque()
         self._is_paused = False
@@ -70,6 +76,9 @@ class ReplyWriter:
     @property
     def is_busy(self) -> bool:
         return self._is_paused or bool(self._slices)
+
+    def record_signer(self, public_key: bytes | None) -> None:
+        self.signer = public_key
 
     def write_reply(self, prefix: bytes, body: bytes, suffix: bytes = b"") -> None:
         if len(body) <= SLICE_SIZE_BYTES:

@@ -86,6 +86,8 @@ class Router:
         async def handle(request: Request) -> Response:
             # A request that fails verification may have been altered in transit, so its refusal is unsigned.
             signer, digest = await verify_request(request, audience, run_in_worker)
+            if request.record_signer is not None:
+                request.record_signer(signer.public_key)
 
             def invoke_handler(admitted: Request) -> Awaitable[Response]:
                 return _invoke_endpoint(endpoint, admitted, lambda message: handler(message, signer))

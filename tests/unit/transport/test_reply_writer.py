@@ -2,19 +2,25 @@
 
 import asyncio
 import contextlib
+import random
 import socket
 from unittest import mock
 
 import pytest
 import uvloop
 
+from egressgate.tlog.keys import VerifierKey
+from egressgate.transport.http_message import encode_head
 from egressgate.transport.http_server import ServerLimits, serve_http
 from egressgate.transport.interfaces import Request, Response
 from egressgate.transport.reply_writer import ReplyWriter, UnsentReplies
 from egressgate.transport.router import Router
+from egressgate.transport.rpc import Call
+from egressgate.transport.signed import Credentials
 from egressgate.transport.tls import create_client_context, create_server_context
 from tests.simulation.runtime.loop import run_simulation
-from tests.unit.transport.support import WAIT_TIMEOUT_SECONDS, Organisation, wait_until
+from tests.support.site_log import derive_key
+from tests.unit.transport.support import ECHO, WAIT_TIMEOUT_SECONDS, Organisation, Text, wait_until
 
 BODY_BYTES = 16 << 20
 
@@ -71,12 +77,12 @@ def test_later_replies_evict_the_oldest_only_if_it_has_stalled(interval_seconds,
     run_simulation(write_replies())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a server evicts its newest reply")
 def test_retries_of_slow_replies_do_not_evict_a_newer_fast_one():
     async def write_replies() -> None:
         unsent = UnsentReplies(4 << 20)
         writers = [ReplyWriter(mock.Mock(asyncio.Transport), unsent) for _ in range(7)]
         for index, writer in enumerate(writers):
+            writer.record_signer(b"fast" if index == 3 else b"slow")
             writer.pause_writing()
             writer.write_reply(b"", bytes([index]) * 2**20)
             await asyncio.sleep(1)
@@ -85,3 +91,29 @@ def test_retries_of_slow_replies_do_not_evict_a_newer_fast_one():
                 unsent.record_progress(writers[3])
 
     run_simulation(write_replies())
+
+
+def test_server_evicts_a_reply_of_the_signer_that_has_the_most():
+    router, reply_key = Router(), derive_key("server")
+
+    async def repeat_text(message: Text, _signer: VerifierKey) -> Text:
+        return Text(message.value * BODY_BYTES)
+
+    router.add_signed(ECHO, repeat_text, "server", reply_key)
+    limits = ServerLimits(max_unsent_bytes=4 * BODY_BYTES)  # Three encoded replies fit.
+
+    async def run(stack: contextlib.ExitStack) -> None:
+        async with serve_http("127.0.0.1:0", router, None, limits) as server:
+            for letter, name in zip("abcd", ["slow", "slow", "fast", "slow"], strict=True):
+                credentials = Credentials(derive_key(name), "server", reply_key.verifier, random.Random(0))
+                request = Call(ECHO, Text(letter), credentials).request
+                headers = {**request.headers, "content-length": str(len(request.body))}
+                reader, writer = await asyncio.open_connection("127.0.0.1", server.port)
+                stack.callback(writer.close)
+                writer.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 2**18)
+                writer.write(encode_head(f"POST {request.path} HTTP/1.1", headers) + request.body)
+                await reader.readuntil(b"\r\n\r\n")
+            assert bytes(body.content[-1] for body in server.unsent_replies._bodies) == b"acd"
+            stack.close()
+
+    uvloop.run(asyncio.wait_for(run(contextlib.ExitStack()), WAIT_TIMEOUT_SECONDS))
