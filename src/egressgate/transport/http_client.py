@@ -139,7 +139,7 @@ class PooledHttpClient:
 
 
 class CertificateReloadingClient:
-    """An `HttpClient` that rereads its TLS files after a failure, and repeats a request that got 403 once."""
+    """An `HttpClient` that rereads TLS files after a failure, and repeats an unauthorised request once."""
 
     def __init__(self, http: PooledHttpClient) -> None:
         self._http = http
@@ -148,12 +148,13 @@ class CertificateReloadingClient:
         loop = asyncio.get_running_loop()
         deadline = loop.time() + timeout_seconds
         try:
-            response = await self._http.send_request(base_url, request, timeout_seconds)
-        except (AuthorizationError, UnavailableError):  # An expired certificate only causes a disconnection.
+            with suppress(AuthorizationError):
+                response = await self._http.send_request(base_url, request, timeout_seconds)
+                if response.status != 403:
+                    return response
+        except UnavailableError:  # An expired certificate only causes a disconnection.
             self._reload_files()
             raise
-        if response.status != 403:
-            return response
         self._reload_files()
         return await self._http.send_request(base_url, request, deadline - loop.time())
 
