@@ -74,9 +74,7 @@ class RaftNode:
                 self._requests,
                 self._calls,
             )
-            link_detector = SlowLinkDetector(
-                self._driver.core, self._requests.changes, self._timing, self._calls
-            )
+            link_detector = SlowLinkDetector(self._driver, self._requests.changes, self._timing, self._calls)
             await self._driver.run_tasks(
                 [functools.partial(self._detector.detect_forever, self._driver), link_detector.detect_forever]
             )

@@ -9,7 +9,7 @@ import logging
 
 from egressgate.node.waiting import ChangeSignal
 from egressgate.raft.calls import CallChannel
-from egressgate.raft.core import RaftCore
+from egressgate.raft.driver import RaftDriver
 from egressgate.raft.follower import Followership
 from egressgate.raft.timing import RaftTiming
 from egressgate.storage.entries import MAX_BATCH_SIZE_BYTES
@@ -18,8 +18,11 @@ logger = logging.getLogger(__name__)
 
 
 class SlowLinkDetector:
-    def __init__(self, core: RaftCore, changes: ChangeSignal, timing: RaftTiming, calls: CallChannel) -> None:
-        self._core = core
+    def __init__(
+        self, driver: RaftDriver, changes: ChangeSignal, timing: RaftTiming, calls: CallChannel
+    ) -> None:
+        self._driver = driver
+        self._core = driver.core
         self._changes = changes
         self._timing = timing
         self._calls = calls
@@ -29,10 +32,12 @@ class SlowLinkDetector:
         next_probe_time = loop.time()
         while True:
             size_bytes = await self._wait_for_slow_frame()
-            term = core.replica.vote.term
-            if loop.time() >= next_probe_time and await self._has_faster_quorum(size_bytes):
-                logger.warning("the leader of term %d has a far slower link than other members", term)
-                core.slow_link_term = term
+            role = core.role
+            is_slow = loop.time() >= next_probe_time and await self._has_faster_quorum(size_bytes)
+            if is_slow and isinstance(role, Followership) and core.role is role:
+                logger.warning("leader %d has a far slower link than other members", role.leader_id)
+                core.slow_link_term = core.replica.vote.term
+                self._driver.suspect_leader(role.leader_id)
             # A traffic shaper's burst can hide a slow link from the probe. Each slow frame extends the
             # hold-down, so such an error cannot restart the same transfer repeatedly.
             next_probe_time = loop.time() + timing.link_probe_hold_down_seconds
