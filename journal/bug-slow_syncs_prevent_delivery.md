@@ -11,8 +11,8 @@ got a release to the shard with syncs of 70 s, but its receipt was not committed
 The release then took 55 s with syncs of 9 s, and 528 s with 70 s.
 
 After its last doubling, the election timeout is at least four times the sync of the member's last vote. Both count a sync for at most 300 s.
-In virtual time, groups of three and five now elect a leader with syncs of 70 and 100 s, and did not before. A real run of 1,150 s still ended without one,
-probably because its restarted member had only just reached its last doubling.
+In virtual time, groups of three and five now elect a leader with syncs of 70 and 100 s, and did not before. A real run of 1,150 s still ended without one.
+A longer one elected a leader after 1,332 s, in term 14: the restarted member started a term after each sync, until its own timeout had doubled often enough.
 
 **Test.** `test_release_is_delivered_if_every_sync_exceeds_the_call_timeout`, `test_concurrent_requests_share_a_sync_that_began_after_their_records`, and `test_leader_stays_if_every_disk_is_equally_slow` with 70 s.
 

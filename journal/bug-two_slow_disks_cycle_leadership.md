@@ -12,8 +12,12 @@
 
 **Cost.** A transfer that meets a follower's write waits for the next heartbeat. Not measured.
 
-**What remains.** For another independent tester (a model), the script delivered in all five runs on a busy machine, but one had three elections. It was not traced. A slow follower that is between two writes still answers.
+**Follow-up.** An independent tester (a model) still saw three elections in one of five runs. Traces of simulated runs with varying syncs showed three causes:
 
-**Still open.** A slow member answers between two writes. An independent tester (a model) saw three elections in one of five runs, with both releases delivered.
-With syncs that vary by 5%, 5 of 40 simulated runs of 90 s had one to three. 0.3.0 had none under a slow leader, and up to four in 19 of 20 runs with two slow
-followers. No fix was attempted. `test_leader_stays_if_the_slow_syncs_of_every_majority_vary` is the expected failure; it shows only with some random draws.
+- A slow member answered between two writes. After a write of over 0.25 s, it now ignores a transfer's pre-votes for as long as the write took.
+- A slow successor counted itself as a voter. It now ignores a transfer request for the same time. The first change alone removed few elections.
+- A transfer went on for 1 s after the leader had caught up. One that a slow sync started now ends then.
+
+Of 256 simulated runs of 60 s, with syncs of 0.4 to 4 s that vary by 5 or 30%, 32 had elections before, and one after. In that one, the leader was killed, and the election
+of its successor began with a split vote between two slow members; its three later elections were not traced. The script had no election in three runs.
+`test_leader_stays_if_the_slow_syncs_of_every_majority_vary` shows it. A transfer for another reason, such as a shutdown, can now fail right after slow syncs, and an ordinary election follows the exit.

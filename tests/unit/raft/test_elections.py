@@ -365,3 +365,16 @@ async def test_probe_that_overestimates_the_links_restarts_a_transfer_only_once(
     await asyncio.sleep(1)
     await send_slow_frame(group, 100)
     assert group.find_leader().term == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-slow_transfer_deposes_leader.md")
+async def test_leader_stays_if_equally_congested_links_delay_each_tls_record() -> None:
+    group, record_size_bytes, record_seconds = RaftGroup(), 16 << 10, 1.5
+    leader = await group.start_members()
+    group.network.faults.bytes_per_second = record_size_bytes / record_seconds
+    group.network.block_links(group.names[:1], group.names[1:], one_way=True)
+    for _ in range(5):
+        for follower in group.nodes[1:]:
+            follower._driver.handle_partial_frame(0, record_size_bytes)
+        await asyncio.sleep(record_seconds)
+    assert leader.is_leader and leader.term == 1
