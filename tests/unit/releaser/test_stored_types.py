@@ -95,3 +95,17 @@ def test_list_of_labels_is_an_input_error(tmp_path: Path) -> None:
     plan = build_plan(Query(name="q", kind="histogram", column="x", categories=("a",), clip_norm=1))
     with pytest.raises(InputError, match="a label must be a single value"):
         compute_totals(plan, write_table(tmp_path / "a.parquet", {"unit": [1], "x": [["a"]]}))
+
+
+@pytest.mark.parametrize("suffix", [".parquet", ".arrow", ".egtable"])
+@pytest.mark.parametrize("has_long_text", [False, True])
+def test_json_type_has_the_units_and_labels_of_json_lines(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, suffix: str, has_long_text: bool
+) -> None:
+    monkeypatch.setattr("egressgate.releaser.readers.parquet.may_repeat_long_text", lambda *_: has_long_text)
+    histogram = Query(name="h", kind="histogram", column="x", categories=("a", "b", "0.50"), clip_norm=9)
+    cells = ['"a"', ' "\\u0062"', "0.5", "7.50", "null", '{"k": [1]}']
+    (tmp_path / "a.jsonl").write_text("".join(f'{{"unit": {cell}, "x": {cell}}}\n' for cell in cells))
+    column = pa.array([*cells, None, "not JSON", "[" * 5000], pa.json_())
+    write_table(tmp_path / f"b{suffix}", {"unit": column, "x": column})
+    assert compute_values(build_plan(*COUNT_PLAN.queries, histogram), tmp_path) == {"q": [7], "h": [2, 2, 2]}

@@ -7,7 +7,6 @@ becomes the text that a CSV file would hold, so no row can change how another is
 import json
 import re
 from collections.abc import Callable, Iterator
-from decimal import Decimal
 from functools import lru_cache, partial
 
 import pyarrow as pa
@@ -28,19 +27,21 @@ from egressgate.releaser.readers.workers import Workers
 from egressgate.releaser.sources.file_names import split_file_name
 from egressgate.releaser.sources.outcome_file import OutcomeFile
 from egressgate.releaser.sums.batches import EncodedBatch, encode_anomalies, encode_batch
-from egressgate.releaser.sums.cell_text import MAX_UNIT_SIZE_BYTES, OVERSIZED_LABEL, format_cell, format_unit
-from egressgate.releaser.sums.layout import LabelColumn, Layout
+from egressgate.releaser.sums.json_cells import (
+    PLAIN_KEY_PATTERN,
+    decode_scalar,
+    format_json_label,
+    format_json_scalar,
+    format_json_unit,
+)
+from egressgate.releaser.sums.layout import Layout
 from egressgate.releaser.sums.rows import build_text_array, view_texts
 
 LINE_ROW, _LINE_BLANK, _LINE_MALFORMED, _LINE_OVERSIZED = range(4)  # As in native/json_scan.h.
 _MAX_KEY_SIZE_BYTES = 2**14  # A column's name has at most 256 characters, before any escapes.
-_SCALAR_DECODER = json.JSONDecoder(parse_int=str, strict=False)
-_NESTED_DECODER = json.JSONDecoder(parse_int=Decimal, strict=False)
 # How a JSON document starts if it is an array of rows, or is indented.
 _DOCUMENT_PATTERN = re.compile(rb"\s*(?:[\[{][ \t]*[\r\n]|\[\s*\{)")
 
-# A string without escapes, an integer, or a number such as 7.50, whose scale a float would lose, is its text.
-_PLAIN_KEY_PATTERN = r'^("[^\\]*"|0|-?[1-9][0-9]*|-?[0-9]+\.([0-9]*[1-9]|0)0+)$'
 # A column of a column-oriented document: an object whose keys are row numbers, or 100 or more values.
 _COLUMN_PATTERN = re.compile(rb'\{\s*"[0-9]+"\s*:|(?:[^,]*+,){99}')
 
@@ -176,7 +177,7 @@ def _quote_names(column_names: tuple[str, ...]) -> tuple[bytes, ...]:
 def _find_column(column_names: tuple[str, ...], quoted_key: bytes) -> int:
     if len(quoted_key) > _MAX_KEY_SIZE_BYTES:
         return -1
-    name = normalize_label(str(_decode_scalar(quoted_key.decode())))
+    name = normalize_label(str(decode_scalar(quoted_key.decode())))
     return column_names.index(name) if name in column_names else -1
 
 
@@ -186,14 +187,14 @@ def convert_column(cells: pa.Array, name: str, layout: Layout) -> pa.Array:
 
     data = view_texts(cells).elements
     if name == layout.unit_column:
-        is_irregular = pc.invert(pc.match_substring_regex(cells, _PLAIN_KEY_PATTERN))
-        return _replace_cells(pc.ascii_trim(cells, '"'), cells, is_irregular, _format_unit)
+        is_irregular = pc.invert(pc.match_substring_regex(cells, PLAIN_KEY_PATTERN.pattern))
+        return _replace_cells(pc.ascii_trim(cells, '"'), cells, is_irregular, format_json_unit)
     if column := next((column for column in layout.label_columns if column.name == name), None):
         labels = cells.dictionary_encode()
-        texts = _format_cells(labels.dictionary, partial(_format_label, column))
+        texts = _format_cells(labels.dictionary, partial(format_json_label, column))
         return pa.DictionaryArray.from_arrays(labels.indices, texts)
     if count_byte(data, b"\\"):
-        cells = _replace_cells(cells, cells, pc.match_substring(cells, "\\"), _format_scalar)
+        cells = _replace_cells(cells, cells, pc.match_substring(cells, "\\"), format_json_scalar)
     return cells
 
 
@@ -210,24 +211,3 @@ def _replace_cells(
 
 def _format_cells(cells: pa.Array, format_value: Callable[[str], bytes | None]) -> pa.Array:
     return pa.array(list(map(format_value, cells.to_pylist())), pa.large_binary()).view(pa.large_string())
-
-
-def _format_scalar(cell: str) -> bytes | None:
-    return format_cell(_decode_scalar(cell))
-
-
-def _format_label(column: LabelColumn, cell: str) -> bytes | None:
-    is_listed_number = cell[-1].isdigit() and (label := column.spell_number(cell)) in column.codes_by_label
-    return label.encode() if is_listed_number else _format_scalar(cell)
-
-
-def _format_unit(cell: str) -> bytes | None:
-    if not cell.startswith(("[", "{")):
-        return format_unit(_decode_scalar(cell))
-    # The scanner's depth limit is well below the interpreter's recursion limit.
-    return OVERSIZED_LABEL if len(cell) > MAX_UNIT_SIZE_BYTES else format_unit(_NESTED_DECODER.decode(cell))
-
-
-def _decode_scalar(cell: str) -> object:
-    """An array or an object stays JSON text, and so does an integer, which may have any number of digits."""
-    return cell if cell.startswith(("[", "{")) else _SCALAR_DECODER.decode(cell)

@@ -45,6 +45,10 @@ def restore_type(array: pa.Array, stored_type: pa.DataType) -> pa.Array:
         return format_wide_integers(array, stored_type) if array.type == pa.binary(16) else array
     if pa.types.is_duration(stored_type):
         return array.view(stored_type) if array.type == pa.int64() else array
+    if isinstance(stored_type, pa.JsonType) and isinstance(array, pa.DictionaryArray):
+        return pa.DictionaryArray.from_arrays(array.indices, restore_type(array.dictionary, stored_type))
+    if isinstance(stored_type, pa.JsonType) and array.type in (pa.string(), pa.large_string()):
+        return pa.json_(array.type).wrap_array(array)
     if isinstance(stored_type, pa.BaseExtensionType):
         is_tensor = isinstance(stored_type, pa.FixedShapeTensorType) and pa.types.is_list(array.type)
         storage = array.cast(stored_type.storage_type) if is_tensor else array
@@ -63,5 +67,7 @@ def _changes_meaning(data_type: pa.DataType) -> bool:
             permutation != sorted(permutation) and data_type.storage_type.list_size <= MAX_QUERY_VALUE_COUNT
         )
     if is_wide_integer(data_type) or pa.types.is_duration(data_type) or data_type in (pa.uuid(), pa.bool8()):
+        return True
+    if isinstance(data_type, pa.JsonType):
         return True
     return any(_changes_meaning(data_type.field(index).type) for index in range(data_type.num_fields))

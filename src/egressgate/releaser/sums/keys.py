@@ -3,6 +3,7 @@
 import datetime
 import struct
 from collections.abc import Iterable, Sequence
+from functools import partial
 from itertools import islice
 from typing import Any, cast
 
@@ -18,6 +19,7 @@ from egressgate.releaser.sums.cell_text import (
     format_timestamp_count,
     format_unit,
 )
+from egressgate.releaser.sums.json_cells import format_json_array, format_json_label, format_json_unit
 from egressgate.releaser.sums.layout import NULL_CODE, UNLISTED_CODE, LabelColumn
 from egressgate.releaser.sums.rows import TEXT_OFFSET_TYPES, Labels, take_values, view_values
 
@@ -32,6 +34,10 @@ def encode_labels(array: pa.Array, column: LabelColumn, anomalies: list[Anomaly]
     if pa.types.is_dictionary(array.type) and array.dictionary.nbytes > _MAX_SHARED_DICTIONARY_SIZE_BYTES:
         used = array.indices.dictionary_encode()
         array = pa.DictionaryArray.from_arrays(used.indices, take_values(array.dictionary, used.dictionary))
+    if isinstance(array, pa.JsonArray):
+        encoded = array.storage.cast(pa.large_binary()).dictionary_encode()
+        labels = pa.json_(pa.large_string()).wrap_array(encoded.dictionary.view(pa.large_string()))
+        array = pa.DictionaryArray.from_arrays(encoded.indices, labels)
     if not pa.types.is_dictionary(array.type):
         if pa.types.is_decimal(array.type) and array.type.byte_width < 16:
             array = array.cast(pa.decimal128(38, array.type.scale), safe=False)  # pyarrow cannot hash it.
@@ -58,7 +64,10 @@ def _format_labels(labels: pa.Array, column: LabelColumn) -> list[str | None]:
     if pa.types.is_decimal(labels.type):
         texts = _format_decimals(labels)
     else:
-        keys = _format_cells(labels, column.name)
+        if isinstance(labels, pa.JsonArray):
+            keys = format_json_array(labels, partial(format_json_label, column))
+        else:
+            keys = _format_cells(labels, column.name)
         texts = [None if key is None else key.decode(errors="replace") for key in keys]
     return [text and column.spell_number(text) for text in texts] if _is_fractional(labels.type) else texts
 
@@ -151,6 +160,8 @@ def is_counted_time(data_type: pa.DataType) -> bool:
 
 def _format_cells(array: pa.Array, name: str) -> list[bytes | None]:
     """No value makes this fail, although `to_pylist` rejects invalid UTF-8 and many times."""
+    if isinstance(array, pa.JsonArray):
+        return format_json_array(array, format_json_unit)
     if isinstance(array, pa.ExtensionArray) and array.type not in (pa.uuid(), pa.bool8()):
         return _format_cells(array.storage, name)
     if pa.types.is_dictionary(array.type):

@@ -1,0 +1,51 @@
+"""The text of a JSON value, for JSON Lines and for the JSON type of Parquet and Arrow."""
+
+import json
+import re
+from collections.abc import Callable
+from decimal import Decimal
+
+import pyarrow as pa
+
+from egressgate.releaser.sums.cell_text import MAX_UNIT_SIZE_BYTES, OVERSIZED_LABEL, format_cell, format_unit
+from egressgate.releaser.sums.layout import LabelColumn
+
+# A string without escapes, an integer, or a number such as 7.50, whose scale a float would lose, is its text.
+PLAIN_KEY_PATTERN = re.compile(r'^("[^\\]*"|0|-?[1-9][0-9]*|-?[0-9]+\.([0-9]*[1-9]|0)0+)$')
+_SCALAR_DECODER = json.JSONDecoder(parse_int=str, strict=False)
+_NESTED_DECODER = json.JSONDecoder(parse_int=Decimal, strict=False)
+
+
+def format_json_array(array: pa.JsonArray, format_value: Callable[[str], bytes | None]) -> list[bytes | None]:
+    """No writer validates this type, so a cell that is not JSON keeps its bytes."""
+
+    def format_bytes(cell: bytes | None) -> bytes | None:
+        try:
+            return format_value(text) if cell and (text := cell.strip().decode()) else cell
+        except (ValueError, RecursionError):
+            return cell
+
+    return list(map(format_bytes, array.storage.cast(pa.large_binary()).to_pylist()))
+
+
+def format_json_scalar(cell: str) -> bytes | None:
+    return format_cell(decode_scalar(cell))
+
+
+def format_json_label(column: LabelColumn, cell: str) -> bytes | None:
+    is_listed_number = cell[-1].isdigit() and (label := column.spell_number(cell)) in column.codes_by_label
+    return label.encode() if is_listed_number else format_json_scalar(cell)
+
+
+def format_json_unit(cell: str) -> bytes | None:
+    if PLAIN_KEY_PATTERN.match(cell):
+        return cell.strip('"').encode()
+    if not cell.startswith(("[", "{")):
+        return format_unit(decode_scalar(cell))
+    # The scanner's depth limit is well below the interpreter's recursion limit.
+    return OVERSIZED_LABEL if len(cell) > MAX_UNIT_SIZE_BYTES else format_unit(_NESTED_DECODER.decode(cell))
+
+
+def decode_scalar(cell: str) -> object:
+    """An array or an object stays JSON text, and so does an integer, which may have any number of digits."""
+    return cell if cell.startswith(("[", "{")) else _SCALAR_DECODER.decode(cell)
