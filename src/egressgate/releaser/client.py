@@ -52,7 +52,6 @@ from egressgate.transport.site_config import read_time_seconds
 from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
 
 DEFAULT_TIMEOUT_SECONDS = 60.0
-_REPEAT_CHECK_TIMEOUT_SECONDS = 2.0  # It delays an input error if the gate is down.
 _ANNOUNCEMENT_TIMEOUT_SECONDS = 2.0
 _MAX_PLAN_ATTEMPT_COUNT = 3
 _MIN_POLL_INTERVAL_SECONDS = 0.05
@@ -212,7 +211,7 @@ class ReleaseClient:
             # A repeat needs no files, because the gate returns each original without its totals.
             _check_window(window)
             try:
-                ledger = await self.fetch_ledger(min(timeout_seconds, _REPEAT_CHECK_TIMEOUT_SECONDS))
+                ledger = await self.fetch_ledger(timeout_seconds)
                 encoded_plan = _require_plan(ledger.plan)
             except EgressGateError:
                 raise error from None

@@ -501,3 +501,16 @@ def test_changed_day_stays_reported_after_a_restart(tmp_path: Path) -> None:
 
     day_directory = publish_unlisted_day(tmp_path)
     run_scenario(scenario)
+
+
+def test_temporary_file_in_the_register_directory_does_not_move_the_send_time(tmp_path: Path) -> None:
+    async def scenario(site: ClientSite) -> None:
+        async with run_scheduler(site, tmp_path, read_options=ReadOptions(unit_register=directory)):
+            await sleep_until_offset(site, -8)
+            (directory / ".a.csv.tmp").write_text("contract_id\na\n")
+            assert await list_released_ages(site, 0) == [1]
+
+    (directory := tmp_path / "register").mkdir()
+    (directory / "a.csv").write_text("contract_id\na\nb\n")
+    publish_day(tmp_path, 1)
+    run_scenario(scenario)

@@ -1,5 +1,6 @@
 """The release client against a simulated site: statuses, retries, and replies that must not be believed."""
 
+import asyncio
 import datetime
 from collections.abc import Callable
 from pathlib import Path
@@ -209,4 +210,18 @@ def test_dry_run_refuses_a_base_version_that_contradicts_the_marker(outcomes: Pa
             await site.create_client().dry_run(outcomes, START_DATE, base_version=2)
 
     (outcomes / "_SUCCESS").write_text('{"base_version": 1}')
+    run_scenario(scenario)
+
+
+def test_repeat_without_files_waits_for_the_gate(outcomes: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    async def scenario(site: ClientSite) -> None:
+        async def send_after_outage(*arguments: object) -> object:
+            await asyncio.sleep(max(0, end_seconds - site.get_time_seconds()))
+            return await send_request(*arguments)
+
+        await site.create_client().release(outcomes, START_DATE)
+        send_request, end_seconds = site.send_request, site.get_time_seconds() + 5
+        monkeypatch.setattr(site, "send_request", send_after_outage)
+        assert (await site.create_client().release(outcomes / "absent", START_DATE)).exit_code == 0
+
     run_scenario(scenario)

@@ -488,3 +488,41 @@ def test_invalid_key_beside_a_named_hive_file_does_not_decide_the_table_check(ro
         (root / "bucket/day/base_0000002/000000_0").write_bytes(DATA)
         with pytest.raises(InputError, match="Hive transactional"):
             find_outcome_files(url)
+
+
+@mock.patch.object(object_store, "_LATE_LISTING_HEDGE_SECONDS", 0, create=True)
+def test_listing_whose_first_hedges_stall_is_repeated(root: Path) -> None:
+    def stall_listings(request: StoreRequest) -> None:
+        if "prefix" in request.query and next(indexes) < 3:
+            timeouts.append(not is_finished.wait(TIMEOUT_SECONDS))
+
+    indexes, is_finished, timeouts = itertools.count(), threading.Event(), []
+    with serve_object_store(root, stall_listings) as template:
+        store, path = resolve_location(template.format("bucket/day"))
+        assert store.is_directory(path) and not timeouts
+        is_finished.set()
+
+
+def test_upload_timeout_allows_three_copies_at_the_documented_rate(root: Path) -> None:
+    with (
+        serve_object_store(root) as template,
+        mock.patch.object(asyncio, "timeout", wraps=asyncio.timeout) as timeout,
+    ):
+        store, path = resolve_location(template.format("bucket/part"))
+        store.write_file(path, bytes(size_bytes := 2 * 2**20))
+    assert max(call.args[0] for call in timeout.call_args_list) > 3 * size_bytes / 8192
+
+
+def test_rejected_key_is_not_quoted(root: Path) -> None:
+    with pytest.raises(InputError, match="control character") as error:
+        count_rows(root, replace_listing({"day/x=a:\tsecret/a.csv": DATA}))
+    assert "secret" not in str(error.value)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=InputError, reason="journal/bug-control_character_in_partition_holds_day.md"
+)
+def test_partition_value_with_a_control_character_is_read(root: Path) -> None:
+    (directory := root / "bucket/day/x=a\tb").mkdir()
+    (directory / "b.csv").write_bytes(DATA + b"c\n")
+    assert count_rows(root, lambda _: None) == 5

@@ -18,7 +18,7 @@ from pathlib import Path
 from egressgate.api.announcement import ANNOUNCEMENT_LIFETIME_SECONDS, PATH_CHECK_LEADS_SECONDS
 from egressgate.api.policy_version import pin_policy
 from egressgate.api.vouching import VOUCHER_LIFETIME_SECONDS
-from egressgate.errors import ConflictError, EgressGateError
+from egressgate.errors import ConflictError, EgressGateError, InputError
 from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.releaser.client import ReleaseClient
@@ -247,7 +247,11 @@ class Scheduler:
             if versions.without_change_times != day.file_versions.without_change_times:
                 return False  # The last listing holds the day back.
             # A new mode, owner or link looks like a rewrite that keeps the size and the modification time.
-            return versions != day.file_versions or self._has_new_register(day)
+            try:
+                return versions != day.file_versions or self._has_new_register(day)
+            except InputError as error:  # Its directory can hold the temporary file of an update.
+                logger.warning("window %s keeps the register that was read: %s", day.window, error)
+                return False
 
         if (timeout_seconds := deadline_seconds - self._get_time_seconds()) > 0:
             with suppress(TimeoutError):

@@ -1,6 +1,7 @@
 """Repeats a read whose answer is overdue, because a store's slowest requests take 100 times the median."""
 
 import asyncio
+import math
 import time
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
@@ -16,7 +17,9 @@ _MAX_CONCURRENT_HEDGE_COUNT = 16  # Bounds the load that is added to a store tha
 class Hedger:
     """Keeps the mean latency of one kind of request. It belongs to one event loop."""
 
-    def __init__(self) -> None:
+    def __init__(self, late_hedge_seconds: float = math.inf) -> None:
+        """A request that has no answer after `late_hedge_seconds` gets one further attempt."""
+        self._late_hedge_seconds = late_hedge_seconds
         self._latency_seconds = _INITIAL_LATENCY_SECONDS
         self._hedge_count = 0
 
@@ -33,7 +36,9 @@ class Hedger:
                     elapsed_seconds = time.monotonic() - start_seconds
                     self._latency_seconds += _SMOOTHING_FACTOR * (elapsed_seconds - self._latency_seconds)
                     return done.pop().result()
-                if len(attempts) < _MAX_ATTEMPT_COUNT and self._hedge_count < _MAX_CONCURRENT_HEDGE_COUNT:
+                is_late = time.monotonic() - start_seconds >= self._late_hedge_seconds
+                max_attempt_count = _MAX_ATTEMPT_COUNT + is_late
+                if len(attempts) < max_attempt_count and self._hedge_count < _MAX_CONCURRENT_HEDGE_COUNT:
                     attempts.append(asyncio.ensure_future(start_attempt()))
                     self._hedge_count += 1
                     delay_seconds *= 2

@@ -31,7 +31,9 @@ _THREAD_COUNT_VARIABLE = "TOKIO_WORKER_THREADS"
 _MAX_BODY_RETRY_COUNT = 2
 _UPLOAD_HEDGE_DELAY_SECONDS = 10
 _UPLOAD_BACKOFFS_SECONDS = (0.025, 0.1, 0.5, *[2] * 15)
-_USUAL_UPLOAD_BYTES_PER_SECOND, _MIN_UPLOAD_BYTES_PER_SECOND = 2**18, 2**13
+_USUAL_UPLOAD_BYTES_PER_SECOND = 2**18
+_MIN_UPLOAD_BYTES_PER_SECOND = 2**13 / 3  # An upload shares the link with its two hedges.
+_LATE_LISTING_HEDGE_SECONDS = 15  # A listing has no read timeout, and its other hedges start within 1 s.
 _BROKEN_CONNECTION_PATTERN = re.compile(r"HttpError \{\s*kind: (Interrupted|Timeout|Unknown)")
 _URL_PATTERN = re.compile(r"https?://[^\s)]+")
 # The client reports a refused listing as a generic error.
@@ -52,7 +54,7 @@ class ObjectStore:
     def __init__(self, url: BucketUrl, calls: ClientCalls | None = None) -> None:
         self._url, self._calls = url, calls or ClientCalls()
         self.load_credentials()
-        self._reads, self._listings, self._uploads = Hedger(), Hedger(), Hedger()
+        self._reads, self._listings, self._uploads = Hedger(), Hedger(_LATE_LISTING_HEDGE_SECONDS), Hedger()
 
     def load_credentials(self) -> None:
         with self._convert_errors():
@@ -253,6 +255,8 @@ class ObjectStore:
             if isinstance(error, AlreadyExistsError | PreconditionError | FileExistsError):
                 raise FileExistsError(message) from None
             if isinstance(error, InvalidPathError):
+                if "illegal character" in message:  # It quotes the key's segment, which can hold a cell.
+                    message = 'the client rejects a key with a control character, or a segment "." or ".."'
                 raise _InvalidKeyError(message) from None
             if _DENIAL_PATTERN.search(summary) and not _EXPIRY_PATTERN.search(summary):
                 raise PermissionError(message) from None
