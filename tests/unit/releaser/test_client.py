@@ -8,13 +8,15 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from egressgate.api.gate import ReleaseReply
+from egressgate.api.gate import RECOVER, START_SUCCESSOR, ReleaseReply
+from egressgate.api.log import Empty
 from egressgate.errors import InputError, UnavailableError, VerificationError
 from egressgate.ledger.commands import Pause, Receipt
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.ledger.statement import parse_statement
 from egressgate.tlog.note import Note, parse_note
 from tests.support.site_log import SHARD_KEY, START_DATE, VENDOR_KEY, SiteLogBuilder
+from tests.unit.gate.test_recovery import sign_successor
 from tests.unit.releaser.site import CSV, ClientSite, run_scenario
 
 pytestmark = pytest.mark.usefixtures("inline_threads")
@@ -223,5 +225,24 @@ def test_repeat_without_files_waits_for_the_gate(outcomes: Path, monkeypatch: py
         send_request, end_seconds = site.send_request, site.get_time_seconds() + 5
         monkeypatch.setattr(site, "send_request", send_after_outage)
         assert (await site.create_client().release(outcomes / "absent", START_DATE)).exit_code == 0
+
+    run_scenario(scenario)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-successor_hides_delivered_days.md")
+def test_dry_run_reports_a_release_of_a_predecessor_log_as_a_duplicate(outcomes: Path) -> None:
+    async def scenario(site: ClientSite) -> None:
+        backups = [host.drive.take_backup() for host in site.gates]
+        await site.release_window()
+        for host in site.shards:
+            host.kill_process()
+        await site.release_window(1)
+        await site.restore_gates(backups)
+        for host in site.shards:
+            host.start_process()
+        reply = await site.call_gate("owner", RECOVER, Empty())
+        await site.call_gate("owner", START_SUCCESSOR, sign_successor(site, reply.last_witnessed))
+        report = await site.create_client().dry_run(outcomes, START_DATE)
+        assert {estimate.status for estimate in report.estimates} == {"duplicate"}
 
     run_scenario(scenario)
