@@ -201,7 +201,9 @@ class Deliverer:
     async def _accept_head(self, generation: int, mirror: MirrorHead) -> int:
         """Commit the receipt of `mirror`, a prefix of the log, and return the size from which to deliver."""
         if mirror.receipt is not None:
-            await self._log.get_mirror().commit_receipt(generation, mirror.receipt)
+            link = self._log.get_mirror()
+            async with link.receipt_lock:
+                await link.commit_receipt(generation, mirror.receipt)
         head = self._log.store.heads[generation]
         if head.delivered_size < min(mirror.size, head.witnessed_size):
             if mirror.size > head.witnessed_size:

@@ -1,5 +1,6 @@
 """The leader's operations on the log's mirror. Each head of the present mirror is a prefix of the log."""
 
+import asyncio
 from collections.abc import Callable, Sequence
 from typing import Any
 
@@ -33,6 +34,8 @@ class MirrorLink:
     """Lives for one term of leadership."""
 
     def __init__(self, replica: LogReplica[Any], publisher: Publisher[Any]) -> None:
+        # A refill holds it for each page: a receipt that is committed earlier excludes all smaller ones.
+        self.receipt_lock = asyncio.Lock()
         self._replica = replica
         self._publisher = publisher
         self._check = MirrorCheck(replica, publisher)

@@ -171,16 +171,19 @@ class Refiller:
         self, chain: RosterChain, generation: int, mirror: Mirror | None = None
     ) -> int:
         store, refilled_count = self._replica.store, 0
-        start = store.head.witnessed_size if generation == store.generation else 0
+        # A site's log can lack the receipts of entries that it holds.
+        kept_size = store.head.witnessed_size if chain.enrolment.is_model_log else store.head.delivered_size
+        start = kept_size if generation == store.generation else 0
         while generation >= store.generation:
             page = await self._replica.outbound.fetch_mirror_page(chain, generation, start, mirror)
-            if generation < store.generation:
-                break
-            base_state = store.state if generation == store.generation else type(store.state)()
-            try:
-                refilled_count += await self._adopt_page(chain, Draft(base_state), start, page)
-            except VerificationError:  # The mirror ends here, or the histories have diverged.
-                break
+            async with self._get_mirror().receipt_lock:
+                if generation < store.generation:
+                    break
+                base_state = store.state if generation == store.generation else type(store.state)()
+                try:
+                    refilled_count += await self._adopt_page(chain, Draft(base_state), start, page)
+                except VerificationError:  # The mirror ends here, or the histories have diverged.
+                    break
             start += len(page.leaves)
         return refilled_count
 

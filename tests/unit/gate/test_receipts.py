@@ -2,9 +2,13 @@
 
 import asyncio
 
+import pytest
+
 from egressgate.api import gate
+from egressgate.api.log import Empty
 from tests.simulation.runtime.loop import wait_until
 from tests.unit.gate.site import list_statuses, simulate_site
+from tests.unit.gate.test_mirror_check import take_backups
 
 
 async def release_with_receipt(site, age_days: int = 0) -> str:
@@ -52,3 +56,25 @@ async def test_release_stays_delivered_after_a_crash_of_the_leader_while_the_sha
         host.kill_process()
     site.find_leader().kill_process()
     assert list_statuses(await site.release_window()) == ["delivered"] * 2
+
+
+@pytest.mark.parametrize("has_backlog", [False, True])
+def test_refill_restores_every_receipt(has_backlog: bool) -> None:
+    @simulate_site()
+    async def run_scenario(site) -> None:
+        stopped_hosts = site.shards if has_backlog else []
+        for host in stopped_hosts:
+            host.kill_process()
+        await site.release_window()
+        backups = take_backups(site.gates)
+        for host in stopped_hosts:
+            host.start_process()
+        await wait_until(lambda: site.find_leader().program.log.store.head.delivered_size == 6)
+        for age_days in range(1, 30):
+            await site.release_window(age_days)
+        expected_receipts = list_stored_receipts(site.find_leader())
+        await site.restore_gates(backups)
+        await site.call_gate("owner", gate.RECOVER, Empty())
+        assert list_stored_receipts(site.find_leader()) == expected_receipts
+
+    run_scenario()
