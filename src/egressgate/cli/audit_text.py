@@ -165,7 +165,9 @@ def _describe_releases(releases: list[ReleaseRow], is_complete: bool, is_selecti
 
 def _describe_times(releases: list[ReleaseRow], is_complete: bool) -> str:
     if times := [row.delivered_at for row in releases if row.delivered_at is not None]:
-        return f"delivered from {format_time(min(times))} to {format_time(max(times))} UTC"
+        text = f"delivered from {format_time(min(times))} to {format_time(max(times))} UTC"
+        undated_count = sum(row.delivery == "delivered" for row in releases) - len(times)
+        return text + (f"; unknown for {format_count(undated_count, 'release')}" if undated_count else "")
     return "never" if is_complete and all(row.delivery == "not-sent" for row in releases) else "unknown"
 
 

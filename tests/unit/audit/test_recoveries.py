@@ -128,3 +128,14 @@ def test_successor_names_a_size_without_a_root_only_under_standard_witnesses(sit
     site.run_audit()
     site.start_successor(TreeHead(size, "0" * 64))
     assert list_checks(site.run_audit().violations) == checks
+
+
+def test_receipt_that_follows_the_merge_does_not_date_a_delivery(site):
+    site.merge_version()
+    site.log.time_seconds += 10 * SECONDS_PER_DAY
+    site.run_nights()
+    site.mirror[0].receipts = site.gate[0].receipts = [site.log.sign_receipt()]
+    report = site.run_audit()
+    assert report.ok and {row.delivery for row in report.releases} == {"delivered"}
+    assert [row.delivered_at is None for row in report.releases] == [True] * 4 + [False] * 2
+    assert "unknown for 4 releases" in format_report(report, ReleaseFilter(), has_all_rows=False)

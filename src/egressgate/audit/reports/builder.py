@@ -156,8 +156,9 @@ def _list_releases(
             continue
         version = usage.manifest.version
         reasons = {exclusion.index: exclusion.reason for exclusion in span.exclusions}
-        merged_count = 0
+        merged_count, read_at = 0, convert_to_datetime(usage.time)
         for row in filter(None, rows[span.start : span.end]):
+            row.discard_late_delivery_time(read_at)
             if row.index in reasons:
                 row.excluded_from_version, row.exclusion_reason = version, reasons[row.index]
                 row.usage = "excluded"

@@ -43,6 +43,11 @@ class ReleaseRow(msgspec.Struct, gc=False):
     exclusion_reason: ExclusionReason | None = None
     usage: Usage = "unknown"
 
+    def discard_late_delivery_time(self, read_at: datetime.datetime) -> None:
+        """A version read the release at `read_at`, so a later receipt is that of a repeated delivery."""
+        if self.delivered_at is not None and self.delivered_at - read_at > _MAX_CLOCK_SKEW:
+            self.delivered_at = None
+
 
 class VersionRow(msgspec.Struct, frozen=True, kw_only=True):
     version: int
