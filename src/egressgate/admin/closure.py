@@ -41,11 +41,14 @@ async def _export_final_bundle(config: AuditorConfig, bundle_file: Path) -> Audi
     async with open_auditor(config) as auditor:
         while True:
             report = await auditor.run_audit()
-            # The undelivered releases of an ended generation never leave.
-            releases = [release for release in report.releases if release.generation == report.generation]
-            has_receipts = all(release.delivery == "delivered" for release in releases)
             log = auditor.records.site.newest_copy
-            is_final = report.ok and has_receipts and log is not None and log.state.is_closed
+            # Merges defer a site whose mirror lacks a witnessed entry. An ended generation delivers no more.
+            is_final = (
+                report.ok
+                and log is not None
+                and log.state.is_closed
+                and auditor.records.receipts.get_delivered_size(log.state.chain.roster.generation) >= log.size
+            )
             if is_final or report.violations:
                 auditor.export_bundle(bundle_file)
                 return report
