@@ -1,5 +1,6 @@
 """The private keys of one replica, found by the public keys that a roster names."""
 
+import collections
 import logging
 from collections.abc import Callable, Sequence
 
@@ -11,7 +12,8 @@ logger = logging.getLogger(__name__)
 
 class Keyring:
     def __init__(self, load_keys: Callable[[], Sequence[SigningKey]]) -> None:
-        self.refused_keys: set[VerifierKey] = set()
+        # By the key that a request's roster names: a key can be refused only because that roster is outdated.
+        self.refused_keys: dict[str, set[VerifierKey]] = collections.defaultdict(set)
         self._load_keys = load_keys
         self._logged_error: str | None = None
         self._keys: dict[VerifierKey, SigningKey] = {key.verifier: key for key in load_keys()}
@@ -47,6 +49,7 @@ class Keyring:
         """
         cosigners = [key for verifier, key in self._keys.items() if verifier.key_type == KeyType.COSIGNATURE]
         keys = [key for key in (self.find_key(vkey), *reversed(cosigners)) if key is not None]
-        if all(key.verifier in self.refused_keys for key in keys):
-            self.refused_keys.clear()
-        return next(key for key in keys if key.verifier not in self.refused_keys)
+        refused_keys = self.refused_keys[vkey]
+        if all(key.verifier in refused_keys for key in keys):
+            refused_keys.clear()
+        return next(key for key in keys if key.verifier not in refused_keys)

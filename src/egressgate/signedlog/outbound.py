@@ -248,7 +248,7 @@ class Outbound:
         try:
             return await group.call(shard.READ_MIRROR_HEAD, message, CALL_TIMEOUT_SECONDS, is_probe=True)
         except AuthorizationError:
-            self._keyring.refused_keys.add(signing_key.verifier)
+            self._keyring.refused_keys[chain.roster.replicas[self._member_id].key].add(signing_key.verifier)
             raise
 
     async def fetch_former_head(self, mirror: Mirror, chain: RosterChain) -> shard.MirrorHead:

@@ -4,7 +4,10 @@ import asyncio
 from pathlib import Path
 from types import SimpleNamespace
 
+import pytest
+
 from egressgate.api.log import CHANGE_ROSTER, RosterChange
+from egressgate.errors import AuthorizationError
 from egressgate.ledger.roster import Replica
 from egressgate.owner.recovery import build_next_roster
 from egressgate.signedlog.keyring import Keyring
@@ -98,3 +101,26 @@ def test_incomplete_key_file_counts_as_missing_until_it_is_complete(tmp_path: Pa
     assert caplog.text.count("log-1.key does not contain a signing key") == 1
     (tmp_path / "log-1.key").write_text(key.encode())
     assert keyring.find_key(key.verifier.encode()) is not None
+
+
+@simulate_site()
+async def test_refusal_under_an_outdated_roster_does_not_disable_the_current_key(site: SimulatedSite) -> None:
+    former_chain = (await site.fetch_ledger()).chain
+    for host in site.shards:
+        host.kill_process()
+    await replace_replica_keys(site, 3)
+    site.find_leader().kill_process()
+    follower, other_follower = (host for host in site.gates if host.is_running)
+    other_follower.kill_process()  # No leader delivers the new roster.
+    for host in site.shards:
+        host.start_process()
+    await asyncio.sleep(5)
+    replica = follower.program.log._replica
+    member_id = replica.node.member_id
+    # Under `former_chain`, the keyring falls back to the newest key, as it does without the named key's file.
+    find_key, former_vkey = replica.keyring.find_key, former_chain.roster.replicas[member_id].key
+    replica.keyring.find_key = lambda vkey: None if vkey == former_vkey else find_key(vkey)
+    assert find_key(site.keys.replica_keys[member_id].verifier.encode())
+    with pytest.raises(AuthorizationError):
+        await replica.outbound.fetch_mirror_head(0, former_chain)
+    assert (await replica.outbound.fetch_mirror_head(0, replica.store.state.chain)).size == 4
