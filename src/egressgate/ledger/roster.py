@@ -181,6 +181,14 @@ class Roster(Statement, frozen=True, kw_only=True, dict=True):
         ]
         return time_seconds if self.has_witness_quorum(keys) else None
 
+    def has_slow_replica_clock(self, cosignatures: Cosignatures) -> bool:
+        """Return whether a replica is too slow for the witnesses. A bare majority with it has its time."""
+        earliest_seconds = min(cosignatures[key] for key in self.list_replica_keys() if key in cosignatures)
+        limit_seconds = earliest_seconds + CLOCK_TOLERANCE_SECONDS
+        return not self.has_witness_quorum(
+            [key for key, each in cosignatures.items() if each <= limit_seconds]
+        )
+
     def read_cosignatures(self, note: Note) -> Cosignatures:
         return verify_signatures(note, self.signer_keys[1:])
 

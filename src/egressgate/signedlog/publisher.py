@@ -49,6 +49,7 @@ class Publisher(Generic[State]):
         self._witnesses = WitnessClient(replica.store, replica.outbound, spawn)
         self._checked_weak_quorum_count: int | None = None
         self._has_passed_check = False  # In this term, and after the last rollback that was found.
+        self._has_slow_clock = False  # In the last round.
         self._kept_reports: dict[tuple[str, int], Report] = {}  # By source and generation.
         self._started_count = self._finished_count = self._requested_count = 0
         self.last_round: Round | None = None
@@ -145,9 +146,13 @@ class Publisher(Generic[State]):
         # New leaves need only a majority. A recheck or a handover asks every replica, and finds the fastest.
         is_broadcast = replica.store.head.witnessed_size == state.size or state.outgoing_epoch is not None
         wall_offset_seconds = self.clock.read_wall_offset()
-        note = await replica.signer.collect_cosignatures(state, is_broadcast=is_broadcast)
+        note = await replica.signer.collect_cosignatures(
+            state, is_broadcast=is_broadcast or self._has_slow_clock, waits_for_all=self._has_slow_clock
+        )
         note = await self._witnesses.collect_cosignatures(state, note, state.size)
-        result = Round(state, note.encode(), roster.find_agreed_time(roster.read_cosignatures(note)))
+        cosignatures = roster.read_cosignatures(note)
+        self._has_slow_clock = roster.has_slow_replica_clock(cosignatures)
+        result = Round(state, note.encode(), roster.find_agreed_time(cosignatures))
         self.clock.record_time(result.time_seconds, wall_offset_seconds)
         self._set_delay_reason(
             None

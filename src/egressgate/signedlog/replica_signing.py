@@ -54,11 +54,12 @@ class ReplicaSigner:
         self._last_signer_ids: list[int] = []
 
     async def collect_cosignatures(
-        self, state: LogState, *, is_broadcast: bool, size: int | None = None
+        self, state: LogState, *, is_broadcast: bool, size: int | None = None, waits_for_all: bool = False
     ) -> Note:
         """Return the checkpoint of the committed `state`, signed by the log key and a replica majority.
 
         With `size`, the keys that are in force in `state` sign the checkpoint of that prefix instead.
+        With `waits_for_all`, the other replicas get `DATE_STRAGGLER_SECONDS` after the first majority.
         """
         rosters = state.list_active_rosters()
         checkpoint = state.build_checkpoint() if size is None else self._store.build_checkpoint(size)
@@ -77,6 +78,8 @@ class ReplicaSigner:
             """A majority must share the date, or one slow clock within tolerance would decide it."""
             if not has_majority() or (time_seconds := rosters[-1].find_replica_time(timestamps)) is None:
                 return False
+            if waits_for_all:
+                return all(key in timestamps for key in rosters[-1].list_replica_keys())
             day = time_seconds // SECONDS_PER_DAY
             return rosters[-1].has_replica_quorum(
                 [key for key, timestamp in timestamps.items() if timestamp // SECONDS_PER_DAY == day]

@@ -89,3 +89,15 @@ async def test_delivery_state_reports_a_missing_witness_quorum(site: SimulatedSi
     await site.release_window()
     state = await site.call_member(site.find_leader(), "owner", gate.GET_DELIVERY, Empty())
     assert "no witness quorum" in (state.delay_reason or "")
+
+
+@simulate_site()
+async def test_slow_leader_clock_does_not_stop_releases_while_witnesses_are_ahead(
+    site: SimulatedSite,
+) -> None:
+    for host in site.witnesses:
+        host.clock_skew_seconds = 120
+    site.find_leader().clock_skew_seconds = -240
+    for age_days in range(3):
+        assert list_statuses(await site.release_window(age_days)) == ["delivered"] * 2
+        assert site.find_leader().program.log.delay_reason is None
