@@ -1,7 +1,9 @@
 """Reads the model log: every entry and manifest, this site's usage records, and model files."""
 
+import re
 from collections.abc import Sequence
 from contextlib import suppress
+from functools import partial
 
 from egressgate.api import model_log
 from egressgate.api.witness import LogReport
@@ -46,9 +48,8 @@ class ModelReader(LogReader[ModelCopy, model_log.ModelHead]):
             for witness, (timestamp, report) in relayed_reports.items()
             if time_seconds is not None and abs(time_seconds - timestamp) <= MAX_COSIGNATURE_AGE_SECONDS
         }
-        reports = await read_witnesses(
-            self._peers, self.follower, timeout_seconds, known_reports, self._get_witness_url
-        )
+        get_url = partial(get_model_witness_url, self.history.anchor, self._urls)
+        reports = await read_witnesses(self._peers, self.follower, timeout_seconds, known_reports, get_url)
         await self.reconcile_witnesses(reports, timeout_seconds)
 
     async def read_model(self, manifest: Manifest, timeout_seconds: float) -> bytes:
@@ -87,15 +88,6 @@ class ModelReader(LogReader[ModelCopy, model_log.ModelHead]):
                 if timestamp := self.follower.add_cosignature(0, head.checkpoint, key):
                     self._relayed_reports[witness] = (timestamp, report)
 
-    def _get_witness_url(self, witness: Witness) -> str:
-        """Reach a vendor's witness under the model log's public URL, even if the roster predates it."""
-        public_url, _, replica_name = self._urls[0].rpartition("/")
-        vendor_name, _, node_name = parse_verifier_key(witness.key).name.partition("/")
-        has_public_url = replica_name.startswith("model-log-") and not public_url.endswith("/")
-        if has_public_url and self.history.anchor.origin.startswith(f"{vendor_name}/"):
-            return witness.url if witness.url.startswith(f"{public_url}/") else f"{public_url}/{node_name}"
-        return witness.url
-
     async def _call_signed(
         self, endpoint: Endpoint[Message, Reply], message: Message, timeout_seconds: float
     ) -> Reply:
@@ -112,6 +104,18 @@ class ModelReader(LogReader[ModelCopy, model_log.ModelHead]):
     def _get_signed_client(self) -> GroupClient:
         log_key = _require_chain(self.history.chain).roster.log_key
         return self._peers.get_signed_client(self._urls, self.history.anchor.origin, log_key)
+
+
+def get_model_witness_url(anchor: TrustAnchor, model_log_urls: Sequence[str], witness: Witness) -> str:
+    """Reach a vendor's witness node under the model log's public URL, even if the roster predates it."""
+    public_url, _, replica_name = model_log_urls[0].rpartition("/")
+    vendor_name, _, node_name = parse_verifier_key(witness.key).name.partition("/")
+    has_public_url = replica_name.startswith("model-log-") and not public_url.endswith("/")
+    # The load balancer has routes only for the nodes of the vendor's layout.
+    is_routed = not witness.is_standard and re.fullmatch("witness-[0-9]+", node_name)
+    if has_public_url and is_routed and anchor.origin.startswith(f"{vendor_name}/"):
+        return witness.url if witness.url.startswith(f"{public_url}/") else f"{public_url}/{node_name}"
+    return witness.url
 
 
 def _require_chain(chain: RosterChain | None) -> RosterChain:
