@@ -12,18 +12,21 @@ from egressgate.admin import doctor_checks
 from egressgate.admin.doctor_checks import PROBE_TIMEOUT_SECONDS, Check
 from egressgate.api import gate
 from egressgate.api.log import Bootstrap, Empty
+from egressgate.api.model_log import READ_MODEL_HEAD, ModelHeadRequest
 from egressgate.api.replica_serials import refuse_replaced_replicas
 from egressgate.audit.config import AuditorConfig
+from egressgate.audit.sources.model_reader import get_model_witness_url
 from egressgate.errors import EgressGateError, NotFoundError
 from egressgate.gate.config import GateConfig
-from egressgate.ledger.chain import RosterChain, verify_chain
+from egressgate.ledger.chain import RosterChain, Trust, verify_chain
 from egressgate.owner.client import Owner
 from egressgate.owner.files import read_json_file
 from egressgate.provision.layout import NODE_CONFIG_FILE_NAME, Address
 from egressgate.provision.site import AUDITOR_CONFIG_FILE_NAME, RELEASER_CONFIG_FILE_NAME, load_site_record
 from egressgate.releaser.config import ReleaserConfig
 from egressgate.transport.config import NodeConfig, OutboundConfig, TlsConfig, load_config, parse_address
-from egressgate.transport.http_client import create_internal_client
+from egressgate.transport.group_client import GroupClient
+from egressgate.transport.http_client import create_internal_client, create_outbound_client
 from egressgate.transport.interfaces import HttpClient
 from egressgate.transport.redaction import redact_url
 from egressgate.transport.rpc import call_endpoint
@@ -159,7 +162,7 @@ def _examine_site(owner_config_file: Path) -> _Findings:
     chain = owner.archive.read_chain()
     for source in ("replicas", "auditor"):
         findings.add_roster_destinations(source, chain)
-    findings.add_destinations("auditor", auditor.model_log_urls, "model log")
+    asyncio.run(_examine_model_log(findings, auditor))
     for node in load_site_record(directory).layout.list_nodes():
         config_name = f"{node.directory_name}/{NODE_CONFIG_FILE_NAME}"
         config = load_config(directory / config_name, GateConfig if node.role == "gate" else WitnessConfig)
@@ -213,8 +216,24 @@ def _examine_client(config: SiteClientConfig) -> _Findings:
     if isinstance(config, AuditorConfig):
         if chain is not None:
             findings.add_roster_destinations("auditor", chain)
-        findings.add_destinations("auditor", config.model_log_urls, "model log")
+        asyncio.run(_examine_model_log(findings, config))
     return findings
+
+
+async def _examine_model_log(findings: _Findings, config: AuditorConfig) -> None:
+    """Add the model log's replicas and its witnesses, which need not be those of the site."""
+    findings.add_destinations("auditor", urls := config.model_log_urls, "model log")
+    try:
+        anchor = load_config(config.trust_file, Trust).model_log
+        async with create_outbound_client(config.outbound) as http:
+            request = ModelHeadRequest(origin=anchor.origin)
+            head = await GroupClient(http, urls).call(READ_MODEL_HEAD, request, PROBE_TIMEOUT_SECONDS)
+        for witness in verify_chain(head.roster_notes).verify_anchor(anchor).roster.witnesses:
+            url = get_model_witness_url(anchor, urls, witness)
+            findings.add_destinations("auditor", [url], "witness", witness.is_standard)
+    except EgressGateError as error:
+        detail = f"the allow-list may lack its witnesses; run this again once it is reachable: {error}"
+        findings.checks.append(Check("outbound", "model log", "warning", detail))
 
 
 def _fetch_chain(findings: _Findings, tls: TlsConfig, urls: Sequence[str]) -> RosterChain | None:
