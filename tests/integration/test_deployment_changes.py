@@ -204,3 +204,27 @@ def test_own_witness_gets_the_new_witnesses_as_peers(cluster, tmp_path):
     cluster.run_as("owner", "roster", "set-witnesses", witness_file)
     config = tomllib.loads((cluster.get_config("owner").parent / "witness" / "node.toml").read_text())
     assert config["peer_urls"] == [witness.url for witness in witnesses]
+
+
+def test_override_gives_new_peers_to_an_own_witness_that_awaits_the_lost_ones(cluster, tmp_path):
+    own_witness = cluster.run_as("owner", "roster", "show")["witnesses"][-1]
+    witnesses = [*msgspec.to_builtins(get_spare_witnesses(cluster)), own_witness]
+    (witness_file := tmp_path / "witnesses.toml").write_text(tomli_w.dumps({"witness": witnesses}))
+    cluster.kill_nodes(*(f"witness-{index}" for index in range(4)))
+    cluster.erase_disks(name := "site-0000-witness")
+    cluster.start_nodes([name])
+    arguments = "roster", "set-witnesses", witness_file, "--override", "--config", cluster.get_config("owner")
+    wait_until(
+        lambda: "witness/node.toml" in run_cli(*arguments, "--timeout", 4, expected_exit_code=75).stderr
+    )
+    cluster.kill_nodes(name)
+    cluster.start_nodes([name])
+    assert "is in force" in run_cli(*arguments).stdout
+
+
+def test_allow_list_has_the_witnesses_of_the_model_log(cluster):
+    RosterEditor(cluster.get_config("owner")).set_witnesses(get_spare_witnesses(cluster))
+    destination = cluster.get_node("witness-0").url.removeprefix("https://")
+    for role in ("owner", "auditor"):
+        rules = cluster.run_as(role, "site", "doctor", expected_exit_code=None)["allow_list"]
+        assert destination in {rule["destination"] for rule in rules if "auditor" in rule["source"]}

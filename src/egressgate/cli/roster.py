@@ -21,7 +21,7 @@ from egressgate.cli.common import (
     print_result,
 )
 from egressgate.cli.node_options import parse_owner_key
-from egressgate.errors import NotFoundError
+from egressgate.errors import NotFoundError, UnavailableError
 from egressgate.ledger.chain import RosterNotes
 from egressgate.ledger.revocation import ClientRole, compute_minimum_serials, list_auditor_keys
 from egressgate.ledger.roster import Roster, Witness
@@ -145,8 +145,9 @@ def revoke_certificate(
 
     Every replica then refuses them, on open connections too. No node needs a restart.
     """
-    result = RosterEditor(config, timeout_seconds).revoke_certificate(role, is_prepare_only=is_prepare_only)
-    directory = config.parent / role / "tls"
+    editor = RosterEditor(config, timeout_seconds)
+    result = editor.revoke_certificate(role, is_prepare_only=is_prepare_only)
+    directory = editor.organisation.get_tls_config(role).certificate_file.parent
     instruction = f" Copy {directory} to each machine that runs the {role}."
     if role == "auditor":
         instruction += " If its directory leaked, also run `roster rotate-key auditor`."
@@ -172,9 +173,25 @@ def set_witnesses(
     """Replace the witnesses. Both the old and the new quorum must cosign the change."""
     contents = load_config(witness_file, _WitnessList)
     editor = RosterEditor(config, timeout_seconds)
-    result = editor.set_witnesses(contents.witness, contents.threshold, is_override=is_override)
-    paths = site_proposals.update_witness_peers(editor)
-    _print_change(result, "".join(f" Copy {path} to its machine, and restart it." for path in paths), is_json)
+
+    def update_peers() -> str:
+        paths = site_proposals.update_witness_peers(editor)
+        return "".join(f" Copy {path} to its machine, and restart it." for path in paths)
+
+    try:
+        result = editor.set_witnesses(contents.witness, contents.threshold, is_override=is_override)
+    except UnavailableError as error:
+        # The site's own witness must cosign the override, and cannot catch up from the lost witnesses.
+        if (
+            is_override
+            and editor.get_chain().roster.witnesses == contents.witness
+            and (step := update_peers())
+        ):
+            raise UnavailableError(
+                f"{error}. The site's own witness may await the lost ones.{step} Then run this again"
+            ) from error
+        raise
+    _print_change(result, update_peers(), is_json)
 
 
 @app.command("accept-proposal", epilog=format_example(f"egressgate roster accept-proposal SHA256 {_CONFIG}"))
