@@ -88,12 +88,12 @@ async def fetch_fleet_status(session: Session, window: datetime.date) -> list[Fl
     timeout_seconds = session.shard_timeout_seconds
 
     async def fetch_batch(mirror: Mirror, slots: list[int]) -> list[FleetSite]:
-        group = ShardClient(session.http, session.get_shard_urls(mirror))
         reads = [SiteRead(slot, enrolments[slot], []) for slot in slots]
         request = vendor.StatusRequest(origins=[read.enrolment.origin for read in reads], window=window)
         try:
             if slots[0] in location_errors:  # So are the shard's other slots.
                 raise location_errors[slots[0]]
+            group = ShardClient(session.http, session.get_shard_urls(mirror))
             head_reader = HeadReader(group, witnesses, timeout_seconds)
             await head_reader.fetch_heads(reads)
             statuses: Sequence[vendor.WindowStatus | vendor.SiteStatus]

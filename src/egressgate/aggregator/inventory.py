@@ -109,6 +109,11 @@ async def locate_sites(session: Session, registry: Mapping[int, Enrolment] | Non
         registered_sites.add(registered.site)
         if epochs[note] and registered != signed.body:  # Epoch 0 is no move.
             enrolments[slot] = signed.verify_signer(registered.vendor_key)
+    for mirror in {enrolment.mirror for enrolment in enrolments.values() if enrolment.mirror}:
+        try:
+            session.get_shard_urls(mirror)
+        except UnavailableError as error:
+            failures[mirror.shard] = error
     errors = {
         slot: failures.get(enrolment.mirror.shard) or failures[min(failures)]
         for slot, enrolment in enrolments.items()

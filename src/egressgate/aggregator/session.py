@@ -8,6 +8,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import TypeVar
+from urllib.parse import urlsplit
 
 from egressgate.aggregator.config import OperatorConfig
 from egressgate.aggregator.model_log_client import History, ModelLogClient
@@ -62,7 +63,13 @@ class Session:
     def get_shard_urls(self, mirror: Mirror) -> tuple[str, ...]:
         """Return the URLs in `config`. An enrolment's may be stale, or end TLS at a load balancer."""
         shards = self.config.shards if self.config else ()
-        return next((shard.urls for shard in shards if shard.key == mirror.key), mirror.urls)
+        if urls := next((shard.urls for shard in shards if shard.key == mirror.key), None):
+            return urls
+        if urlsplit(mirror.urls[0]).path:  # A balancer that routes by path cannot pass a client certificate.
+            raise UnavailableError(
+                f"operator.toml does not list {mirror.shard}; copy that file from the vendor's directory"
+            )
+        return mirror.urls
 
     def create_witness_reader(self, history: History) -> WitnessReader:
         urls = (*history.witness_urls, *self.other_witness_urls)

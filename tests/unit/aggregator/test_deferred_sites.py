@@ -336,3 +336,16 @@ async def test_site_that_delivers_under_an_earlier_enrolment_is_deferred(vendor:
     result = await merge_releases(configure_shards(vendor.session, *vendor.mirrors), "week")
     assert list(result.deferred_sites) == ["site-0001"]
     assert "rebuild-registry" in result.deferred_sites["site-0001"]
+
+
+@simulate_vendor(shard_count=2)
+async def test_unlisted_shard_under_a_public_url_defers_only_its_sites(vendor: SimulatedVendor) -> None:
+    await vendor.deliver_updates()
+    urls = tuple(f"https://gate.vendor.example/shard-1-{index}" for index in range(3))
+    mirror = Mirror("shard-1", derive_key("vendor.example/shard-1").verifier.encode(), urls)
+    vendor.enrolments[1] = replace(vendor.enrolments[1], mirror=mirror)
+    session = configure_shards(vendor.session, vendor.mirrors[0])
+    result = await merge_releases(session, "week")
+    assert (result.release_count, list(result.deferred_sites)) == (2, ["site-0001"])
+    assert "operator.toml does not list shard-1" in result.deferred_sites["site-0001"]
+    assert (await fetch_fleet_status(session, START_DATE))[1].state == "unknown"
