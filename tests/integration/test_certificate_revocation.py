@@ -232,3 +232,20 @@ def test_interrupted_rotation_is_finished_after_a_successor(cluster: RunningClus
     assert cluster.run_as("owner", "gate", "recover")["successor"] is not None
     assert editor.rotate_key("auditor").is_resumed
     cluster.run_as("auditor", "audit")
+
+
+def test_owner_credentials_are_replaced_at_their_configured_paths(
+    cluster: RunningCluster, tmp_path: Path
+) -> None:
+    config_file = cluster.get_config("owner")
+    text = config_file.read_text().replace("certificate.pem", "owner.crt")
+    for name in ("keys", "tls"):
+        directory = (config_file.parent / "owner" / name).rename(tmp_path / f"external-{name}")
+        text = text.replace(f'"owner/{name}', f'"{directory}')
+    certificate_file = (directory / "certificate.pem").rename(directory / "owner.crt")
+    config_file.write_text(text)
+    cluster.run_as("owner", "roster", "rotate-key", "owner")
+    assert [path.name for path in (tmp_path / "external-keys").iterdir()] == ["owner-1.key"]
+    cluster.run_as("owner", "roster", "revoke-certificate", "owner")
+    assert str(certificate_file) in cluster.run_as("owner", "site", "renew-certificates")["certificate_files"]
+    cluster.run_as("owner", "policy", "pause")

@@ -7,6 +7,7 @@ from egressgate.provision.balancer import BALANCER_NAME
 from egressgate.provision.organisation import OUTBOUND_CA_FILE_NAME, Organisation
 from egressgate.storage.files import read_bounded_file, write_file
 from egressgate.transport import certificates
+from egressgate.transport.config import TlsConfig
 
 
 def renew_certificates(organisation: Organisation) -> list[Path]:
@@ -15,21 +16,19 @@ def renew_certificates(organisation: Organisation) -> list[Path]:
     Only one file of each holder changes, atomically, so a client that starts meanwhile finds a matching pair.
     """
     with organisation.hold_lock():
-        certificate_files = [
-            path
-            for path in _list_certificate_files(organisation)
-            if certificates.is_issued_by(organisation.authority, path)
+        configs = [
+            tls
+            for tls in _list_tls_configs(organisation)
+            if certificates.is_issued_by(organisation.authority, tls.certificate_file)
         ]
-        if not certificate_files:
+        if not configs:
             raise InputError(
                 "nothing was changed: another authority issued the certificates; renew them there"
             )
-        for certificate_file in certificate_files:
-            certificates.finish_interrupted_issue(
-                organisation.get_tls_config(certificate_file.parents[1].name)
-            )
-            certificates.renew_certificate(organisation.authority, certificate_file)
-    return certificate_files
+        for tls in configs:
+            certificates.finish_interrupted_issue(tls)
+            certificates.renew_certificate(organisation.authority, tls.certificate_file)
+    return [tls.certificate_file for tls in configs]
 
 
 def replace_authority(organisation: Organisation) -> list[Path]:
@@ -46,7 +45,7 @@ def _issue_under_new_authority(organisation: Organisation) -> list[Path]:
     )
     authority = certificates.create_authority(organisation.layout.name)
     hosts = {node.directory_name: [node.address.host] for node in organisation.layout.list_nodes()}
-    certificate_files = _list_certificate_files(organisation)
+    certificate_files = [tls.certificate_file for tls in _list_tls_configs(organisation)]
     other_authorities = {
         ca_file: read_bounded_file(ca_file, "certificate").replace(old_authority, b"")
         for ca_file in organisation.directory.glob(f"*/{OUTBOUND_CA_FILE_NAME}")
@@ -61,10 +60,10 @@ def _issue_under_new_authority(organisation: Organisation) -> list[Path]:
     return certificate_files
 
 
-def _list_certificate_files(organisation: Organisation) -> list[Path]:
-    """Return the certificates of the current nodes and clients, without those of replaced replicas."""
+def _list_tls_configs(organisation: Organisation) -> list[TlsConfig]:
+    """Return the TLS files of the current nodes and clients, without those of replaced replicas."""
     nodes = organisation.layout.list_nodes()
     names = [*(node.directory_name for node in nodes), *organisation.client_roles]
     if any(node.public_url for node in nodes):
         names.append(BALANCER_NAME)
-    return [organisation.get_tls_config(name).certificate_file for name in names]
+    return [organisation.get_tls_config(name) for name in names]

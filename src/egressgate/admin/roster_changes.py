@@ -58,7 +58,7 @@ from egressgate.owner.token_key import TokenKey, load_message_signer
 from egressgate.provision.enrolment import check_owner_key
 from egressgate.provision.layout import NodeLayout
 from egressgate.provision.organisation import Organisation, compute_witness_threshold, ensure_key_file
-from egressgate.provision.site import AUDITOR_KEY_PATH, load_site_record
+from egressgate.provision.site import AUDITOR_KEY_PATH, load_site
 from egressgate.provision.vendor import VENDOR_FILE_NAME, load_vendor_record
 from egressgate.storage.files import write_file
 from egressgate.tlog.checkpoint import parse_checkpoint
@@ -119,7 +119,7 @@ class RosterEditor:
         else:
             self._client = owner = Owner(config_file, timeout_seconds)
             self._tls = owner.config.tls
-            self.organisation = Organisation(directory, load_site_record(directory).layout)
+            self.organisation = load_site(config_file)
         self._pending_file = self.organisation.log_directory / "pending-change.json"
         self._marker_file = self._pending_file.with_suffix(".submitted")
         self._config_file = config_file

@@ -178,11 +178,12 @@ def renew_certificates(
     is_json: JsonOption = False,
 ) -> None:
     """Extend the TLS certificate of every node and client by a year from now."""
-    organisation = Organisation(config.parent, site.load_site_record(config.parent).layout)
     if has_new_authority:
+        # Only the default paths: it overwrites `ca_file`, and other programs may read a configured one.
+        organisation = Organisation(config.parent, site.load_site_record(config.parent).layout)
         files = renewal.replace_authority(organisation)
         text = "Copy each tls directory and outbound-ca.pem to its machine, then restart every node."
     else:
-        files = renewal.renew_certificates(organisation)
+        files = renewal.renew_certificates(site.load_site(config))
         text = options.describe_renewal(files)
     print_result({"certificate_files": files}, text, is_json)

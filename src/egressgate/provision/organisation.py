@@ -65,6 +65,9 @@ class Organisation:
     directory: Path
     layout: SiteLayout | VendorLayout
     ca_file: Path | None = None  # The administrator's, if it may be outside the default directory.
+    # From `owner.toml` or `operator.toml`. None selects the default paths.
+    administrator_tls: TlsConfig | None = None
+    owner_signer: Signer | None = None
 
     @property
     def log_directory(self) -> Path:
@@ -73,7 +76,7 @@ class Organisation:
 
     @property
     def signer(self) -> Signer:
-        return Signer(self.directory / "owner" / "keys", self.directory / "owner" / "archive")
+        return self.owner_signer or Signer(self.directory / "owner/keys", self.directory / "owner/archive")
 
     @property
     def client_roles(self) -> tuple[str, ...]:
@@ -112,12 +115,9 @@ class Organisation:
         return self.get_key_directory(node) / "witness.key"
 
     def get_tls_config(self, directory_name: str) -> TlsConfig:
-        directory = self.directory / directory_name / "tls"
-        return TlsConfig(
-            ca_file=directory / certificates.AUTHORITY_CERTIFICATE_FILE_NAME,
-            certificate_file=directory / certificates.CERTIFICATE_FILE_NAME,
-            key_file=directory / certificates.KEY_FILE_NAME,
-        )
+        if self.administrator_tls and directory_name == self.client_roles[0]:
+            return self.administrator_tls
+        return certificates.build_tls_config(self.directory / directory_name / "tls")
 
     def issue_node_certificate(
         self, node: NodeLayout, serial: int = 0, other_hosts: Sequence[str] = ()
@@ -129,10 +129,10 @@ class Organisation:
         self, directory_name: str, identity: PeerIdentity, hosts: Sequence[str] = ()
     ) -> None:
         """The holder keeps the authorities that it trusts. A new one trusts those of the administrator."""
-        ca_file = self.get_tls_config(directory_name).ca_file
+        tls = self.get_tls_config(directory_name)
         default_file = self.ca_file or self.get_tls_config(self.client_roles[0]).ca_file
-        trusted_pem = read_optional_file(ca_file) or read_optional_file(default_file)
-        certificates.issue_tls_files(self.authority, ca_file.parent, identity, hosts, trusted_pem=trusted_pem)
+        trusted_pem = read_optional_file(tls.ca_file) or read_optional_file(default_file)
+        certificates.issue_tls_files(self.authority, tls, identity, hosts, trusted_pem=trusted_pem)
 
     def reissue_client_certificate(self, role: str, minimum_serial: int) -> int:
         """Replace the key and certificate of `role`. Return the new serial, which is the highest yet.

@@ -15,7 +15,7 @@ from egressgate.owner.bootstrap import sign_bootstrap
 from egressgate.owner.config import OwnerConfig
 from egressgate.owner.files import read_json_file, write_json_file
 from egressgate.owner.policy import build_approval
-from egressgate.owner.signer import create_key_file
+from egressgate.owner.signer import Signer, create_key_file
 from egressgate.owner.token_key import TokenKey
 from egressgate.privacy.plan import Plan
 from egressgate.provision.enrolment import (
@@ -27,7 +27,7 @@ from egressgate.provision.enrolment import (
 from egressgate.provision.layout import SiteLayout
 from egressgate.provision.organisation import Organisation, build_first_roster
 from egressgate.releaser.config import ReleaserConfig
-from egressgate.transport.config import write_config
+from egressgate.transport.config import load_config, write_config
 
 SITE_FILE_NAME = "site.json"
 REQUEST_FILE_NAME = "enrolment-request.json"
@@ -51,6 +51,14 @@ class SiteRecord(msgspec.Struct, frozen=True, kw_only=True):
 
 def load_site_record(directory: Path) -> SiteRecord:
     return read_json_file(directory / SITE_FILE_NAME, SiteRecord)
+
+
+def load_site(owner_config_file: Path) -> Organisation:
+    """Return the site, with the owner's files at the paths that `owner_config_file` names."""
+    layout = load_site_record(directory := owner_config_file.parent).layout
+    config = load_config(owner_config_file, OwnerConfig)
+    signer = Signer(config.key_directory, config.archive_directory)
+    return Organisation(directory, layout, administrator_tls=config.tls, owner_signer=signer)
 
 
 def initialize_site(

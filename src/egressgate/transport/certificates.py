@@ -76,24 +76,28 @@ def load_authority(directory: Path) -> Authority:
     return Authority(certificate, key)
 
 
+def build_tls_config(directory: Path) -> TlsConfig:
+    return TlsConfig(
+        ca_file=directory / AUTHORITY_CERTIFICATE_FILE_NAME,
+        certificate_file=directory / CERTIFICATE_FILE_NAME,
+        key_file=directory / KEY_FILE_NAME,
+    )
+
+
 def issue_tls_files(
     authority: Authority,
-    directory: Path,
+    destination: Path | TlsConfig,
     identity: PeerIdentity,
     host_names: Sequence[str] = (),
     validity_days: float = CERTIFICATE_VALIDITY_DAYS,
     *,
     trusted_pem: bytes = b"",
 ) -> TlsConfig:
-    """Write a new key, its certificate and `trusted_pem` (default: the authority's) to `directory`.
+    """Write a new key, its certificate and `trusted_pem` (default: the authority's) to `destination`.
 
     Without `host_names` the certificate is for clients only, so its holder cannot impersonate a server.
     """
-    config = TlsConfig(
-        ca_file=directory / AUTHORITY_CERTIFICATE_FILE_NAME,
-        certificate_file=directory / CERTIFICATE_FILE_NAME,
-        key_file=directory / KEY_FILE_NAME,
-    )
+    config = build_tls_config(destination) if isinstance(destination, Path) else destination
     key = ec.generate_private_key(ec.SECP256R1())
     certificate = _sign_certificate(authority, key.public_key(), identity, host_names, validity_days)
     # After a crash between any two writes, the key matches the certificate or the staged one.
