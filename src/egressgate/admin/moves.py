@@ -56,7 +56,7 @@ class MoveResult(msgspec.Struct, frozen=True, kw_only=True):
     directory: Path
     changed_files: list[Path]  # The configurations of other nodes and of clients.
     needs_balancer_reload: bool
-    needs_roster_update: bool  # The roster of the organisation's own log has the old address, unforwarded.
+    needs_roster_update: bool  # The roster of the organisation's own log has the old address.
     direct_sites: list[str]  # They keep the old address.
     needs_certificate: bool  # Another authority issued the node's certificate, which is unchanged.
 
@@ -154,9 +154,7 @@ def move_node(
             path for path in dict.fromkeys(changed_files) if path != organisation.get_config_file(new)
         ],
         needs_balancer_reload=new.public_url is not None,
-        needs_roster_update=address != move.old_address
-        and move.old_address.url in roster_urls
-        and not direct_sites,
+        needs_roster_update=address != move.old_address and move.old_address.url in roster_urls,
         direct_sites=direct_sites,
         needs_certificate=not is_built_in,
     )

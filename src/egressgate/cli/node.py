@@ -80,7 +80,12 @@ def describe_steps(result: moves.MoveResult, *, keeps_data: bool = True) -> str:
         steps.append(
             f"Copy these files to their machines, and restart what reads them, one at a time:{files}"
         )
-    if result.needs_roster_update:
+    if result.needs_roster_update and result.direct_sites:
+        steps.append(
+            "Keep forwarding until every site can reach the new address and you have then run "
+            "`egressgate node update-roster`: the model log's roster has the old address too."
+        )
+    elif result.needs_roster_update:
         steps.append(
             "Run `egressgate node update-roster`, because the log's roster has an old address or key."
         )
