@@ -31,6 +31,7 @@ from egressgate.provision.enrolment import EnrolmentRequest
 from egressgate.provision.layout import Address, NodeLayout, VendorLayout, repeat_groups
 from egressgate.provision.organisation import Organisation
 from egressgate.storage.files import write_file
+from egressgate.transport.certificates import is_issued_by
 from egressgate.transport.config import load_config
 from egressgate.transport.timing import DEFAULT_TIMEOUT_SECONDS
 
@@ -174,7 +175,10 @@ def add_shard(
 ) -> None:
     """Create the node directories of one more shard, for new sites and for `vendor propose`."""
     mirror = vendor.add_shard(config, options.parse_addresses(addresses))
-    text = f"Created {config.parent / mirror.shard}-*. Start them before the next merge."
+    text = (
+        f"Created {config.parent / mirror.shard}-*.\n"
+        f"Start them before the next merge, and copy {config} to the machine that merges."
+    )
     nodes = vendor.load_vendor_record(config.parent).layout.list_nodes()
     _report_needed_certificates(config, [node for node in nodes if node.group == mirror.shard])
     print_result(mirror, text + _describe_balancer_reload(config), is_json)
@@ -274,7 +278,15 @@ def write_balancer(
     """Write the load balancer's certificate and its nginx and HAProxy files, and list its routes."""
     layout = set_public_url(config, public_url and public_url.removesuffix("/"))
     routes = {node.url: node.address.url for node in layout.list_nodes()}
-    directory = config.parent / BALANCER_NAME
+    directory, organisation = config.parent / BALANCER_NAME, Organisation(config.parent, layout)
+    tls = organisation.get_tls_config(BALANCER_NAME)
+    is_external = is_authority_external(organisation, load_config(config, OperatorConfig).tls)
+    if is_external and is_issued_by(organisation.authority, tls.certificate_file):
+        print_progress(
+            f"Before you start the balancer, replace the key and the certificate in {tls.key_file.parent} "
+            f"with ones from your own authority: OU={BALANCER_NAME}, CN={BALANCER_NAME}, serialNumber=0, "
+            f"for the host of {layout.public_url}. {tls.ca_file} must list that authority."
+        )
     text = f"{format_table(('PUBLIC URL', 'NODE'), list(routes.items()))}\nWrote {directory}."
     print_result({"directory": directory, "routes": routes}, text, is_json)
 
@@ -282,7 +294,6 @@ def write_balancer(
 @app.command("renew-certificates", epilog=format_example(f"egressgate vendor renew-certificates {_CONFIG}"))
 def renew_certificates(config: ConfigOption, is_json: JsonOption = False) -> None:
     """Extend the TLS certificate of every node and of the operator by a year from now."""
-    files = renewal.renew_certificates(
-        Organisation(config.parent, vendor.load_vendor_record(config.parent).layout)
-    )
+    layout, tls = vendor.load_vendor_record(config.parent).layout, load_config(config, OperatorConfig).tls
+    files = renewal.renew_certificates(Organisation(config.parent, layout, administrator_tls=tls))
     print_result({"certificate_files": files}, options.describe_renewal(files), is_json)

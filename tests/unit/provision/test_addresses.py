@@ -162,9 +162,9 @@ def test_node_that_sites_reach_directly_moves_only_when_allowed_and_keeps_its_ol
     code, (address,) = retire_in_directory(config_file, "witness-0"), allocate_addresses(15)
     with pytest.raises(RefusedError, match="acme"):
         moves.move_node(config_file, "witness-0", address, code)
-    assert moves.move_node(
-        config_file, "witness-0", address, code, allows_direct_sites=True
-    ).direct_sites == ["acme"]
+    result = moves.move_node(config_file, "witness-0", address, code, allows_direct_sites=True)
+    assert result.direct_sites == ["acme"]
+    assert "node update-roster" in describe_steps(result)
     hosts = certificates.read_host_names(config_file.parent / "witness-0/tls/certificate.pem")
     assert {"127.0.0.11", "127.0.0.15"} <= set(hosts)
 
@@ -361,3 +361,13 @@ def test_destroyed_codes_in_another_encoding_are_refused(tmp_path: Path) -> None
     (tmp_path / "destroyed-copies").write_text("egressgate-destroyed-copies/v1\n", "utf-16")
     with pytest.raises(InputError, match="not UTF-8"):
         read_destroyed_codes(tmp_path / "key.pem")
+
+
+def test_write_balancer_names_the_certificate_that_an_external_authority_must_issue(tmp_path: Path) -> None:
+    config_file, _ = provision_directories(tmp_path, None)
+    arguments = "vendor", "write-balancer", "--public-url", PUBLIC_URL, "--config", config_file
+    authority = certificates.create_authority("corporate")
+    assert "OU=balancer" not in run_cli(*arguments).stderr
+    for role, is_needed in (("operator", True), ("balancer", False)):
+        certificates.issue_tls_files(authority, config_file.parent / role / "tls", PeerIdentity(role, role))
+        assert ("OU=balancer" in run_cli(*arguments).stderr) == is_needed
