@@ -279,3 +279,8 @@ def test_gate_whose_last_copy_is_damaged_halts_and_is_refilled(cluster):
     assert all(each["duplicate"] for each in repeated)
     (copy_file,) = last_replica.data_dir.glob("raft.log.damaged-*")
     assert copy_file.read_bytes() == content
+
+
+def test_dry_run_is_unfinished_until_an_emptied_gate_is_recovered(cluster):
+    erase_gate(cluster)
+    cluster.run_release(0, "--dry-run", "--timeout", 3, expected_exit_code=75)

@@ -335,6 +335,9 @@ class ReleaseClient:
         files = await calls.close_if_cancelled(asyncio.to_thread(find_outcome_files, outcomes, calls))
         files.choose_base_version(base_version)
         ledger = await self.fetch_ledger(timeout_seconds)
+        if ledger.plan is None:
+            await self.fetch_plan(timeout_seconds)  # Only this request waits for a new or emptied gate.
+            ledger = await self.fetch_ledger(timeout_seconds)
         time_seconds = max(ledger.time, int(read_time_seconds(self.config.clock_file)))
         ledger = advance_ledger(ledger, time_seconds)
         encoded_plan = _require_plan(ledger.plan)
