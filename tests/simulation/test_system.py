@@ -194,7 +194,7 @@ async def test_unstored_delivery_is_sent_after_a_reboot(deployment, clients):
 
 @simulate_deployment
 async def test_unstored_delivery_is_not_reported_as_never_sent_after_a_restore(deployment, clients):
-    assert await audit_unstored_delivery(deployment, clients, is_restored=True) != "not-sent"
+    assert await audit_unstored_delivery(deployment, clients, is_restored=True) == "no-receipt"
 
 
 @simulate_deployment
