@@ -21,3 +21,6 @@ there the violation remains if no audit read the committed chain. No auditor can
 log and the journals are the same as those of a gate that sent to an unapproved URL.
 
 An independent tester (a model) agreed that the rewritten test is as strict for journals of this version. Its former record, without a roster, is one that only 0.3.0 writes.
+
+Another tester (a model) showed on real processes that a lost key rotation suffices. If a replica of 0.3.0 read the mirror under that roster, audits stay `incomplete`, with
+`undecided-send`. `test_read_under_a_lost_roster_in_a_journal_of_0_3_0_is_decided` is expected to fail.

@@ -18,4 +18,4 @@ tests after it. The tests that expect `not-sent`, or its absence for another rea
 the gate. Speed was not measured.
 
 An independent tester (a model) agreed that the added first audits loosen no test. Two tests that lacked one passed for that reason alone. The simulated restore now has
-an earlier audit, and `test_never_sent_is_not_claimed_after_a_delivery_that_no_journal_records` covers the other case.
+an earlier audit and a variant without a gap, and `test_never_sent_is_not_claimed_after_a_delivery_that_no_journal_records` covers the other case.

@@ -160,12 +160,14 @@ async def test_gate_starts_with_a_flipped_bit_in_the_version_of_its_send_journal
     await wait_until_ready(deployment)
 
 
-async def audit_unstored_delivery(deployment: Deployment, clients: SiteClients, is_restored: bool) -> str:
+async def audit_unstored_delivery(
+    deployment: Deployment, clients: SiteClients, is_restored: bool, is_power_cut: bool = True
+) -> str:
     """Reboot the gate after a delivery that no shard replica stores, and return its audited `delivery`."""
     await wait_until_ready(deployment)
+    await clients.run_audit(10, keeps_state=True)  # A first audit never reports `not-sent`.
     await clients.release_window(clients.get_today(), ["tasks"], 30)
     await asyncio.sleep(5)  # Its delivery completes.
-    await clients.run_audit(10, keeps_state=True)  # A first audit never reports `not-sent`.
     network, gates = deployment.world.network, clients.site.hosts
     network.block_links([host.name for host in gates], [host.name for host in deployment.shard_hosts])
     backups = [host.drive.take_backup() for host in gates]
@@ -178,7 +180,8 @@ async def audit_unstored_delivery(deployment: Deployment, clients: SiteClients, 
     await wait_until(lambda: count_deliveries() != counts)
     await asyncio.sleep(0.1)  # The record is synced, and no follower has relayed the request yet.
     for host, backup, count, new_count in zip(gates, backups, counts, count_deliveries(), strict=True):
-        host.cut_power()
+        if is_power_cut:
+            host.cut_power()
         if is_restored and new_count > count:
             host.restore_backup(backup)
         host.start_process()
@@ -195,6 +198,12 @@ async def test_unstored_delivery_is_sent_after_a_reboot(deployment, clients):
 @simulate_deployment
 async def test_unstored_delivery_is_not_reported_as_never_sent_after_a_restore(deployment, clients):
     assert await audit_unstored_delivery(deployment, clients, is_restored=True) == "no-receipt"
+
+
+@simulate_deployment
+async def test_unstored_delivery_has_no_receipt_after_a_restore_without_a_gap(deployment, clients):
+    delivery = await audit_unstored_delivery(deployment, clients, is_restored=True, is_power_cut=False)
+    assert (delivery, (await clients.run_audit(10, keeps_state=True)).warnings) == ("no-receipt", [])
 
 
 @simulate_deployment

@@ -459,6 +459,16 @@ def test_lost_roster_in_a_journal_of_0_3_0_is_no_violation(site):
     assert site.run_audit().violations == []
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-cancelled_lost_roster_is_violation.md"
+)
+def test_read_under_a_lost_roster_in_a_journal_of_0_3_0_is_decided(site):
+    notes = (*site.log.ledger.roster_notes, site.log.sign_roster())
+    body = msgspec.msgpack.encode(MirrorRequest(roster_notes=notes, generation=0))
+    site.journal_request(f"{SHARD_URL}/v1/mirror", body, epoch=1)
+    assert "undecided-send" not in list_checks(site.run_audit().warnings)
+
+
 def test_journalled_roster_without_the_owners_signature_approves_nothing(site):
     journal_lost_roster(site, "https://new.example", is_forged=True)
     report = site.run_audit()
