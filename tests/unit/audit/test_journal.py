@@ -7,7 +7,7 @@ from contextlib import closing
 import msgspec
 import pytest
 
-from egressgate.api.shard import MirrorRequest
+from egressgate.api.shard import MirrorReadRequest, MirrorRequest
 from egressgate.api.witness import AddRoster, LogQuery
 from egressgate.audit.store import AuditStore
 from egressgate.errors import UnavailableError
@@ -464,7 +464,7 @@ def test_lost_roster_in_a_journal_of_0_3_0_is_no_violation(site):
 )
 def test_read_under_a_lost_roster_in_a_journal_of_0_3_0_is_decided(site):
     notes = (*site.log.ledger.roster_notes, site.log.sign_roster())
-    body = msgspec.msgpack.encode(MirrorRequest(roster_notes=notes, generation=0))
+    body = msgspec.msgpack.encode(MirrorReadRequest(roster_notes=notes, generation=0, start=0))
     site.journal_request(f"{SHARD_URL}/v1/mirror", body, epoch=1)
     assert "undecided-send" not in list_checks(site.run_audit().warnings)
 
