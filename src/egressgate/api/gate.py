@@ -75,7 +75,8 @@ class ReleaseOutcome(Message, frozen=True, kw_only=True):
 class ReleaseReply(Message, frozen=True, kw_only=True):
     outcomes: list[ReleaseOutcome]  # In plan order.
     checkpoint: bytes | None  # Every proof leads to it.
-    roster_notes: RosterNotes  # The chain up to the roster in force at `checkpoint`.
+    # The chain up to the roster in force at `checkpoint`, or all of it if a later shard signed `receipt`.
+    roster_notes: RosterNotes
     receipt: str | None  # The shard's newest `Receipt`; it covers every delivered outcome.
     earlier_plans: list[bytes]  # The plans that duplicates name, where they differ from the request's.
 

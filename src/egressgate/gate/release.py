@@ -8,10 +8,12 @@ import msgspec
 
 from egressgate.api.gate import ReleaseOutcome, ReleaseReply, ReleaseRequest
 from egressgate.api.policy_version import PolicyVersion
+from egressgate.errors import SignatureError
 from egressgate.gate.delivery import Deliverer, get_deliverable_size
 from egressgate.gate.event_log import log_release
 from egressgate.gate.periods import GateLog
 from egressgate.gate.sequencer import Sequencer
+from egressgate.ledger.chain import verify_chain
 from egressgate.ledger.entries import ReleaseEntry, format_plan_key, format_release_key
 from egressgate.tlog.merkle import build_inclusion_proofs
 from egressgate.transport.timing import MIN_OVERDUE_SECONDS
@@ -157,10 +159,16 @@ def _build_reply(
         for each in outcomes
         if each.entry and each.is_duplicate
     }
+    roster_notes = store.state.roster_notes[: checkpoint.epoch + 1] if checkpoint else ()
+    if receipt and checkpoint and generation < store.generation:
+        try:
+            verify_chain(roster_notes).verify_receipt(receipt.note)
+        except SignatureError:  # A predecessor log was refilled from a shard that a later roster names.
+            roster_notes = store.state.roster_notes
     return ReleaseReply(
         outcomes=outcomes,
         checkpoint=checkpoint.note if checkpoint else None,
-        roster_notes=store.state.roster_notes[: checkpoint.epoch + 1] if checkpoint else (),
+        roster_notes=roster_notes,
         receipt=receipt.note if receipt else None,
         earlier_plans=[
             _read_plan(log, generation, each) for each in plan_digests if each != request.plan_sha256

@@ -1,5 +1,7 @@
 """Verifies the gate's reply, so that a status of logged or delivered rests on proofs and not on its word."""
 
+from contextlib import suppress
+
 from egressgate.api.gate import ReleaseOutcome, ReleaseReply, ReleaseRequest
 from egressgate.errors import VerificationError
 from egressgate.ledger.canonical import compute_digest
@@ -10,9 +12,9 @@ from egressgate.privacy.accounting import get_grid_step
 from egressgate.privacy.payload import decode_values
 from egressgate.privacy.plan import decode_plan
 from egressgate.releaser.reports import Release
-from egressgate.tlog.checkpoint import Checkpoint
+from egressgate.tlog.checkpoint import Checkpoint, parse_checkpoint
 from egressgate.tlog.merkle import hash_leaf, verify_inclusion
-from egressgate.tlog.note import parse_note
+from egressgate.tlog.note import Note, parse_note
 
 
 def verify_reply(
@@ -26,7 +28,7 @@ def verify_reply(
     if acknowledged:
         # 2. The owner's roster, a replica majority and a witness quorum signed the checkpoint.
         chain = verify_chain(reply.roster_notes).verify_anchor(anchor)
-        checkpoint = chain.roster.verify_checkpoint(parse_note(reply.checkpoint or b""))
+        checkpoint = _verify_checkpoint(chain, parse_note(reply.checkpoint or b""))
 
         # 3. Each acknowledged entry is in that checkpoint, and names this key and this payload.
         plans = {compute_digest(plan): plan for plan in (encoded_plan, *reply.earlier_plans)}
@@ -40,6 +42,16 @@ def verify_reply(
         releases.get(item.query) or Release(query=item.query, status=item.status, reason=item.reason)
         for item in reply.outcomes
     ]
+
+
+def _verify_checkpoint(chain: RosterChain, note: Note) -> Checkpoint:
+    """The chain continues beyond a predecessor log's checkpoint if a later shard signed its receipt."""
+    if (origin := parse_checkpoint(note.text).origin) != chain.roster.origin:
+        for roster in reversed(chain.rosters):
+            if roster.origin == origin:
+                with suppress(VerificationError):
+                    return roster.verify_checkpoint(note)
+    return chain.roster.verify_checkpoint(note)
 
 
 def _verify_release(
