@@ -2,7 +2,7 @@
 
 from egressgate.api.gate import ChainRecoveryReply, ChainRecoveryRequest, RecoveryReply
 from egressgate.api.log import Acknowledgement, Bootstrap
-from egressgate.errors import ConflictError, RefusedError, UnavailableError
+from egressgate.errors import AuthorizationError, ConflictError, RefusedError, UnavailableError
 from egressgate.gate.periods import GateLog
 from egressgate.gate.withdrawals import read_withdrawals
 from egressgate.ledger.canonical import MAX_COUNT
@@ -36,7 +36,11 @@ async def recover_from_chain(log: GateLog, request: ChainRecoveryRequest) -> Cha
     await log.confirm_leadership()
     refiller, archived = log.refiller, _accept_archive(log, request.roster_notes)
     await refiller.survey_witnesses(archived)
-    refilled_count = await refiller.refill_log(archived, skips_former_shard=request.skips_former_shard)
+    try:
+        refilled_count = await refiller.refill_log(archived, skips_former_shard=request.skips_former_shard)
+    except AuthorizationError:
+        await refiller.transfer_to_key_holder(archived)
+        raise
     reports, failure = await refiller.survey_witnesses(archived)  # The mirror may have shown a longer chain.
     rollback = await refiller.recheck_log()
     if rollback is not None and failure is not None and not request.skips_lost_witnesses:

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from contextlib import suppress
 from typing import Any
 
 import msgspec
@@ -60,6 +61,20 @@ class KeyCheck:
                 logger.warning("transferring leadership: key_directory of this member lacks %s", vkey)
                 await self._node.transfer_leadership(follower_ids[missing_keys.index(reply)])
                 return
+
+    async def transfer_to_key_holder(self, roster: Roster) -> None:
+        """Raise `UnavailableError` after trying a transfer, if only a follower has its key of `roster`."""
+        if self._keyring.find_key(vkey := roster.replicas[self._node.member_id].key) is not None:
+            return
+        for member_id in filter(self._node.has_link, self._node.list_current_followers()):
+            request, reply = msgspec.msgpack.encode(_KeysRequest((roster.replicas[member_id].key,))), b""
+            with suppress(UnavailableError):
+                reply = await self._node.call_member(member_id, request, PEER_TIMEOUT_SECONDS)
+            if any(reply):
+                await self._node.transfer_leadership(member_id)
+                raise UnavailableError(
+                    f"member {member_id} must lead: key_directory of this one lacks {vkey}"
+                )
 
     async def require_roster_keys(self, current: Roster, roster: Roster) -> None:
         """Raise if the members lack new keys that the handover from `current` to `roster` needs."""

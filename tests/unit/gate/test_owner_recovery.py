@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from egressgate.api import gate
 from egressgate.api.witness import ADD_ROSTER, AddRoster
-from egressgate.errors import UnavailableError
+from egressgate.errors import UnavailableError, VerificationError
 from egressgate.ledger.commands import Pause, Resume, SetBudget, SetLifetimeCap
 from egressgate.ledger.roster import Mirror
 from egressgate.owner.archive import Archive, CommandCopy
@@ -17,9 +17,11 @@ from egressgate.owner.limits import LimitChange, submit_limits
 from egressgate.owner.recovery import Recovery, build_next_roster, recover_log
 from egressgate.owner.session import LogSession, submit_action
 from egressgate.owner.signer import Signer, write_key_file
+from egressgate.releaser.sending.verification import verify_reply
 from egressgate.shard.replica import ShardSettings
 from egressgate.shard.service import ShardService
 from egressgate.tlog.keys import KeyType
+from egressgate.tlog.note import Note, parse_note
 from egressgate.transport.group_client import GroupClient
 from egressgate.transport.interfaces import PeerIdentity
 from egressgate.transport.rpc import Endpoint, call_endpoint
@@ -356,3 +358,31 @@ def test_successor_omits_only_an_unacknowledged_relaxation(
         assert (ledger.next_budget or ledger.budget).period_length == expected_length
 
     run_scenario()
+
+
+@simulate_owner
+async def test_predecessor_release_verifies_after_a_refill_from_a_later_shard(site, session):
+    await site.release_window()
+    kill_hosts(site.shards)
+    await site.release_window(1)
+    assert (await recover_before_mirror_check(site, session)).successor is not None
+    await move_to_new_shard(site, session)
+    await asyncio.sleep(10)  # The gate fills the new shard.
+    restore_hosts(site.gates)
+    await recover_site(site, session)
+    reply = await site.call_gate("releaser", gate.RELEASE, request := site.build_request())
+    plan, anchor = site.bootstrap.commands[1][1], session.archive.anchor
+    assert list_statuses(verify_reply(reply, request, plan, anchor)) == ["delivered"] * 2
+    note = parse_note(reply.checkpoint)
+    unwitnessed_reply = replace(reply, checkpoint=Note(note.text, note.signatures[:1]).encode())
+    with pytest.raises(VerificationError):
+        verify_reply(unwitnessed_reply, request, plan, anchor)
+
+
+@simulate_owner
+async def test_unlogged_replacement_transfers_a_recovery_to_a_member_of_the_roster(site, session):
+    site.keys.log_key = derive_key("rotated").rename_key(site.keys.log_key.verifier.name)
+    await change_roster(site, session, log_key=site.keys.log_key.verifier.encode())
+    await site.release_window(2)
+    site.keys.replica_keys[0] = derive_key("replacement-0", KeyType.COSIGNATURE)
+    await check_lossless_recovery(site, session)
