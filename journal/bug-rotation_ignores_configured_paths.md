@@ -13,4 +13,5 @@ read. The releaser's and the auditor's new files are still copied from the defau
 
 **Test.** `test_owner_credentials_are_replaced_at_their_configured_paths` in `tests/integration/test_certificate_revocation.py`.
 
-**Cost.** The configured paths must be writable for these commands.
+**Cost.** `key_directory` must be writable for a new key. The fix caused two bugs, `configured_tls_copy_diverges` and
+`rotation_deletes_shared_owner_key`.

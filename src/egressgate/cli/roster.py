@@ -147,7 +147,7 @@ def revoke_certificate(
     """
     editor = RosterEditor(config, timeout_seconds)
     result = editor.revoke_certificate(role, is_prepare_only=is_prepare_only)
-    directory = editor.organisation.get_tls_config(role).certificate_file.parent
+    directory = editor.organisation.list_tls_destinations(role)[0].certificate_file.parent
     instruction = f" Copy {directory} to each machine that runs the {role}."
     if role == "auditor":
         instruction += " If its directory leaked, also run `roster rotate-key auditor`."

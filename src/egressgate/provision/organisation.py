@@ -6,6 +6,7 @@ others, and refers to no file outside itself, so it is what gets copied to the n
 
 import functools
 import itertools
+import os
 from collections.abc import Sequence
 from contextlib import AbstractContextManager
 from dataclasses import dataclass
@@ -119,6 +120,16 @@ class Organisation:
             return self.administrator_tls
         return certificates.build_tls_config(self.directory / directory_name / "tls")
 
+    def list_tls_destinations(self, directory_name: str) -> list[TlsConfig]:
+        """Return the configured files unless they are read-only, and the default ones that users copy."""
+        configured = self.get_tls_config(directory_name)
+        default = certificates.build_tls_config(self.directory / directory_name / "tls")
+        if (path := configured.certificate_file.resolve()) == default.certificate_file.resolve():
+            return [configured]
+        if not os.access(path.parent, os.W_OK):
+            return [default]
+        return [configured, default] if default.certificate_file.exists() else [configured]
+
     def issue_node_certificate(
         self, node: NodeLayout, serial: int = 0, other_hosts: Sequence[str] = ()
     ) -> None:
@@ -132,7 +143,10 @@ class Organisation:
         tls = self.get_tls_config(directory_name)
         default_file = self.ca_file or self.get_tls_config(self.client_roles[0]).ca_file
         trusted_pem = read_optional_file(tls.ca_file) or read_optional_file(default_file)
-        certificates.issue_tls_files(self.authority, tls, identity, hosts, trusted_pem=trusted_pem)
+        destination, *copies = self.list_tls_destinations(directory_name)
+        certificates.issue_tls_files(
+            self.authority, destination, identity, hosts, trusted_pem=trusted_pem, copies=copies
+        )
 
     def reissue_client_certificate(self, role: str, minimum_serial: int) -> int:
         """Replace the key and certificate of `role`. Return the new serial, which is the highest yet.

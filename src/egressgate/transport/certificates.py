@@ -6,6 +6,7 @@ are ECDSA P-256, which costs the same handshake CPU as Ed25519 and is accepted b
 
 import contextlib
 import ipaddress
+import re
 from collections.abc import Sequence
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
@@ -92,22 +93,25 @@ def issue_tls_files(
     validity_days: float = CERTIFICATE_VALIDITY_DAYS,
     *,
     trusted_pem: bytes = b"",
+    copies: Sequence[TlsConfig] = (),
 ) -> TlsConfig:
     """Write a new key, its certificate and `trusted_pem` (default: the authority's) to `destination`.
 
     Without `host_names` the certificate is for clients only, so its holder cannot impersonate a server.
+    Each of `copies` gets the same files.
     """
     config = build_tls_config(destination) if isinstance(destination, Path) else destination
     key = ec.generate_private_key(ec.SECP256R1())
     certificate = _sign_certificate(authority, key.public_key(), identity, host_names, validity_days)
-    # After a crash between any two writes, the key matches the certificate or the staged one.
-    finish_interrupted_issue(config)
-    write_file(get_staged_file(config), certificate, is_secret=True)
-    write_file(config.key_file, _encode_private_key(key), is_secret=True)
-    finish_interrupted_issue(config)
     trusted_pem = trusted_pem or authority.encode_certificate()
-    if read_optional_file(config.ca_file) != trusted_pem:
-        write_file(config.ca_file, trusted_pem, is_secret=True)
+    for tls in (config, *copies):
+        # After a crash between any two writes, the key matches the certificate or the staged one.
+        finish_interrupted_issue(tls)
+        write_file(get_staged_file(tls), certificate, is_secret=True)
+        write_file(tls.key_file, _encode_private_key(key), is_secret=True)
+        finish_interrupted_issue(tls)
+        if read_optional_file(tls.ca_file) != trusted_pem:
+            write_file(tls.ca_file, trusted_pem, is_secret=True)
     return config
 
 
@@ -117,7 +121,9 @@ def finish_interrupted_issue(config: TlsConfig) -> None:
         public_key = load_certificates(staged_file := get_staged_file(config))[0].public_key()
         key = serialization.load_pem_private_key(read_bounded_file(config.key_file, "key"), password=None)
         if key.public_key() == public_key:
-            write_file(config.certificate_file, staged_file.read_bytes(), is_secret=True)
+            is_combined_file = config.certificate_file.resolve() == config.key_file.resolve()
+            key_pem = config.key_file.read_bytes() if is_combined_file else b""
+            write_file(config.certificate_file, staged_file.read_bytes() + key_pem, is_secret=True)
             staged_file.unlink()
 
 
@@ -129,7 +135,10 @@ def renew_certificate(authority: Authority, certificate_file: Path) -> None:
         raise InputError(f"{certificate_file} is not an egressgate certificate")
     host_names = read_host_names(certificate_file)
     renewed = _sign_certificate(authority, public_key, identity, host_names, CERTIFICATE_VALIDITY_DAYS)
-    write_file(certificate_file, renewed, is_secret=True)
+    # Only the first certificate changes: the file may also hold the private key.
+    pattern = rb"(?s)-----BEGIN (X509 )?CERTIFICATE-----.*?CERTIFICATE-----\s*"
+    content = re.sub(pattern, renewed, certificate_file.read_bytes(), count=1)
+    write_file(certificate_file, content, is_secret=True)
 
 
 def load_certificates(path: Path) -> list[x509.Certificate]:

@@ -1,0 +1,57 @@
+"""Renewal and reissue of an administrator's certificate that `[tls]` names outside the default directory."""
+
+import os
+import shutil
+from dataclasses import replace
+
+import msgspec
+import pytest
+
+from egressgate.admin.renewal import renew_certificates
+from egressgate.provision.layout import Address, SiteLayout
+from egressgate.provision.organisation import Organisation
+from egressgate.provision.site import initialize_site
+from egressgate.transport.certificates import build_tls_config, load_certificates
+from egressgate.transport.tls import create_client_context
+
+
+@pytest.fixture
+def site(tmp_path):
+    replicas = tuple(Address("127.0.0.1", port) for port in (7000, 7010, 7020))
+    initialize_site(directory := tmp_path / "acme", layout := SiteLayout(name="acme", replicas=replicas))
+    tls = build_tls_config(shutil.copytree(directory / "owner/tls", tmp_path / "secrets"))
+    return Organisation(directory, layout, administrator_tls=tls)
+
+
+def read_files(directory):
+    return {path.name: path.read_bytes() for path in directory.iterdir()}
+
+
+def test_reissue_keeps_the_default_directory_equal_to_its_configured_copy(site, tmp_path):
+    former_files = read_files(tmp_path / "secrets")
+    site.reissue_client_certificate("owner", 0)
+    assert read_files(site.directory / "owner/tls") == read_files(tmp_path / "secrets") != former_files
+
+
+@pytest.mark.parametrize("is_renewal", [True, False])
+def test_combined_pem_file_keeps_its_private_key(site, tmp_path, is_renewal):
+    tls, path = site.administrator_tls, tmp_path / "owner.pem"
+    path.write_bytes(tls.key_file.read_bytes() + tls.certificate_file.read_bytes())
+    tls = msgspec.structs.replace(tls, certificate_file=path, key_file=path)
+    site, former_certificates = replace(site, administrator_tls=tls), load_certificates(path)
+    if is_renewal:
+        renew_certificates(site)
+    else:
+        site.reissue_client_certificate("owner", 0)
+    (certificate,) = load_certificates(path)
+    assert certificate not in former_certificates
+    create_client_context(tls, check_hostname=False)
+
+
+def test_read_only_copy_is_left_unchanged(site, tmp_path, monkeypatch):
+    # File modes do not restrict root.
+    monkeypatch.setattr(os, "access", lambda path, mode: path != tmp_path / "secrets")
+    former_files = read_files(tmp_path / "secrets")
+    assert site.directory / "owner/tls/certificate.pem" in renew_certificates(site)
+    site.reissue_client_certificate("owner", 0)
+    assert read_files(tmp_path / "secrets") == former_files
