@@ -7,9 +7,9 @@
 **Cause.** Receipts are stored by increasing size. The refilled checkpoint woke the deliverer, which committed the head's receipt before the page's.
 The refill also began at the witnessed size, and so skipped the receipts of entries that a backup held undelivered.
 
-**Fix.** The deliverer commits no receipt while a page is adopted, and a site's refill begins at its delivered size. If the leader fails between
-the last page's entries and its receipts, the next leader still commits the head's receipt first (by the code; not reproduced).
+**Fix.** Before the deliverer commits a head's receipt over refilled releases, which have no attempt ID, it reads and commits the earlier receipts.
+A site's refill begins at its delivered size. A lock around each page was tried first: it ended the race, but a crash of the leader still lost the receipts.
 
-**Test.** `tests/unit/gate/test_receipts.py`: `test_refill_restores_every_receipt`.
+**Test.** `tests/unit/gate/test_receipts.py`: `test_refill_restores_every_receipt` and `test_next_leader_restores_the_receipts_of_an_interrupted_refill`.
 
-**Cost.** A refill also downloads the entries that it holds without a receipt. A delivery takes one uncontended lock; not measured.
+**Cost.** A refill also downloads the entries that it holds without a receipt, and may download its last page twice. Not measured.

@@ -129,7 +129,9 @@ class Deliverer:
         """Send what the mirror lacks. No leaf goes to a mirror whose head is not a prefix of the log."""
         log = self._log
         if (mirror_size := self._mirror_sizes.get(generation)) is None:
-            mirror_size = await self._accept_head(generation, await log.get_mirror().read_head(generation))
+            first_head = await log.get_mirror().read_head(generation)
+            await log.get_mirror().restore_receipts(generation, first_head.size)
+            mirror_size = await self._accept_head(generation, first_head)
         elif self._is_recheck or self._is_unreachable:
             head = await log.get_mirror().recheck_head(generation, self._has_new_backlog)
             mirror_size = mirror_size if head is None else await self._accept_head(generation, head)
@@ -201,9 +203,7 @@ class Deliverer:
     async def _accept_head(self, generation: int, mirror: MirrorHead) -> int:
         """Commit the receipt of `mirror`, a prefix of the log, and return the size from which to deliver."""
         if mirror.receipt is not None:
-            link = self._log.get_mirror()
-            async with link.receipt_lock:
-                await link.commit_receipt(generation, mirror.receipt)
+            await self._log.get_mirror().commit_receipt(generation, mirror.receipt)
         head = self._log.store.heads[generation]
         if head.delivered_size < min(mirror.size, head.witnessed_size):
             if mirror.size > head.witnessed_size:

@@ -1,6 +1,5 @@
 """The leader's operations on the log's mirror. Each head of the present mirror is a prefix of the log."""
 
-import asyncio
 from collections.abc import Callable, Sequence
 from typing import Any
 
@@ -8,6 +7,7 @@ from egressgate.api.shard import MirrorHead, Proposal
 from egressgate.errors import AuthorizationError, UnavailableError, VerificationError
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.commands import Receipt
+from egressgate.ledger.entries import ReleaseEntry
 from egressgate.ledger.log_state import Leaf, LogState
 from egressgate.ledger.roster import Mirror, Roster
 from egressgate.ledger.statement import parse_statement
@@ -34,8 +34,6 @@ class MirrorLink:
     """Lives for one term of leadership."""
 
     def __init__(self, replica: LogReplica[Any], publisher: Publisher[Any]) -> None:
-        # A refill holds it for each page: a receipt that is committed earlier excludes all smaller ones.
-        self.receipt_lock = asyncio.Lock()
         self._replica = replica
         self._publisher = publisher
         self._check = MirrorCheck(replica, publisher)
@@ -93,6 +91,24 @@ class MirrorLink:
         head = await replica.outbound.send_model_leaves(frontier, leaves, note)
         await self._check.verify_head(0, head)
         return head
+
+    async def restore_receipts(self, generation: int, end: int) -> None:
+        """Commit the receipts of refilled releases up to size `end`, whose own receipt would exclude them."""
+        store = self._replica.store
+        start = store.heads[generation].delivered_size
+        leaves = (store.read_leaf(generation, index) for index in range(start, end))
+        if end > store.heads[generation].witnessed_size or not any(
+            not attempt_id and isinstance(store.state.decode_entry(leaf.entry), ReleaseEntry)
+            for leaf, attempt_id in leaves
+        ):
+            return
+        while start < end:
+            page = await self._replica.outbound.fetch_mirror_page(store.state.chain, generation, start)
+            if not page.leaves:
+                raise UnavailableError(f"the mirror of size {end} did not return entry {start}")
+            for receipt_note in page.receipts:
+                await self.commit_receipt(generation, receipt_note)
+            start += len(page.leaves)
 
     async def commit_receipt(self, generation: int, receipt_note: str) -> None:
         """Verify a receipt against this log's tree and commit it, unless it is old or beyond the log."""

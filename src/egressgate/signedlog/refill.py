@@ -180,14 +180,13 @@ class Refiller:
         start = kept_size if generation == store.generation else 0
         while generation >= store.generation:
             page = await self._replica.outbound.fetch_mirror_page(chain, generation, start, mirror)
-            async with self._get_mirror().receipt_lock:
-                if generation < store.generation:
-                    break
-                base_state = store.state if generation == store.generation else type(store.state)()
-                try:
-                    refilled_count += await self._adopt_page(chain, Draft(base_state), start, page)
-                except VerificationError:  # The mirror ends here, or the histories have diverged.
-                    break
+            if generation < store.generation:
+                break
+            base_state = store.state if generation == store.generation else type(store.state)()
+            try:
+                refilled_count += await self._adopt_page(chain, Draft(base_state), start, page)
+            except VerificationError:  # The mirror ends here, or the histories have diverged.
+                break
             start += len(page.leaves)
         return refilled_count
 

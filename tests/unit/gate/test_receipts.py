@@ -78,3 +78,23 @@ def test_refill_restores_every_receipt(has_backlog: bool) -> None:
         assert list_stored_receipts(site.find_leader()) == expected_receipts
 
     run_scenario()
+
+
+@simulate_site()
+async def test_next_leader_restores_the_receipts_of_an_interrupted_refill(site):
+    backups = take_backups(site.gates)
+    for age_days in range(30):
+        await site.release_window(age_days)
+    expected_receipts = list_stored_receipts(site.find_leader())
+    await site.restore_gates(backups)
+    leader = site.find_leader()
+
+    async def kill_leader(*_) -> None:
+        asyncio.get_running_loop().call_soon(leader.kill_process)
+        await asyncio.sleep(60)
+
+    leader.program.log.get_mirror().commit_receipt = kill_leader
+    await site.call_gate("owner", gate.RECOVER, Empty())
+    assert not leader.is_running
+    await wait_until(lambda: site.find_leader().program.log.store.head.delivered_size == 64)
+    assert list_stored_receipts(site.find_leader()) == expected_receipts
