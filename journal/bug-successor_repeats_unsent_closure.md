@@ -15,3 +15,5 @@ with a pause, which refuses the same releases, and `gate recover` names it in `u
 **Test.** `test_successor_omits_a_closure_that_was_never_sent` and `test_successors_repeat_a_closure_that_the_gate_has_shown` in `tests/unit/owner/test_unacknowledged.py`.
 
 **Cost.** One optional field in a command's copy. If a closure timed out, only an audit saw it, and the mirror lost it too, the owner must close the successor again.
+
+**Review.** An independent tester (a model) agreed that the changed test keeps the former assertion, and found that [a later command could overwrite the observation](bug-confirmed_closure_is_overwritten.md).

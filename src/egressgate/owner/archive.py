@@ -108,6 +108,12 @@ class Archive:
         copies = self.list_commands(generation, ledger.next_sequence)
         return [self._get_command_file(generation, copy) for copy in copies if copy.acknowledgement]
 
+    def list_lost_closure_files(self, ledger: SiteLedger) -> list[Path]:
+        """Return the copies of the closures that the gate has shown and that `ledger` lacks."""
+        generation = ledger.chain.roster.generation
+        copies = [] if ledger.is_closed else self.list_commands(generation, ledger.next_sequence)
+        return [self._get_command_file(generation, copy) for copy in copies if copy.is_observed]
+
     def confirm_closure(self, generation: int) -> None:
         """Record that the gate has logged the closure, so that a successor repeats it."""
         for copy in self.list_commands(generation):

@@ -5,6 +5,8 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
+from egressgate.admin.roster_changes import _check_no_command_is_lost
+from egressgate.errors import RefusedError, UnavailableError
 from egressgate.ledger.commands import Action, Close, Command, Resume, SetBudget
 from egressgate.owner.archive import CommandCopy
 from egressgate.owner.policy import build_approval
@@ -12,7 +14,15 @@ from egressgate.owner.recovery import Successor
 from egressgate.owner.session import LogSession, fetch_policy, submit_action
 from egressgate.privacy.plan import decode_plan
 from tests.unit.gate.site import SimulatedSite, simulate_site
-from tests.unit.gate.test_owner_recovery import open_session, recover_site, restore_hosts, simulate_owner
+from tests.unit.gate.test_mirror_check import take_backups
+from tests.unit.gate.test_owner_recovery import (
+    kill_hosts,
+    open_session,
+    recover_site,
+    restore_hosts,
+    simulate_owner,
+    start_hosts,
+)
 
 BUDGET = SetBudget(epsilon="8", delta="1e-6")
 
@@ -100,6 +110,40 @@ async def test_successors_repeat_a_closure_that_the_gate_has_shown(site: Simulat
     for _ in range(2):
         assert (await start_successor(site, session)).unacknowledged_commands == ()
         assert (await site.fetch_ledger()).is_closed
+
+
+async def restore_gate_without_closure(site: SimulatedSite, session: LogSession) -> None:
+    """Leave the witnesses stopped, so that the gate does not halt."""
+    backups = take_backups(site.gates + site.shards)
+    await archive_unsent_actions(site, session, [(Close(), b"")])
+    await site.submit_action(Close())
+    assert (await fetch_policy(session)).ledger.is_closed
+    kill_hosts(site.witnesses)
+    restore_hosts(site.gates + site.shards, backups)
+
+
+@simulate_owner
+async def test_no_command_overwrites_a_closure_that_the_gate_has_shown(
+    site: SimulatedSite, session: LogSession
+):
+    await restore_gate_without_closure(site, session)
+    ledger = await site.fetch_ledger()
+    with pytest.raises(UnavailableError):
+        await submit_action(session.limit_time(5), ledger, Close())
+    with pytest.raises(RefusedError, match="closed this site"):
+        await submit_action(session.limit_time(5), ledger, Resume())
+    start_hosts(site.witnesses)
+    await start_successor(site, session)
+    assert (await site.fetch_ledger()).is_closed
+
+
+@simulate_owner
+async def test_override_is_refused_without_a_closure_that_the_gate_has_shown(
+    site: SimulatedSite, session: LogSession
+):
+    await restore_gate_without_closure(site, session)
+    with pytest.raises(RefusedError, match="lost commands"):
+        await _check_no_command_is_lost(session)
 
 
 @pytest.mark.xfail(
