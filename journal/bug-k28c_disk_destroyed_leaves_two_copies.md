@@ -10,8 +10,11 @@ likewise accepted links from its old copy.
 **Fix.** A move replaces the TLS key, so that key identifies a copy, and the command records it in `destroyed-copies`. A replica's peers refuse links with it. A witness's new copy
 gives its peers a token for it, and the old copy stops for good once it receives that token. A peer cannot forge one.
 
-A copy whose peers were unreachable at its start could still catch up from them, and sign, before its next exchange. A catch-up now begins with an exchange with each peer that has
-answered none. A rebooted witness needs those peers anyway, so this costs one round trip and no availability.
+A copy whose peers were unreachable at its start could still catch up from them, and sign, before its next exchange. A catch-up now includes an exchange with each peer that has
+answered none. That costs one round trip, and [its failure is ignored](bug-blocked_token_exchange_stops_catch_up.md).
+An independent tester (a model) showed the remaining case: with a shard replica down, a rebooted copy catches up only on its first request, and cosigns if its peers got the token since its last exchange.
+An exchange in every catch-up was not built, because two round trips would then always have to fit the 5 s timeout.
+The tester agreed that `run_old_copy` with its optional `setup_code` leaves the earlier tests as strict as before.
 
 Two designs were rejected without being built. A new signing key needs every owner's consent, and is `vendor replace-witness`. A higher certificate serial means
 a replacement to the roster and to releasers, and an unfinished replacement relies on the former copy's links.

@@ -2,12 +2,14 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import random
 import shutil
 import subprocess
 import sys
 from collections.abc import Iterator
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -15,14 +17,24 @@ from msgspec.structs import replace
 from egressgate.admin.moves import move_node
 from egressgate.admin.retirement import NodeFilesConfig
 from egressgate.aggregator.config import OperatorConfig
-from egressgate.api.witness import EXCHANGE_FENCING_TOKENS, REPORT_LOG, FencingTokens, LogQuery
+from egressgate.api.witness import (
+    EXCHANGE_FENCING_TOKENS,
+    READ_KNOWN_CHECKPOINTS,
+    REPORT_LOG,
+    FencingTokens,
+    LogQuery,
+)
 from egressgate.errors import UnavailableError
+from egressgate.node.environment import Environment
 from egressgate.provision.layout import Address
 from egressgate.transport.config import load_config, load_signing_key
 from egressgate.transport.http_client import create_outbound_client
+from egressgate.transport.interfaces import Request, Response
 from egressgate.transport.retirement_code import compute_retirement_code, read_destroyed_codes
 from egressgate.transport.rpc import call_endpoint
 from egressgate.transport.signed import Credentials
+from egressgate.witness.config import WitnessConfig
+from egressgate.witness.fencing import FencedWitnessService
 from tests.support.cluster import run_cli, wait_until
 from tests.support.machines import MachineCluster, allocate_addresses, provision_machines
 
@@ -99,6 +111,21 @@ def test_old_copy_of_a_witness_stops_at_its_catch_up(cluster: MachineCluster) ->
         cluster.start_nodes(names)
         asyncio.run(request_report())
         wait_until(lambda: "--disk-destroyed" in log_file.read_text())
+
+
+def test_catch_up_passes_a_proxy_that_resets_token_exchanges(cluster: MachineCluster) -> None:
+    config = load_config(cluster.operator_config.parent / "witness-0/node.toml", WitnessConfig)
+
+    async def send_request(_url: str, request: Request, _timeout_seconds: float) -> Response:
+        if request.path == EXCHANGE_FENCING_TOKENS.path:
+            raise UnavailableError("connection reset")
+        return Response(200)
+
+    fields = {field.name: Mock() for field in dataclasses.fields(Environment)}
+    environment = Environment(**fields | {"http": Mock(send_request=send_request)})
+    service = FencedWitnessService(config, load_signing_key(config.key_file), environment)
+    request = Request("POST", READ_KNOWN_CHECKPOINTS.path)
+    assert asyncio.run(service.send_request(config.peer_urls[0], request, 5)).status == 200
 
 
 def test_peer_links_only_with_the_new_copy_of_a_replica(cluster: MachineCluster) -> None:

@@ -13,7 +13,7 @@ from http import HTTPStatus
 from msgspec.structs import replace
 
 from egressgate.api.witness import EXCHANGE_FENCING_TOKENS, MAX_FENCING_TOKEN_COUNT, FencingTokens
-from egressgate.errors import EgressGateError, InputError
+from egressgate.errors import EgressGateError, InputError, UnavailableError
 from egressgate.node.environment import Environment
 from egressgate.storage.files import write_file
 from egressgate.tlog.keys import SigningKey
@@ -69,11 +69,13 @@ class FencedWitnessService(WitnessService):
         return FencingTokens(tokens=self._peer_tokens)
 
     async def send_request(self, base_url: str, request: Request, timeout_seconds: float) -> Response:
-        """Send a request of a catch-up. A rebooted copy signs nothing before that, so it is fenced first."""
+        """Send a request of a catch-up, and exchange tokens before its response lets this copy sign."""
+        response = await self._http.send_request(base_url, request, timeout_seconds)
         if base_url in self._unchecked_urls:
             exchange = replace(request, path=self._call.request.path, body=self._call.request.body)
-            await self._exchange_tokens(base_url, exchange, timeout_seconds)
-        return await self._http.send_request(base_url, request, timeout_seconds)
+            with contextlib.suppress(UnavailableError):  # A proxy may allow only the paths of 0.3.0.
+                await self._exchange_tokens(base_url, exchange, timeout_seconds)
+        return response
 
     async def _exchange_tokens(self, peer_url: str, request: Request, timeout_seconds: float) -> None:
         """Raise `InputError` if the peer has this copy's token. A peer of 0.3.0 answers 404."""
