@@ -20,3 +20,7 @@ its chain at the first attempt. `test_disk_snapshot_of_an_interrupted_revocation
 
 **Cost.** Two optional fields in `pending-change.json`, and the marker. If the directory is copied, or changed by `chown -R` or `chmod -R`, between a timeout and its repeat, the repeat replaces
 the key or certificate once more.
+
+[Rotations of replica and log keys](bug-copied_rotation_logs_missing_key.md) make a new change only with `--prepare`.
+
+**Review.** An independent tester (a model) agreed that the changed backup test is stricter than the expected failure that it replaces, and that the snapshot test keeps the remaining case.

@@ -212,6 +212,17 @@ def test_backup_of_an_interrupted_revocation_is_not_resumed(cluster: RunningClus
     assert (result.roster.epoch, result.is_resumed) == (2, False)
 
 
+def test_copied_rotation_creates_another_replica_key_only_when_prepared(cluster: RunningCluster) -> None:
+    editor = RosterEditor(cluster.get_config("owner"))
+    with patch.object(editor, "_install_keys", side_effect=InterruptedError), pytest.raises(InterruptedError):
+        editor.rotate_key("replica", 1)
+    restore_files(backup := read_change_files(editor))
+    assert editor.rotate_key("replica", 1).roster.epoch == 1
+    restore_files(backup)
+    assert editor.rotate_key("replica", 1, is_prepare_only=True).roster.epoch == 2
+    assert editor.rotate_key("replica", 1).roster.epoch == 2
+
+
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="journal/bug-restored_pending_change_revokes_nothing.md"
 )

@@ -134,6 +134,14 @@ def test_wrong_witness_key_or_url_changes_nothing(cluster):
     assert RosterEditor(cluster.get_config("owner")).set_witnesses((first, second, *others)).roster.epoch == 1
 
 
+def test_witnesses_change_without_archived_rosters(cluster):
+    (cluster.get_config("owner").parent / "owner/archive/rosters.json").unlink()
+    assert (
+        RosterEditor(cluster.get_config("owner")).set_witnesses(get_spare_witnesses(cluster)).roster.epoch
+        == 1
+    )
+
+
 def test_override_replaces_a_lost_quorum_and_audits_flag_it(cluster, tmp_path):
     cluster.run_release(0, "--query", "count-0")
     cluster.kill_nodes("site-0000-witness")

@@ -219,6 +219,8 @@ class RosterEditor:
             f"rotate-key {' '.join(arguments)}",
             lambda chain, _: self._prepare_rotation(chain, kind, member_id, new_owner_key),
             is_prepare_only,
+            # A second change would log `new_owner_key` again, or a key that no replica has received.
+            resumes_copy=new_owner_key is not None or (kind in ("replica", "log") and not is_prepare_only),
         )
 
     def set_witnesses(
@@ -229,7 +231,9 @@ class RosterEditor:
             "witnesses": tuple(witnesses),
             "witness_threshold": compute_witness_threshold(witnesses) if threshold is None else threshold,
         }
-        self._check_witness_keys(build_next_roster(self.read_archived_chain(), **fields))
+        self._check_witness_keys(
+            build_next_roster(self._client.archive.find_chain() or self.get_chain(), **fields)
+        )
 
         def prepare_witnesses(chain: RosterChain, last_witnessed: TreeHead | None) -> Roster:
             if is_override and last_witnessed is None:
@@ -314,7 +318,13 @@ class RosterEditor:
         return self.organisation.log_directory / f"unreported-replacement-{member_id}.json"
 
     def _change_roster(
-        self, description: str, prepare: _Prepare, is_prepare_only: bool, *, is_override: bool = False
+        self,
+        description: str,
+        prepare: _Prepare,
+        is_prepare_only: bool,
+        *,
+        is_override: bool = False,
+        resumes_copy: bool = False,
     ) -> RosterResult:
         async def run_change(session: LogSession) -> RosterResult:
             chain, last_witnessed = await self._refresh_chain(session)
@@ -327,6 +337,9 @@ class RosterEditor:
                         f"`roster {pending.description}` is unfinished; run it again, or run `roster cancel`"
                     )
                 pending = None
+            marker_times = None, self._read_marker_ctime_ns()
+            if pending is not None and not resumes_copy and pending.marker_ctime_ns not in marker_times:
+                pending = replace(pending, is_submitted=False)
             is_unchecked = last_witnessed is None and not (is_prepare_only or self._is_model_log)
             if is_unchecked and pending is not None and not pending.is_submitted:
                 await fetch_policy(session)  # A restored archive lacks the roster that another copy logged.
@@ -445,11 +458,7 @@ class RosterEditor:
         organisation.write_replica_serials(chain)
 
     def _read_pending_change(self) -> _PendingChange | None:
-        if not self._pending_file.exists():
-            return None
-        pending = read_json_file(self._pending_file, _PendingChange)
-        is_copy = pending.marker_ctime_ns not in (None, self._read_marker_ctime_ns())
-        return replace(pending, is_submitted=False) if is_copy else pending
+        return read_json_file(self._pending_file, _PendingChange) if self._pending_file.exists() else None
 
     def _read_marker_ctime_ns(self) -> int | None:
         return self._marker_file.stat().st_ctime_ns if self._marker_file.exists() else None
@@ -461,7 +470,8 @@ class RosterEditor:
 
 async def _check_no_command_is_lost(session: LogSession) -> None:
     """New witnesses would accept a restored log that lacks an undelivered command, such as a pause."""
-    if files := session.archive.list_lost_command_files((await fetch_policy(session)).ledger):
+    archive, ledger = session.archive, (await fetch_policy(session)).ledger
+    if files := archive.list_lost_command_files(ledger) + archive.list_lost_closure_files(ledger):
         raise RefusedError(
             "the gate has lost commands that it acknowledged; run `egressgate gate recover` first. "
             f"If the mirror lacks them too, move away {', '.join(map(str, files))}, "
