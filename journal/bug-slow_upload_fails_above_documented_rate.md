@@ -6,10 +6,13 @@
 
 **Cause.** The upload shares the link with its two hedges, but its timeout assumes one copy.
 
-**Not fixed.** A timeout for three copies was tried and undone. The tester's script then failed after 615 s, with a connection that broke after 31 s.
-That time fits a copy that used up its retries; why its connections broke was not established. Delaying the hedges to the minimum rate was not tried:
-a lost upload of 2 MiB would wait 266 s instead of 18 s, because the client reports no progress.
+**Fix.** The timeout allows three copies. Delaying the hedges was rejected: a lost upload of 2 MiB would wait 266 s instead of 18 s.
 
-**Test.** `test_upload_timeout_allows_three_copies_at_the_documented_rate` is expected to fail. It covers only the timeout.
+The same fix was undone once, because the tester's script still failed, with connections that broke after 31 s. Its relay caused that. It buffered 1.8 MB of each
+connection and then kept its receive window closed, and the HTTP client sets `TCP_USER_TIMEOUT` to 30 s (seen with `strace`, `ss` and `nstat`).
+Another independent tester (a model) replaced the relay with `tc`, at the same size and rate, and added a check of the stored part.
+That script fails after 407 s without the fix, and passes after 480 s with it. A real proxy that accepts no byte for 30 s still breaks an attempt.
 
-**Cost.** None.
+**Test.** `test_upload_timeout_allows_three_copies_at_the_documented_rate`. It covers only the timeout.
+
+**Cost.** If a store accepts all three copies of 2 MiB and never answers, the error comes after 918 s instead of 406 s.

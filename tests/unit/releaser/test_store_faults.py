@@ -503,9 +503,6 @@ def test_listing_whose_first_hedges_stall_is_repeated(root: Path) -> None:
         is_finished.set()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-slow_upload_fails_above_documented_rate.md"
-)
 def test_upload_timeout_allows_three_copies_at_the_documented_rate(root: Path) -> None:
     with (
         serve_object_store(root) as template,
