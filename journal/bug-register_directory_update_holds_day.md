@@ -10,4 +10,4 @@
 
 **Test.** `test_temporary_file_in_the_register_directory_does_not_move_the_send_time`.
 
-**Cost.** Deleting the register after the reading does not stop that day; `policy pause` does.
+**Cost.** It also kept a register that had changed, which was [fixed later](bug-changed_register_is_ignored_beside_temporary_file.md).

@@ -514,3 +514,21 @@ def test_temporary_file_in_the_register_directory_does_not_move_the_send_time(tm
     (directory / "a.csv").write_text("contract_id\na\nb\n")
     publish_day(tmp_path, 1)
     run_scenario(scenario)
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_changed_register_that_cannot_be_listed_holds_the_day_back(tmp_path: Path, is_replaced: bool) -> None:
+    async def scenario(site: ClientSite) -> None:
+        options = ReadOptions(unit_register=register_file.parent)
+        async with run_scheduler(site, tmp_path, read_options=options) as scheduler:
+            await sleep_until_offset(site, -8)
+            register_file.rename(f"{register_file}~")
+            if is_replaced:
+                register_file.write_text("contract_id\na\n")
+            assert await list_released_ages(site, 0) == []
+            assert scheduler.metrics.day_counts == {"held_back": 1}
+
+    (register_file := tmp_path / "register/a.csv").parent.mkdir()
+    register_file.write_text("contract_id\na\nb\n")
+    publish_day(tmp_path, 1)
+    run_scenario(scenario)

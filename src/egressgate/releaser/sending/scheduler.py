@@ -33,7 +33,7 @@ from egressgate.releaser.sources.day_directories import DayDirectories, DayVersi
 from egressgate.releaser.sources.file_names import redact_partition_values
 from egressgate.releaser.sources.marker import Marker
 from egressgate.releaser.sources.store import FileEntry
-from egressgate.releaser.sums.register import list_register_entries
+from egressgate.releaser.sums.register import is_current_entry, list_register_entries
 from egressgate.releaser.totals import compute_totals_in_thread
 
 _ANNOUNCEMENT_LEAD_SECONDS = ANNOUNCEMENT_LIFETIME_SECONDS / 2
@@ -250,6 +250,8 @@ class Scheduler:
             try:
                 return versions != day.file_versions or self._has_new_register(day)
             except InputError as error:  # Its directory can hold the temporary file of an update.
+                if not all(map(is_current_entry, day.register_entries)):
+                    raise
                 logger.warning("window %s keeps the register that was read: %s", day.window, error)
                 return False
 

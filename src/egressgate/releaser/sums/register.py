@@ -16,7 +16,8 @@ from egressgate.releaser.results import RowStatus
 from egressgate.releaser.sources.checksums import verify_checksums
 from egressgate.releaser.sources.concurrency import check_cancellation
 from egressgate.releaser.sources.files import Location, find_outcome_files
-from egressgate.releaser.sources.store import FileEntry
+from egressgate.releaser.sources.local_store import LOCAL_STORE
+from egressgate.releaser.sources.store import FileEntry, convert_file_errors
 from egressgate.releaser.sums.batches import EncodedBatch
 from egressgate.releaser.sums.layout import Layout, compile_layout
 from egressgate.releaser.sums.resources import choose_thread_count, divide_memory
@@ -46,6 +47,13 @@ def list_register_entries(location: Location | None) -> list[FileEntry]:
     """Return a value that changes whenever the register does."""
     with _attribute_errors():
         return [] if location is None else find_outcome_files(location).entries
+
+
+def is_current_entry(entry: FileEntry) -> bool:
+    """Return whether a file from `list_register_entries` still has its listed size and version."""
+    with _attribute_errors(), convert_file_errors(entry.path):
+        current = LOCAL_STORE.find_file(entry.path)
+    return current is not None and (current.size_bytes, current.version) == (entry.size_bytes, entry.version)
 
 
 def load_register(
