@@ -4,6 +4,7 @@ import base64
 import datetime
 import json
 from pathlib import Path
+from unittest import mock
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -11,6 +12,7 @@ import pytest
 
 from egressgate.errors import InputError
 from egressgate.privacy.plan import Query
+from egressgate.releaser.sums.json_cells import format_json_array
 from egressgate.releaser.totals import compute_totals
 from tests.unit.releaser.outcomes import build_plan, build_vector_plan, compute_values, write_table
 
@@ -109,3 +111,33 @@ def test_json_type_has_the_units_and_labels_of_json_lines(
     column = pa.array([*cells, None, "not JSON", "[" * 5000], pa.json_())
     write_table(tmp_path / f"b{suffix}", {"unit": column, "x": column})
     assert compute_values(build_plan(*COUNT_PLAN.queries, histogram), tmp_path) == {"q": [7], "h": [2, 2, 2]}
+
+
+@pytest.mark.parametrize("unit", ["c1", " C1", "É", "7.0", "2027-02-10T01:02:03Z", ""])
+def test_json_string_and_its_csv_export_are_spellings_of_one_unit(tmp_path: Path, unit: str) -> None:
+    write_table(tmp_path / "a.parquet", {"unit": pa.array([f'"{unit}"'], pa.json_())})
+    (tmp_path / "b.csv").write_text(f'unit,x\n"""{unit}""",1\n"""other""",1\n"""",1\n')
+    with pytest.raises(InputError, match="enclosing quotes"):
+        compute_totals(COUNT_PLAN, tmp_path)
+    for unit_matching, expected_count in (("normalized", 3), ("exact", 4)):
+        totals = compute_totals(COUNT_PLAN, tmp_path, unit_matching=unit_matching)
+        assert totals.diagnostics.queries["q"].unit_count == expected_count
+
+
+@pytest.mark.parametrize("has_long_text", [False, True])
+def test_json_member_of_a_nested_unit_has_the_text_of_json_lines(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, has_long_text: bool
+) -> None:
+    monkeypatch.setattr("egressgate.releaser.readers.parquet.may_repeat_long_text", lambda *_: has_long_text)
+    cells = ['"a"', '"[1]"', "[1]", '{"k": true}', "7.50", "null", "[1e300]"]
+    (tmp_path / "a.jsonl").write_text("".join(f'{{"unit": {{"id": {cell}}}}}\n' for cell in cells))
+    members = pa.array([*cells, None, "not JSON", "[" * 5000], pa.json_())
+    write_table(tmp_path / "b.parquet", {"unit": pa.StructArray.from_arrays([members], ["id"])})
+    diagnostics = compute_totals(COUNT_PLAN, tmp_path, is_unattended=True).diagnostics
+    assert (diagnostics.queries["q"].unit_count, diagnostics.causes) == (8, {"rounded_unit": 2})
+
+
+def test_repeated_json_cell_is_formatted_once() -> None:
+    format_value = mock.Mock(return_value=b"x")
+    assert format_json_array(pa.array(["[1]", None, "[1]"], pa.json_()), format_value) == [b"x", None, b"x"]
+    format_value.assert_called_once_with("[1]")

@@ -557,6 +557,7 @@ def test_random_bytes_and_numbers_agree_with_the_model() -> None:
     labels = [generator.randbytes(generator.randrange(5)) for _ in range(20_000)]
     numbers = ["".join(generator.choices(pieces, k=generator.randint(1, 5))).encode() for _ in range(50_000)]
     check_keys([*labels, *(b"\\x" + label.hex().encode() for label in labels), *numbers])
+    check_keys([b'"%s"' % label for label in (*labels[:2000], *numbers[:2000])])
 
 
 @settings(derandomize=True, deadline=None, max_examples=1000)

@@ -120,6 +120,13 @@ static UnitFault read_text(UnitReader *reader, Span label, Span *spelling, Span 
     const char *end = label.start + label.size_bytes;
     if (!is_ascii) *spelling = label = make_span(skip_byte_order_marks(label.start, end), end);
     Span normalized = *key = normalize_label(reader, label, is_ascii);
+    /* DuckDB's CSV keeps the quotes of a JSON string. They may also be part of a text, so only the key loses them. */
+    if (normalized.size_bytes >= 2 && *normalized.start == '"' && normalized.start[normalized.size_bytes - 1] == '"') {
+        *key = trim_padding((Span){normalized.start + 1, normalized.size_bytes - 2});
+        char *output = reserve_output(reader, &reader->key, *key);
+        if (output != NULL) canonicalize_text(key, true, output);
+        return find_marker(label, normalized);
+    }
     if (is_ascii && !may_be_special(normalized)) return UNIT_USABLE;
     if (!reader->is_exact && may_be_rounded_integer(normalized, !reader->has_typed_nulls)) return UNIT_ROUNDED;
     char *output = reserve_output(reader, &reader->key, normalized);

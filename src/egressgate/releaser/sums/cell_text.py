@@ -22,6 +22,10 @@ class _UnusableUnitError(Exception):
     """Its argument is the label that stands for the whole nested unit."""
 
 
+class CanonicalJson(bytes):
+    """The result of `format_unit` for a list or an object that is itself a member of a nested unit."""
+
+
 def spell_bytes(data: bytes) -> str:
     """Return text that names the same unit as `data`. PostgreSQL exports bytes in the same notation."""
     try:
@@ -52,6 +56,10 @@ def _format_json(value: object, depth: int) -> bytes:
     """
     if depth > _MAX_UNIT_DEPTH:
         raise _UnusableUnitError(OVERSIZED_LABEL)
+    if isinstance(value, CanonicalJson):
+        if value in (OVERSIZED_LABEL, _ROUNDED_LABEL):
+            raise _UnusableUnitError(value)
+        return value
     if isinstance(value, dict):
         members = (
             _format_json(key, depth + 1) + b":" + _format_json(item, depth + 1)

@@ -7,7 +7,13 @@ from decimal import Decimal
 
 import pyarrow as pa
 
-from egressgate.releaser.sums.cell_text import MAX_UNIT_SIZE_BYTES, OVERSIZED_LABEL, format_cell, format_unit
+from egressgate.releaser.sums.cell_text import (
+    MAX_UNIT_SIZE_BYTES,
+    OVERSIZED_LABEL,
+    CanonicalJson,
+    format_cell,
+    format_unit,
+)
 from egressgate.releaser.sums.layout import LabelColumn
 
 # A string without escapes, an integer, or a number such as 7.50, whose scale a float would lose, is its text.
@@ -25,7 +31,9 @@ def format_json_array(array: pa.JsonArray, format_value: Callable[[str], bytes |
         except (ValueError, RecursionError):
             return cell
 
-    return list(map(format_bytes, array.storage.cast(pa.large_binary()).to_pylist()))
+    encoded = array.storage.cast(pa.large_binary()).dictionary_encode(null_encoding="encode")
+    values = list(map(format_bytes, encoded.dictionary.to_pylist()))
+    return [values[index] for index in encoded.indices.to_pylist()]
 
 
 def format_json_scalar(cell: str) -> bytes | None:
@@ -44,6 +52,13 @@ def format_json_unit(cell: str) -> bytes | None:
         return format_unit(decode_scalar(cell))
     # The scanner's depth limit is well below the interpreter's recursion limit.
     return OVERSIZED_LABEL if len(cell) > MAX_UNIT_SIZE_BYTES else format_unit(_NESTED_DECODER.decode(cell))
+
+
+def format_json_member(cell: str) -> bytes | None:
+    """Return the text of a member of a typed nested unit, for `format_unit`."""
+    if cell.startswith(("[", "{")):
+        return CanonicalJson(format_json_unit(cell) or b"")
+    return format_unit(decode_scalar(cell))
 
 
 def decode_scalar(cell: str) -> object:

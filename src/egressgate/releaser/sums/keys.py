@@ -19,7 +19,12 @@ from egressgate.releaser.sums.cell_text import (
     format_timestamp_count,
     format_unit,
 )
-from egressgate.releaser.sums.json_cells import format_json_array, format_json_label, format_json_unit
+from egressgate.releaser.sums.json_cells import (
+    format_json_array,
+    format_json_label,
+    format_json_member,
+    format_json_unit,
+)
 from egressgate.releaser.sums.layout import NULL_CODE, UNLISTED_CODE, LabelColumn
 from egressgate.releaser.sums.rows import TEXT_OFFSET_TYPES, Labels, take_values, view_values
 
@@ -132,6 +137,10 @@ def _convert_values(array: pa.Array, name: str) -> Sequence[object]:
     elif hasattr(array, "value_lengths"):
         items = iter(_convert_values(array.flatten(), name))
         values = (list(islice(items, length or 0)) for length in array.value_lengths().to_pylist())
+    elif isinstance(array, pa.JsonArray):
+        return format_json_array(array, format_json_member)
+    elif isinstance(get_value_type(array.type), pa.JsonType):
+        return _convert_values(take_values(array.dictionary, array.indices), name)
     else:
         return list(_convert_scalars(array, name).cast(pa.large_binary()).to_pylist())
     return [
