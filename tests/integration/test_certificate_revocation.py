@@ -255,8 +255,10 @@ def test_owner_credentials_are_replaced_at_their_configured_paths(
         text = text.replace(f'"owner/{name}', f'"{directory}')
     certificate_file = (directory / "certificate.pem").rename(directory / "owner.crt")
     config_file.write_text(text)
+    shutil.copy(directory / "key.pem", (key_directory := tmp_path / "external-keys") / "tls.key")
     cluster.run_as("owner", "roster", "rotate-key", "owner")
-    assert [path.name for path in (tmp_path / "external-keys").iterdir()] == ["owner-1.key"]
+    # Another site may sign with the retired key.
+    assert {path.name for path in key_directory.iterdir()} == {"owner-0.key", "owner-1.key", "tls.key"}
     cluster.run_as("owner", "roster", "revoke-certificate", "owner")
     assert str(certificate_file) in cluster.run_as("owner", "site", "renew-certificates")["certificate_files"]
     cluster.run_as("owner", "policy", "pause")

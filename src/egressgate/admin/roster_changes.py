@@ -450,7 +450,8 @@ class RosterEditor:
         unused_keys = {load_signing_key(path).verifier.public_key for path in unused_files}
         retired_keys |= unused_keys - _list_public_keys(chain.roster)
         directories = [organisation.get_key_directory(node) for node in organisation.layout.list_replicas()]
-        for directory in (*directories, organisation.log_directory, organisation.signer.key_directory):
+        # A configured `key_directory` may be read-only, or hold the current key of another site.
+        for directory in (*directories, organisation.log_directory, organisation.default_key_directory):
             for key_file in list_key_files(directory):
                 if load_message_signer(key_file).verifier.public_key in retired_keys:
                     key_file.unlink()

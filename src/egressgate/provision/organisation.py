@@ -76,8 +76,12 @@ class Organisation:
         return self.directory / "log"
 
     @property
+    def default_key_directory(self) -> Path:
+        return self.directory / "owner/keys"
+
+    @property
     def signer(self) -> Signer:
-        return self.owner_signer or Signer(self.directory / "owner/keys", self.directory / "owner/archive")
+        return self.owner_signer or Signer(self.default_key_directory, self.directory / "owner/archive")
 
     @property
     def client_roles(self) -> tuple[str, ...]:
