@@ -6,7 +6,9 @@ are ECDSA P-256, which costs the same handshake CPU as Ed25519 and is accepted b
 
 import contextlib
 import ipaddress
+import os
 import re
+import stat
 from collections.abc import Sequence
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
@@ -19,7 +21,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from egressgate.errors import AuthorizationError, InputError
-from egressgate.storage.files import read_bounded_file, read_optional_file, write_file
+from egressgate.storage.files import open_output_file, read_bounded_file, read_optional_file, write_file
 from egressgate.transport.config import TlsConfig
 from egressgate.transport.interfaces import PeerIdentity
 from egressgate.transport.tls import get_staged_file, parse_identity
@@ -138,7 +140,12 @@ def renew_certificate(authority: Authority, certificate_file: Path) -> None:
     # Only the first certificate changes: the file may also hold the private key.
     pattern = rb"(?s)-----BEGIN (X509 )?CERTIFICATE-----.*?CERTIFICATE-----\s*"
     content = re.sub(pattern, renewed, certificate_file.read_bytes(), count=1)
-    write_file(certificate_file, content, is_secret=True)
+    file_status = certificate_file.stat()
+    with open_output_file(certificate_file, is_secret=True) as file:
+        file.write(content)
+        with contextlib.suppress(OSError):  # Another user may read the file. Only root can assign an owner.
+            os.fchown(file.fileno(), file_status.st_uid, file_status.st_gid)
+            os.fchmod(file.fileno(), stat.S_IMODE(file_status.st_mode))
 
 
 def load_certificates(path: Path) -> list[x509.Certificate]:

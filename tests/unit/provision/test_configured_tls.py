@@ -1,5 +1,6 @@
 """Renewal and reissue of an administrator's certificate that `[tls]` names outside the default directory."""
 
+import operator
 import os
 import shutil
 from dataclasses import replace
@@ -55,3 +56,13 @@ def test_read_only_copy_is_left_unchanged(site, tmp_path, monkeypatch):
     assert site.directory / "owner/tls/certificate.pem" in renew_certificates(site)
     site.reissue_client_certificate("owner", 0)
     assert read_files(tmp_path / "secrets") == former_files
+
+
+def test_renewal_keeps_the_owner_and_mode_of_the_certificate_file(site):
+    (path := site.administrator_tls.certificate_file).chmod(0o640)
+    if os.geteuid() == 0:
+        os.chown(path, 65534, 65534)
+    get_permissions = operator.attrgetter("st_uid", "st_gid", "st_mode")
+    expected = get_permissions(path.stat())
+    assert path in renew_certificates(site)
+    assert get_permissions(path.stat()) == expected
