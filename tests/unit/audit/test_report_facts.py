@@ -66,6 +66,18 @@ def test_time_of_leaving_is_that_of_the_receipt(site: FakeSite) -> None:
     assert f"When {site.today} is the latest delivery" in render_page_text(report)
 
 
+@pytest.mark.parametrize("has_later_release", [False, True])
+def test_page_reports_an_unknown_delivery_time(site: FakeSite, has_later_release: bool) -> None:
+    site.merge_version()
+    site.log.time_seconds += 10 * SECONDS_PER_DAY
+    expected = "When Unknown"
+    if has_later_release:
+        site.run_nights()
+        expected = f"When {site.today} is the latest delivery that is known; unknown for 4 releases"
+    site.mirror[0].receipts = site.gate[0].receipts = [site.log.sign_receipt()]
+    assert expected in render_page_text(site.run_audit())
+
+
 @pytest.mark.parametrize(
     ("limits", "check"),
     [({"runs_per_period": 1}, "budget-exhausted"), ({"payload_cap_bytes": 81}, "payload-cap-exhausted")],
