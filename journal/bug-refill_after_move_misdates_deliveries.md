@@ -12,5 +12,8 @@ A release that was merged only after the move keeps the time of the move. Its lo
 never received, for which that time is correct.
 
 **Test.** `tests/unit/audit/test_recoveries.py`: `test_receipt_that_follows_the_merge_does_not_date_a_delivery`.
+An independent tester (a model) reproduced the open case, a release that no version read before the move. Its strict expected failure is
+`tests/integration/test_proposals.py`: `test_refill_after_a_move_does_not_postdate_an_unmerged_release`.
+Discarding every time that a later shard signed was not tried: it would also discard the correct time of a backlog that left with the move.
 
 **Cost.** A `delivered` release can have no `delivered_at`. A `delivery` event still has its receipt's time.

@@ -3,6 +3,7 @@
 import asyncio
 import random
 import shutil
+import time
 from pathlib import Path
 from typing import Any
 
@@ -277,6 +278,29 @@ def test_gate_that_loses_every_disk_after_a_move_recovers_from_its_new_shard(tmp
         cluster.run_release(2)
         report = cluster.run_as("auditor", "audit")
         assert (report["generation"], len(report["releases"])) == (0, 6)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bug-refill_after_move_misdates_deliveries.md"
+)
+def test_refill_after_a_move_does_not_postdate_an_unmerged_release(tmp_path: Path) -> None:
+    with provision_machines(tmp_path, [DEFAULT_PLAN]) as cluster:
+        cluster.restart_nodes()
+        cluster.run_release()
+        expected_time = cluster.run_as("auditor", "audit")["releases"][0]["delivered_at"]
+        time.sleep(1)  # The resolution of a receipt's time.
+        add_shard(cluster)
+        propose_services(cluster, "--site", SITE, "--shard", "shard-1")
+        accept_proposal(cluster)
+        cluster.run_release(1)
+
+        cluster.erase_disks(*(gates := cluster.list_members(f"{SITE}-gate")))
+        cluster.start_nodes(gates)
+        cluster.run_as("owner", "gate", "recover")
+        shutil.rmtree(load_config(cluster.get_config("auditor"), AuditorConfig).state_directory)
+        delivered_at = cluster.run_as("auditor", "audit")["releases"][0]["delivered_at"]
+        if delivered_at not in (expected_time, None):
+            pytest.fail(f"delivered_at is {delivered_at}, expected {expected_time} or null")
 
 
 @pytest.mark.parametrize("are_keys_rotated", [False, True])
