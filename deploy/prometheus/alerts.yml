@@ -1,3 +1,5 @@
+# increase() and delta() miss what a process counted before its first scrape. A count that a restart resets therefore
+# also alerts while the process is new, and a stored count is also compared with its last value before the downtime.
 groups:
   - name: egressgate-integrity
     rules:
@@ -18,7 +20,9 @@ groups:
         annotations:
           summary: "A log presented two inconsistent checkpoints to this witness."
       - alert: EgressgateMirrorConflict
-        expr: increase(egressgate_shard_conflicts_total[1h]) > 0
+        expr: >
+          increase(egressgate_shard_conflicts_total[1h]) > 0
+          or egressgate_shard_conflicts_total > last_over_time(egressgate_shard_conflicts_total[7d] offset 1h)
         labels: {severity: critical}
         annotations:
           summary: "A gate delivered entries that conflict with its mirror."
@@ -39,7 +43,9 @@ groups:
         annotations:
           summary: "Releases logged over an hour ago have no receipt. Check the path from the gate to its shard."
       - alert: EgressgateCredentialRefused
-        expr: increase(egressgate_refused_credentials_total[1h]) > 0
+        expr: >
+          increase(egressgate_refused_credentials_total[1h]) > 0
+          or egressgate_refused_credentials_total > 0 and time() - process_start_time_seconds < 3600
         labels: {severity: warning}
         annotations:
           summary: "A client's certificate was invalid, revoked or of a forbidden role. The node's log says which."
@@ -61,7 +67,12 @@ groups:
         annotations:
           summary: "The auditor has no current view of the log."
       - alert: EgressgateStorageDamage
-        expr: increase(egressgate_raft_damage_detections_total[1h]) > 0 or egressgate_witness_damaged_records > 0 or delta(egressgate_shard_damaged_records[1h]) > 0
+        expr: >
+          increase(egressgate_raft_damage_detections_total[1h]) > 0
+          or egressgate_raft_damage_detections_total > 0 and time() - process_start_time_seconds < 3600
+          or egressgate_witness_damaged_records > 0
+          or delta(egressgate_shard_damaged_records[1h]) > 0
+          or egressgate_shard_damaged_records > last_over_time(egressgate_shard_damaged_records[7d] offset 1h)
         labels: {severity: warning}
         annotations:
           summary: "Stored data failed its checksum. Check the disk."
@@ -206,7 +217,7 @@ groups:
         expr: >
           egressgate_releaser_skipped_total{cause!~"null_value|unlisted_category"} > 0 unless (
             count_over_time(egressgate_releaser_skipped_total[7d] offset 1d)
-            unless ignoring (cause) changes(process_start_time_seconds[1d]) > 0
+            unless ignoring (cause) time() - process_start_time_seconds < 86400
           ) or increase(egressgate_releaser_skipped_total{cause!~"null_value|unlisted_category"}[1d]) > 0
         labels: {severity: warning}
         annotations:
@@ -215,7 +226,7 @@ groups:
         expr: >
           egressgate_releaser_warnings_total > 0 unless (
             count_over_time(egressgate_releaser_warnings_total[7d] offset 1d)
-            unless changes(process_start_time_seconds[1d]) > 0
+            unless time() - process_start_time_seconds < 86400
           ) or increase(egressgate_releaser_warnings_total[1d]) > 0
         labels: {severity: warning}
         annotations:

@@ -265,3 +265,36 @@ tests:
       - expr: count by (alertname, group) (ALERTS{alertstate="firing"})
         eval_time: 10m
         exp_samples: [{labels: '{alertname="EgressgateSitesRefused",group="shard-0"}', value: 1}]
+  - name: counts from before the first scrape of a restarted node alert for an hour
+    interval: 1m
+    input_series:
+      - {series: 'egressgate_raft_damage_detections_total{instance="restarted"}', values: "1x200"}
+      - {series: 'egressgate_refused_credentials_total{instance="restarted"}', values: "1x200"}
+      - {series: 'process_start_time_seconds{instance="restarted"}', values: "0x119 7200x80"}
+      - {series: 'egressgate_raft_damage_detections_total{instance="repaired"}', values: "1x119 0x80"}
+      - {series: 'process_start_time_seconds{instance="repaired"}', values: "0x119 7200x80"}
+      - {series: 'egressgate_shard_damaged_records{instance="stopped"}', values: "1x9 _x110 2x80"}
+      - {series: 'egressgate_shard_conflicts_total{instance="stopped"}', values: "0x9 _x110 1x80"}
+      - {series: 'egressgate_shard_damaged_records{instance="unchanged"}', values: "1x9 _x110 1x80"}
+      - {series: 'egressgate_shard_conflicts_total{instance="unchanged"}', values: "1x9 _x110 1x80"}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 130m
+        exp_samples:
+          - {labels: '{alertname="EgressgateStorageDamage",instance="restarted"}', value: 1}
+          - {labels: '{alertname="EgressgateCredentialRefused",instance="restarted"}', value: 1}
+          - {labels: '{alertname="EgressgateStorageDamage",instance="stopped"}', value: 1}
+          - {labels: '{alertname="EgressgateMirrorConflict",instance="stopped"}', value: 1}
+      - {expr: ALERTS, eval_time: 190m, exp_samples: []}
+  - name: counts from before the first scrape of a releaser that was stopped for over a day alert
+    interval: 1m
+    input_series:
+      - {series: 'egressgate_releaser_skipped_total{instance="a",cause="non_finite"}', values: "0x9 _x1490 9x90"}
+      - {series: 'egressgate_releaser_warnings_total{instance="a"}', values: "0x9 _x1490 1x90"}
+      - {series: 'process_start_time_seconds{instance="a"}', values: "0x9 _x1490 90000x90"}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 26h
+        exp_samples:
+          - {labels: '{alertname="EgressgateRowsSkipped"}', value: 1}
+          - {labels: '{alertname="EgressgateOutcomeWarning"}', value: 1}
