@@ -1,7 +1,6 @@
 """Selects and reads the releases of the next version: everything new, or what a dry run used."""
 
 import contextlib
-import dataclasses
 import datetime
 from collections.abc import Collection, Iterable, Mapping, Sequence
 
@@ -155,9 +154,8 @@ async def _fail_unconfirmed_moves(
     }
     configured_shards, records = {each.shard for each in session.config.shards}, {}
     with contextlib.suppress(UpgradeNeededError):  # A model log of 0.2.0 has no proposals.
-        # Without `config` the archive is not read, so a damaged one does not stop an ordinary merge.
-        reader = session if attempt.shard_errors else dataclasses.replace(session, config=None)
-        records = await fetch_service_proposals(reader, unchecked)
+        # A damaged archive must not stop an ordinary merge.
+        records = await fetch_service_proposals(session, unchecked, reads_archive=bool(attempt.shard_errors))
     for slot, read in unchecked.items():
         reasons, mirror = list(attempt.shard_errors), read.enrolment.mirror
         if slot in records and mirror is not None:

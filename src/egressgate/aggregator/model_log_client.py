@@ -30,7 +30,7 @@ from egressgate.lineage.model_ledger import (
 )
 from egressgate.lineage.site_lineage import SiteLineage
 from egressgate.transport.interfaces import HttpClient
-from egressgate.transport.rpc import call_endpoint
+from egressgate.transport.rpc import Endpoint, Message, Reply, call_endpoint
 
 MAX_VERSION_BYTES = MAX_BATCH_BYTES - 64  # The request adds a few bytes.
 
@@ -73,6 +73,10 @@ class ModelLogClient:
 
     async def cancel_polls(self) -> None:
         await self._group.cancel_polls()
+
+    async def call_leader(self, endpoint: Endpoint[Message, Reply], message: Message) -> Reply:
+        """Return a current replica's reply, for state that no checkpoint proves."""
+        return await self._group.call(endpoint, message, self._timeout_seconds)
 
     async def _fetch_roster_view(self, http: HttpClient, url: str, timeout_seconds: float) -> RosterView:
         request = model_log.ModelHeadRequest(origin=self._anchor.origin)

@@ -19,6 +19,7 @@ from egressgate.aggregator.inventory import (
     locate_sites,
 )
 from egressgate.aggregator.mirror_heads import batch_by_shard
+from egressgate.aggregator.model_log_client import ModelLogClient
 from egressgate.aggregator.proposal_archive import ArchivedServiceProposal, ProposalArchive
 from egressgate.aggregator.session import Session
 from egressgate.api import proposals
@@ -27,7 +28,6 @@ from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.chain import RosterChain
 from egressgate.ledger.roster import Enrolment, Mirror
 from egressgate.ledger.service_proposal import ServiceProposal, describe_roster_changes
-from egressgate.transport.group_client import GroupClient
 
 AcceptanceState = Literal["accepted", "pending", "not-proposed", "unknown"]
 
@@ -58,38 +58,35 @@ async def fetch_site_chains(session: Session, enrolments: Mapping[int, Enrolment
 
 
 async def fetch_service_proposals(
-    session: Session, slots: Iterable[int]
+    session: Session, slots: Iterable[int], *, reads_archive: bool = True
 ) -> dict[int, ArchivedServiceProposal]:
     """Return, by slot, the proposals on the pages of `slots`. A slot without one gets its archived copy."""
+    archive = ProposalArchive(session.config if reads_archive else None)
     records: dict[int, ArchivedServiceProposal] = {}
     for index in sorted({slot // proposals.PAGE_SLOT_COUNT for slot in slots}):
-        records |= await _reconcile_page(session, index, is_recovery=False)
+        records |= await _reconcile_page(session, archive, index, is_recovery=False)
     return records
 
 
 async def restore_service_proposals(session: Session) -> None:
-    for index in ProposalArchive(session.config).list_page_indexes():
-        await _reconcile_page(session, index, is_recovery=True)
+    archive = ProposalArchive(session.config)
+    for index in archive.list_page_indexes():
+        await _reconcile_page(session, archive, index, is_recovery=True)
 
 
 async def _reconcile_page(
-    session: Session, index: int, *, is_recovery: bool
+    session: Session, archive: ProposalArchive, index: int, *, is_recovery: bool
 ) -> dict[int, ArchivedServiceProposal]:
     """Overwrite a replaced note only if `is_recovery`, and if it was not proposed again after a backup."""
-    group, request = (
-        GroupClient(session.http, session.model_log_urls),
-        proposals.ProposalPageRequest(index=index),
-    )
+    client, request = session.model_log_client, proposals.ProposalPageRequest(index=index)
     try:
-        notes = (await group.call(proposals.READ_PROPOSAL_PAGE, request, session.timeout_seconds)).proposals
+        notes = (await client.call_leader(proposals.READ_PROPOSAL_PAGE, request)).proposals
     except NotFoundError:
         raise UpgradeNeededError("upgrade needed: the model log does not store proposals") from None
-    records = ProposalArchive(session.config).read_page(index)
+    records = archive.read_page(index)
     serials: Mapping[int, int] = {}
     if is_recovery:
-        serials = await _raise_serials(
-            session, group, index, {slot: each.serial for slot, each in records.items()}
-        )
+        serials = await _raise_serials(client, index, {slot: each.serial for slot, each in records.items()})
     lost_notes = {
         slot: record.note
         for slot, record in records.items()
@@ -102,7 +99,7 @@ async def _reconcile_page(
     }
     if lost_notes:
         page = proposals.ProposalPage(index=index, proposals=lost_notes)
-        await group.call(proposals.UPDATE_PROPOSAL_PAGE, page, session.timeout_seconds)
+        await client.call_leader(proposals.UPDATE_PROPOSAL_PAGE, page)
     for slot, note in (notes | lost_notes).items():
         if slot not in records or records[slot].note != note:
             records[slot] = ArchivedServiceProposal(note=note)
@@ -111,27 +108,25 @@ async def _reconcile_page(
 
 async def publish_service_proposals(session: Session, records: Mapping[int, ArchivedServiceProposal]) -> None:
     """Replace the proposal of each slot in `records`."""
-    group, archive = GroupClient(session.http, session.model_log_urls), ProposalArchive(session.config)
+    client, archive = session.model_log_client, ProposalArchive(session.config)
     for index, slots in itertools.groupby(sorted(records), lambda slot: slot // proposals.PAGE_SLOT_COUNT):
-        archived, serials = archive.read_page(index), await _raise_serials(session, group, index, {})
+        archived, serials = archive.read_page(index), await _raise_serials(client, index, {})
         serials = {
             slot: 1 + max(serials.get(slot, 0), archived[slot].serial if slot in archived else 0)
             for slot in slots
         }
         # The serials go first, so that no published note can pass for one that an older copy has replaced.
-        await _raise_serials(session, group, index, serials)
+        await _raise_serials(client, index, serials)
         page = proposals.ProposalPage(index=index, proposals={slot: records[slot].note for slot in serials})
-        await group.call(proposals.UPDATE_PROPOSAL_PAGE, page, session.timeout_seconds)
+        await client.call_leader(proposals.UPDATE_PROPOSAL_PAGE, page)
         archived |= {slot: replace(records[slot], serial=serial) for slot, serial in serials.items()}
         archive.write_page(index, archived)
 
 
-async def _raise_serials(
-    session: Session, group: GroupClient, index: int, serials: dict[int, int]
-) -> dict[int, int]:
+async def _raise_serials(client: ModelLogClient, index: int, serials: dict[int, int]) -> dict[int, int]:
     request = proposals.ProposalSerials(index=index, serials=serials)
     try:
-        return (await group.call(proposals.RAISE_PROPOSAL_SERIALS, request, session.timeout_seconds)).serials
+        return (await client.call_leader(proposals.RAISE_PROPOSAL_SERIALS, request)).serials
     except NotFoundError:  # A replica of 0.3.0.
         return {}
 

@@ -9,6 +9,7 @@ from types import SimpleNamespace
 from unittest import mock
 
 import pytest
+from msgspec import msgpack
 from msgspec.structs import replace
 
 from egressgate.aggregator.fleet import fetch_fleet_status
@@ -21,7 +22,7 @@ from egressgate.aggregator.statistics_export import export_statistics
 from egressgate.aggregator.versions import merge_preview, merge_releases, preview_merge
 from egressgate.aggregator.witness_reader import WitnessReader
 from egressgate.api.merge_state import STORE_MERGE_REPORT
-from egressgate.api.proposals import READ_PROPOSAL_PAGE
+from egressgate.api.proposals import READ_PROPOSAL_PAGE, ProposalPage
 from egressgate.api.vendor import READ_INVENTORY, READ_RANGES, READ_SITE_LOGS
 from egressgate.errors import ConflictError, InputError, NotFoundError, UnavailableError
 from egressgate.ledger.commands import Withdraw
@@ -30,7 +31,7 @@ from egressgate.ledger.service_proposal import ServiceProposal
 from egressgate.lineage.recipe import Recipe
 from egressgate.tlog.keys import KeyType
 from egressgate.transport.error_body import encode_error
-from egressgate.transport.interfaces import Request, Response
+from egressgate.transport.interfaces import PeerIdentity, Request, Response
 from tests.support.site_log import START_DATE, VENDOR_KEY, derive_key
 from tests.unit.aggregator.vendor import SimulatedVendor, append_update, intercept_requests, simulate_vendor
 
@@ -128,6 +129,27 @@ async def test_site_is_deferred_while_its_proposed_shard_is_unreachable(vendor: 
     assert "may have moved" in result.deferred_sites["site-0000"]
     await vendor.start_hosts(vendor.shards[1])
     assert (await merge_releases(session, "second")).exclusion_counts == {"withdrawn": 2}
+
+
+@simulate_vendor(site_count=1, shard_count=2)
+async def test_replaced_model_log_replica_cannot_hide_a_proposal(vendor: SimulatedVendor) -> None:
+    class ReplacedReplicaClient:
+        async def send_request(self, url: str, request: Request, timeout_seconds: float) -> Response:
+            if (url, request.path) != (vendor.model_log[0].url, READ_PROPOSAL_PAGE.path):
+                return await vendor.session.http.send_request(url, request, timeout_seconds)
+            if request.check_server is not None:
+                request.check_server(PeerIdentity("model-log", "model-log-0", serial=0))
+            return Response(200, msgpack.encode(ProposalPage(index=0, proposals={})))
+
+    await vendor.deliver_updates()
+    await move_site(vendor, 1)
+    vendor.model_log[0].kill_process()
+    roster = vendor.model_keys.ledger.chain.roster
+    replicas = (replace(roster.replicas[0], serial=1), *roster.replicas[1:])
+    vendor.session.model_log_serials.add_roster(replace(roster, replicas=replicas))
+    session = dataclasses.replace(stop_second_shard(vendor), http=ReplacedReplicaClient())
+    with omit_vendor_witnesses(), pytest.raises(UnavailableError, match="may have moved"):
+        await merge_releases(session, "week")
 
 
 @simulate_vendor(site_count=1, shard_count=2)
