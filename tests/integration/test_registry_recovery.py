@@ -8,6 +8,7 @@ import sys
 import pytest
 from msgspec.structs import replace
 
+from egressgate.admin.vendor_witnesses import add_witness_group
 from egressgate.aggregator.config import OperatorConfig
 from egressgate.aggregator.registry import load_enrolments
 from egressgate.cluster.clock import get_shared_clock_file
@@ -155,6 +156,16 @@ def test_enrolment_avoids_an_unused_shard_that_does_not_reply(cluster):
     response, _ = enrol_site(cluster.operator_config, REQUEST, None, timeout_seconds=30)
     vendor_key = load_config(cluster.operator_config, OperatorConfig).vendor_key
     assert verify_response(response, vendor_key)[1].mirror.shard == "shard-0"
+
+
+def test_enrolment_avoids_a_witness_group_without_a_quorum(cluster):
+    for _ in range(2):  # The next slot is 2.
+        add_witness_group(cluster.operator_config, allocate_addresses(4))
+    cluster.kill_nodes("witness-0")
+    response, _ = enrol_site(cluster.operator_config, REQUEST, None, timeout_seconds=60)
+    vendor_key = load_config(cluster.operator_config, OperatorConfig).vendor_key
+    expected_witnesses = load_vendor_record(cluster.directory / "vendor").witness_groups[0]
+    assert verify_response(response, vendor_key)[0].witnesses == expected_witnesses
 
 
 def test_first_backup_assigns_no_slot_twice_while_all_services_are_down(tmp_path):

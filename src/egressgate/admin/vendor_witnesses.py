@@ -1,4 +1,4 @@
-"""Creates witnesses after `vendor init`: one in place of a lost one, or a whole group."""
+"""Updates witnesses, and creates them after `vendor init`: one in place of a lost one, or a whole group."""
 
 import secrets
 from collections.abc import Sequence
@@ -21,6 +21,7 @@ from egressgate.provision.vendor import (
     write_vendor_record,
 )
 from egressgate.transport.config import load_config
+from egressgate.witness.config import WitnessConfig
 
 
 def add_witness_group(config_file: Path, addresses: Sequence[Address]) -> tuple[int, list[NodeLayout]]:
@@ -50,6 +51,18 @@ def add_witness_group(config_file: Path, addresses: Sequence[Address]) -> tuple[
             directory, replace(record, layout=layout, witness_groups=(*record.witness_groups, group))
         )
     return index, layout.list_witnesses(index)
+
+
+def add_direct_shard_hosts(vendor: Organisation, shard: str) -> list[Path]:
+    """Add the hosts of `shard` to each witness that has `direct_hosts`. Return the changed files."""
+    editor, nodes = ConfigEditor(), vendor.layout.list_nodes()
+    hosts = [str(urlsplit(node.url).hostname) for node in nodes if node.group == shard]
+    paths = [vendor.get_config_file(node) for node in nodes if node.role == "witness"]
+    for path in filter(Path.exists, paths):
+        outbound = editor.open_document(path, WitnessConfig).get("outbound", {})
+        for host in hosts if outbound.get("direct_hosts") else ():
+            add_item(outbound, "direct_hosts", host)
+    return editor.write_changes()
 
 
 def replace_witness(config_file: Path, name: str, address: Address) -> MoveResult:

@@ -123,9 +123,10 @@ def enrol_site(
     timeout_seconds: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
     is_json: JsonOption = False,
 ) -> None:
-    """Assign a site its slot, shard and witnesses. The same request always gets the same enrolment.
+    """Assign a site its slot, shard and witnesses. The same request always gets the same slot and shard.
 
     It first checks the registry against the model log and the shards, and exits with 75 without them.
+    It prefers the witness groups in which a quorum replies.
     """
     request = read_json_file(request_file, EnrolmentRequest)
     response, repair = vendor.enrol_site(config, request, shard, timeout_seconds)
@@ -174,7 +175,12 @@ def add_shard(
     is_json: JsonOption = False,
 ) -> None:
     """Create the node directories of one more shard, for new sites and for `vendor propose`."""
-    mirror = vendor.add_shard(config, options.parse_addresses(addresses))
+
+    def update_witnesses(organisation: Organisation, shard: str) -> None:
+        for path in vendor_witnesses.add_direct_shard_hosts(organisation, shard):
+            print_progress(f"{path} has new direct_hosts. Copy it to its witness, and restart that witness.")
+
+    mirror = vendor.add_shard(config, options.parse_addresses(addresses), update_witnesses)
     text = (
         f"Created {config.parent / mirror.shard}-*.\n"
         f"Start them before the next merge, and copy {config} to the machine that merges."

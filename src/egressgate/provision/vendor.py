@@ -3,6 +3,7 @@
 import asyncio
 import collections
 import contextlib
+import functools
 import secrets
 from collections.abc import Callable, Sequence
 from pathlib import Path
@@ -15,7 +16,8 @@ from egressgate.aggregator.registry import get_enrolment_path, load_enrolments
 from egressgate.aggregator.registry_repair import RegistryRepair, rebuild_registry
 from egressgate.aggregator.session import Session, run_operation
 from egressgate.api.log import Bootstrap
-from egressgate.errors import ConflictError, InputError, NotFoundError, UnavailableError
+from egressgate.api.witness import FIND_LONGER_LOGS, LogSizes
+from egressgate.errors import ConflictError, EgressGateError, InputError, NotFoundError, UnavailableError
 from egressgate.ledger.chain import TrustAnchor
 from egressgate.ledger.roster import Enrolment, Mirror, Witness
 from egressgate.lineage.model_ledger import MAX_SLOT_COUNT
@@ -26,12 +28,13 @@ from egressgate.owner.token_key import TOKEN_KEY_SUFFIX, TokenKey, load_message_
 from egressgate.provision.balancer import write_balancer
 from egressgate.provision.enrolment import EnrolmentRequest, EnrolmentResponse
 from egressgate.provision.layout import MODEL_LOG_NAME, Address, VendorLayout
-from egressgate.provision.organisation import Organisation, build_first_roster
+from egressgate.provision.organisation import Organisation, build_first_roster, compute_witness_threshold
 from egressgate.shard.config import ShardConfig
 from egressgate.storage.files import read_bounded_text, write_file
 from egressgate.tlog.keys import KeyType, MessageSigner, generate_signing_key
 from egressgate.transport.config import load_config, load_signing_key, write_config
 from egressgate.transport.interfaces import Request
+from egressgate.transport.rpc import call_endpoint
 from egressgate.transport.timing import CALL_TIMEOUT_SECONDS
 
 VENDOR_FILE_NAME = "vendor.json"
@@ -42,13 +45,14 @@ UNSTARTED_FILE_NAME = "services-not-started"
 UNSTARTED_CTIME_FILE_NAME = f"{UNSTARTED_FILE_NAME}.ctime"
 ORIGIN_SUFFIX_BYTES = 16
 
+WitnessGroups = tuple[tuple[Witness, ...], ...]
 ReserveSlot = Callable[[str, int], int]  # Takes a new origin and the lowest slot that may be free.
 
 
 class VendorRecord(msgspec.Struct, frozen=True, kw_only=True):
     format: Literal[1] = 1
     layout: VendorLayout
-    witness_groups: tuple[tuple[Witness, ...], ...]
+    witness_groups: WitnessGroups
     first_model_log_urls: tuple[str, ...] | None = None  # For sites. Release 0.3.0 did not record them.
 
 
@@ -140,8 +144,15 @@ def initialize_vendor(
     return config
 
 
-def add_shard(config_file: Path, addresses: Sequence[Address]) -> Mirror:
-    """Create the directories of one more shard. Each new site goes to the shard with the fewest sites."""
+def add_shard(
+    config_file: Path,
+    addresses: Sequence[Address],
+    update_witnesses: Callable[[Organisation, str], None] = lambda *_: None,
+) -> Mirror:
+    """Create the directories of one more shard. Each new site goes to the shard with the fewest sites.
+
+    `update_witnesses` gets the vendor and the shard's name, while an interrupted call can still be repeated.
+    """
     directory = config_file.parent
     load_vendor_record(directory)  # Names the cause if this is not the vendor's directory.
     with hold_lock(directory / "lock"):
@@ -160,6 +171,7 @@ def add_shard(config_file: Path, addresses: Sequence[Address]) -> Mirror:
         vendor = Organisation(directory, layout, config.tls.ca_file)
         mirror = _create_shard(vendor, layout, len(shards) - 1, config.vendor_key)
         write_vendor_record(directory, msgspec.structs.replace(record, layout=layout))
+        update_witnesses(vendor, mirror.shard)
         write_config(config_file, msgspec.structs.replace(config, shards=(*config.shards, mirror)))
     return mirror
 
@@ -172,7 +184,7 @@ def enrol_site(
     The directory may have been restored from a backup, so its registry alone does not decide. The repairs
     are None for a new vendor whose services have never answered, and still do not.
     """
-    load_vendor_record(config_file.parent)  # Names the cause if this is not the vendor's directory.
+    groups = load_vendor_record(config_file.parent).witness_groups
     if not _have_services_started(config_file, timeout_seconds):
         return enrol_sites(config_file, [request], shard)[0], None
     repair = repair_registry(config_file, timeout_seconds, requires_unused_shards=False)
@@ -184,7 +196,26 @@ def enrol_site(
             timeout_seconds,
         )
 
-    return enrol_sites(config_file, [request], shard, reserve_slot, repair.unreachable_shards)[0], repair
+    if len(groups) > 1:
+        groups = run_operation(
+            config_file, functools.partial(_select_reachable_groups, groups), timeout_seconds
+        )
+    responses = enrol_sites(config_file, [request], shard, reserve_slot, repair.unreachable_shards, groups)
+    return responses[0], repair
+
+
+async def _select_reachable_groups(groups: WitnessGroups, session: Session) -> WitnessGroups:
+    """Return each of `groups` in which a quorum replies."""
+    http, timeout_seconds = session.outbound_http or session.http, session.witness_timeout_seconds
+    reachable = set[Witness]()
+
+    async def probe_witness(witness: Witness) -> None:
+        with contextlib.suppress(EgressGateError):
+            await call_endpoint(http, witness.url, FIND_LONGER_LOGS, LogSizes(logs=[]), timeout_seconds)
+            reachable.add(witness)
+
+    await asyncio.gather(*(probe_witness(witness) for group in groups for witness in group))
+    return tuple(group for group in groups if len(reachable & set(group)) >= compute_witness_threshold(group))
 
 
 def repair_registry(
@@ -244,8 +275,9 @@ def enrol_sites(
     shard: str | None = None,
     reserve_slot: ReserveSlot = lambda _, min_slot: min_slot,
     unreachable_shards: Sequence[str] = (),
+    reachable_groups: WitnessGroups = (),
 ) -> list[str]:
-    """Add each site to the registry and return its signed response. A repeated request gets the same one.
+    """Add each site to the registry and return its signed response. A repeat gets the same enrolment.
 
     The default `reserve_slot` is only for a vendor whose services have never run.
     """
@@ -253,7 +285,7 @@ def enrol_sites(
     record = load_vendor_record(config_file.parent)
     key = load_vendor_key(config)
     model_log_urls = list_model_log_urls(record.layout, config)
-    responses = []
+    groups, responses = reachable_groups or record.witness_groups, []
     with hold_lock(config_file.parent / "lock"):
         registry = _Registry(config, record.layout, shard)
         for request in requests:
@@ -262,7 +294,7 @@ def enrol_sites(
             write_file(get_enrolment_path(config.registry_directory, request.site), note.encode())
             response = EnrolmentResponse(
                 enrolment=note,
-                witnesses=record.witness_groups[(enrolment.slot or 0) % len(record.witness_groups)],
+                witnesses=groups[(enrolment.slot or 0) % len(groups)],
                 model_log=config.model_log,
                 model_log_urls=model_log_urls,
                 ca_certificate=read_bounded_text(config.tls.ca_file, "certificate"),

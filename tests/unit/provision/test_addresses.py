@@ -22,12 +22,13 @@ from egressgate.owner.policy import build_budget
 from egressgate.provision.layout import NodeSettings, SiteLayout, VendorLayout
 from egressgate.provision.organisation import Organisation
 from egressgate.provision.site import load_site_record
-from egressgate.provision.vendor import add_shard, load_vendor_record
+from egressgate.provision.vendor import add_shard, initialize_vendor, load_vendor_record
 from egressgate.shard.config import ShardConfig
 from egressgate.transport import certificates
 from egressgate.transport.config import load_config
 from egressgate.transport.interfaces import PeerIdentity
 from egressgate.transport.retirement_code import read_destroyed_codes
+from egressgate.witness.config import WitnessConfig
 from tests.integration.test_interrupted_commands import iterate_kills
 from tests.support.cluster import run_cli
 from tests.support.machines import allocate_addresses
@@ -371,3 +372,20 @@ def test_write_balancer_names_the_certificate_that_an_external_authority_must_is
     for role, is_needed in (("operator", True), ("balancer", False)):
         certificates.issue_tls_files(authority, config_file.parent / role / "tls", PeerIdentity(role, role))
         assert ("OU=balancer" in run_cli(*arguments).stderr) == is_needed
+
+
+def test_witnesses_reach_an_added_shard_without_the_proxy(tmp_path: Path) -> None:
+    layout = VendorLayout(
+        name="vendor.example",
+        witness_groups=(allocate_addresses(11, 12, 13, 14),),
+        shards=(allocate_addresses(11, 12, 13),),
+        model_log=allocate_addresses(12, 13, 14),
+        settings=NodeSettings(proxy_url="http://proxy.vendor.example:3128"),
+    )
+    initialize_vendor(directory := tmp_path / "vendor", layout)
+    addresses = "a.example:7400,b.example:7400,c.example:7400"
+    result = run_cli("vendor", "add-shard", addresses, "--config", directory / "operator.toml")
+    for path in (directory / f"witness-{index}/node.toml" for index in range(4)):
+        direct_hosts = load_config(path, WitnessConfig).outbound.direct_hosts
+        assert {"127.0.0.11", "a.example", "b.example", "c.example"} <= set(direct_hosts)
+        assert str(path) in result.stderr
