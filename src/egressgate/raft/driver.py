@@ -85,6 +85,7 @@ class RaftDriver:
         self._replay_index = storage.exposed_index  # State behind this index is older than what was served.
         self._damaged_indexes: list[int] = []
         self._has_damage = asyncio.Event()
+        self._is_verification_suspended = False  # Only `_damaged_indexes` keep this member unverified.
         self._pending_write: Write | None = None
         self.write_start_seconds = 0.0  # Of the newest write.
         self._is_vote_check_due = False
@@ -159,7 +160,9 @@ class RaftDriver:
             self._damaged_indexes.append(index)
             self._has_damage.set()
             self.core.is_damaged = True
+            was_verified = self.storage.is_verified or self._is_verification_suspended
             self._drop_verification()
+            self._is_verification_suspended = was_verified
 
     def rebuild_derived_state(self) -> None:
         def rebuild() -> None:
@@ -225,7 +228,7 @@ class RaftDriver:
             self._replay_index = max(self._replay_index, self.replica.commit_index)
             self.storage.raise_exposed_index(min(self.replica.commit_index, self.replica.log.durable_index))
             self.storage.mark_verified()
-            logger.info("verified by all members in term %d", self.replica.vote.term)
+            logger.info("verified in term %d", self.replica.vote.term)
         # 2. Frames leave while this member's own write is in flight.
         core, requests = self.core, self._requests
         now_seconds = self._loop.time()
@@ -308,6 +311,7 @@ class RaftDriver:
 
     def _drop_verification(self) -> None:
         self.damage_count += 1
+        self._is_verification_suspended = False
         self.storage.mark_unverified()
         self.core.start_unverified_incarnation(self._random.randrange(1, MAX_NUMBER), self._loop.time())
         self._requests.track_leadership(self.core)
@@ -358,6 +362,9 @@ class RaftDriver:
             if not self._damaged_indexes:
                 self._has_damage.clear()
                 self.core.is_damaged = False
+                # After repairs in place, the log again holds every entry that this member acknowledged.
+                self.replica.is_verified |= self._is_verification_suspended
+                self._is_verification_suspended = False
             self.schedule_flush()
 
     def _confirm_branch(self) -> bool:

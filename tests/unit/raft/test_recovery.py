@@ -148,6 +148,31 @@ async def test_different_damaged_records_on_every_member_lose_nothing(is_restart
     assert [group.nodes[0].read_record(index) for index in group.history] == RECORDS
 
 
+@pytest.mark.parametrize("member_id", [0, 1])
+async def test_repaired_member_forms_a_quorum_while_another_is_down(member_id: int) -> None:
+    group = await create_filled_group()
+    group.hosts[2].kill_process()
+    damage_record(group, member_id, RECORDS[5])
+    node, index = group.hosts[member_id].program, list(group.history)[5]
+    with pytest.raises(CorruptStateError):
+        node.read_record(index)
+    await wait_until(lambda: node.is_verified)
+    await group.commit_records(b"after the repair")
+    assert node.read_record(index) == RECORDS[5]
+
+
+async def test_repair_does_not_verify_a_member_that_started_without_a_marker() -> None:
+    group = await create_filled_group()
+    for host in group.hosts[1:]:
+        host.kill_process()
+    damage_record(group, 1, RECORDS[5])
+    group.hosts[1].drive.marker = None
+    node = group.hosts[1].start_process()
+    await asyncio.sleep(60)
+    assert RECORDS[5] in group.hosts[1].drive.files[ENTRY_FILE_NAME].content
+    assert not node.is_verified
+
+
 async def test_damaged_record_is_kept_while_a_member_that_may_hold_it_is_down() -> None:
     group = await create_filled_group()
     group.hosts[2].kill_process()
@@ -249,18 +274,28 @@ async def test_damaged_record_that_no_other_member_holds_is_discarded():
 async def test_flipped_bit_anywhere_is_detected_and_repaired(name, is_restarted):
     group = await create_filled_group()
     host = group.hosts[1]
+
+    def get_detection_count() -> float:
+        return host.program.collect_metrics()["raft_damage_detections_total"]
+
     for step in range(61):
         size_bits = 8 * len(host.drive.files[name].content)
         host.drive.flip_bit(name, (size_bits - 1) * step // 60)
         term_index = host.program.applied_index
+        detection_count = 0 if is_restarted else get_detection_count()
         if is_restarted:
             host.start_process()
         await asyncio.sleep(60)
         await group.wait_for_convergence()
         assert have_identical_logs(group)
         assert [host.program.read_record(index) for index in group.history] == RECORDS
-        # Each loss of verification ends with one more record. The index is derived, so it needs none.
-        assert host.program.applied_index == term_index + (name != INDEX_FILE_NAME)
+        record_count = host.program.applied_index - term_index
+        if name == ENTRY_FILE_NAME and get_detection_count() > detection_count:
+            # A repair in place can restore the verification before a record names the new incarnation.
+            assert get_detection_count() == detection_count + 1 and record_count <= 1
+        else:
+            # Any other loss of verification ends with one record. The index is derived, so it needs none.
+            assert record_count == (name != INDEX_FILE_NAME)
 
 
 @pytest.mark.parametrize("names", [[INDEX_FILE_NAME], [ENTRY_FILE_NAME], [INDEX_FILE_NAME, ENTRY_FILE_NAME]])
