@@ -132,13 +132,11 @@ async def _commit_stop(log: GateLog, stop: Stop | None) -> None:
 
 
 def _read_undelivered_releases(log: GateLog) -> Iterator[UndeliveredRelease]:
-    store = log.store
-    for generation, head in enumerate(store.heads):
-        # A predecessor log's unwitnessed entries never leave.
-        end = head.size if generation == store.generation else head.witnessed_size
-        for index in range(head.delivered_size, end):
-            entry = SiteLedger.decode_entry(store.read_leaf(generation, index)[0].entry)
-            if isinstance(entry, ReleaseEntry):
-                yield UndeliveredRelease(
-                    generation=generation, index=index, window=entry.window, query=entry.query
-                )
+    """Omit ended generations, which deliver no entry that lacks a receipt."""
+    store, generation = log.store, log.store.generation
+    for index in range(store.head.delivered_size, store.head.size):
+        entry = SiteLedger.decode_entry(store.read_leaf(generation, index)[0].entry)
+        if isinstance(entry, ReleaseEntry):
+            yield UndeliveredRelease(
+                generation=generation, index=index, window=entry.window, query=entry.query
+            )

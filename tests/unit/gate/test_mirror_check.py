@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from egressgate.api import gate, shard
 from egressgate.api.log import CHANGE_ROSTER, Empty, RosterChange
+from egressgate.api.stop import STOP
 from egressgate.api.witness import ADD_ROSTER, AddRoster
 from egressgate.errors import UnavailableError
 from egressgate.ledger.commands import Pause
@@ -189,6 +190,7 @@ async def check_diverged_log(site: SimulatedSite, mirrored_count: int, diverged_
     assert list_statuses(later) == ["delivered"] * 2
     assert len(expected_payloads) == 2 * mirrored_count
     assert sent_payloads == expected_payloads | {each.payload for each in later}
+    assert (await site.call_gate("owner", STOP, Empty())).undelivered_releases == []
 
 
 @simulate_site()
