@@ -75,6 +75,24 @@ async def test_version_that_only_the_mirror_holds_is_not_replaced(
 
 
 @simulate_deployment
+async def test_restored_log_lists_no_version_before_its_rollback_check(
+    deployment: Deployment, clients: SiteClients
+) -> None:
+    operator = await start_with_one_version(deployment, clients)
+    backups = operator.take_backups()
+    await operator.merge_version("second", 60)
+    for host in (*deployment.witness_hosts, *deployment.shard_hosts):
+        host.kill_process()
+    for host in operator.hosts:
+        host.start_process()
+    client = operator.open_session(20).model_log_client
+    assert len((await client.fetch_history()).versions) == 2  # A process restart loses no entry.
+    restore_hosts(operator.hosts, backups)
+    with pytest.raises(UnavailableError, match="rollback check"):
+        await client.fetch_history()
+
+
+@simulate_deployment
 async def test_nothing_is_committed_while_the_mirror_is_unreachable(
     deployment: Deployment, clients: SiteClients
 ) -> None:

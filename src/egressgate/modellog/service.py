@@ -184,8 +184,7 @@ class ModelLogService:
 
     async def _list_versions(self, request: Empty, _: Request) -> vendor.VersionList:
         await self.log.confirm_leadership()
-        if self.log.halt_reason is not None:
-            raise UnavailableError(self.log.halt_reason)
+        self.log.require_complete_log()
         # A version whose client crashed may be committed but not witnessed yet. The next one follows it.
         if versions := self.log.store.state.versions:
             await self.log.acknowledge_leaf(versions[-1].index)

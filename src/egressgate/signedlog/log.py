@@ -37,7 +37,7 @@ from egressgate.signedlog.fresh_cosignatures import FreshCosignatures
 from egressgate.signedlog.mirror_link import MirrorLink
 from egressgate.signedlog.outbound import WitnessAttempt
 from egressgate.signedlog.publisher import PrepareWitnessing, Publisher, Round
-from egressgate.signedlog.records import StoreSetting
+from egressgate.signedlog.records import StoreCheckpoint, StoreSetting, decode_record
 from egressgate.signedlog.refill import Refiller
 from egressgate.signedlog.replica import LogReplica, ReplicaSettings
 from egressgate.signedlog.rollback_check import describe_recovery
@@ -184,6 +184,18 @@ class SignedLog(Generic[State]):
         """Raise unless this replica may serve its witnessed state."""
         if not self._node.is_loaded or not self._node.is_verified or self.store.state.size == 0:
             raise UnavailableError("this replica is catching up and serves nothing yet")
+
+    def require_complete_log(self) -> None:
+        """Raise if this leader is halted, or an election since its last checkpoint may have lost entries."""
+        if self.halt_reason is not None:
+            raise UnavailableError(self.halt_reason)
+        if not self.is_checked and self._node.has_weak_election_since(
+            lambda data: isinstance(decode_record(data), StoreCheckpoint)
+        ):
+            raise UnavailableError(
+                "most replicas were rebooted or restored, and the log has not passed its rollback check: "
+                + (self.delay_reason or "the witnesses have not answered yet")
+            )
 
     async def confirm_leadership(self) -> None:
         """Return once `store` reflects everything that was committed before the call."""
