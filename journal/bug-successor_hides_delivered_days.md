@@ -6,10 +6,10 @@
 
 **Cause.** The releaser decides from the ledger, which has only the releases of the newest generation.
 
-**Not fixed.** The only request that finds a predecessor's release is `/v1/release`. A probe with empty totals and `wait_seconds = 0` was tried in the
-simulator: for an unreleased day, it made an idle gate open its due period, which it did not do without the probe. A dry run or a refused input would
-then add a log entry that the vendor sees. A fix needs a new read-only endpoint, which was not tried.
+**Fix.** For a window that a predecessor may have released, the releaser asks the new read-only `/v1/released`. A gate of 0.3.0 lacks it, and the ledger
+then decides as before. A day still counts as waiting if it lacks a query of the present plan. A probe of `/v1/release` with empty totals was tried
+first, in the simulator: for an unreleased day, it made an idle gate open its due period, which adds a log entry that the vendor sees.
 
-**Test.** `test_dry_run_reports_a_release_of_a_predecessor_log_as_a_duplicate` is expected to fail.
+**Test.** `test_dry_run_reports_a_release_of_a_predecessor_log_as_a_duplicate` and `test_day_that_a_predecessor_log_delivered_does_not_wait`.
 
-**Cost.** None.
+**Cost.** One endpoint inside the site, and one request for each such window. A site without a successor sends none.

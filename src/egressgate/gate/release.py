@@ -6,7 +6,7 @@ from dataclasses import dataclass
 
 import msgspec
 
-from egressgate.api.gate import ReleaseOutcome, ReleaseReply, ReleaseRequest
+from egressgate.api.gate import ReleaseOutcome, ReleaseReply, ReleaseRequest, WindowQueries
 from egressgate.api.policy_version import PolicyVersion
 from egressgate.errors import SignatureError
 from egressgate.gate.delivery import Deliverer, get_deliverable_size
@@ -96,7 +96,14 @@ async def run_release(
     return _build_reply(log, request, generation, positions, refusals, delay_reason)
 
 
-def _find_releases(log: GateLog, request: ReleaseRequest, queries: Iterable[str]) -> dict[str, _Position]:
+async def find_released_queries(log: GateLog, request: WindowQueries) -> WindowQueries:
+    await log.confirm_leadership()
+    return WindowQueries(window=request.window, queries=list(_find_releases(log, request, request.queries)))
+
+
+def _find_releases(
+    log: GateLog, request: ReleaseRequest | WindowQueries, queries: Iterable[str]
+) -> dict[str, _Position]:
     """Return the committed releases of `queries` in the request's window."""
     store = log.store
     positions = {}

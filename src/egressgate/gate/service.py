@@ -40,7 +40,7 @@ from egressgate.gate.periods import GateLog, estimate_time
 from egressgate.gate.policy_version import build_reply_version
 from egressgate.gate.proposal_probe import probe_proposal
 from egressgate.gate.reads import READER_ROLES, ReadEndpoints, is_read_path
-from egressgate.gate.release import run_release
+from egressgate.gate.release import find_released_queries, run_release
 from egressgate.gate.sequencer import Sequencer
 from egressgate.gate.stop import STOP_FEATURE, get_stop, read_stop_state, stop_releases
 from egressgate.gate.withdrawals import list_withdrawals, predict_refusals
@@ -95,6 +95,9 @@ class GateService:
         )
         router.add_endpoint(CHECK_PATHS, lambda *_: self._path_checker.request_check(), ("releaser",))
         router.add_endpoint(gate.RELEASE, self._run_release, ("releaser",))
+        router.add_endpoint(
+            gate.FIND_RELEASED, lambda message, _: find_released_queries(log, message), ("releaser",)
+        )
         router.add_endpoint(gate.SUBMIT_COMMAND, self._submit_command, owner)
         router.add_endpoint(STOP, self._stop_releases, owner)
         router.add_endpoint(GET_WITHDRAWN, lambda message, _: predict_refusals(log, message), ("releaser",))

@@ -13,7 +13,16 @@ from typing import Literal, Self
 import msgspec
 
 from egressgate.api.announcement import ANNOUNCE, CHECK_PATHS, Announcement
-from egressgate.api.gate import GET_PLAN, GET_POLICY, GET_ROSTER, RELEASE, ReleaseReply, ReleaseRequest
+from egressgate.api.gate import (
+    FIND_RELEASED,
+    GET_PLAN,
+    GET_POLICY,
+    GET_ROSTER,
+    RELEASE,
+    ReleaseReply,
+    ReleaseRequest,
+    WindowQueries,
+)
 from egressgate.api.log import Empty, RosterView
 from egressgate.api.policy_version import PolicyVersionClient, pin_policy
 from egressgate.api.replica_serials import ReplicaSerials, get_serials_file
@@ -126,6 +135,20 @@ class ReleaseClient:
         """Return the gate's committed state. Unlike a release, it comes without a proof."""
         return (await self._get_gate().call_and_report_serials(GET_POLICY, Empty(), timeout_seconds)).ledger
 
+    async def fetch_released_queries(
+        self,
+        ledger: SiteLedger,
+        window: datetime.date,
+        query_names: Collection[str],
+        timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
+    ) -> set[str]:
+        """Return those of `query_names` that `ledger` or a predecessor log has released for `window`."""
+        if ledger.chain.roster.generation > 0 and not ledger.remembers_window(window):
+            with contextlib.suppress(NotFoundError):  # A replica of 0.3.0.
+                request = WindowQueries(window=window, queries=list(query_names))
+                return set((await self._get_gate().call(FIND_RELEASED, request, timeout_seconds)).queries)
+        return {name for name in query_names if ledger.is_released(window, name)}
+
     async def fetch_withdrawn_queries(
         self,
         window: datetime.date,
@@ -213,10 +236,11 @@ class ReleaseClient:
             try:
                 ledger = await self.fetch_ledger(timeout_seconds)
                 encoded_plan = _require_plan(ledger.plan)
+                names = query_names or decode_plan(encoded_plan).queries_by_name
+                released_names = await self.fetch_released_queries(ledger, window, names, timeout_seconds)
             except EgressGateError:
                 raise error from None
-            names = query_names or decode_plan(encoded_plan).queries_by_name
-            if not all(ledger.is_released(window, name) for name in names):
+            if not released_names.issuperset(names):
                 raise
             warning = f"these are the original releases, and the files are now refused: {error}"
         totals, attempt_id = dict.fromkeys(names, b""), self._random.randbytes(16)
@@ -346,7 +370,8 @@ class ReleaseClient:
         )
         queries = map(decode_plan(encoded_plan).get_query, totals.payloads)
         refusals = await self.fetch_withdrawn_queries(window, totals.payloads, timeout_seconds)
-        estimates = estimate_charges(ledger, queries, window, time_seconds, refusals)
+        released_names = await self.fetch_released_queries(ledger, window, totals.payloads, timeout_seconds)
+        estimates = estimate_charges(ledger, queries, window, time_seconds, refusals, released_names)
         return DryRunReport(
             site=self.config.site,
             window=window,
@@ -365,8 +390,10 @@ class ReleaseClient:
         if not names:
             return {}
         _check_window(window)
-        ledger = await self.fetch_ledger(deadline - asyncio.get_running_loop().time())
-        return {name: b"" for name in names if ledger.is_released(window, name)}
+        loop = asyncio.get_running_loop()
+        ledger = await self.fetch_ledger(deadline - loop.time())
+        released_names = await self.fetch_released_queries(ledger, window, names, deadline - loop.time())
+        return {name: b"" for name in names if name in released_names}
 
     async def _is_certificate_accepted(self, timeout_seconds: float) -> bool:
         try:

@@ -229,7 +229,6 @@ def test_repeat_without_files_waits_for_the_gate(outcomes: Path, monkeypatch: py
     run_scenario(scenario)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-successor_hides_delivered_days.md")
 def test_dry_run_reports_a_release_of_a_predecessor_log_as_a_duplicate(outcomes: Path) -> None:
     async def scenario(site: ClientSite) -> None:
         backups = [host.drive.take_backup() for host in site.gates]
@@ -244,5 +243,8 @@ def test_dry_run_reports_a_release_of_a_predecessor_log_as_a_duplicate(outcomes:
         await site.call_gate("owner", START_SUCCESSOR, sign_successor(site, reply.last_witnessed))
         report = await site.create_client().dry_run(outcomes, START_DATE)
         assert {estimate.status for estimate in report.estimates} == {"duplicate"}
+        assert (await site.create_client().release(outcomes / "absent", START_DATE)).exit_code == 0
+        undelivered = await site.create_client().dry_run(outcomes, START_DATE - datetime.timedelta(days=1))
+        assert {estimate.status for estimate in undelivered.estimates} == {"refused"}
 
     run_scenario(scenario)

@@ -10,6 +10,8 @@ from typing import Any
 
 import pytest
 
+from egressgate.api.gate import RECOVER, START_SUCCESSOR
+from egressgate.api.log import Empty
 from egressgate.errors import UnavailableError
 from egressgate.ledger.commands import Pause, Resume, Withdraw
 from egressgate.releaser.client import ReleaseClient
@@ -20,6 +22,7 @@ from egressgate.releaser.sources.files import FileListing
 from egressgate.releaser.totals import compute_file_totals
 from egressgate.releaser.writer import OutcomeWriter
 from tests.support.site_log import START_DATE, START_TIME_SECONDS
+from tests.unit.gate.test_recovery import sign_successor
 from tests.unit.releaser.site import CSV, ClientSite, run_scenario
 
 pytestmark = pytest.mark.usefixtures("inline_threads")
@@ -280,3 +283,24 @@ def test_log_holds_no_partition_value(tmp_path: Path, caplog: pytest.LogCaptureF
     assert (
         "SECRET" not in text and "verdict=***/.keep" in text and "verdict=***/a.csv: missing column" in text
     )
+
+
+def test_day_that_a_predecessor_log_delivered_does_not_wait(tmp_path: Path) -> None:
+    async def scenario(site: ClientSite) -> None:
+        backups = [host.drive.take_backup() for host in site.gates]
+        await site.release_window(1)
+        for host in site.shards:
+            host.kill_process()
+        await site.release_window(2)  # It is never delivered, so this day does wait.
+        await site.restore_gates(backups)
+        for host in site.shards:
+            host.start_process()
+        reply = await site.call_gate("owner", RECOVER, Empty())
+        await site.call_gate("owner", START_SUCCESSOR, sign_successor(site, reply.last_witnessed))
+        async with run_scheduler(site, tmp_path) as scheduler:
+            await asyncio.sleep(5 * INTERVAL_SECONDS)
+        assert (scheduler.metrics.error_count, scheduler.metrics.day_counts) == (0, {"waiting": 1})
+
+    publish_day(tmp_path, 1)
+    publish_day(tmp_path, 2)
+    run_scenario(scenario)

@@ -1,7 +1,7 @@
 """Predicts a run's charges by applying the ledger's own admission rules to a copy of the gate's state."""
 
 import datetime
-from collections.abc import Iterable, Mapping
+from collections.abc import Container, Iterable, Mapping
 
 from msgspec.structs import replace
 
@@ -37,11 +37,15 @@ def estimate_charges(
     window: datetime.date,
     time_seconds: int,
     refusals: Mapping[str, str] | None = None,
+    released_names: Container[str] = (),
 ) -> list[Estimate]:
-    """`refusals` has the gate's reason for each query that a rule outside the ledger refuses."""
+    """`refusals` has the gate's reason for each query that a rule outside the ledger refuses.
+
+    `released_names` adds the releases of predecessor logs, which `ledger` lacks.
+    """
     ledger, estimates = ledger.copy_state(), []
     for query in queries:
-        if ledger.is_released(window, query.name):
+        if query.name in released_names or ledger.is_released(window, query.name):
             estimates.append(Estimate(query=query.name, status="duplicate"))
             continue
         if refusals and query.name in refusals:

@@ -22,6 +22,12 @@ def is_settled(ledger: SiteLedger, window: datetime.date) -> bool:
     return any(ledger.is_released(window, query) for query in ledger.query_bits)
 
 
+async def is_fully_released(client: ReleaseClient, ledger: SiteLedger, window: datetime.date) -> bool:
+    """Return whether this log or a predecessor has released every query of the plan in `window`."""
+    names = _get_query_names(ledger)
+    return bool(names) and await client.fetch_released_queries(ledger, window, names) == names
+
+
 async def is_withdrawn(client: ReleaseClient, ledger: SiteLedger, window: datetime.date) -> bool:
     """Return whether the owner withdrew every query of the plan in `window`."""
     names = _get_query_names(ledger)
