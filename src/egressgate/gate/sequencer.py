@@ -75,18 +75,18 @@ class Sequencer:
         """Wait until each of `queries` is committed or refused, or time runs out. Return the refusals."""
         loop = asyncio.get_running_loop()
         deadline = loop.time() + request.wait_seconds
+        # A log restored together with its witnesses would noise a delivered release again, or refuse it.
+        mirror = self._log.get_mirror()
+        if not await self._log.wait_as_leader(lambda: mirror.is_checked, request.wait_seconds):
+            return {}
         if get_stop(self._log) is not None:  # A draft would first wait for the witnesses.
             await self._log.confirm_leadership()
             if get_stop(self._log) is not None:
                 return dict.fromkeys(queries, STOP_REFUSAL)
         # A releaser withholds its totals until the log has passed the rollback check. That needs no queue.
         if not any(request.totals.values()) and not await self._log.wait_as_leader(
-            lambda: self._log.is_checked, request.wait_seconds
+            lambda: self._log.is_checked, deadline - loop.time()
         ):
-            return {}
-        # A log that was restored together with its witnesses would noise a delivered release again.
-        mirror = self._log.get_mirror()
-        if not await self._log.wait_as_leader(lambda: mirror.is_checked, deadline - loop.time()):
             return {}
         submission = _Submission(request, queries, version, requires_new_window)
         queued_bytes = sum(each.count_bytes() for each in (*self._queue, submission))

@@ -23,6 +23,7 @@ from egressgate.storage.records import create_record_decoder
 from tests.simulation.runtime.loop import run_simulation, wait_until
 from tests.support.site_log import START_DATE
 from tests.unit.gate.site import SimulatedSite, list_statuses, simulate_site
+from tests.unit.gate.test_mirror_check import take_backups
 
 REFUSED, DELIVERED = ["refused"] * 2, ["delivered"] * 2
 
@@ -65,6 +66,19 @@ async def test_unchecked_leader_with_a_bare_majority_stops_and_later_logs_the_pa
     assert list_statuses(await site.release_window()) == REFUSED
     await site.submit_action(Resume())
     assert list_statuses(await site.release_window()) == DELIVERED
+
+
+@simulate_site()
+async def test_stop_of_a_restored_gate_does_not_refuse_a_delivered_release(site: SimulatedSite) -> None:
+    await site.release_window(1)
+    backups = take_backups(site.gates)
+    assert list_statuses(await site.release_window()) == DELIVERED
+    await site.restore_gates(backups)
+    await stop_releases(site)
+    assert list_statuses(await site.release_window()) == ["pending"] * 2
+    await site.call_gate("owner", gate.RECOVER, Empty())
+    assert list_statuses(await site.release_window()) == DELIVERED
+    assert list_statuses(await site.release_window(2)) == REFUSED
 
 
 @simulate_site()
