@@ -64,11 +64,13 @@ class Forwarder:
         self._running_writes: dict[tuple[object, ...], asyncio.Task[Response]] = {}
         self._client_paths = ClientPathMonitor(replica, is_halted)
         self._forwarded_large_bodies: set[bytes] = set()
+        # A former leader may have slow links, so it redirects one request above `MAX_HEDGED_BYTES`.
+        self._is_redirect_due = False
         self.forwarded_count = 0
         replica.calls.add_handler(_ForwardedRequest, self._serve_forwarded_request)
 
     async def serve_request(self, request: Request) -> Response:
-        """Serve a client. The reply is 421 only if the request cannot be forwarded to any leader."""
+        """Serve a client. The reply is 421 only if no leader has served the request."""
         with open_task_scope() as spawn:
             if request.send_heartbeat is not None and len(request.body) > MAX_HEDGED_BYTES:
                 spawn(_send_heartbeats_forever(request.send_heartbeat))
@@ -77,8 +79,13 @@ class Forwarder:
     async def _serve_or_forward(self, request: Request) -> Response:
         node, loop = self._replica.node, asyncio.get_running_loop()
         deadline = loop.time() + MAX_CALL_SECONDS  # So a replica that hung does not forward an old stop.
+        is_unhedged = len(request.body) > MAX_HEDGED_BYTES
+        self._is_redirect_due |= is_unhedged and node.is_leader
         response = await self._serve_locally(request)
         if response.status != HTTPStatus.MISDIRECTED_REQUEST:
+            return response
+        if is_unhedged and self._is_redirect_due:
+            self._is_redirect_due = False
             return response
         # 1. This replica's roster may be stale, so it cannot tell by itself that its leader is not revoked.
         minimum_serials = parse_minimum_serials(request, node.member_count)

@@ -230,6 +230,28 @@ async def test_only_the_client_of_a_large_request_gets_heartbeats_while_it_waits
         assert request.send_heartbeat.called == has_heartbeats
 
 
+@pytest.mark.parametrize("is_poll", [False, True])
+def test_deposed_leader_redirects_a_large_release_and_forwards_its_retry(is_poll, monkeypatch):
+    async def run_scenario(site):
+        receiver_ids = record_receivers_of_totals(site, 0)
+        network, names = site.world.network, [host.name for host in site.gates]
+        network.block_links(names[:1], names[1:], one_way=True)
+        asyncio.get_running_loop().call_later(3, network.heal_links)
+        if is_poll:
+            reply = await start_release(site, 0, site.build_request(totals=TOTALS, wait_seconds=0.1))
+            assert list_statuses(reply.outcomes) == ["pending"]
+            await asyncio.sleep(5)
+        with pytest.raises(NotLeaderError):
+            await start_release(site, 0)
+        assert not receiver_ids
+        await asyncio.sleep(3)
+        assert list_statuses((await start_release(site, 0)).outcomes) == ["delivered"]
+        assert len(receiver_ids) == 1
+
+    monkeypatch.setattr(forwarding, "MAX_HEDGED_BYTES", 0)
+    simulate_site()(run_scenario)()
+
+
 @simulate_site()
 async def test_follower_forwards_one_copy_of_a_large_release_at_a_time(site):
     for host in site.gates:
