@@ -16,3 +16,5 @@ With one reply for each key, that is the earlier rule. The other site's pull too
 **Test.** `test_retries_of_slow_replies_do_not_evict_a_newer_fast_one`, whose replies now have signers, and `test_server_evicts_a_reply_of_the_signer_that_has_the_most`.
 
 **Cost.** Up to two more calls for each request; not measured. A site has a share for each of its keys, and all unsigned requests have one together.
+
+**Review.** An independent tester (a model) agreed that `test_retries_of_slow_replies_do_not_evict_a_newer_fast_one` is as strict as before: only the signers are new.

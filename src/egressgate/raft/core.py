@@ -79,7 +79,7 @@ class RaftCore:
         self._is_disk_probe_due = False
         self._write_in_flight: Write | None = None
         # Until this time, the last write is evidence of a slow disk. See `record_write_duration`.
-        self._slow_disk_end_seconds = now_seconds
+        self.slow_disk_end_seconds = now_seconds
         # The driver calls `handle_timer` at this time. Clients try member 0 first, so it starts at once.
         self.deadline_seconds = now_seconds
         if replica.member_id != 0:
@@ -130,9 +130,9 @@ class RaftCore:
     def record_write_duration(self, duration_seconds: float, now_seconds: float) -> None:
         """After a slow write, stay out of leadership transfers for as long as it took."""
         if duration_seconds > self._timing.heartbeat_seconds:
-            self._slow_disk_end_seconds = now_seconds + duration_seconds
+            self.slow_disk_end_seconds = now_seconds + duration_seconds
         else:
-            self._slow_disk_end_seconds = now_seconds
+            self.slow_disk_end_seconds = now_seconds
 
     def handle_message(self, sender_id: int, message: Message, now_seconds: float) -> None:
         if isinstance(message, _REPLY_TYPES) and not self._is_own_reply(message):
@@ -272,7 +272,7 @@ class RaftCore:
 
         The leader's copy has the current term, which distinguishes it from the request of `probe_leader`.
         """
-        if isinstance(role := self.role, Followership) and now_seconds >= self._slow_disk_end_seconds:
+        if isinstance(role := self.role, Followership) and now_seconds >= self.slow_disk_end_seconds:
             role.reachable_members = {self.replica.member_id: self.replica.is_verified}
             role.transfer_end_seconds = now_seconds + self._timing.election_timeout_seconds
             request = self._create_vote_request(is_pre_vote=True)
@@ -324,7 +324,7 @@ class RaftCore:
         has_leader = isinstance(role, Leadership) or (
             isinstance(role, Followership) and not role.is_leader_suspected
         )
-        is_vote_slow = is_writing or (has_leader and now_seconds < self._slow_disk_end_seconds)
+        is_vote_slow = is_writing or (has_leader and now_seconds < self.slow_disk_end_seconds)
         if isinstance(role, Leadership):
             if role.is_transferring and (is_vote_slow or role.is_own_sync_behind()):
                 return

@@ -74,7 +74,9 @@ class RaftNode:
                 self._requests,
                 self._calls,
             )
-            link_detector = SlowLinkDetector(self._driver, self._requests.changes, self._timing, self._calls)
+            link_detector = SlowLinkDetector(
+                self._driver, self._requests.changes, self._timing, self._calls, self._peers
+            )
             await self._driver.run_tasks(
                 [functools.partial(self._detector.detect_forever, self._driver), link_detector.detect_forever]
             )
@@ -274,7 +276,8 @@ class RaftNode:
     ) -> None:
         """Try for one election timeout to make a follower the leader. Proposals are refused meanwhile.
 
-        With `is_for_slow_sync`, the attempt ends once this member has caught up.
+        With `is_for_slow_sync`, the attempt ends once this member has caught up. Otherwise, a recent slow
+        sync extends the attempt by at most another election timeout.
         """
         if not self.is_leader:
             return
@@ -292,8 +295,12 @@ class RaftNode:
             has_successor = self.leader_id not in (None, self.member_id)
             return has_successor or (is_needed and driver.replica.commit_index > commit_index)
 
+        timeout_seconds = self._timing.election_timeout_seconds
+        if not is_for_slow_sync:  # Followers with equally slow disks ignore the transfer for `delay_seconds`.
+            delay_seconds = driver.core.slow_disk_end_seconds - asyncio.get_running_loop().time()
+            timeout_seconds += min(max(delay_seconds, 0), timeout_seconds)
         try:
-            await self._requests.changes.wait_until(is_finished, self._timing.election_timeout_seconds)
+            await self._requests.changes.wait_until(is_finished, timeout_seconds)
         finally:
             leadership.cancel_transfer()
 

@@ -13,19 +13,29 @@ from egressgate.raft.driver import RaftDriver
 from egressgate.raft.follower import Followership
 from egressgate.raft.timing import RaftTiming
 from egressgate.storage.entries import MAX_BATCH_SIZE_BYTES
+from egressgate.transport.interfaces import PeerNetwork
+
+# On a fast link, TCP's slow start sends `MAX_BATCH_SIZE_BYTES` in this many round trips.
+_SLOW_START_ROUND_COUNT = 8
 
 logger = logging.getLogger(__name__)
 
 
 class SlowLinkDetector:
     def __init__(
-        self, driver: RaftDriver, changes: ChangeSignal, timing: RaftTiming, calls: CallChannel
+        self,
+        driver: RaftDriver,
+        changes: ChangeSignal,
+        timing: RaftTiming,
+        calls: CallChannel,
+        peers: PeerNetwork,
     ) -> None:
         self._driver = driver
         self._core = driver.core
         self._changes = changes
         self._timing = timing
         self._calls = calls
+        self._peers = peers
 
     async def detect_forever(self) -> None:
         core, timing, loop = self._core, self._timing, asyncio.get_running_loop()
@@ -63,11 +73,23 @@ class SlowLinkDetector:
         if bytes_per_second >= timing.min_link_bytes_per_second:
             return False
         size_bytes = min(received_size_bytes, MAX_BATCH_SIZE_BYTES)
-        timeout_seconds = size_bytes / (timing.max_link_rate_ratio * bytes_per_second)
+        transfer_seconds = size_bytes / (timing.max_link_rate_ratio * bytes_per_second)
         probes = [
-            self._calls.probe_link(member_id, size_bytes, timeout_seconds)
+            self._probe_link(member_id, size_bytes, transfer_seconds)
             for member_id in replica.list_peer_ids()
             if member_id != self._core.leader_id
         ]
+        loop = asyncio.get_running_loop()
+        start_time, start_size_bytes = loop.time(), self._get_partial_size_bytes()
         results = await asyncio.gather(*probes, return_exceptions=True)
-        return results.count(None) >= replica.member_count // 2
+        # If only TCP's slow start limited the leader, its frame has ended or sped up during the probes.
+        elapsed_seconds = max(loop.time() - start_time, timing.election_timeout_seconds)
+        new_size_bytes = self._get_partial_size_bytes() - start_size_bytes
+        is_still_slow = 0 <= new_size_bytes < 2 * bytes_per_second * elapsed_seconds
+        return is_still_slow and results.count(None) >= replica.member_count // 2
+
+    async def _probe_link(self, member_id: int, size_bytes: int, transfer_seconds: float) -> None:
+        round_trip_seconds = self._peers.read_link_state(member_id).min_round_trip_seconds
+        for round_count in (_SLOW_START_ROUND_COUNT, 1):  # The first probe opens the congestion window.
+            timeout_seconds = transfer_seconds + round_count * round_trip_seconds
+            await self._calls.probe_link(member_id, size_bytes, timeout_seconds)

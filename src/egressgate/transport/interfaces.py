@@ -25,10 +25,11 @@ class PeerReceiver(Protocol):
 
 
 class LinkState(NamedTuple):
-    """The kernel's view of the connections to one member. Both values are 0 without a connection."""
+    """The kernel's view of the connections to one member. All values are 0 without a connection."""
 
     received_bytes: int = 0  # It includes the bytes of an incomplete TLS record.
     round_trip_seconds: float = 0.0  # The smoothed value, which includes queueing delays.
+    min_round_trip_seconds: float = 0.0
 
 
 class PeerNetwork(Protocol):

@@ -269,6 +269,7 @@ class TlsPeerNetwork:
         return LinkState(
             sum(state.received_bytes for state in states),
             max((state.round_trip_seconds for state in states), default=0.0),
+            min((state.min_round_trip_seconds for state in states), default=0.0),
         )
 
     def get_link_serial(self, member_id: int) -> int | None:

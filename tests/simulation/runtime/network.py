@@ -83,7 +83,7 @@ class Network:
         faults = self.faults
         busy_time = min(get_loop_seconds(), self._last_arrival_seconds.get((source, destination), 0.0))
         received_bytes = int(busy_time * faults.bytes_per_second) if faults.bytes_per_second < math.inf else 0
-        return LinkState(received_bytes, 2 * faults.base_latency_seconds)
+        return LinkState(received_bytes, 2 * faults.base_latency_seconds, 2 * faults.base_latency_seconds)
 
     def heal_links(self) -> None:
         for links in (self.blocked_links, self.refused_links, self.slow_links, self.lost_connect_counts):

@@ -44,6 +44,18 @@ async def test_slow_leader_skips_a_successor_that_needs_its_vote(unreachable_ids
     assert group.find_leader().term == term + 1
 
 
+@pytest.mark.parametrize("sync_seconds", [0.4, 0.48])
+async def test_shutdown_right_after_a_slow_sync_causes_one_election(sync_seconds: float) -> None:
+    group = RaftGroup()
+    leader = await group.start_members()
+    for host in group.hosts:
+        host.drive.wait_for_sync = functools.partial(asyncio.sleep, sync_seconds)
+    await group.commit_records(b"record")
+    await leader.transfer_leadership()
+    group.hosts[0].kill_process()
+    assert (await group.wait_for_leader()).term == 2
+
+
 async def test_pre_vote_does_not_count_on_a_follower_with_a_slow_disk() -> None:
     group = RaftGroup(5)
     await group.start_members()
@@ -355,6 +367,32 @@ async def test_leader_with_slow_links_stays_if_every_majority_needs_it(
         group.hosts[member_id].kill_process()
     await send_slow_frame(group, 20)
     assert leader.is_leader and leader.term == 1
+
+
+@pytest.mark.parametrize(("bytes_per_second", "expected_term"), [(1e9, 2), (2 * SLOW_BYTES_PER_SECOND, 1)])
+async def test_link_probe_allows_for_the_round_trip_time(bytes_per_second: float, expected_term: int) -> None:
+    group = RaftGroup()
+    await group.start_members()
+    group.network.faults.base_latency_seconds, group.network.faults.bytes_per_second = 0.11, bytes_per_second
+    await send_slow_frame(group, 5)
+    assert [node.term for node in group.nodes[1:]] == [expected_term] * 2
+
+
+@pytest.mark.parametrize("round_count", [5, 9])
+async def test_slow_start_on_long_links_causes_no_election(round_count: int) -> None:
+    group, round_trip_seconds = RaftGroup(), 0.3
+    leader = await group.start_members()
+    group.network.faults.base_latency_seconds = round_trip_seconds / 2
+    group.network.block_links(group.names[:1], group.names[1:], one_way=True)
+    for index in range(round_count):
+        await asyncio.sleep(round_trip_seconds)
+        for follower in group.nodes[1:]:
+            follower._driver.handle_partial_frame(0, 14_000 << index)
+        if index == round_count - 2:  # The next heartbeat, which stands for the frame's end, takes a round.
+            group.network.heal_links()
+    await asyncio.sleep(5)
+    assert leader.is_leader and leader.term == 1
+    assert all(node._driver.core.slow_link_term is None for node in group.nodes)
 
 
 async def test_probe_that_overestimates_the_links_restarts_a_transfer_only_once() -> None:
