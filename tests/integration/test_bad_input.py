@@ -7,6 +7,7 @@ import pyarrow.parquet
 import pytest
 from msgspec.structs import replace
 
+from egressgate.audit.config import AuditorConfig
 from egressgate.releaser.config import ReleaserConfig
 from egressgate.transport.config import load_config, write_config
 from tests.support.cluster import TODAY, run_cli, write_outcomes
@@ -127,3 +128,18 @@ def test_key_that_does_not_match_the_certificate(expect_error, idle_cluster, out
 def test_configuration_comes_from_the_environment(idle_cluster):
     env = os.environ | {"EGRESSGATE_CONFIG": str(idle_cluster.get_config("owner", "site-0001"))}
     assert run_cli("policy", "show", "--json", env=env).json["site"] == "site-0001"
+
+
+@pytest.mark.parametrize("field_name", ["gate_urls", "model_log_urls"])
+def test_doctor_names_a_malformed_url(idle_cluster, tmp_path, field_name):
+    config = load_config(idle_cluster.get_config("auditor"), AuditorConfig)
+    urls = ("https://[::1", *getattr(config, field_name)[1:])
+    write_config(tmp_path / "auditor.toml", replace(config, **{field_name: urls}))
+    result = run_cli("site", "doctor", "--config", tmp_path / "auditor.toml", expected_exit_code=1)
+    assert "invalid URL 'https://[::1'" in result.stdout
+
+
+@pytest.mark.parametrize("name", [".", "absent/bundle", "/proc/bundle"])
+def test_site_stays_open_if_its_bundle_is_unwritable(expect_error, tmp_path, name):
+    arguments = ("site", "close", "--confirm", "site-0000", "--export", tmp_path / name)
+    expect_error("owner", arguments, "nothing was closed")

@@ -1,6 +1,7 @@
 """The end of a site: its last log entry and its final evidence."""
 
 import asyncio
+import tempfile
 import time
 from pathlib import Path
 
@@ -10,6 +11,7 @@ from egressgate.audit.config import AuditorConfig
 from egressgate.audit.reports.report import AuditReport
 from egressgate.errors import InputError, UnavailableError
 from egressgate.owner.client import Owner
+from egressgate.storage.files import resolve_output_path
 from egressgate.transport.timing import DEFAULT_TIMEOUT_SECONDS, MAX_BACKOFF_SECONDS
 
 
@@ -23,8 +25,10 @@ def close_site(
         raise InputError(
             f"{owner_config_file} belongs to {owner.config.site}, not {site}; nothing was closed"
         )
-    if not bundle_file.parent.is_dir():
-        raise InputError(f"the directory of {bundle_file} does not exist; nothing was closed")
+    try:
+        tempfile.TemporaryFile(dir=resolve_output_path(bundle_file).parent).close()
+    except (InputError, OSError) as error:
+        raise InputError(f"cannot write {bundle_file}: {error}; nothing was closed") from error
     deadline = time.monotonic() + timeout_seconds
     owner.close_site()
     export = _export_final_bundle(auditor_config, bundle_file)
@@ -34,6 +38,10 @@ def close_site(
         raise UnavailableError(
             f"{site} is closed, but its audit or a receipt is outstanding; run this again for the bundle"
         ) from None
+    except OSError as error:
+        raise UnavailableError(
+            f"{site} is closed, but {bundle_file} was not written: {error}; run this again for the bundle"
+        ) from error
 
 
 async def _export_final_bundle(config: AuditorConfig, bundle_file: Path) -> AuditReport:

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -106,12 +107,8 @@ class _Findings:
             is_standard_by_url = {url: target.is_standard for url, target in self._destinations.items()}
             checks = checks + asyncio.run(doctor_checks.check_outbound(self._outbound, is_standard_by_url))
             proxy_url = self._outbound.proxy_url
-            addresses += [
-                self._outbound.select_proxy(urlsplit(url).hostname or "") or url for url in self._destinations
-            ]
-        hosts = filter(
-            None, (urlsplit(each if "://" in each else f"//{each}").hostname for each in addresses)
-        )
+            addresses += [self._outbound.select_proxy(_parse_host(url)) or url for url in self._destinations]
+        hosts = filter(None, map(_parse_host, addresses))
         # They come first, because a slow lookup explains the failures of other checks.
         checks = asyncio.run(doctor_checks.check_host_names(hosts)) + checks
         rules = [
@@ -127,9 +124,18 @@ class _Findings:
         )
 
 
+def _parse_host(address: str) -> str:
+    """Return an empty string for a malformed `address`, which its own check reports."""
+    with suppress(ValueError):
+        return urlsplit(address if "://" in address else f"//{address}").hostname or ""
+    return ""
+
+
 def _format_destination(url: str) -> str:
-    parts = urlsplit(url)
-    return parts.netloc if parts.port else f"{parts.netloc}:{443 if parts.scheme == 'https' else 80}"
+    with suppress(ValueError):
+        parts = urlsplit(url)
+        return parts.netloc if parts.port else f"{parts.netloc}:{443 if parts.scheme == 'https' else 80}"
+    return redact_url(url)
 
 
 def diagnose_config(config_file: Path) -> Diagnosis:

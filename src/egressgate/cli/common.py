@@ -117,8 +117,13 @@ def _print_line(text: str, stream: TextIO) -> None:
 
 def print_json(result: object) -> None:
     """Print a struct, dataclass or dictionary as one line of ASCII JSON. Paths become strings."""
+    try:
+        encoded = msgspec.json.encode(result, enc_hook=str)
+    except UnicodeEncodeError:  # Undecodable bytes in a path become lone surrogates, which JSON cannot hold.
+        text = json.dumps(msgspec.to_builtins(result, enc_hook=str), ensure_ascii=False)
+        encoded = msgspec.json.encode(json.loads(text.encode(errors="replace")))
     # msgspec has no ASCII mode, and would print a terminal's 8-bit control characters unescaped.
-    text = msgspec.json.format(msgspec.json.encode(result, enc_hook=str), indent=0).decode()
+    text = msgspec.json.format(encoded, indent=0).decode()
     _print_line(re.sub("[^ -~]", lambda match: json.dumps(match[0])[1:-1], text), sys.stdout)
     output_state.has_json_result = True
 

@@ -1,6 +1,10 @@
 """The `egressgate` command: dispatch, and the mapping from exceptions to exit codes."""
 
+import errno
 import gc
+import io
+import os
+import signal
 import sys
 import traceback
 from collections.abc import Sequence
@@ -50,9 +54,19 @@ COMMAND_SUMMARIES = {
 
 
 def run_cli() -> None:
+    _configure_standard_streams()
     exit_code = run_command(sys.argv[1:])
     gc.freeze()  # The interpreter would otherwise scan every object again on exit.
     sys.exit(exit_code)
+
+
+def _configure_standard_streams() -> None:
+    # A file or socket would otherwise get a closed descriptor from 0 to 2, and libuv aborts on closing one.
+    for name in ("stdin", "stdout", "stderr"):
+        if getattr(sys, name) is None:
+            setattr(sys, name, os.fdopen(os.open(os.devnull, os.O_RDWR), "r+", errors="backslashreplace"))
+    if isinstance(sys.stdout, io.TextIOWrapper):
+        sys.stdout.reconfigure(errors="backslashreplace")
 
 
 def run_command(arguments: Sequence[str]) -> int:
@@ -67,6 +81,8 @@ def _run_and_report_errors(arguments: Sequence[str]) -> int:
         return _report_signal(arguments, _dispatch_command(arguments))
     except SystemExit as cause:
         return _report_signal(arguments, int(cause.code or 0))
+    except KeyboardInterrupt:  # Typer handles it only after the command's module is imported.
+        return _report_signal(arguments, SIGNAL_EXIT_CODE_BASE + signal.SIGINT)
     except Exception as cause:
         if (error := _convert_error(cause)) is None:
             print_progress(redact_credentials(traceback.format_exc()))
@@ -85,7 +101,8 @@ def _convert_error(cause: BaseException) -> EgressGateError | None:
             return InputError(f"{cause.format_message()} (--help shows the usage)")
         case EgressGateError():
             return cause
-        case OSError():
+        # Before Python 3.13, `Path.resolve` raises RuntimeError for a symbolic link loop.
+        case OSError() | RuntimeError(__context__=OSError(errno=errno.ELOOP)):
             return InputError(str(cause))
         case ExceptionGroup():  # From a task group.
             errors = list(filter(None, map(_convert_error, cause.exceptions)))

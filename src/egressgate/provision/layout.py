@@ -31,6 +31,10 @@ _MAX_PUBLIC_URL_LENGTH = 180  # Leaves room for a node's name in a roster's `Url
 NodeRole = Literal["gate", "witness", "shard", "model-log"]
 
 
+def format_address(host: str, port: int) -> str:
+    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+
+
 class Address(Config, frozen=True):
     """A node serves HTTPS on `port`, its replica group on `port + 1` and metrics on `port + 2`."""
 
@@ -72,6 +76,14 @@ class NodeSettings(Config, frozen=True, kw_only=True):
     def __post_init__(self) -> None:
         if not Path(self.runtime_root).is_absolute():
             raise InputError(f"runtime_root must be an absolute path, not {self.runtime_root}")
+        for name, host in (("listen_host", self.listen_host), ("metrics_host", self.metrics_host)):
+            try:
+                if host:
+                    parse_address(format_address(host, 1))
+            except ValueError as error:
+                raise InputError(
+                    f"{name} must be a host name or IP address without a port or brackets, not {host!r}"
+                ) from error
         try:
             OutboundConfig(proxy_url=self.proxy_url)
         except ValueError as error:
@@ -174,10 +186,6 @@ class VendorLayout(Config, frozen=True, kw_only=True, omit_defaults=True):
             NodeLayout(f"{group}-{index}", role, f"{group}-{index}", address, group, index, self.public_url)
             for index, address in enumerate(addresses)
         ]
-
-
-def format_address(host: str, port: int) -> str:
-    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
 
 
 def repeat_groups(groups: Sequence[tuple[Address, ...]], copy_count: int) -> tuple[tuple[Address, ...], ...]:

@@ -79,14 +79,19 @@ def _read_unless_unreadable(descriptor: int, offset: int, size_bytes: int) -> by
         return None
 
 
-@contextmanager
-def open_output_file(path: Path, *, is_secret: bool = False) -> Iterator[BinaryIO]:
-    """Yield a file that replaces `path` if the block completes. Otherwise `path` is left unchanged."""
+def resolve_output_path(path: Path) -> Path:
     if path.exists() and not path.is_file():
         raise InputError(f"the output path {path} exists and is not a regular file")
     target = path.resolve()
     if not target.parent.is_dir():
         raise InputError(f"the directory of the output path {path} does not exist")
+    return target
+
+
+@contextmanager
+def open_output_file(path: Path, *, is_secret: bool = False) -> Iterator[BinaryIO]:
+    """Yield a file that replaces `path` if the block completes. Otherwise `path` is left unchanged."""
+    target = resolve_output_path(path)
     temporary_path = target.with_name(f".egressgate-{secrets.token_hex(8)}.tmp")
     descriptor = os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600 if is_secret else 0o644)
     try:

@@ -120,6 +120,8 @@ def load_config(path: Path, struct_type: type[ConfigType]) -> ConfigType:
     def decode_path(field_type: type, value: Any) -> Path:
         if field_type is not Path or not isinstance(value, str):
             raise TypeError(f"Expected a path string, got `{type(value).__name__}`")
+        if "\0" in value:
+            raise ValueError("Expected a path without a NUL character")
         return Path(os.path.normpath(directory / value))
 
     try:

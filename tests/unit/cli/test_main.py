@@ -1,10 +1,12 @@
 """What every command has in common."""
 
+import contextlib
 import importlib
 import importlib.metadata
 import json
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 import typer
@@ -12,6 +14,8 @@ import typer
 from egressgate.cli import main
 from egressgate.cli.common import escape_text, format_table, print_json, print_text
 from egressgate.errors import RefusedError, UnavailableError, VerificationError
+
+SITE_INIT_ARGUMENTS = ("site", "init", "--name", "acme", "--replicas", "g0:7400,g1:7400,g2:7400")
 
 
 def list_command_paths():
@@ -133,3 +137,47 @@ def test_error_in_a_task_group_keeps_its_exit_code(monkeypatch, errors, exit_cod
 
     monkeypatch.setattr(main, "_dispatch_command", raise_group)
     assert main.run_command([]) == exit_code
+
+
+def test_interrupt_during_the_import_prints_one_json_object(capsys, monkeypatch):
+    def raise_interrupt(_):
+        raise KeyboardInterrupt
+
+    monkeypatch.setattr(main, "import_frozen_module", raise_interrupt)
+    with contextlib.suppress(KeyboardInterrupt):  # It would end the test run.
+        assert main.run_command(["release", "--json"]) == 130
+    assert json.loads(capsys.readouterr().out)["error"]["code"] == "interrupted"
+
+
+def test_closed_standard_streams_are_opened_on_the_null_device():
+    program = (
+        "import sys; from egressgate.cli import main;"
+        "main.run_command = lambda _: [each.fileno() for each in (sys.stdin, sys.stdout, sys.stderr)]"
+        " != [0, 1, 2]; main.run_cli()"
+    )
+    command = ["sh", "-c", 'exec "$0" -c "$1" <&- >&- 2>&-', sys.executable, program]
+    assert subprocess.run(command).returncode == 0
+
+
+def test_character_outside_the_encoding_of_stdout_is_escaped(tmp_path, monkeypatch):
+    monkeypatch.setenv("PYTHONIOENCODING", "latin-1")
+    command = [sys.executable, "-m", "egressgate", *SITE_INIT_ARGUMENTS, "--dir", tmp_path / "\u2014"]
+    assert rb"\u2014" in subprocess.run(command, capture_output=True, check=True).stdout
+
+
+def test_undecodable_path_is_replaced_in_json(capsys):
+    print_json({"path": Path("é\udce9"), "note": "\udce9"})
+    assert json.loads(capsys.readouterr().out) == {"path": "é?", "note": "?"}
+
+
+@pytest.mark.parametrize("option", ["--listen-host", "--metrics-host"])
+@pytest.mark.parametrize(("host", "exit_code"), [("127.0.0.1:9464", 2), ("[::]", 2), ("::", 0), ("", 0)])
+def test_bind_host_is_checked_before_any_key_is_created(tmp_path, option, host, exit_code):
+    directory = tmp_path / "acme"
+    assert main.run_command([*SITE_INIT_ARGUMENTS, "--dir", str(directory), option, host]) == exit_code
+    assert directory.exists() == (exit_code == 0)
+
+
+def test_symbolic_link_loop_is_bad_input(tmp_path):
+    (path := tmp_path / "loop").symlink_to(path)
+    assert main.run_command(["cluster", "status", "--dir", str(path)]) == 2

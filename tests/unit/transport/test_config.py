@@ -40,6 +40,7 @@ def test_byte_order_mark_and_crlf_are_accepted(config, tmp_path):
         ("peer_addresses = [", 'peer_addresses = ["a:1",', "3 or 5"),
         ('\nlisten = "127.0.0.1:', '\nlisten = "', "HOST:PORT"),
         ('ca_file = "', "ca_file = 1 #", "path string"),
+        ('ca_file = "', r'ca_file = "\u0000', "NUL character.*ca_file"),
         ("[outbound]", '[outbound]\nproxy_url = "proxy:3128"', "proxy_url"),
         ('runtime_directory = "', 'runtime_directory = "site/data/gate-0/run" #', "outside data_directory"),
     ],
