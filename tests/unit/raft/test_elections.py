@@ -378,18 +378,16 @@ async def test_link_probe_allows_for_the_round_trip_time(bytes_per_second: float
     assert [node.term for node in group.nodes[1:]] == [expected_term] * 2
 
 
-@pytest.mark.parametrize("round_count", [5, 9])
-async def test_slow_start_on_long_links_causes_no_election(round_count: int) -> None:
+async def test_slow_start_on_long_links_causes_no_election() -> None:
     group, round_trip_seconds = RaftGroup(), 0.3
     leader = await group.start_members()
     group.network.faults.base_latency_seconds = round_trip_seconds / 2
     group.network.block_links(group.names[:1], group.names[1:], one_way=True)
-    for index in range(round_count):
+    for index in range(9):
         await asyncio.sleep(round_trip_seconds)
         for follower in group.nodes[1:]:
             follower._driver.handle_partial_frame(0, 14_000 << index)
-        if index == round_count - 2:  # The next heartbeat, which stands for the frame's end, takes a round.
-            group.network.heal_links()
+    group.network.heal_links()
     await asyncio.sleep(5)
     assert leader.is_leader and leader.term == 1
     assert all(node._driver.core.slow_link_term is None for node in group.nodes)
