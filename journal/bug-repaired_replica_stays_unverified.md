@@ -14,5 +14,8 @@ repair still needs all members. Shards are unchanged.
 **Tests.** `test_repaired_member_forms_a_quorum_while_another_is_down` and `test_repair_does_not_verify_a_member_that_started_without_a_marker`.
 The `node` simulator passed 5,000 seeds. `test_flipped_bit_anywhere_is_detected_and_repaired` counted each loss of verification by the record
 that ends it. A repair in place can now precede that record, so for this case the test requires exactly one detection and at most one record.
+An independent tester (a model) agreed that it is as strict about detection, repair and contents. It no longer proves that a damaged entry suspends
+the verification, but three other tests in its file fail without that. On real processes, a repaired replica stayed unverified after each of eight
+further faults, such as a damaged or old vote file, a restore, a reboot or a crash.
 
 **Cost.** No format changes. Speed was not measured; only the repair path changed.

@@ -13,5 +13,6 @@ after every election would stop these reads after a mere process restart during 
 **Test.** `test_restored_log_lists_no_version_before_its_rollback_check`.
 
 **Cost.** A reboot looks like a restore. So after most replicas reboot, operator commands that read the versions, including `vendor enrol`,
-`vendor propose` and `vendor rebuild-registry`, need a witness quorum. That applies to each new leader until the next checkpoint.
+`vendor propose` and `vendor rebuild-registry`, need a witness quorum. Later leaders [inherit a passed check](bug-checked_model_log_blocks_reads_again.md).
+An independent tester (a model) confirmed on real processes that `model recover`, a witness override and `node update-roster` still end such an outage.
 No format changes. Speed was not measured.

@@ -93,6 +93,22 @@ async def test_restored_log_lists_no_version_before_its_rollback_check(
 
 
 @simulate_deployment
+async def test_passed_rollback_check_lets_later_leaders_list_versions(
+    deployment: Deployment, clients: SiteClients
+) -> None:
+    operator = await start_with_one_version(deployment, clients)
+    for host in operator.hosts:
+        host.cut_power()
+        host.start_process()
+    await asyncio.sleep(30)
+    for host in deployment.witness_hosts:
+        host.kill_process()
+    for host in operator.hosts:
+        host.start_process()
+    assert len((await operator.open_session(20).model_log_client.fetch_history()).versions) == 1
+
+
+@simulate_deployment
 async def test_nothing_is_committed_while_the_mirror_is_unreachable(
     deployment: Deployment, clients: SiteClients
 ) -> None:

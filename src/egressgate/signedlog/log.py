@@ -37,7 +37,7 @@ from egressgate.signedlog.fresh_cosignatures import FreshCosignatures
 from egressgate.signedlog.mirror_link import MirrorLink
 from egressgate.signedlog.outbound import WitnessAttempt
 from egressgate.signedlog.publisher import PrepareWitnessing, Publisher, Round
-from egressgate.signedlog.records import StoreCheckpoint, StoreSetting, decode_record
+from egressgate.signedlog.records import StoreSetting
 from egressgate.signedlog.refill import Refiller
 from egressgate.signedlog.replica import LogReplica, ReplicaSettings
 from egressgate.signedlog.rollback_check import describe_recovery
@@ -189,9 +189,7 @@ class SignedLog(Generic[State]):
         """Raise if this leader is halted, or an election since its last checkpoint may have lost entries."""
         if self.halt_reason is not None:
             raise UnavailableError(self.halt_reason)
-        if not self.is_checked and self._node.has_weak_election_since(
-            lambda data: isinstance(decode_record(data), StoreCheckpoint)
-        ):
+        if not self.is_checked and self._get_publisher().has_weak_election_since_checkpoint():
             raise UnavailableError(
                 "most replicas were rebooted or restored, and the log has not passed its rollback check: "
                 + (self.delay_reason or "the witnesses have not answered yet")

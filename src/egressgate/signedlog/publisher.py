@@ -13,7 +13,7 @@ from egressgate.node.backoff import Backoff
 from egressgate.node.waiting import Spawn
 from egressgate.signedlog.draft import Draft, State
 from egressgate.signedlog.log_clock import LogClock
-from egressgate.signedlog.records import StoreCheckpoint
+from egressgate.signedlog.records import StoreCheckpoint, decode_record
 from egressgate.signedlog.replica import LogReplica
 from egressgate.signedlog.rollback_check import Report, Rollback, collect_reports, find_rollback
 from egressgate.signedlog.witness_signing import WitnessClient
@@ -63,6 +63,12 @@ class Publisher(Generic[State]):
     def may_deliver(self) -> bool:
         """Only a term's first delivery waits for the rollback check."""
         return self._has_passed_check if self.rollback is None else not self.rollback.blocks_delivery
+
+    def has_weak_election_since_checkpoint(self) -> bool:
+        """In the model log, only a leader that has passed the rollback check commits a `StoreCheckpoint`."""
+        return self._replica.node.has_weak_election_since(
+            lambda data: isinstance(decode_record(data), StoreCheckpoint)
+        )
 
     def keep_report(self, report: Report) -> None:
         """Halt at once, and until the log has caught up, if `report` proves more than the log holds.
@@ -161,7 +167,12 @@ class Publisher(Generic[State]):
         )
 
         # A crash here loses only cosignatures, which the next leader collects again.
-        if replica.store.head.witnessed_size < state.size:
+        # The store ignores a repeated checkpoint, but its record proves the rollback check to later leaders.
+        if replica.store.head.witnessed_size < state.size or (
+            state.chain.enrolment.is_model_log
+            and self.last_round is None
+            and self.has_weak_election_since_checkpoint()
+        ):
             await replica.commit_record(
                 StoreCheckpoint(roster.generation, state.size, roster.epoch, result.note)
             )
