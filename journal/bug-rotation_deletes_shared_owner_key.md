@@ -13,3 +13,5 @@ sign nothing. If the directory was read-only, or held another program's `tls.key
 the deletion, and now requires that the key remains.
 
 **Cost.** The owner deletes a retired key in another directory by hand.
+
+An independent tester (a model) agreed that the changed test is as strict: it still compares the exact set of files.

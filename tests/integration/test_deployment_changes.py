@@ -126,7 +126,7 @@ def test_wrong_witness_key_or_url_changes_nothing(cluster):
             (replace(first, key=second.key), replace(second, key=first.key)),
             (replace(first, url=cluster.get_node("shard-0-0").url), second),
         ):
-            with pytest.raises(InputError, match=f"nothing was changed.*{witnesses[0].url}"):
+            with pytest.raises(InputError, match=f"no witness was changed.*{witnesses[0].url}"):
                 editor.set_witnesses((*witnesses, *others))
         assert (editor.get_chain().roster.epoch, editor.cancel_change()) == (0, None)
     cluster.run_release(0, "--query", "count-0")
@@ -225,6 +225,7 @@ def test_override_gives_new_peers_to_an_own_witness_that_awaits_the_lost_ones(cl
     wait_until(
         lambda: "witness/node.toml" in run_cli(*arguments, "--timeout", 4, expected_exit_code=75).stderr
     )
+    assert "witness/node.toml" in run_cli(*arguments, "--timeout", 2, expected_exit_code=75).stderr
     cluster.kill_nodes(name)
     cluster.start_nodes([name])
     assert "is in force" in run_cli(*arguments).stdout

@@ -50,9 +50,10 @@ def _issue_under_new_authority(organisation: Organisation) -> list[Path]:
         ca_file: read_bounded_file(ca_file, "certificate").replace(old_authority, b"")
         for ca_file in organisation.directory.glob(f"*/{OUTBOUND_CA_FILE_NAME}")
     }
-    for certificate_file in certificate_files:
-        directory = certificate_file.parent
-        if (identity := certificates.read_identity(certificate_file)) is not None:
+    # Every read precedes the first write: an error discards `authority`, which is stored last.
+    identities = {path.parent: certificates.read_identity(path) for path in certificate_files}
+    for directory, identity in identities.items():
+        if identity is not None:
             certificates.issue_tls_files(authority, directory, identity, hosts.get(directory.parent.name, []))
     for ca_file, other_certificates in other_authorities.items():
         write_file(ca_file, other_certificates + authority.encode_certificate())

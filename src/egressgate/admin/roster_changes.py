@@ -300,7 +300,7 @@ class RosterEditor:
             config = load_config(path, OperatorConfig) if self._is_model_log else load_auditor_config(path)
             mismatches = asyncio.run(find_key_mismatches(config.outbound, witnesses))
         if mismatches:
-            raise InputError(f"nothing was changed: {'; '.join(mismatches)}")
+            raise InputError(f"no witness was changed: {'; '.join(mismatches)}")
 
     def _restore_owner_access(self) -> None:
         """Reissue the owner's certificate until the gate accepts it. A backup may hold a revoked one."""

@@ -40,6 +40,7 @@ from egressgate.ledger.service_proposal import (
 from egressgate.owner.client import Owner
 from egressgate.owner.policy import Policy
 from egressgate.provision.layout import SiteLayout
+from egressgate.provision.organisation import Organisation
 from egressgate.provision.site import AUDITOR_CONFIG_FILE_NAME
 from egressgate.transport.config import load_config, load_signing_key
 from egressgate.transport.group_client import GroupClient, ShardClient
@@ -178,14 +179,19 @@ def _edit_configs(roster_editor: RosterEditor, proposal: ServiceProposal) -> lis
     return editor.write_changes() + update_witness_peers(roster_editor)
 
 
+def find_own_witness_config(site: Organisation) -> Path | None:
+    node = site.layout.get_witness() if isinstance(site.layout, SiteLayout) else None
+    return path if node and (path := site.get_config_file(node)).exists() else None
+
+
 def update_witness_peers(roster_editor: RosterEditor) -> list[Path]:
     """Replace former witnesses among the peers of a site's own one, which awaits them after a reboot."""
     site, editor, chain = roster_editor.organisation, ConfigEditor(), roster_editor.read_archived_chain()
-    node = site.layout.get_witness() if isinstance(site.layout, SiteLayout) else None
-    if node is None or not (path := site.get_config_file(node)).exists():
+    if (path := find_own_witness_config(site)) is None:
         return []
+    own_urls = {node.url for node in site.layout.list_nodes()}
     current_urls = [
-        each.url for each in chain.roster.witnesses if not each.is_standard and each.url != node.url
+        each.url for each in chain.roster.witnesses if not each.is_standard and each.url not in own_urls
     ]
     former_urls = {witness.url for roster in chain.rosters for witness in roster.witnesses} - {*current_urls}
     document = editor.open_document(path, WitnessConfig)

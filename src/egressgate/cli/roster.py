@@ -173,25 +173,20 @@ def set_witnesses(
     """Replace the witnesses. Both the old and the new quorum must cosign the change."""
     contents = load_config(witness_file, _WitnessList)
     editor = RosterEditor(config, timeout_seconds)
-
-    def update_peers() -> str:
-        paths = site_proposals.update_witness_peers(editor)
-        return "".join(f" Copy {path} to its machine, and restart it." for path in paths)
-
     try:
         result = editor.set_witnesses(contents.witness, contents.threshold, is_override=is_override)
     except UnavailableError as error:
         # The site's own witness must cosign the override, and cannot catch up from the lost witnesses.
-        if (
-            is_override
-            and editor.get_chain().roster.witnesses == contents.witness
-            and (step := update_peers())
-        ):
+        path = site_proposals.find_own_witness_config(editor.organisation)
+        if is_override and path and editor.get_chain().roster.witnesses == contents.witness:
+            site_proposals.update_witness_peers(editor)
             raise UnavailableError(
-                f"{error}. The site's own witness may await the lost ones.{step} Then run this again"
+                f"{error}. The site's own witness may await the lost ones. Unless you have done so, "
+                f"copy {path} to its machine, and restart it. Then run this again"
             ) from error
         raise
-    _print_change(result, update_peers(), is_json)
+    paths = site_proposals.update_witness_peers(editor)
+    _print_change(result, "".join(f" Copy {path} to its machine, and restart it." for path in paths), is_json)
 
 
 @app.command("accept-proposal", epilog=format_example(f"egressgate roster accept-proposal SHA256 {_CONFIG}"))

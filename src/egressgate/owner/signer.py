@@ -52,8 +52,19 @@ class Signer:
         ]
 
     def find_key(self, owner_key: str) -> MessageSigner | None:
-        keys = map(load_message_signer, list_key_files(self.key_directory))
-        return next((key for key in keys if key.verifier.encode() == owner_key), None)
+        """An unreadable `*.key` may be another program's, so it raises only if no file has `owner_key`."""
+        errors = []
+        for path in list_key_files(self.key_directory):
+            try:
+                if (key := load_message_signer(path)).verifier.encode() == owner_key:
+                    return key
+            except InputError as error:
+                if path.suffix == TOKEN_KEY_SUFFIX:
+                    raise
+                errors.append(str(error))
+        if errors:
+            raise InputError("; ".join(errors))
+        return None
 
     def register_key(self, key: str | TokenKey) -> str:
         """Return the verifier key of an offline key, or of a token's key, which then signs commands."""

@@ -130,7 +130,8 @@ class Organisation:
         default = certificates.build_tls_config(self.directory / directory_name / "tls")
         if (path := configured.certificate_file.resolve()) == default.certificate_file.resolve():
             return [configured]
-        if not os.access(path.parent, os.W_OK):
+        is_read_only_mount = path.exists() and os.statvfs(path).f_flag & os.ST_RDONLY
+        if is_read_only_mount or not os.access(path.parent, os.W_OK):
             return [default]
         return [configured, default] if default.certificate_file.exists() else [configured]
 

@@ -4,11 +4,13 @@ import operator
 import os
 import shutil
 from dataclasses import replace
+from unittest.mock import Mock
 
 import msgspec
 import pytest
 
-from egressgate.admin.renewal import renew_certificates
+from egressgate.admin.renewal import renew_certificates, replace_authority
+from egressgate.errors import InputError
 from egressgate.provision.layout import Address, SiteLayout
 from egressgate.provision.organisation import Organisation
 from egressgate.provision.site import initialize_site
@@ -56,6 +58,22 @@ def test_read_only_copy_is_left_unchanged(site, tmp_path, monkeypatch):
     assert site.directory / "owner/tls/certificate.pem" in renew_certificates(site)
     site.reissue_client_certificate("owner", 0)
     assert read_files(tmp_path / "secrets") == former_files
+
+
+def test_read_only_mount_of_one_file_is_left_unchanged(site, tmp_path, monkeypatch):
+    flags = {site.administrator_tls.certificate_file.resolve(): os.ST_RDONLY}
+    monkeypatch.setattr(os, "statvfs", lambda path: Mock(f_flag=flags.get(path, 0)))
+    former_files = read_files(tmp_path / "secrets")
+    site.reissue_client_certificate("owner", 0)
+    assert read_files(tmp_path / "secrets") == former_files != read_files(site.directory / "owner/tls")
+
+
+def test_authority_replacement_changes_nothing_if_a_certificate_is_missing(site):
+    shutil.rmtree(site.directory / "owner/tls")
+    former_files = read_files(site.directory / "gate-0/tls")
+    with pytest.raises(InputError, match="owner/tls/certificate"):
+        replace_authority(replace(site, administrator_tls=None))
+    assert read_files(site.directory / "gate-0/tls") == former_files
 
 
 def test_renewal_keeps_the_owner_and_mode_of_the_certificate_file(site):
