@@ -16,6 +16,6 @@ A string with backslash escapes in the CSV file still splits; the docs list it w
 Each distinct JSON cell of a batch is now formatted once. Before, 200 equal cells of 60 KB, in a Parquet file of 3 KB, took 17 s.
 
 **Test.** `test_json_string_and_its_csv_export_are_spellings_of_one_unit`, `test_json_member_of_a_nested_unit_has_the_text_of_json_lines`
-and `test_repeated_json_cell_is_formatted_once`.
+and `test_repeated_json_cell_is_formatted_once`. `test_json_string_with_a_backslash_escape_equals_its_csv_export` is expected to fail.
 
 **Cost.** A day that has both `c1` and `"c1"` needs `unit_matching`. One more byte comparison for each row; not measured.

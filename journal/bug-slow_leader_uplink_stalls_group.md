@@ -30,4 +30,4 @@ Another model checked its value, 25, against `linux/tcp.h`, which all architectu
 
 **Review.** An independent tester (a model) agreed that `test_leader_outlasts_a_large_frame_only_while_that_makes_progress` is as strict as before. Its duration and assertion are unchanged, and its new bandwidth
 limit states the premise that all links are slow. A slow leader was also replaced beside followers of 0.3.0, as a leader of 0.3.0, and in a group of five with one member down.
-Equal shapers of 8 Mbit/s with bursts of 1 MiB caused one needless election in two releases.
+Equal shapers of 8 Mbit/s with bursts of 1 MiB caused one needless election in two releases. That case of `test_equal_traffic_shapers_cause_no_election` is expected to fail.

@@ -11,5 +11,6 @@ then decides as before. A day still counts as waiting if it lacks a query of the
 first, in the simulator: for an unreleased day, it made an idle gate open its due period, which adds a log entry that the vendor sees.
 
 **Test.** `test_dry_run_reports_a_release_of_a_predecessor_log_as_a_duplicate` and `test_day_that_a_predecessor_log_delivered_does_not_wait`.
+`test_day_that_a_predecessor_log_delivered_without_one_query_does_not_wait` is expected to fail.
 
 **Cost.** One endpoint inside the site, and one request for each such window. A site without a successor sends none.

@@ -8,6 +8,6 @@
 
 **Fix.** stdout escapes a character outside its encoding, as stderr does. In a JSON result, an undecodable byte becomes `?`. Such a byte in `--period`, `--listen-host` or `--metrics-host`, or in `--query` with `--html`, still gives 70.
 
-**Test.** `tests/unit/cli/test_main.py`.
+**Test.** `tests/unit/cli/test_main.py`. `test_undecodable_bind_host_is_bad_input` is expected to fail.
 
 **Cost.** None.

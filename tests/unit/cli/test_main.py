@@ -178,6 +178,14 @@ def test_bind_host_is_checked_before_any_key_is_created(tmp_path, option, host, 
     assert directory.exists() == (exit_code == 0)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-unencodable_result_is_internal_error.md"
+)
+def test_undecodable_bind_host_is_bad_input(tmp_path):
+    arguments = [*SITE_INIT_ARGUMENTS, "--dir", tmp_path / "acme", "--listen-host", b"\xff"]
+    assert subprocess.run([sys.executable, "-X", "utf8", "-m", "egressgate", *arguments]).returncode == 2
+
+
 def test_symbolic_link_loop_is_bad_input(tmp_path):
     (path := tmp_path / "loop").symlink_to(path)
     assert main.run_command(["cluster", "status", "--dir", str(path)]) == 2

@@ -13,9 +13,11 @@ from egressgate.api.log import CHANGE_ROSTER, Empty, RosterChange
 from egressgate.api.replica_serials import MINIMUM_SERIALS_HEADER
 from egressgate.api.stop import STOP
 from egressgate.errors import AuthorizationError, NotLeaderError, UnavailableError, UpgradeNeededError
+from egressgate.gate.sequencer import Sequencer
 from egressgate.ledger.revocation import encode_revocation
 from egressgate.signedlog import forwarding
-from egressgate.transport.interfaces import PeerIdentity
+from egressgate.transport.group_client import GroupClient
+from egressgate.transport.interfaces import PeerIdentity, RequestProgress
 from egressgate.transport.rpc import Call
 from egressgate.transport.timing import MAX_CALL_SECONDS
 from tests.simulation.runtime.loop import get_loop_seconds, wait_until
@@ -228,6 +230,58 @@ async def test_only_the_client_of_a_large_request_gets_heartbeats_while_it_waits
         with mock.patch.object(forwarding, "MAX_HEDGED_BYTES", max_hedged_bytes):
             assert (await site.gates[0].program.handle_request(request)).status == 200
         assert request.send_heartbeat.called == has_heartbeats
+
+
+class HeartbeatClient:
+    """Passes a handler's heartbeats to the caller, which the simulated network does not do."""
+
+    def __init__(self, site: SimulatedSite) -> None:
+        self._http = site.world.create_client("releaser", PeerIdentity("releaser", "releaser"))
+
+    async def send_request(self, base_url, request, timeout_seconds):
+        def send_heartbeat(heartbeat_timeout_seconds: float) -> None:
+            heartbeat_seconds = get_loop_seconds() - send_time + heartbeat_timeout_seconds
+            progress = RequestProgress(send_time, is_acknowledged=True, heartbeat_seconds=heartbeat_seconds)
+            request.monitor.read_progress = lambda: progress
+            request.monitor.wake_caller()
+
+        send_time = get_loop_seconds()
+        request = replace(request, send_heartbeat=send_heartbeat)
+        return await self._http.send_request(base_url, request, timeout_seconds)
+
+
+STARVED_LEADER_BUG = pytest.mark.xfail(
+    strict=True, raises=TimeoutError, reason="journal/bug-deposed_leader_holds_large_release.md"
+)
+
+
+@pytest.mark.parametrize("max_hedged_bytes", [2**21, pytest.param(0, marks=STARVED_LEADER_BUG)])
+def test_release_is_delivered_although_the_leader_lacks_cpu_time(max_hedged_bytes, monkeypatch):
+    async def throttle_process(process):
+        while True:
+            process.pause()
+            await asyncio.sleep(0.6)
+            process.resume()
+            await asyncio.sleep(0.01)
+
+    async def run_scenario(site):
+        async def submit_slowly(sequencer, *arguments):
+            if sequencer._log is site.gates[0].program.log:
+                await asyncio.sleep(0.15)  # The first heartbeat precedes the throttling.
+                create_task(throttle_process(site.gates[0].process))
+                await asyncio.sleep(100)
+            return await submit_request(sequencer, *arguments)
+
+        submit_request = Sequencer.submit_request
+        create_task = functools.partial(asyncio.create_task, context=site.world.network.context)
+        monkeypatch.setattr(Sequencer, "submit_request", submit_slowly)
+        client = GroupClient(HeartbeatClient(site), [host.url for host in site.gates])
+        async with asyncio.timeout(15):
+            reply = await client.call(gate.RELEASE, site.build_request(wait_seconds=10), 60)
+        assert set(list_statuses(reply.outcomes)) == {"delivered"}
+
+    monkeypatch.setattr(forwarding, "MAX_HEDGED_BYTES", max_hedged_bytes)
+    simulate_site()(run_scenario)()
 
 
 @pytest.mark.parametrize("is_poll", [False, True])

@@ -403,6 +403,30 @@ async def test_probe_that_overestimates_the_links_restarts_a_transfer_only_once(
     assert group.find_leader().term == 2
 
 
+BURST_BUG = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-slow_leader_uplink_stalls_group.md"
+)
+
+
+@pytest.mark.parametrize("burst_bytes", [0, pytest.param(2**20, marks=BURST_BUG)])
+async def test_equal_traffic_shapers_cause_no_election(
+    burst_bytes: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def draw_shaped_arrival_times(source: str, destination: str, size_bytes: int = 0) -> list[float]:
+        unshaped_bytes = min(size_bytes, remaining_burst_bytes[source])
+        remaining_burst_bytes[source] -= unshaped_bytes
+        return draw_arrival_times(source, destination, size_bytes - unshaped_bytes)
+
+    group = RaftGroup()
+    await group.start_members()
+    group.network.faults.bytes_per_second = 2 * SLOW_BYTES_PER_SECOND
+    remaining_burst_bytes = dict.fromkeys(group.names, burst_bytes)
+    draw_arrival_times = group.network.draw_arrival_times
+    monkeypatch.setattr(group.network, "draw_arrival_times", draw_shaped_arrival_times)
+    await send_slow_frame(group, 5)
+    assert [node.term for node in group.nodes[1:]] == [1, 1]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-slow_transfer_deposes_leader.md")
 async def test_leader_stays_if_equally_congested_links_delay_each_tls_record() -> None:
     group, record_size_bytes, record_seconds = RaftGroup(), 16 << 10, 1.5

@@ -1,16 +1,19 @@
 """A day's release describes its files as they are at the send time, and later changes are reported."""
 
 import asyncio
+import contextlib
 import datetime
 import os
 import shutil
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
+from egressgate.errors import UnavailableError
 from egressgate.gate.sequencer import Sequencer
 from egressgate.ledger.commands import Pause, Resume, Withdraw
 from egressgate.privacy.payload import decode_values
@@ -274,6 +277,30 @@ def test_pending_manual_release_is_recorded_only_if_its_totals_are_committed(
         assert {release.status for release in report.releases} == {"pending"}
         records = SentDays(get_manual_days_file(client.config)).get_file_versions()
         assert (START_DATE in records) == (committer == "this_run")
+
+    monkeypatch.chdir(tmp_path)
+    day_directory = publish_day(tmp_path, 0).directory
+    run_scenario(scenario)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bug-pending_manual_release_is_not_recorded.md"
+)
+def test_manual_release_whose_replies_are_lost_is_recorded(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def scenario(site: ClientSite) -> None:
+        client = site.create_client()
+        client.config = replace(client.config, schedule=ScheduleConfig(directory=tmp_path))
+        with (
+            mock.patch.object(site, "alter_reply", side_effect=UnavailableError("the reply is lost")),
+            contextlib.suppress(UnavailableError),
+        ):
+            await client.release(day_directory, START_DATE, timeout_seconds=3)
+        report = await client.release(day_directory, START_DATE)
+        assert all(release.duplicate for release in report.releases)
+        if START_DATE not in SentDays(get_manual_days_file(client.config)).get_file_versions():
+            pytest.fail(f"the manual release of {START_DATE} has no recorded file versions")
 
     monkeypatch.chdir(tmp_path)
     day_directory = publish_day(tmp_path, 0).directory

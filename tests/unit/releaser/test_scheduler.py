@@ -285,22 +285,41 @@ def test_log_holds_no_partition_value(tmp_path: Path, caplog: pytest.LogCaptureF
     )
 
 
+async def start_successor_after_restore(site: ClientSite, backups: list[Any]) -> None:
+    for host in site.shards:
+        host.kill_process()
+    await site.release_window(2)  # It is never delivered, so this day does wait.
+    await site.restore_gates(backups)
+    for host in site.shards:
+        host.start_process()
+    reply = await site.call_gate("owner", RECOVER, Empty())
+    await site.call_gate("owner", START_SUCCESSOR, sign_successor(site, reply.last_witnessed))
+
+
 def test_day_that_a_predecessor_log_delivered_does_not_wait(tmp_path: Path) -> None:
     async def scenario(site: ClientSite) -> None:
         backups = [host.drive.take_backup() for host in site.gates]
         await site.release_window(1)
-        for host in site.shards:
-            host.kill_process()
-        await site.release_window(2)  # It is never delivered, so this day does wait.
-        await site.restore_gates(backups)
-        for host in site.shards:
-            host.start_process()
-        reply = await site.call_gate("owner", RECOVER, Empty())
-        await site.call_gate("owner", START_SUCCESSOR, sign_successor(site, reply.last_witnessed))
+        await start_successor_after_restore(site, backups)
         async with run_scheduler(site, tmp_path) as scheduler:
             await asyncio.sleep(5 * INTERVAL_SECONDS)
         assert (scheduler.metrics.error_count, scheduler.metrics.day_counts) == (0, {"waiting": 1})
 
     publish_day(tmp_path, 1)
     publish_day(tmp_path, 2)
+    run_scenario(scenario)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-successor_hides_delivered_days.md")
+def test_day_that_a_predecessor_log_delivered_without_one_query_does_not_wait(tmp_path: Path) -> None:
+    async def scenario(site: ClientSite) -> None:
+        backups = [host.drive.take_backup() for host in site.gates]
+        window = START_DATE - datetime.timedelta(days=1)
+        await site.create_client().release(day_directory, window, query_names=["tasks"])
+        await start_successor_after_restore(site, backups)
+        async with run_scheduler(site, tmp_path) as scheduler:
+            await asyncio.sleep(5 * INTERVAL_SECONDS)
+        assert scheduler.metrics.day_counts == {}
+
+    day_directory = publish_day(tmp_path, 1).directory
     run_scenario(scenario)

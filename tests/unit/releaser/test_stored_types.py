@@ -137,6 +137,29 @@ def test_json_member_of_a_nested_unit_has_the_text_of_json_lines(
     assert (diagnostics.queries["q"].unit_count, diagnostics.causes) == (8, {"rounded_unit": 2})
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-json_typed_unit_splits_beside_csv.md"
+)
+def test_json_string_with_a_backslash_escape_equals_its_csv_export(tmp_path: Path) -> None:
+    cell = json.dumps("domain\\user")
+    write_table(tmp_path / "a.parquet", {"unit": pa.array([cell], pa.json_())})
+    write_table(tmp_path / "b.csv", {"unit": [cell]})
+    totals = compute_totals(COUNT_PLAN, tmp_path, unit_matching="normalized")
+    assert totals.diagnostics.queries["q"].unit_count == 1
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-oversized_nested_unit_depends_on_format.md"
+)
+def test_nested_unit_over_64_kib_has_the_same_count_in_parquet_and_json_lines(tmp_path: Path) -> None:
+    unit_counts = []
+    for name in ("a.parquet", "a.jsonl"):
+        path = write_table(tmp_path / name, {"unit": [{"id": "a"}, {"id": "b" * 2**16}]})
+        diagnostics = compute_totals(COUNT_PLAN, path, is_unattended=True).diagnostics
+        unit_counts.append(diagnostics.queries["q"].unit_count)
+    assert unit_counts[0] == unit_counts[1]
+
+
 def test_repeated_json_cell_is_formatted_once() -> None:
     format_value = mock.Mock(return_value=b"x")
     assert format_json_array(pa.array(["[1]", None, "[1]"], pa.json_()), format_value) == [b"x", None, b"x"]
