@@ -92,6 +92,8 @@ Each bug that was found in or after 0.3.0 has its own `bug-NAME.md`: how it show
 - [design-review](design-review.md): Design review
 - [upgrade-check](upgrade-check.md): Upgrades, checked with the released program
 - [overload-leads](overload-leads.md): Leads on overload and timing, tried on real processes
+- [recovery-leads](recovery-leads.md): Recoveries behind a lost roster
+- [load-check-0.4.0](load-check-0.4.0.md): The load check of 0.4.0
 - [open-leads](open-leads.md): Leads that nobody has reproduced
 
 ## Speed
