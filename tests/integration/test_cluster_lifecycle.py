@@ -9,9 +9,11 @@ import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
+from egressgate.cli.main import run_command
 from tests.support.cluster import RunningCluster, run_cli, wait_until
 
 GATE = "site-0000-gate"
@@ -205,3 +207,18 @@ def test_concurrent_starts_leave_every_node_running(directory):
     with ThreadPoolExecutor(2) as pool:
         list(pool.map(lambda _: run_cli("cluster", "up", "--dir", directory, "--sites", 1), range(2)))
     assert all(node["pid"] for node in read_status(RunningCluster(directory)).values())
+
+
+def test_interrupted_start_leaves_no_launcher_that_forks_later(directory, monkeypatch):
+    launchers = []
+
+    class InterruptedLauncher(subprocess.Popen):
+        def __init__(self, *arguments, **options):
+            super().__init__(*arguments, **options)
+            launchers.append(self)
+            self.stdout.read = Mock(side_effect=[KeyboardInterrupt, b""])
+
+    with monkeypatch.context() as patch:
+        patch.setattr(subprocess, "Popen", InterruptedLauncher)
+        assert run_command(["cluster", "up", "--dir", str(directory), "--sites", "1"]) == 130
+    assert [launcher.wait(20) for launcher in launchers] == [-signal.SIGKILL]

@@ -199,12 +199,18 @@ class Cluster:
         threading.Thread(target=launcher.wait, daemon=True).start()
         if launcher.stdin is None or launcher.stdout is None:
             raise RuntimeError("the launcher has no pipes")
-        with launcher.stdin:
-            launcher.stdin.write("\n".join(node.name for node in nodes).encode())
         with launcher.stdout:
-            if launcher.stdout.read() != LAUNCHED_MESSAGE:
-                self._processes.stop_processes([node.name for node in nodes], signal.SIGKILL)
-                raise InputError(f"the launcher failed: {self._read_log_tail('launcher')}")
+            try:
+                with launcher.stdin:
+                    launcher.stdin.write("\n".join(node.name for node in nodes).encode())
+                message = launcher.stdout.read()
+            except KeyboardInterrupt:  # The launcher would fork nodes after the caller releases its lock.
+                launcher.kill()
+                launcher.stdout.read()  # It ends once every forked node is recorded.
+                raise
+        if message != LAUNCHED_MESSAGE:
+            self._processes.stop_processes([node.name for node in nodes], signal.SIGKILL)
+            raise InputError(f"the launcher failed: {self._read_log_tail('launcher')}")
 
     def _stop_processes(self) -> None:
         """Stop the nodes, then the launchers that are left without one."""
