@@ -560,6 +560,12 @@ def test_random_bytes_and_numbers_agree_with_the_model() -> None:
     check_keys([b'"%s"' % label for label in (*labels[:2000], *numbers[:2000])])
 
 
+def test_unicode_padding_inside_quotes_is_not_part_of_the_key() -> None:
+    labels = [f'"{text}"'.encode() for text in ("C1\u00a0", "\u3000 c1", "\ufeffc1", "\u00a0", "\ufeff")]
+    assert read_keys([*labels], "normalized") == [b"c1", b"c1", b"c1", b"", b""]
+    check_keys([*labels])
+
+
 @settings(derandomize=True, deadline=None, max_examples=1000)
 @given(st.lists(st.none() | TEXTS.map(str.encode) | st.binary(max_size=5), max_size=4))
 def test_native_folding_agrees_with_the_model(labels: list[bytes | None]) -> None:

@@ -32,7 +32,8 @@ def _read_text(label: bytes) -> tuple[bytes, bytes] | None:
     normalized = normalize_label(text)
     key = _canonicalize_text(normalized, is_normalized=True)
     if match := re.fullmatch(r'"[\s\x1c-\x1f]*(.*?)[\s\x1c-\x1f]*"', normalized, re.DOTALL | re.ASCII):
-        key = _canonicalize_text(match[1], is_normalized=True) or match[1].encode()
+        unquoted = normalize_label(match[1].lstrip("\ufeff"))
+        key = _canonicalize_text(unquoted, is_normalized=True) or unquoted.encode()
     if key is None or text.strip() in NULL_MARKERS or normalized in SUMMARY_LABELS or "\ufffd" in text:
         return None
     return _canonicalize_text(text, is_normalized=False) or text.encode(), key

@@ -123,6 +123,9 @@ static UnitFault read_text(UnitReader *reader, Span label, Span *spelling, Span 
     /* DuckDB's CSV keeps the quotes of a JSON string. They may also be part of a text, so only the key loses them. */
     if (normalized.size_bytes >= 2 && *normalized.start == '"' && normalized.start[normalized.size_bytes - 1] == '"') {
         *key = trim_padding((Span){normalized.start + 1, normalized.size_bytes - 2});
+        end = key->start + key->size_bytes;
+        if (key->size_bytes > 0 && (*key->start | end[-1]) & 0x80) /* Padding may be outside ASCII. */
+            *key = call_normalize_text(reader, make_span(skip_byte_order_marks(key->start, end), end));
         char *output = reserve_output(reader, &reader->key, *key);
         if (output != NULL) canonicalize_text(key, true, output);
         return find_marker(label, normalized);
