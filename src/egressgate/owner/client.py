@@ -28,6 +28,7 @@ from egressgate.owner.policy import Policy, summarize_policy
 from egressgate.owner.recovery import Recovery, recover_log
 from egressgate.owner.session import (
     LogSession,
+    check_recovered_commands,
     fetch_policy,
     fetch_proposal,
     submit_action,
@@ -206,6 +207,8 @@ class Owner(LogClient):
                 skips_former_shard=skips_former_shard,
                 skips_lost_witnesses=skips_lost_witnesses,
             )
+            if recovery.successor is None:
+                await check_recovered_commands(session)
             return msgspec.structs.replace(recovery, is_stopped=is_stopped)
 
         return self.run_operation(recover_stop_and_log)

@@ -83,9 +83,21 @@ async def fetch_current_ledger(session: LogSession) -> SiteLedger:
         raise UnavailableError("the gate has not yet logged the budget that the owner signed when it joined")
     if session.archive.list_lost_command_files(ledger):
         raise VerificationError(
-            "rollback", f"the gate lacks command {ledger.next_sequence}, which it acknowledged earlier"
+            "rollback",
+            f"the gate lacks command {ledger.next_sequence}, which it acknowledged earlier; "
+            "run `egressgate gate recover`",
         )
     return ledger
+
+
+async def check_recovered_commands(session: LogSession) -> None:
+    """A gate that was restored with its witnesses and its mirror does not halt for its lost commands."""
+    if files := session.archive.list_lost_command_files((await fetch_policy(session)).ledger):
+        raise VerificationError(
+            "rollback",
+            "the gate and the mirror have lost acknowledged commands, which are no longer in force. Stop "
+            f"the releaser, move away {', '.join(map(str, files))}, and issue those commands again",
+        )
 
 
 async def submit_action(
