@@ -16,3 +16,5 @@ That script fails after 407 s without the fix, and passes after 480 s with it. A
 **Test.** `test_upload_timeout_allows_three_copies_at_the_documented_rate`. It covers only the timeout.
 
 **Cost.** If a store accepts all three copies of 2 MiB and never answers, the error comes after 918 s instead of 406 s.
+
+An independent tester (a model) agreed that the replacement script is as strict: version 0.3.0 fails it and passes its control, and the fix passes after 475 s.

@@ -81,6 +81,25 @@ async def test_stop_of_a_restored_gate_does_not_refuse_a_delivered_release(site:
     assert list_statuses(await site.release_window(2)) == REFUSED
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-old_release_waits_through_stop.md")
+@simulate_site()
+async def test_totals_without_a_policy_version_do_not_outlast_a_pause(site: SimulatedSite) -> None:
+    await site.submit_action(Pause())
+    for host in site.shards + site.gates:
+        host.cut_power()
+    for host in site.gates:
+        host.start_process()
+    await wait_until(site.find_leader)
+    statuses = list_statuses(await site.release_window())
+    await site.submit_action(Resume())
+    for host in site.shards:
+        host.start_process()
+    await wait_until(lambda: site.find_leader().program.log.get_mirror().is_checked)
+    if "pending" in statuses:  # A releaser of 0.3.0 repeats the same totals.
+        statuses = list_statuses(await site.release_window())
+    assert statuses == REFUSED
+
+
 @simulate_site()
 async def test_stop_lists_exactly_the_releases_that_still_leave(site: SimulatedSite) -> None:
     await site.release_window(2)
