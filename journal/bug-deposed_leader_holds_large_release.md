@@ -14,6 +14,4 @@ because the client can poll again just after the election.
 
 **Cost.** One more upload of a large request after a change of the leader.
 
-**What remains.** The same heartbeats keep a client at a leader that is short of CPU time. With 12 busy processes on the leader's one core, a release of 8 MiB took 51 s in one run and timed out
-after 60 s in another. Version 0.3.0 replaced that leader, and took 13 s. No fix was tried.
-The large request's case of `test_release_is_delivered_although_the_leader_lacks_cpu_time` is expected to fail. It models the shortage with pauses and a delay.
+**Follow-up.** The same heartbeats kept a client at [a leader that was short of CPU time](bug-starved_leader_holds_large_release.md).

@@ -56,6 +56,7 @@ class Sequencer:
         self._noise_supply = noise_supply
         self._withdrawals = WithdrawalIndex(log)
         self._queue: collections.deque[_Submission] = collections.deque()
+        self.is_waiting_for_noise = False
 
     @property
     def delay_reason(self) -> str | None:
@@ -146,7 +147,11 @@ class Sequencer:
         if submission.requires_new_window and request.window.toordinal() in draft.state.released_queries:
             charges, refusals = {}, refusals | dict.fromkeys(charges, _PARTIAL_WINDOW_REFUSAL)
         submission.refusals = withdrawn | refusals
-        draws = await self._noise_supply.take_noise(draft.state, charges)
+        self.is_waiting_for_noise = True
+        try:
+            draws = await self._noise_supply.take_noise(draft.state, charges)
+        finally:
+            self.is_waiting_for_noise = False
         leaves = [
             _build_entry(request, query, charge, time_seconds).build_leaf(
                 add_noise(request.totals[query], draws[query])

@@ -82,7 +82,9 @@ class GateService:
         self._deliverer = Deliverer(log)
         self._missed_rosters = MissedRosters(log)
         self._path_checker = PathChecker(log)
-        self._forwarder = log.create_forwarder(self._handle_locally, _WRITE_ENDPOINTS, gate.RELEASE)
+        self._forwarder = log.create_forwarder(
+            self._handle_locally, _WRITE_ENDPOINTS, gate.RELEASE, lambda: self._sequencer.is_waiting_for_noise
+        )
         self._router = router = Router()
 
         site_roles, owner = ("releaser", "auditor", "owner"), ("owner",)

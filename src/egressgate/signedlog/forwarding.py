@@ -6,6 +6,7 @@ send journal always come from that replica. journal/routing.md has the alternati
 
 import asyncio
 import contextlib
+import itertools
 from collections.abc import Awaitable, Callable, Collection, Iterator
 from http import HTTPStatus
 from typing import Any
@@ -52,15 +53,18 @@ class Forwarder:
         handle_request: Callable[[Request], Awaitable[Response]],
         write_endpoints: Collection[Endpoint[Any, Any]],
         secret_endpoint: Endpoint[Any, Any],
+        is_computing: Callable[[], bool] = lambda: False,
     ) -> None:
         """`handle_request` authorises and serves a request on this replica, whichever replica received it.
 
         A request for `secret_endpoint` is forwarded only if it states the replicas' minimum serials.
+        `is_computing` returns whether requests wait for this replica's CPU, and not for a link.
         """
         self._replica = replica
         self._handle_request = handle_request
         self._write_paths = frozenset(endpoint.path for endpoint in write_endpoints)
         self._secret_path = secret_endpoint.path
+        self._is_computing = is_computing
         self._running_writes: dict[tuple[object, ...], asyncio.Task[Response]] = {}
         self._client_paths = ClientPathMonitor(replica, is_halted)
         self._forwarded_large_bodies: set[bytes] = set()
@@ -73,7 +77,7 @@ class Forwarder:
         """Serve a client. The reply is 421 only if no leader has served the request."""
         with open_task_scope() as spawn:
             if request.send_heartbeat is not None and len(request.body) > MAX_HEDGED_BYTES:
-                spawn(_send_heartbeats_forever(request.send_heartbeat))
+                spawn(_send_heartbeats_forever(request.send_heartbeat, self._is_computing))
             return await self._serve_or_forward(request)
 
     async def _serve_or_forward(self, request: Request) -> Response:
@@ -184,11 +188,14 @@ class Forwarder:
             return encode_error(error)
 
 
-async def _send_heartbeats_forever(send_heartbeat: Callable[[float], None]) -> None:
-    """Keep the client from sending copies. It still leaves a replica that hangs or loses its leader."""
-    while True:
+async def _send_heartbeats_forever(
+    send_heartbeat: Callable[[float], None], is_computing: Callable[[], bool]
+) -> None:
+    """Keep the client from sending copies, unless this replica hangs, loses its leader or computes slowly."""
+    for index in itertools.count():
         await asyncio.sleep(MIN_OVERDUE_SECONDS / 2)
-        send_heartbeat(LIVE_SERVER_OVERDUE_SECONDS)
+        if index == 0 or not is_computing():
+            send_heartbeat(LIVE_SERVER_OVERDUE_SECONDS)
 
 
 def _get_role(request: Request) -> str:

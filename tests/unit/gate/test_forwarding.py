@@ -13,6 +13,7 @@ from egressgate.api.log import CHANGE_ROSTER, Empty, RosterChange
 from egressgate.api.replica_serials import MINIMUM_SERIALS_HEADER
 from egressgate.api.stop import STOP
 from egressgate.errors import AuthorizationError, NotLeaderError, UnavailableError, UpgradeNeededError
+from egressgate.gate.noise_supply import NoiseSupply
 from egressgate.gate.sequencer import Sequencer
 from egressgate.ledger.revocation import encode_revocation
 from egressgate.signedlog import forwarding
@@ -251,12 +252,19 @@ class HeartbeatClient:
 
 
 STARVED_LEADER_BUG = pytest.mark.xfail(
-    strict=True, raises=TimeoutError, reason="journal/bug-deposed_leader_holds_large_release.md"
+    strict=True, raises=TimeoutError, reason="journal/bug-starved_leader_holds_large_release.md"
 )
 
 
-@pytest.mark.parametrize("max_hedged_bytes", [2**21, pytest.param(0, marks=STARVED_LEADER_BUG)])
-def test_release_is_delivered_although_the_leader_lacks_cpu_time(max_hedged_bytes, monkeypatch):
+@pytest.mark.parametrize(
+    ("max_hedged_bytes", "slow_method"),
+    [
+        (2**21, (Sequencer, "submit_request")),
+        (0, (NoiseSupply, "take_noise")),
+        pytest.param(0, (Sequencer, "submit_request"), marks=STARVED_LEADER_BUG),
+    ],
+)
+def test_release_is_delivered_although_the_leader_lacks_cpu_time(max_hedged_bytes, slow_method, monkeypatch):
     async def throttle_process(process):
         while True:
             process.pause()
@@ -265,16 +273,16 @@ def test_release_is_delivered_although_the_leader_lacks_cpu_time(max_hedged_byte
             await asyncio.sleep(0.01)
 
     async def run_scenario(site):
-        async def submit_slowly(sequencer, *arguments):
-            if sequencer._log is site.gates[0].program.log:
+        async def call_slowly(instance, *arguments):
+            if instance._log is site.gates[0].program.log:
                 await asyncio.sleep(0.15)  # The first heartbeat precedes the throttling.
                 create_task(throttle_process(site.gates[0].process))
                 await asyncio.sleep(100)
-            return await submit_request(sequencer, *arguments)
+            return await original_method(instance, *arguments)
 
-        submit_request = Sequencer.submit_request
+        original_method = getattr(*slow_method)
         create_task = functools.partial(asyncio.create_task, context=site.world.network.context)
-        monkeypatch.setattr(Sequencer, "submit_request", submit_slowly)
+        monkeypatch.setattr(*slow_method, call_slowly)
         client = GroupClient(HeartbeatClient(site), [host.url for host in site.gates])
         async with asyncio.timeout(15):
             reply = await client.call(gate.RELEASE, site.build_request(wait_seconds=10), 60)
