@@ -6,7 +6,7 @@
 
 **Cause.** The launcher has its own session, so it forked the nodes after the interrupted command had released its lock.
 
-**Fix.** An interrupted command kills its launcher, and waits until the forked nodes are recorded. SIGTERM or SIGKILL during that second still leaves the launcher running.
+**Fix.** An interrupted command kills its launcher, and waits until the forked nodes are recorded. For SIGTERM and SIGKILL, see `bug-killed_cluster_up_leaves_launcher.md`.
 
 **Test.** `test_interrupted_start_leaves_no_launcher_that_forks_later` in `tests/integration/test_cluster_lifecycle.py`.
 

@@ -33,7 +33,7 @@ class FaultyCluster(RunningCluster):
             get_fault_directory(directory, node.name).mkdir(parents=True)
             self.set_faults(node.name)
 
-    def _launch_nodes(self, nodes: Sequence[Node]) -> None:
+    def _launch_nodes(self, nodes: Sequence[Node], lock_descriptor: int) -> None:
         for node in nodes:
             claim_runtime_root(Path(node.runtime_directory).parent, self.directory)
             process = PROCESS_CONTEXT.Process(target=serve_node, args=(self.directory, node), daemon=True)

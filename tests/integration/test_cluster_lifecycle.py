@@ -14,6 +14,8 @@ from unittest.mock import Mock
 import pytest
 
 from egressgate.cli.main import run_command
+from egressgate.errors import UnavailableError
+from egressgate.owner.files import hold_lock
 from tests.support.cluster import RunningCluster, run_cli, wait_until
 
 GATE = "site-0000-gate"
@@ -222,3 +224,27 @@ def test_interrupted_start_leaves_no_launcher_that_forks_later(directory, monkey
         patch.setattr(subprocess, "Popen", InterruptedLauncher)
         assert run_command(["cluster", "up", "--dir", str(directory), "--sites", "1"]) == 130
     assert [launcher.wait(20) for launcher in launchers] == [-signal.SIGKILL]
+
+
+def test_launcher_of_a_killed_command_holds_the_lock_until_its_nodes_are_recorded(directory, monkeypatch):
+    launchers = []
+
+    class OrphanedLauncher(subprocess.Popen):
+        def __init__(self, *arguments, **options):
+            super().__init__(*arguments, **options)
+            launchers.append(self)
+            self.send_signal(signal.SIGSTOP)
+            self.stdout.read = Mock(side_effect=SystemExit(143))
+
+    with monkeypatch.context() as patch:
+        patch.setattr(subprocess, "Popen", OrphanedLauncher)
+        assert run_command(["cluster", "up", "--dir", str(directory), "--sites", "1"]) == 143
+    [launcher] = launchers
+    try:
+        with pytest.raises(UnavailableError), hold_lock(directory / "lock", timeout_seconds=0):
+            pass
+        launcher.send_signal(signal.SIGCONT)
+        run_cli("cluster", "down", "--dir", directory)
+        assert list_cluster_processes(directory) == []
+    finally:
+        launcher.kill()

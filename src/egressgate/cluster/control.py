@@ -78,9 +78,9 @@ class Cluster:
         """Stop what runs, start every node, and wait until all are ready and every group has a leader."""
         # The outer lock excludes only another restart, so nodes can still be stopped during the wait.
         with hold_lock(self._restart_lock_file, timeout_seconds):
-            with hold_lock(self.directory / "lock"):
+            with hold_lock(self.directory / "lock") as lock_descriptor:
                 self._stop_processes()
-                self._launch_nodes(self.nodes)
+                self._launch_nodes(self.nodes, lock_descriptor)
             try:
                 self.wait_until_ready(timeout_seconds)
             except InputError:
@@ -93,13 +93,13 @@ class Cluster:
         """Start those of `names` that are stopped, and wait until they listen. No quorum is needed."""
         nodes = self.topology.select_by_name(names)
         deadline = time.monotonic() + timeout_seconds
-        with hold_lock(self.directory / "lock"):
+        with hold_lock(self.directory / "lock") as lock_descriptor:
             # A node that was signalled a moment ago may still exist, but it no longer answers.
             self._wait_for_nodes(
                 nodes, self._find_settled_nodes, "listening or stopped", deadline, must_run=False
             )
             nodes = [node for node in nodes if self._processes.find_process(node.name) is None]
-            self._launch_nodes(nodes)
+            self._launch_nodes(nodes, lock_descriptor)
         self._wait_for_nodes(nodes, probe.find_listening_nodes, "listening", deadline)
 
     def stop_nodes(self) -> None:
@@ -178,16 +178,18 @@ class Cluster:
                 )
             time.sleep(POLL_INTERVAL_SECONDS if nodes else 0)
 
-    def _launch_nodes(self, nodes: Sequence[Node]) -> None:
+    def _launch_nodes(self, nodes: Sequence[Node], lock_descriptor: int) -> None:
         if not nodes:
             return
         for runtime_root in {Path(node.runtime_directory).parent for node in nodes}:
             claim_runtime_root(runtime_root, self.directory)
         log_path = get_log_file(self.directory, "launcher")
         log_path.parent.mkdir(exist_ok=True)
+        arguments = [str(self.directory), str(lock_descriptor)]
         with log_path.open("ab") as log_file:
             launcher = subprocess.Popen(
-                [sys.executable, "-P", "-m", "egressgate.cluster.launcher", str(self.directory)],
+                [sys.executable, "-P", "-m", "egressgate.cluster.launcher", *arguments],
+                pass_fds=[lock_descriptor],
                 stdin=subprocess.PIPE,
                 stdout=subprocess.PIPE,
                 stderr=log_file,
@@ -204,7 +206,7 @@ class Cluster:
                 with launcher.stdin:
                     launcher.stdin.write("\n".join(node.name for node in nodes).encode())
                 message = launcher.stdout.read()
-            except KeyboardInterrupt:  # The launcher would fork nodes after the caller releases its lock.
+            except KeyboardInterrupt:  # The launcher has its own session, so it gets no SIGINT.
                 launcher.kill()
                 launcher.stdout.read()  # It ends once every forked node is recorded.
                 raise

@@ -1,4 +1,7 @@
-"""The parent of a cluster's nodes. Its argument is the cluster directory, and stdin has the node names.
+"""The parent of a cluster's nodes. It reads the node names from stdin.
+
+Its arguments are the cluster directory and the inherited descriptor of that directory's lock. It holds the
+lock until every node is recorded, so a later command finds them all even if the starting command is killed.
 
 It imports the servers once and forks each node, so that the nodes share those pages. It closes stdout when
 all are recorded, reaps them without restarting any, and exits after the last one.
@@ -33,7 +36,7 @@ _SERVERS: dict[Role, str] = {
 }
 
 
-def launch_nodes(directory: Path, names: list[str]) -> None:
+def launch_nodes(directory: Path, lock_descriptor: int, names: list[str]) -> None:
     table = ProcessTable(directory)
     # The record outlives the launcher, so that `cluster down` waits until the process has exited.
     table.record_process(f"{LAUNCHER_PREFIX}{os.getpid()}", os.getpid())
@@ -43,7 +46,8 @@ def launch_nodes(directory: Path, names: list[str]) -> None:
     gc.freeze()  # A collection in a child would otherwise write to, and so copy, every inherited object.
     for node in nodes:
         if os.fork() == 0:
-            _run_child(directory, table, node, servers[node.role])
+            _run_child(directory, table, node, servers[node.role], lock_descriptor)
+    os.close(lock_descriptor)
     with contextlib.suppress(BrokenPipeError):
         os.write(sys.stdout.fileno(), LAUNCHED_MESSAGE)
     os.dup2(sys.stderr.fileno(), sys.stdout.fileno())
@@ -67,12 +71,15 @@ def _initialize_libraries() -> None:
     key.verifier.verify_message(b"", key.sign_message(b""))
 
 
-def _run_child(directory: Path, table: ProcessTable, node: Node, serve: Server) -> NoReturn:
+def _run_child(
+    directory: Path, table: ProcessTable, node: Node, serve: Server, lock_descriptor: int
+) -> NoReturn:
     exit_code = 1
     try:
         # The child records itself, so no node is unrecorded even if the launcher is killed after the fork.
         os.setsid()
         table.record_process(node.name, os.getpid())
+        os.close(lock_descriptor)
         with get_log_file(directory, node.name).open("ab") as log_file:
             os.dup2(log_file.fileno(), sys.stdout.fileno())
             os.dup2(log_file.fileno(), sys.stderr.fileno())
@@ -88,4 +95,4 @@ def _run_child(directory: Path, table: ProcessTable, node: Node, serve: Server) 
 
 
 if __name__ == "__main__":
-    launch_nodes(Path(sys.argv[1]), sys.stdin.read().split())
+    launch_nodes(Path(sys.argv[1]), int(sys.argv[2]), sys.stdin.read().split())

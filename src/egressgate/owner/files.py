@@ -55,8 +55,8 @@ def read_text_file(path: Path) -> str:
 
 
 @contextlib.contextmanager
-def hold_lock(path: Path, timeout_seconds: float = LOCK_TIMEOUT_SECONDS) -> Iterator[None]:
-    """Exclude other processes that lock `path`, which is created if it is absent."""
+def hold_lock(path: Path, timeout_seconds: float = LOCK_TIMEOUT_SECONDS) -> Iterator[int]:
+    """Exclude other processes that lock `path`, which is created if it is absent. Yield its descriptor."""
     deadline = time.monotonic() + timeout_seconds
     with path.open("a") as file:
         while True:
@@ -69,4 +69,4 @@ def hold_lock(path: Path, timeout_seconds: float = LOCK_TIMEOUT_SECONDS) -> Iter
                         f"another command held {path} for {timeout_seconds:.3g} s"
                     ) from None
                 time.sleep(POLL_INTERVAL_SECONDS)
-        yield
+        yield file.fileno()
