@@ -299,3 +299,15 @@ def test_proxy_tunnel_needs_credentials_and_verifies_the_server(organisation, sc
             assert (await send_outbound(url, ca_file=tls.ca_file, **direct)).status == 200
 
     uvloop.run(run())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-upgrade_header_rejects_post.md")
+def test_server_ignores_the_upgrade_header_of_a_post():
+    request = b"POST / HTTP/1.1\r\nConnection: upgrade, close\r\nUpgrade: h2c\r\nContent-Length: 3\r\n\r\nabc"
+
+    async def send_request():
+        async with start_echo_server() as server:
+            return await exchange_bytes(server.port, request)
+
+    statuses, received = uvloop.run(send_request())
+    assert (statuses, received[-3:]) == ([200], b"abc")
