@@ -6,8 +6,8 @@
 
 **Cause.** stdout and msgspec both encode strictly.
 
-**Fix.** stdout escapes a character outside its encoding, as stderr does. In a JSON result, an undecodable byte becomes `?`. Such a byte in `--period`, `--listen-host` or `--metrics-host`, or in `--query` with `--html`, still gives 70.
+**Fix.** stdout escapes a character outside its encoding, as stderr does. In a JSON result, an undecodable byte becomes `?`. For such a byte in an option, see `bug-undecodable_option_is_internal_error.md`.
 
-**Test.** `tests/unit/cli/test_main.py`. `test_undecodable_bind_host_is_bad_input` is expected to fail.
+**Test.** `tests/unit/cli/test_main.py`.
 
 **Cost.** None.

@@ -1,5 +1,6 @@
 """Offline verification of an evidence bundle or of fork evidence, with public keys only and no clock."""
 
+import codecs
 import datetime
 import hashlib
 import itertools
@@ -36,6 +37,7 @@ from egressgate.tlog.note import parse_note, verify_signatures
 
 BLOCK_SIZE_BYTES = 2**16
 _TRUNCATION_HINT = "; the file is probably truncated"
+_CONVERSION_HINT = "; verification needs the exported bytes, so copy the file without text conversion"
 
 PayloadHandler = Callable[[bytes], None]
 
@@ -64,6 +66,8 @@ def verify_file(path: Path, trust: Trust, handle_payload: PayloadHandler | None 
 
 def _verify_stream(file: BinaryIO, trust: Trust, handle_payload: PayloadHandler | None) -> AuditReport:
     first_line = file.readline(records.MAX_LINE_BYTES)
+    if first_line.startswith((codecs.BOM_UTF8, codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)):
+        raise FormatError(f"the file starts with a byte-order mark{_CONVERSION_HINT}")
     try:
         header = msgspec.json.decode(first_line, type=_FirstLine)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
@@ -73,6 +77,8 @@ def _verify_stream(file: BinaryIO, trust: Trust, handle_payload: PayloadHandler 
     if header.type == EVIDENCE_TYPE and not file.read(1):
         evidence = decode_canonical(first_line.rstrip(), ForkEvidence)
         return summarize_findings(Assessment(violations=[verify_evidence(evidence, trust)]))
+    if header.type == records.BUNDLE_TYPE and first_line.endswith(b"\r\n"):
+        raise FormatError(f"the bundle has CRLF line endings{_CONVERSION_HINT}")
     if header.format < 1 or first_line != records.encode_record(records.HeaderRecord(header.format)):
         raise FormatError("the first line is not the header of an evidence bundle")
     verifier = _BundleVerifier(file, first_line, trust, handle_payload)

@@ -12,7 +12,7 @@ from egressgate.audit.reports.csv_report import render_csv
 from egressgate.audit.reports.payloads import PayloadPrefixes
 from egressgate.audit.reports.report import AuditReport, ReleaseFilter
 from egressgate.cli.audit_text import format_report
-from egressgate.cli.common import print_json, print_text
+from egressgate.cli.common import check_utf8, print_json, print_text
 from egressgate.errors import InputError
 from egressgate.storage.files import open_output_file
 
@@ -33,7 +33,8 @@ class ReportOptions:
         datetime.date | None, _create_date_option("--until", "List windows up to this date.")
     ] = None
     queries: Annotated[
-        list[str] | None, typer.Option("--query", metavar="NAME", help="List this query; repeatable.")
+        list[str] | None,
+        typer.Option("--query", metavar="NAME", callback=check_utf8, help="List this query; repeatable."),
     ] = None
     model_version: Annotated[
         int | None, typer.Option("--model-version", metavar="N", min=1, help="List what this version merged.")

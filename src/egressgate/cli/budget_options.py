@@ -5,6 +5,7 @@ from typing import Annotated
 
 import typer
 
+from egressgate.cli.common import check_utf8
 from egressgate.ledger.commands import SetBudget
 from egressgate.owner.policy import DEFAULT_BUDGET, build_budget
 
@@ -21,7 +22,12 @@ class BudgetOptions:
     ] = None
     period_length: Annotated[
         str | None,
-        typer.Option("--period", metavar="week|month|quarter|year", help="A UTC period; at first a quarter."),
+        typer.Option(
+            "--period",
+            metavar="week|month|quarter|year",
+            callback=check_utf8,
+            help="A UTC period; at first a quarter.",
+        ),
     ] = None
     runs_per_period: Annotated[
         int | None, typer.Option(help="The runs that share a period's budget equally.")

@@ -28,6 +28,15 @@ def check_timeout(timeout_seconds: float) -> float:
     return timeout_seconds
 
 
+def check_utf8(value: str | list[str] | None) -> str | list[str] | None:
+    """Reject lone surrogates, which stand for undecodable bytes in an argument."""
+    try:
+        "".join(value or "").encode()
+    except UnicodeEncodeError:
+        raise typer.BadParameter("must be valid UTF-8") from None
+    return value
+
+
 ConfigOption = Annotated[
     Path, typer.Option("--config", envvar="EGRESSGATE_CONFIG", metavar="FILE", help="Configuration file.")
 ]

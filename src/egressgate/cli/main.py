@@ -80,6 +80,8 @@ def _run_and_report_errors(arguments: Sequence[str]) -> int:
     try:
         return _report_signal(arguments, _dispatch_command(arguments))
     except SystemExit as cause:
+        if isinstance(cause.__context__, BrokenPipeError):  # Typer exits with 1 if it cannot write the help.
+            return UnavailableError.exit_code
         return _report_signal(arguments, int(cause.code or 0))
     except KeyboardInterrupt:  # Typer handles it only after the command's module is imported.
         return _report_signal(arguments, SIGNAL_EXIT_CODE_BASE + signal.SIGINT)

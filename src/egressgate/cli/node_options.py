@@ -7,6 +7,7 @@ from typing import Annotated
 
 import typer
 
+from egressgate.cli.common import check_utf8
 from egressgate.owner.files import read_text_file
 from egressgate.owner.token_key import TOKEN_KEY_SUFFIX, TokenKey, load_token_key
 from egressgate.provision.layout import Address, NodeSettings
@@ -19,18 +20,19 @@ DirectoryOption = Annotated[Path, typer.Option("--dir", metavar="DIR", help="The
 
 @dataclass(frozen=True)
 class NodeOptions:
-    listen_host: Annotated[str | None, typer.Option(help="Bind to this host instead of each node's own.")] = (
-        None
-    )
+    listen_host: Annotated[
+        str | None, typer.Option(callback=check_utf8, help="Bind to this host instead of each node's own.")
+    ] = None
     metrics_host: Annotated[
-        str, typer.Option(help="Serve metrics, without authentication, on this host.")
+        str, typer.Option(callback=check_utf8, help="Serve metrics, without authentication, on this host.")
     ] = _DEFAULTS.metrics_host
     runtime_root: Annotated[
-        str, typer.Option(metavar="DIR", help="Must be on tmpfs on every node's machine.")
+        str,
+        typer.Option(metavar="DIR", callback=check_utf8, help="Must be on tmpfs on every node's machine."),
     ] = _DEFAULTS.runtime_root
-    proxy_url: Annotated[str | None, typer.Option("--proxy", metavar="URL", help="For outbound HTTPS.")] = (
-        None
-    )
+    proxy_url: Annotated[
+        str | None, typer.Option("--proxy", metavar="URL", callback=check_utf8, help="For outbound HTTPS.")
+    ] = None
     ca_file: Annotated[
         Path | None,
         typer.Option(

@@ -7,8 +7,9 @@ others, and refers to no file outside itself, so it is what gets copied to the n
 import functools
 import itertools
 import os
-from collections.abc import Sequence
-from contextlib import AbstractContextManager
+import shutil
+from collections.abc import Iterator, Sequence
+from contextlib import AbstractContextManager, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Literal
@@ -98,20 +99,35 @@ class Organisation:
     def authority(self) -> certificates.Authority:
         return certificates.load_authority(self.directory / "authority")
 
-    def hold_lock(self, timeout_seconds: float = LOCK_TIMEOUT_SECONDS) -> AbstractContextManager[None]:
+    def hold_lock(self, timeout_seconds: float = LOCK_TIMEOUT_SECONDS) -> AbstractContextManager[int]:
         """Exclude every other command that changes the directory's keys, certificates or layout."""
         return hold_lock(self.directory / "lock", timeout_seconds)
 
-    def create_directory(self) -> None:
-        """Create the directory, the organisation's certificate authority and its clients' certificates."""
+    @contextmanager
+    def create_directory(self) -> Iterator[None]:
+        """Create the directory, the organisation's certificate authority and its clients' certificates.
+
+        If that or the block fails, the directory is emptied again, so that the command can be repeated.
+        """
         if self.directory.exists() and any(self.directory.iterdir()):
             raise InputError(f"{self.directory} is not empty")
         create_directory(self.directory.parent)
         create_directory(self.directory, 0o700)
-        authority = certificates.create_authority(self.layout.name)
-        certificates.write_authority(authority, self.directory / "authority")
-        for role in self.client_roles:
-            certificates.issue_tls_files(authority, self.directory / role / "tls", PeerIdentity(role, role))
+        try:
+            authority = certificates.create_authority(self.layout.name)
+            certificates.write_authority(authority, self.directory / "authority")
+            for role in self.client_roles:
+                certificates.issue_tls_files(
+                    authority, self.directory / role / "tls", PeerIdentity(role, role)
+                )
+            yield
+        except BaseException:
+            for path in list(self.directory.iterdir()):
+                if path.is_dir():
+                    shutil.rmtree(path)
+                else:
+                    path.unlink()
+            raise
 
     def get_key_directory(self, node: NodeLayout) -> Path:
         return self.directory / node.directory_name / "keys"

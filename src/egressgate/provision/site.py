@@ -68,18 +68,18 @@ def initialize_site(
     if owner_key is not None:
         check_owner_key("owner_key", owner_key)
     site = Organisation(directory, layout)
-    site.create_directory()
-    witness_node = layout.get_witness()
-    record = SiteRecord(
-        layout=layout,
-        owner_key=site.signer.register_key(owner_key) if owner_key else site.ensure_owner_key(epoch=0),
-        auditor_key=create_key_file(directory / AUDITOR_KEY_PATH, f"{layout.name}/auditor"),
-        replicas=tuple(site.create_replica(node, epoch=0, serial=0) for node in layout.list_replicas()),
-        witness=site.create_witness(witness_node, is_mandatory=True) if witness_node else None,
-    )
-    request = EnrolmentRequest(site=layout.name, owner_key=record.owner_key)
-    write_json_file(directory / REQUEST_FILE_NAME, request)
-    write_json_file(directory / SITE_FILE_NAME, record)
+    with site.create_directory():
+        witness_node = layout.get_witness()
+        record = SiteRecord(
+            layout=layout,
+            owner_key=site.signer.register_key(owner_key) if owner_key else site.ensure_owner_key(epoch=0),
+            auditor_key=create_key_file(directory / AUDITOR_KEY_PATH, f"{layout.name}/auditor"),
+            replicas=tuple(site.create_replica(node, epoch=0, serial=0) for node in layout.list_replicas()),
+            witness=site.create_witness(witness_node, is_mandatory=True) if witness_node else None,
+        )
+        request = EnrolmentRequest(site=layout.name, owner_key=record.owner_key)
+        write_json_file(directory / REQUEST_FILE_NAME, request)
+        write_json_file(directory / SITE_FILE_NAME, record)
     return request
 
 

@@ -106,41 +106,47 @@ def initialize_vendor(
     for token_key in filter(None, (enrolment_token_key, owner_token_key)):
         token_key.check_signing()
     vendor = Organisation(directory, layout)
-    vendor.create_directory()
-    vendor.store_outbound_authorities()
-    vendor_key_file = directory / "enrolment" / "vendor.key"
-    if enrolment_token_key is None:
-        vendor_key = create_key_file(vendor_key_file, layout.name)
-    else:
-        vendor_key_file = vendor_key_file.with_suffix(TOKEN_KEY_SUFFIX)
-        enrolment_token_key.write_reference(vendor_key_file)
-        vendor_key = enrolment_token_key.verifier.encode()
-    owner_key = (
-        vendor.signer.register_key(owner_token_key) if owner_token_key else vendor.ensure_owner_key(epoch=0)
-    )
-    witness_groups = tuple(
-        create_witness_group(vendor, layout, index, vendor_key) for index in range(len(layout.witness_groups))
-    )
-    shards = tuple(_create_shard(vendor, layout, index, vendor_key) for index in range(len(layout.shards)))
-    mirror = list_enrolled_mirrors(layout, shards)[0]
-    config = OperatorConfig(
-        tls=vendor.get_tls_config("operator"),
-        outbound=vendor.create_outbound_config("operator"),
-        model_log=_create_model_log(vendor, witness_groups[0], mirror, vendor_key_file, owner_key),
-        model_log_urls=tuple(address.url for address in layout.model_log),
-        shards=shards,
-        other_witness_urls=tuple(witness.url for group in witness_groups[1:] for witness in group) or None,
-        registry_directory=directory / "registry",
-        vendor_key=vendor_key,
-        vendor_key_file=vendor_key_file,
-        clock_file=clock_file,
-    )
-    config.registry_directory.mkdir()
-    write_config(directory / OPERATOR_CONFIG_FILE_NAME, config)
-    urls = list_model_log_urls(layout, config)
-    write_vendor_record(
-        directory, VendorRecord(layout=layout, witness_groups=witness_groups, first_model_log_urls=urls)
-    )
+    with vendor.create_directory():
+        vendor.store_outbound_authorities()
+        vendor_key_file = directory / "enrolment" / "vendor.key"
+        if enrolment_token_key is None:
+            vendor_key = create_key_file(vendor_key_file, layout.name)
+        else:
+            vendor_key_file = vendor_key_file.with_suffix(TOKEN_KEY_SUFFIX)
+            enrolment_token_key.write_reference(vendor_key_file)
+            vendor_key = enrolment_token_key.verifier.encode()
+        owner_key = (
+            vendor.signer.register_key(owner_token_key)
+            if owner_token_key
+            else vendor.ensure_owner_key(epoch=0)
+        )
+        witness_groups = tuple(
+            create_witness_group(vendor, layout, index, vendor_key)
+            for index in range(len(layout.witness_groups))
+        )
+        shards = tuple(
+            _create_shard(vendor, layout, index, vendor_key) for index in range(len(layout.shards))
+        )
+        mirror = list_enrolled_mirrors(layout, shards)[0]
+        config = OperatorConfig(
+            tls=vendor.get_tls_config("operator"),
+            outbound=vendor.create_outbound_config("operator"),
+            model_log=_create_model_log(vendor, witness_groups[0], mirror, vendor_key_file, owner_key),
+            model_log_urls=tuple(address.url for address in layout.model_log),
+            shards=shards,
+            other_witness_urls=tuple(witness.url for group in witness_groups[1:] for witness in group)
+            or None,
+            registry_directory=directory / "registry",
+            vendor_key=vendor_key,
+            vendor_key_file=vendor_key_file,
+            clock_file=clock_file,
+        )
+        config.registry_directory.mkdir()
+        write_config(directory / OPERATOR_CONFIG_FILE_NAME, config)
+        urls = list_model_log_urls(layout, config)
+        write_vendor_record(
+            directory, VendorRecord(layout=layout, witness_groups=witness_groups, first_model_log_urls=urls)
+        )
     return config
 
 

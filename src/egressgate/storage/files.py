@@ -93,17 +93,31 @@ def open_output_file(path: Path, *, is_secret: bool = False) -> Iterator[BinaryI
     """Yield a file that replaces `path` if the block completes. Otherwise `path` is left unchanged."""
     target = resolve_output_path(path)
     temporary_path = target.with_name(f".egressgate-{secrets.token_hex(8)}.tmp")
-    descriptor = os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600 if is_secret else 0o644)
+    with _set_error_filename(path, temporary_path):
+        descriptor = os.open(
+            temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600 if is_secret else 0o644
+        )
+        try:
+            with os.fdopen(descriptor, "wb") as file:
+                yield file
+                file.flush()
+                os.fsync(descriptor)
+            temporary_path.replace(target)
+        except BaseException:
+            temporary_path.unlink(missing_ok=True)
+            raise
+        sync_directory(target.parent)
+
+
+@contextmanager
+def _set_error_filename(path: Path, temporary_path: Path) -> Iterator[None]:
+    """Make a system call's error name `path`, if it names `temporary_path` or no file."""
     try:
-        with os.fdopen(descriptor, "wb") as file:
-            yield file
-            file.flush()
-            os.fsync(descriptor)
-        temporary_path.replace(target)
-    except BaseException:
-        temporary_path.unlink(missing_ok=True)
+        yield
+    except OSError as error:
+        if error.errno is not None and error.filename in (None, str(temporary_path)):
+            error.filename = str(path)
         raise
-    sync_directory(target.parent)
 
 
 def write_file(path: Path, data: bytes, *, is_secret: bool = False) -> None:

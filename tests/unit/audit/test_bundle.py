@@ -333,3 +333,17 @@ def test_renewed_cosignatures_of_the_model_log_prove_no_later_time(site, lines):
     report = verify_lines(site, seal_again(lines, site.log.auditor_key))
     assert report.ok and report.model_witnessed_at.timestamp() == signer.time_seconds
     assert report.model_cosigned_at.timestamp() == signer.time_seconds + 86_400
+
+
+@pytest.mark.parametrize(
+    ("encoding", "line_ending", "expected_cause"),
+    [
+        ("utf-8-sig", "\n", "byte-order mark"),
+        ("utf-16", "\r\n", "byte-order mark"),
+        ("utf-8", "\r\n", "CRLF"),
+    ],
+)
+def test_rejection_of_a_reencoded_bundle_names_the_cause(site, lines, encoding, line_ending, expected_cause):
+    data = b"".join(lines).decode().replace("\n", line_ending).encode(encoding)
+    [violation] = verify_lines(site, [data]).violations
+    assert expected_cause in violation.detail

@@ -4,9 +4,11 @@ import contextlib
 import importlib
 import importlib.metadata
 import json
+import os
 import subprocess
 import sys
 from pathlib import Path
+from unittest import mock
 
 import pytest
 import typer
@@ -16,6 +18,10 @@ from egressgate.cli.common import escape_text, format_table, print_json, print_t
 from egressgate.errors import RefusedError, UnavailableError, VerificationError
 
 SITE_INIT_ARGUMENTS = ("site", "init", "--name", "acme", "--replicas", "g0:7400,g1:7400,g2:7400")
+VENDOR_INIT_ARGUMENTS = (
+    *("vendor", "init", "--name", "vendor.example", "--witnesses", "w0:7400,w1:7400,w2:7400,w3:7400"),
+    *("--shard", "s0:7400,s1:7400,s2:7400", "--model-log", "m0:7400,m1:7400,m2:7400"),
+)
 
 
 def list_command_paths():
@@ -178,12 +184,44 @@ def test_bind_host_is_checked_before_any_key_is_created(tmp_path, option, host, 
     assert directory.exists() == (exit_code == 0)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-unencodable_result_is_internal_error.md"
+@pytest.mark.parametrize(
+    "arguments",
+    [
+        (*SITE_INIT_ARGUMENTS, "--dir", "acme", "--listen-host"),
+        (*SITE_INIT_ARGUMENTS, "--dir", "acme", "--metrics-host"),
+        (*SITE_INIT_ARGUMENTS, "--dir", "acme", "--runtime-root"),
+        (*SITE_INIT_ARGUMENTS, "--dir", "acme", "--proxy"),
+        ("site", "join", "response.txt", "--dir", "acme", "--vendor-key", "key", "--period"),
+        ("verify", "bundle.jsonl", "--trust", "trust.toml", "--html", "report.html", "--query"),
+    ],
 )
-def test_undecodable_bind_host_is_bad_input(tmp_path):
-    arguments = [*SITE_INIT_ARGUMENTS, "--dir", tmp_path / "acme", "--listen-host", b"\xff"]
-    assert subprocess.run([sys.executable, "-X", "utf8", "-m", "egressgate", *arguments]).returncode == 2
+def test_undecodable_option_is_bad_input(tmp_path, monkeypatch, capsys, arguments):
+    monkeypatch.chdir(tmp_path)
+    assert main.run_command([*arguments, "\udcff"]) == 2
+    assert f"'{arguments[-1]}': must be valid UTF-8" in capsys.readouterr().err
+    assert not any(tmp_path.iterdir())
+
+
+@pytest.mark.parametrize("arguments", [["--help"], ["cluster", "up", "--help"]])
+def test_help_into_a_closed_pipe_is_not_a_failed_verification(arguments):
+    read_descriptor, write_descriptor = os.pipe()
+    os.close(read_descriptor)
+    with os.fdopen(write_descriptor, "wb") as pipe:
+        assert subprocess.run([sys.executable, "-m", "egressgate", *arguments], stdout=pipe).returncode == 75
+
+
+@pytest.mark.parametrize(
+    ("arguments", "function_name"),
+    [(SITE_INIT_ARGUMENTS, "site.write_json_file"), (VENDOR_INIT_ARGUMENTS, "vendor.write_vendor_record")],
+)
+def test_init_can_be_repeated_after_a_write_error(tmp_path, arguments, function_name):
+    arguments = [*arguments, "--dir", str(tmp_path)]
+    with mock.patch(f"egressgate.provision.{function_name}", side_effect=OSError("the disk is full")):
+        assert main.run_command(arguments) == 2
+    assert main.run_command(arguments) == 0
+    expected_paths = set(tmp_path.rglob("*"))
+    assert main.run_command(arguments) == 2
+    assert set(tmp_path.rglob("*")) == expected_paths
 
 
 def test_symbolic_link_loop_is_bad_input(tmp_path):

@@ -1,7 +1,9 @@
 """Atomic, durable file writes."""
 
+import errno
 import os
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
@@ -28,3 +30,14 @@ def test_failed_write_leaves_the_old_contents_and_no_temporary_file(tmp_path):
         file.write(b"new")
         raise OSError("full")
     assert {each: each.read_bytes() for each in tmp_path.iterdir()} == {path: b"old"}
+
+
+@pytest.mark.parametrize("function_name", ["open", "fsync"])
+def test_write_error_names_the_output_path(tmp_path, function_name):
+    def raise_disk_full(file, *_):
+        raise OSError(errno.ENOSPC, "disk full", None if isinstance(file, int) else str(file))
+
+    path = tmp_path / "report"
+    with mock.patch.object(os, function_name, raise_disk_full), pytest.raises(OSError) as raised:
+        write_file(path, b"new")
+    assert str(raised.value) == f"[Errno {errno.ENOSPC}] disk full: '{path}'"
