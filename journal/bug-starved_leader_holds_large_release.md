@@ -15,3 +15,4 @@ Ending the heartbeats once their timers had been late by 3 s in total was tried 
 against 21.6, 19.7 and 19.4 s. At 10 Mbit/s, one timed out after 64 s and one took 45 s, against 62 and 56 s.
 
 **What remains.** A shortage during any other step still holds the client. The test's last case models that, and is expected to fail.
+No real run has shown it: a model of 30 MiB took 9 s at such a leader, against 7 s on 0.3.0.

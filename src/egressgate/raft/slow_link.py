@@ -59,6 +59,12 @@ class SlowLinkDetector:
         """Wait until a frame has blocked heartbeats for an election timeout. Return that interval's bytes."""
         while True:
             await self._changes.wait_until(lambda: self._get_partial_size_bytes() > 0)
+            # The interval ends no sooner than the transfer time that a `LargeEntryNotice` has announced.
+            role = self._core.role
+            end_time = asyncio.get_running_loop().time() + self._timing.election_timeout_seconds
+            delay_seconds = role.silence_start_seconds - end_time if isinstance(role, Followership) else 0
+            if await self._changes.wait_until(lambda: self._get_partial_size_bytes() == 0, delay_seconds):
+                continue
             start_size_bytes = self._get_partial_size_bytes()
             is_blocked = await self._changes.confirm_stall(
                 lambda: self._get_partial_size_bytes() == 0, self._timing.election_timeout_seconds

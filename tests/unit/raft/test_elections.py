@@ -9,7 +9,7 @@ import pytest
 from egressgate.errors import NotLeaderError
 from egressgate.raft import repair
 from egressgate.raft.core import RaftCore
-from egressgate.raft.messages import TransferRequest, VoteRequest
+from egressgate.raft.messages import LargeEntryNotice, TransferRequest, VoteRequest
 from tests.simulation.raft.core_simulator import CoreSimulator
 from tests.simulation.raft.group import RaftGroup
 from tests.simulation.raft.scripted_schedules import create_simulator
@@ -378,9 +378,7 @@ async def test_link_probe_allows_for_the_round_trip_time(bytes_per_second: float
     assert [node.term for node in group.nodes[1:]] == [expected_term] * 2
 
 
-async def test_slow_start_on_long_links_causes_no_election() -> None:
-    group, round_trip_seconds = RaftGroup(), 0.3
-    leader = await group.start_members()
+async def send_frame_in_slow_start(group: RaftGroup, round_trip_seconds: float) -> None:
     group.network.faults.base_latency_seconds = round_trip_seconds / 2
     group.network.block_links(group.names[:1], group.names[1:], one_way=True)
     for index in range(9):
@@ -388,9 +386,45 @@ async def test_slow_start_on_long_links_causes_no_election() -> None:
         for follower in group.nodes[1:]:
             follower._driver.handle_partial_frame(0, 14_000 << index)
     group.network.heal_links()
+
+
+async def test_slow_start_on_long_links_causes_no_election() -> None:
+    group = RaftGroup()
+    leader = await group.start_members()
+    await send_frame_in_slow_start(group, 0.3)
     await asyncio.sleep(5)
     assert leader.is_leader and leader.term == 1
     assert all(node._driver.core.slow_link_term is None for node in group.nodes)
+
+
+@pytest.mark.parametrize(("duration_seconds", "expected_term"), [(3, 1), (5, 2)])
+async def test_link_probe_waits_for_the_announced_transfer_time(
+    duration_seconds: int, expected_term: int
+) -> None:
+    group = RaftGroup()
+    leader = await group.start_members()
+    await asyncio.sleep(1)
+    notice = LargeEntryNotice(leader._driver.replica.incarnation, leader.term, 30 << 20)
+    for follower in group.nodes[1:]:
+        follower._driver.core.handle_message(0, notice, asyncio.get_running_loop().time())
+    await send_slow_frame(group, duration_seconds)
+    assert [node.term for node in group.nodes[1:]] == [expected_term] * 2
+
+
+HOLD_DOWN_BUG = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-long_round_trips_keep_slow_leader.md"
+)
+
+
+@pytest.mark.parametrize("idle_seconds", [65, pytest.param(5, marks=HOLD_DOWN_BUG)])
+async def test_slow_leader_is_replaced_after_an_earlier_slow_start(idle_seconds: int) -> None:
+    group = RaftGroup()
+    await group.start_members()
+    await send_frame_in_slow_start(group, 0.3)
+    await asyncio.sleep(idle_seconds)
+    assert group.find_leader().term == 1
+    await send_slow_frame(group, 5)
+    assert [node.term for node in group.nodes[1:]] == [2, 2]
 
 
 async def test_probe_that_overestimates_the_links_restarts_a_transfer_only_once() -> None:
