@@ -41,7 +41,13 @@ from egressgate.provision.layout import (
     VendorLayout,
 )
 from egressgate.signedlog.config import SignedLogConfig
-from egressgate.storage.files import create_directory, read_bounded_file, read_optional_file, write_file
+from egressgate.storage.files import (
+    create_directory,
+    read_bounded_file,
+    read_optional_file,
+    sync_directory,
+    write_file,
+)
 from egressgate.tlog.keys import KeyType
 from egressgate.transport import certificates
 from egressgate.transport.config import OutboundConfig, TlsConfig, load_signing_key, write_config
@@ -114,6 +120,12 @@ class Organisation:
         create_directory(self.directory.parent)
         create_directory(self.directory, 0o700)
         try:
+            # Concurrent commands can all pass the check above, but only one `mkdir` succeeds.
+            (self.directory / "authority").mkdir(0o700)
+        except FileExistsError:
+            raise InputError(f"{self.directory} is not empty") from None
+        try:
+            sync_directory(self.directory)
             authority = certificates.create_authority(self.layout.name)
             certificates.write_authority(authority, self.directory / "authority")
             for role in self.client_roles:
@@ -122,7 +134,8 @@ class Organisation:
                 )
             yield
         except BaseException:
-            for path in list(self.directory.iterdir()):
+            # `authority` is removed last, because it excludes concurrent commands.
+            for path in sorted(self.directory.iterdir(), key=lambda path: path.name == "authority"):
                 if path.is_dir():
                     shutil.rmtree(path)
                 else:

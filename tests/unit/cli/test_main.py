@@ -224,6 +224,17 @@ def test_init_can_be_repeated_after_a_write_error(tmp_path, arguments, function_
     assert set(tmp_path.rglob("*")) == expected_paths
 
 
+@pytest.mark.parametrize("arguments", [SITE_INIT_ARGUMENTS, VENDOR_INIT_ARGUMENTS])
+def test_init_keeps_the_files_of_a_concurrent_init(tmp_path, arguments):
+    arguments = [*arguments, "--dir", str(tmp_path)]
+    assert main.run_command(arguments) == 0
+    expected_files = {path: path.read_bytes() for path in tmp_path.rglob("*") if path.is_file()}
+    # The emptiness check precedes the other command's first write.
+    with mock.patch.object(Path, "iterdir", side_effect=[[], list(tmp_path.iterdir())]):
+        assert main.run_command(arguments) == 2
+    assert {path: path.read_bytes() for path in tmp_path.rglob("*") if path.is_file()} == expected_files
+
+
 def test_symbolic_link_loop_is_bad_input(tmp_path):
     (path := tmp_path / "loop").symlink_to(path)
     assert main.run_command(["cluster", "status", "--dir", str(path)]) == 2
