@@ -19,11 +19,12 @@ python -m benchmarks.fleet_night --nights 1 --forms api api api api serve --faul
 **Result.** The medians tie, although the worst night through the API was slower than any of 0.3.0. A whole run took 1.03 times the CPU time of 0.3.0, within that version's range.
 Everything was delivered, and the history checker passed. Elections were not examined.
 
-**Later fixes.** The same method gave 1.11 times the CPU time at `94c9a88`, and 1.09 at `9a44550`, whose latencies are in
-[the manual](../docs/performance.md#340-sites-on-one-machine). The host was busy during the first pair of each. In the two quiet pairs at `94c9a88`, the API's p99 was
+**Later fixes.** The same method gave 1.11 times the CPU time at `94c9a88`, and 1.09 at `9a44550`.
+The host was busy during the first pair of each. In the two quiet pairs at `94c9a88`, the API's p99 was
 1.06 to 1.20 s against 0.93 to 1.14 s. The cost was not traced to single fixes.
 
-**Fixes after those runs.** Their added work was not timed, except where a figure is given.
+**The last fixes.** At `1ad5482`, whose latencies are in [the manual](../docs/performance.md#340-sites-on-one-machine), a run took 1.09 times the CPU time of
+the one run of 0.3.0 that the host did not delay. These fixes were not timed by themselves, except where a figure is given:
 
 | Path | Added work or delay |
 | --- | --- |
@@ -31,6 +32,7 @@ Everything was delivered, and the history checker passed. Elections were not exa
 | Reading | A [byte comparison](bug-json_typed_unit_splits_beside_csv.md) for each row, and a regular expression match for each [unit of the JSON type](bug-json_typed_label_is_unlisted.md) |
 | An upload of 2 MiB that a store never answers | [The error](bug-slow_upload_fails_above_documented_rate.md) comes after 918 s instead of 406 s |
 | Raft | One more condition in each step, and [a probe](bug-slow_leader_uplink_stalls_group.md) that occupies slow links for about 1 s. On long links, a hung leader is [suspected later](bug-slow_transfer_deposes_leader.md) |
+| Large entries | If drawing noise takes over 3 s, the client [sends copies](bug-starved_leader_holds_large_release.md), as with 0.3.0. A leader with a slow link is [replaced 0.13 s later](bug-link_probe_ignores_announced_time.md) for each MiB above 8 MB |
 | A merge | [One request](bug-former_shard_hides_withdrawal.md) for each page of 32 slots with an unchecked site. Parsing 1,000 proposals took 0.05 s |
 | `fleet status` | [One request](bug-shard_emptied_during_fleet_status.md) for each batch with a site that has not delivered |
 | An audit | [One request](bug-not_sent_after_unstored_delivery.md) after a replica's restart. A watch makes [two synced writes](bug-watch_ignores_sigterm_on_full_pipe.md) for each change of verdict |

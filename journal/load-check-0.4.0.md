@@ -35,11 +35,11 @@ It detected all 15 deliberate alterations of the first record.
 | 2 | `stats export` of 0.3.0 exited with 2 on a new version | Documented in the changelog's upgrade steps |
 | 2 | `model merge --pin` of 0.3.0 exited with 2 on a new dry run | The same |
 | 3 | `rotate-key` exited with 2, because `replace-replica` was unfinished | A correct refusal. The replacement had timed out for over four minutes through a known issue: one of three replicas was down, and another rebooted |
-| 4 | `fleet status` showed a site that had delivered as `not-joined` | An [open bug](bug-shard_emptied_during_fleet_status.md), also in 0.3.0 |
+| 4 | `fleet status` showed a site that had delivered as `not-joined` | A [bug that was fixed later](bug-shard_emptied_during_fleet_status.md), also in 0.3.0 |
 | 6 | `set-witnesses` succeeded after 5.9 s | Not traced. A witness was down throughout, and two gate replicas failed in turn. No limit is promised |
 | 6 | `accept-proposal` succeeded after 5.6 s | Not traced. It ended just after a stopped shard replica returned, for which its probe probably waited |
 | 6 | A merge deferred a site while one witness rebooted | The [documented rule](../docs/models.md#deferred-sites): only three of that site's four witnesses were the vendor's |
-| 6 | `model pull` exited with 75 after 11 s | An [open bug](bug-model_log_key_rotation_fails_pull.md), also in 0.3.0 |
+| 6 | `model pull` exited with 75 after 11 s | A [bug that was fixed later](bug-model_log_key_rotation_fails_pull.md), also in 0.3.0 |
 
 ## Coverage
 

@@ -14,6 +14,8 @@ Independent testers (models) read these in the code, or saw them once, and had n
 | Witnesses | A proxy that holds token exchanges without a reply may block a catch-up |
 | Shards | A bit flip in one replica while another is down may stop the shard |
 | Certificates | A `[tls]` file that is itself a writable mount point may stop a revocation or renewal |
+| Keys | An offline owner key beside another program's `*.key` file is untried |
+| Raft | The repair of a damaged entry is untried with five replicas, and after EIO |
 | Shards | The message of `site close` may omit the quota if the site has reached it |
 | Object stores | Writes to Google Cloud Storage, and the expiry of Google and Azure tokens, are untried. So are Azure's hierarchical namespace, and unusual characters in its names |
 | Disks | The send journal's `ftruncate` past an unreadable page has run only with injected errors, not on a real file system with a bad page |

@@ -140,8 +140,9 @@ def test_json_member_of_a_nested_unit_has_the_text_of_json_lines(
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="journal/bug-json_typed_unit_splits_beside_csv.md"
 )
-def test_json_string_with_a_backslash_escape_equals_its_csv_export(tmp_path: Path) -> None:
-    cell = json.dumps("domain\\user")
+@pytest.mark.parametrize("unit", ["domain\\user", "b'ab'"])
+def test_json_string_with_an_escape_or_bytes_literal_equals_its_csv_export(tmp_path: Path, unit: str) -> None:
+    cell = json.dumps(unit)
     write_table(tmp_path / "a.parquet", {"unit": pa.array([cell], pa.json_())})
     write_table(tmp_path / "b.csv", {"unit": [cell]})
     totals = compute_totals(COUNT_PLAN, tmp_path, unit_matching="normalized")
