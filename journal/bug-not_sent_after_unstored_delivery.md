@@ -9,7 +9,10 @@
 **Fix.** A restore needs a restart, so a replica returns a random ID of its process with each journal page. When the ID is new or absent, the entries that are
 committed by then are `no-receipt`, and only later ones can be `not-sent`. A restart causes no warning. That bound, like a gap's, is now read from the leader
 after the journals, because the auditor's copy predates them. The ID is a header, since an auditor of 0.3.0 rejects a further field. A start time was rejected,
-because it depends on clocks. A snapshot that restores a process's memory too keeps the ID, and is not detected.
+because it depends on clocks.
+
+**Still open.** A snapshot that restores a process's memory too keeps the ID, and is not detected.
+`test_never_sent_is_not_claimed_after_a_memory_snapshot_is_restored` models that, and is expected to fail. No real snapshot was tried.
 
 **Test.** `test_unstored_delivery_is_not_reported_as_never_sent_after_a_restore`, `test_never_sent_is_claimed_only_after_an_audit_of_the_same_processes` and the two
 tests after it. The tests that expect `not-sent`, or its absence for another reason, now start with an audit.

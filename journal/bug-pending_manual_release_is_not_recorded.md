@@ -14,6 +14,7 @@ run was rejected: if it was never committed, a later release of repaired files w
 **Still open.** A release that commits after the client's last reply has no record, like one from another host. If another client's release of the day commits during
 the reading and is also `pending`, this run's files are recorded for it.
 
-**Test.** `test_pending_manual_release_is_recorded_only_if_its_totals_are_committed`. `test_manual_release_whose_replies_are_lost_is_recorded` is expected to fail.
+**Test.** `test_pending_manual_release_is_recorded_only_if_its_totals_are_committed`. `test_manual_release_whose_replies_are_lost_is_recorded` and
+`test_files_are_not_recorded_for_a_pending_release_of_another_client` are expected to fail.
 
 **Cost.** With a `[schedule]` table, `release` reads the ledger once more, and again after each `pending` reply until the commit. Not measured.

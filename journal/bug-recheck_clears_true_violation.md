@@ -7,9 +7,11 @@ and a later roster approved the URL. The next audit was `proven`. It was not tri
 
 **Cause.** The [recheck](bug-upgraded_auditor_keeps_witness_move_violation.md) dropped the violation for its URL, and relied on the record to check the body.
 
-**Fix.** The stored size must also be one that the endpoint needs. Nothing else of a lost record is stored. A request with a valid body, or of that size if its record
+**Fix.** The stored size must also be one that the endpoint needs. Nothing else of a lost record is stored.
+
+**Still open.** A request with a valid body, or of that size if its record
 is lost, is still cleared: a roster has no signing time, so it looks the same as one that was sent after the owner's approval and before the commit.
 
-**Test.** `test_upgrade_checks_the_size_of_a_request_whose_record_is_lost`.
+**Test.** `test_upgrade_checks_the_size_of_a_request_whose_record_is_lost`. `test_upgrade_keeps_a_violation_with_a_valid_body_or_size` is expected to fail.
 
 **Cost.** None.

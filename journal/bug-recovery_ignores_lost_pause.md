@@ -8,8 +8,10 @@
 **Cause.** Nothing halts such a gate, and a recovery without a successor did not read the commands in the owner's archive.
 
 **Fix.** `gate recover` exits with 1, and names the lost commands' files and the remedy. The other commands refer to it.
-It does not submit the commands itself: a repeated resume could end a later stop. Until the owner repeats the pause, the gate admits releases, and `policy show` reports no pause.
+
+**Still open.** It does not submit the commands itself: a repeated resume could end a later stop. Until the owner repeats the pause, the gate admits releases, and `policy show` reports no pause.
 
 **Test.** `tests/integration/test_recovery.py`: `test_recovery_reports_a_pause_that_only_the_archive_holds`.
+`test_recovery_reinstates_a_pause_that_only_the_archive_holds` is expected to fail.
 
 **Cost.** One more request for each recovery.

@@ -165,6 +165,19 @@ def test_upgrade_checks_the_size_of_a_request_whose_record_is_lost(site, name, s
     assert site.run_audit().state == state
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-recheck_clears_true_violation.md")
+@pytest.mark.parametrize("is_record_lost", [False, True])
+def test_upgrade_keeps_a_violation_with_a_valid_body_or_size(site, is_record_lost):
+    url = "https://new.example"  # The owner has signed no roster with this URL yet.
+    body = msgspec.msgpack.encode(AddRoster(roster_notes=site.log.ledger.roster_notes))
+    site.journal_request(f"{url}/v1/add-roster", bytes(len(body)) if is_record_lost else body)
+    store_legacy_violation(site, site.journals[0][-1].url, "no roster approves this destination")
+    if is_record_lost:
+        site.journals[0].pop()
+    move_last_witness(site, url)
+    assert site.run_audit().state == "violation"
+
+
 @pytest.mark.parametrize("is_upgrade", [False, True])
 def test_unwitnessed_checkpoint_that_a_restore_lost_is_only_a_gap(site, is_upgrade):
     url = WITNESS_URLS[0] + "/add-checkpoint"
@@ -239,6 +252,18 @@ def test_never_sent_is_claimed_only_after_an_audit_of_the_same_processes(site, h
     assert site.run_audit().warnings == []
     site.log_night()
     assert [row.delivery for row in site.run_audit().releases[4:]] == ["no-receipt"] * 2 + ["not-sent"] * 2
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-not_sent_after_unstored_delivery.md"
+)
+def test_never_sent_is_not_claimed_after_a_memory_snapshot_is_restored(site):
+    site.run_audit()
+    site.log_night()
+    snapshot = copy.deepcopy(site.journals)
+    site.journal_delivery()
+    site.journals[:] = snapshot  # The restored memory keeps `process_id`.
+    assert site.run_audit().releases[-1].delivery != "not-sent"
 
 
 def test_never_sent_is_not_claimed_for_replicas_of_0_3_0(site):

@@ -1,8 +1,10 @@
 """`gate recover`, from the owner's archive, after moves, earlier successors and interruptions."""
 
 import asyncio
+import contextlib
 import functools
 from pathlib import Path
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -13,6 +15,7 @@ from egressgate.errors import UnavailableError, VerificationError
 from egressgate.ledger.commands import Pause, Resume, SetBudget, SetLifetimeCap
 from egressgate.ledger.roster import Mirror
 from egressgate.owner.archive import Archive, CommandCopy
+from egressgate.owner.client import Owner
 from egressgate.owner.limits import LimitChange, submit_limits
 from egressgate.owner.recovery import Recovery, build_next_roster, recover_log
 from egressgate.owner.session import LogSession, submit_action
@@ -386,3 +389,16 @@ async def test_unlogged_replacement_transfers_a_recovery_to_a_member_of_the_rost
     await site.release_window(2)
     site.keys.replica_keys[0] = derive_key("replacement-0", KeyType.COSIGNATURE)
     await check_lossless_recovery(site, session)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-recovery_ignores_lost_pause.md")
+@simulate_owner
+async def test_recovery_reinstates_a_pause_that_only_the_archive_holds(site, session):
+    hosts = site.gates + site.witnesses + site.shards
+    backups = take_backups(hosts)
+    await submit_action(session, await site.fetch_ledger(), Pause())
+    restore_hosts(hosts, backups)
+    client = mock.Mock(config=mock.Mock(clock_file=None), run_operation=lambda operation: operation(session))
+    with contextlib.suppress(VerificationError):  # It names the lost command.
+        await Owner.recover_gate(client)
+    assert list_statuses(await site.release_window()) == ["refused"] * 2

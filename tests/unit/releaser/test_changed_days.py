@@ -307,6 +307,33 @@ def test_manual_release_whose_replies_are_lost_is_recorded(
     run_scenario(scenario)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="journal/bug-pending_manual_release_is_not_recorded.md"
+)
+def test_files_are_not_recorded_for_a_pending_release_of_another_client(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def scenario(site: ClientSite) -> None:
+        async def release_first_file(*_: object, **__: object) -> None:
+            await site.create_client().release(day_directory / "a.csv", START_DATE, timeout_seconds=3)
+            assert (await client.fetch_ledger()).is_released(START_DATE, "tasks")
+
+        client = site.create_client()
+        client.config = replace(client.config, schedule=ScheduleConfig(directory=tmp_path))
+        for host in site.witnesses:
+            host.kill_process()
+        # `announce_release` runs after `client` has read the ledger, and before it submits its totals.
+        monkeypatch.setattr(client, "announce_release", release_first_file)
+        report = await client.release(day_directory, START_DATE, timeout_seconds=6)
+        assert {release.status for release in report.releases} == {"pending"}
+        if START_DATE in SentDays(get_manual_days_file(client.config)).get_file_versions():
+            pytest.fail(f"b.csv is recorded for {START_DATE}, whose release has only a.csv")
+
+    monkeypatch.chdir(tmp_path)
+    CHANGES["added"](day_directory := publish_day(tmp_path, 0, is_complete=False).directory)
+    run_scenario(scenario)
+
+
 @pytest.mark.parametrize(
     ("delay_seconds", "is_late"), [(-1, False), (200, False), (400, True), (9000, False)]
 )
