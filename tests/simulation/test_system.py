@@ -72,6 +72,11 @@ def test_five_replicas_deliver_in_time_and_with_at_most_one_election(seed: int) 
     assert run_path_seed(seed).counts["faults"] > 0
 
 
+@pytest.mark.xfail(strict=True, reason="an empty page from a lagging gate replica ends an audit's read")
+def test_audit_continues_after_an_empty_page_of_a_lagging_replica() -> None:
+    assert run_path_seed(9500240).counts["faults"] > 0
+
+
 @pytest.mark.parametrize("seed", [1, 3, 6037041])
 def test_partitioned_leader_of_five_does_not_wait_for_a_slow_follower(seed: int, monkeypatch) -> None:
     def list_faults(topology: ReleaseTopology, _generator: object, leader: str) -> list[Fault]:

@@ -130,7 +130,8 @@ def serve_job() -> None:
             result = run_event_loop(_run_job(job, file))
     except EgressGateError as error:
         result = error
-    _ResultPickler(sys.stdout.buffer, pickle.HIGHEST_PROTOCOL).dump(result)
+    with os.fdopen(sys.stdout.fileno(), "wb", closefd=False) as output:  # sys.stdout may be unbuffered.
+        _ResultPickler(output, pickle.HIGHEST_PROTOCOL).dump(result)
 
 
 async def _run_job(job: _Job, file: IO[bytes]) -> _Result:

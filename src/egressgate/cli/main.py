@@ -66,6 +66,10 @@ def _configure_standard_streams() -> None:
         if getattr(sys, name) is None:
             setattr(sys, name, os.fdopen(os.open(os.devnull, os.O_RDWR), "r+", errors="backslashreplace"))
     if isinstance(sys.stdout, io.TextIOWrapper):
+        if isinstance(sys.stdout.buffer, io.FileIO):  # PYTHONUNBUFFERED drops the rest of a short write.
+            sys.stdout = io.TextIOWrapper(
+                os.fdopen(sys.stdout.fileno(), "wb", closefd=False), sys.stdout.encoding, line_buffering=True
+            )
         sys.stdout.reconfigure(errors="backslashreplace")
 
 

@@ -5,6 +5,7 @@ import importlib
 import importlib.metadata
 import json
 import os
+import signal
 import subprocess
 import sys
 from pathlib import Path
@@ -238,3 +239,17 @@ def test_init_keeps_the_files_of_a_concurrent_init(tmp_path, arguments):
 def test_symbolic_link_loop_is_bad_input(tmp_path):
     (path := tmp_path / "loop").symlink_to(path)
     assert main.run_command(["cluster", "status", "--dir", str(path)]) == 2
+
+
+def test_unbuffered_stdout_keeps_the_rest_of_an_interrupted_write():
+    program = (
+        "from egressgate.cli import common, main;"
+        "main.run_command = lambda _: common.print_text('x' * 2**22); main.run_cli()"
+    )
+    with subprocess.Popen([sys.executable, "-u", "-c", program], stdout=subprocess.PIPE) as process:
+        output = process.stdout.read(1)
+        process.send_signal(signal.SIGSTOP)
+        os.waitpid(process.pid, os.WUNTRACED)
+        process.send_signal(signal.SIGCONT)
+        output += process.stdout.read()
+    assert len(output) == 2**22 + 1
