@@ -72,7 +72,6 @@ def test_five_replicas_deliver_in_time_and_with_at_most_one_election(seed: int) 
     assert run_path_seed(seed).counts["faults"] > 0
 
 
-@pytest.mark.xfail(strict=True, reason="an empty page from a lagging gate replica ends an audit's read")
 def test_audit_continues_after_an_empty_page_of_a_lagging_replica() -> None:
     assert run_path_seed(9500240).counts["faults"] > 0
 

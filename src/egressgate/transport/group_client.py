@@ -2,7 +2,7 @@
 
 import asyncio
 import random
-from collections.abc import Coroutine, Mapping, Sequence
+from collections.abc import Callable, Coroutine, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -66,11 +66,13 @@ class GroupClient:
         *,
         is_download: bool = False,
         raises_key_error: bool = False,
+        is_stale: Callable[[Reply], bool] | None = None,
     ) -> Reply:
         """Return the first reply, or raise the first error that a retry cannot resolve.
 
         With `is_download`, the time in which a reply makes progress does not count towards the timeout.
         With `raises_key_error`, the first `ReplyKeyError` ends the call.
+        A reply for which `is_stale` returns True counts as its member's failure.
         """
         url, reply = await _call_group(
             self._history,
@@ -79,6 +81,7 @@ class GroupClient:
             Call(endpoint, message, self._credentials),
             timeout_seconds,
             raises_key_error=raises_key_error,
+            is_stale=is_stale,
             fan_out="leader",
             first_index=self.leader_id,
             max_transfer_seconds=MAX_DOWNLOAD_SECONDS if is_download else 0,
@@ -155,6 +158,7 @@ async def _call_group(
     timeout_seconds: float,
     negotiator: CodingNegotiator | None = None,
     raises_key_error: bool = False,
+    is_stale: Callable[[Reply], bool] | None = None,
     **options: Any,
 ) -> tuple[str, Reply]:
     """Return the URL that replied, and its reply. `options` are those of `run_call`."""
@@ -178,7 +182,7 @@ async def _call_group(
                 http, attempt.target, call, attempt.timeout_seconds
             )
         try:
-            return sent_call.decode_reply(response)
+            reply = sent_call.decode_reply(response)
         except EgressGateError as error:
             if isinstance(error, NotLeaderError):
                 redirect_ids[attempt.target] = error.leader_id
@@ -187,6 +191,9 @@ async def _call_group(
             ):
                 raise
             return _Refusal(error)
+        if is_stale is not None and is_stale(reply):
+            raise UnavailableError("the replica lacks the requested records")
+        return reply
 
     def find_rejection(answers: Answers[str, Any]) -> AuthorizationError | None:
         """One member's certificate may be wrong. If TLS fails with a majority, the client's settings are."""

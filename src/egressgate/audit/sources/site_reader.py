@@ -1,7 +1,7 @@
 """Reads the site log and its receipts from the gate, and from the shard that mirrors it."""
 
 import functools
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 
 from egressgate.api import gate, shard
@@ -21,8 +21,8 @@ from egressgate.ledger.log_state import Leaf
 from egressgate.transport.call_history import Candidate
 from egressgate.transport.calls import Attempt, run_call
 from egressgate.transport.group_client import GroupClient, ShardClient
-from egressgate.transport.rpc import call_endpoint
-from egressgate.transport.timing import STRAGGLER_SECONDS
+from egressgate.transport.rpc import Endpoint, Message, Reply, call_endpoint
+from egressgate.transport.timing import LIVE_SERVER_OVERDUE_SECONDS, STRAGGLER_SECONDS
 
 
 class SiteReader(LogReader[SiteCopy, gate.HeadReply]):
@@ -194,17 +194,33 @@ class SiteReader(LogReader[SiteCopy, gate.HeadReply]):
 
     async def _read_leaves(self, generation: int, timeout_seconds: float, start: int, end: int) -> list[Leaf]:
         request = LeavesRequest(generation=generation, start=start, end=end)
-        return (
-            await await_reply(self._client.call(gate.READ_LEAVES, request, timeout_seconds, is_download=True))
-        ).leaves
+        page = await self._read_page(gate.READ_LEAVES, request, timeout_seconds, lambda page: not page.leaves)
+        return page.leaves
+
+    async def _read_page(
+        self,
+        endpoint: Endpoint[Message, Reply],
+        request: Message,
+        timeout_seconds: float,
+        is_empty: Callable[[Reply], bool],
+    ) -> Reply:
+        """Any replica answers, so an empty page may come from one that is behind the head."""
+        call = functools.partial(self._client.call, endpoint, request, is_download=True)
+        page = await await_reply(call(timeout_seconds))
+        if is_empty(page):
+            with suppress(UnavailableError):
+                return await await_reply(
+                    call(min(timeout_seconds, LIVE_SERVER_OVERDUE_SECONDS), is_stale=is_empty)
+                )
+        return page
 
     async def _read_receipts(self, head: gate.LogHead, timeout_seconds: float) -> None:
         generation = head.generation
         delivered_size = min(head.delivered_size, self.history.get_size(generation))
         while (cursor := self._receipt_cursors.get(generation, 0)) < delivered_size:
             request = gate.ReceiptsRequest(generation=generation, after_size=cursor)
-            page = await await_reply(
-                self._client.call(gate.READ_RECEIPTS, request, timeout_seconds, is_download=True)
+            page = await self._read_page(
+                gate.READ_RECEIPTS, request, timeout_seconds, lambda page: not page.receipts
             )
             if (size := self._add_receipts(generation, page.receipts, is_from_gate=True)) <= cursor:
                 raise UnavailableError(f"no receipt of a known shard was served after size {cursor}")
