@@ -113,12 +113,16 @@ def print_progress(text: str) -> None:
     _print_line(escape_lines(text), sys.stderr)
 
 
+def discard_output(stream: TextIO) -> None:
+    """Keep later writes, and the interpreter's last flush, from blocking or changing the exit code."""
+    os.dup2(os.open(os.devnull, os.O_WRONLY), stream.fileno())
+
+
 def _print_line(text: str, stream: TextIO) -> None:
     try:
         print(text, file=stream, flush=True)
     except OSError as error:
-        # Later writes, and the interpreter's last flush, would fail again and change the exit code.
-        os.dup2(os.open(os.devnull, os.O_WRONLY), stream.fileno())
+        discard_output(stream)
         if stream is sys.stdout:
             output_state.has_stdout_error = True
             print_progress(f"error: the command ran, but cannot write its result: {error.strerror}")

@@ -16,6 +16,7 @@ from egressgate import __version__
 from egressgate.cli.common import (
     SIGNAL_EXIT_CODE_BASE,
     create_app,
+    discard_output,
     escape_text,
     format_example,
     output_state,
@@ -56,6 +57,8 @@ COMMAND_SUMMARIES = {
 def run_cli() -> None:
     _configure_standard_streams()
     exit_code = run_command(sys.argv[1:])
+    if exit_code:  # Every line is flushed, so only a failed or interrupted write is still buffered.
+        discard_output(sys.stdout)
     gc.freeze()  # The interpreter would otherwise scan every object again on exit.
     sys.exit(exit_code)
 

@@ -253,3 +253,10 @@ def test_unbuffered_stdout_keeps_the_rest_of_an_interrupted_write():
         process.send_signal(signal.SIGCONT)
         output += process.stdout.read()
     assert len(output) == 2**22 + 1
+
+
+@pytest.mark.parametrize("is_unbuffered", ["", "1"])
+def test_failed_write_is_not_repeated_at_exit(is_unbuffered, monkeypatch):
+    monkeypatch.setenv("PYTHONUNBUFFERED", is_unbuffered)
+    with Path("/dev/full").open("wb") as output:
+        assert subprocess.run([sys.executable, "-m", "egressgate", "--help"], stdout=output).returncode == 2
