@@ -13,6 +13,7 @@ because it depends on clocks.
 
 **Still open.** A snapshot that restores a process's memory too keeps the ID, and is not detected.
 `test_never_sent_is_not_claimed_after_a_memory_snapshot_is_restored` models that, and is expected to fail. No real snapshot was tried.
+If the snapshot follows the last audit, every journal, ID and mirror equals that of a gate that never sent the release. Only never reporting `not-sent` would fix it.
 
 **Test.** `test_unstored_delivery_is_not_reported_as_never_sent_after_a_restore`, `test_never_sent_is_claimed_only_after_an_audit_of_the_same_processes` and the two
 tests after it. The tests that expect `not-sent`, or its absence for another reason, now start with an audit.

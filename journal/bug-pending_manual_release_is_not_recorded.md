@@ -7,14 +7,14 @@
 **Cause.** [The record](bug-late_part_after_manual_release.md) was written only for a logged release that was no duplicate. The first run's release
 was not logged, and the repeat's was a duplicate.
 
-**Fix.** After a `pending` reply, the client reads the ledger, and records its files if that has gained the release since before the reading. It
-records at the first reply that shows a commit, so an interrupt during the wait for delivery no longer loses the record. Recording every `pending`
-run was rejected: if it was never committed, a later release of repaired files would alert. Recording a duplicate would hide a file that was added before the repeat.
+**Fix.** A first fix recorded the files if the ledger gained the release after a `pending` reply. That missed a release whose replies were all lost, and could take
+another client's release for its own. The client now records its files and its attempt ID before it sends, unless the ledger already has the day. The scheduler repeats each
+recorded ID with empty totals, and the gate, also one of 0.3.0, calls all but the committed one a duplicate. Concurrent runs lock the file's directory.
 
-**Still open.** A release that commits after the client's last reply has no record, like one from another host. If another client's release of the day commits during
-the reading and is also `pending`, this run's files are recorded for it.
+**Test.** `test_late_file_is_reported_after_a_manual_release_whose_replies_are_lost`, `test_day_is_compared_with_the_committed_one_of_two_pending_manual_releases` and
+`test_files_of_a_pending_manual_release_count_only_if_its_totals_are_committed`. They check the alert, where the three tests that they replace checked the file.
+`test_concurrent_manual_releases_keep_all_records`.
 
-**Test.** `test_pending_manual_release_is_recorded_only_if_its_totals_are_committed`. `test_manual_release_whose_replies_are_lost_is_recorded` and
-`test_files_are_not_recorded_for_a_pending_release_of_another_client` are expected to fail.
-
-**Cost.** With a `[schedule]` table, `release` reads the ledger once more, and again after each `pending` reply until the commit. Not measured.
+**Cost.** Version 2 of `manual-days-SITE.json`; no release wrote version 1. Its sync now precedes the request. The scheduler makes one request for each recorded run, up to
+8 a day, and again after a restart. A day with a record is compared only once its release is logged. A gate that is refilled from its shard has no attempt IDs, so a run that the
+scheduler has not checked by then counts as one from another host. Speed was not measured.

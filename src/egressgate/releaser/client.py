@@ -5,7 +5,7 @@ import contextlib
 import datetime
 import functools
 import random
-from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from os import PathLike
 from pathlib import Path
 from typing import Literal, Self
@@ -19,6 +19,7 @@ from egressgate.api.gate import (
     GET_POLICY,
     GET_ROSTER,
     RELEASE,
+    ReleaseOutcome,
     ReleaseReply,
     ReleaseRequest,
     WindowQueries,
@@ -40,13 +41,14 @@ from egressgate.errors import (
 )
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.chain import Trust
+from egressgate.ledger.period import convert_to_date
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.privacy.plan import decode_plan
 from egressgate.releaser.config import ReleaserConfig
 from egressgate.releaser.reports import DryRunReport, Release, ReleaseReport
 from egressgate.releaser.sending.estimates import advance_ledger, estimate_charges
+from egressgate.releaser.sending.manual_days import get_manual_days_file, record_manual_attempt
 from egressgate.releaser.sending.pause_record import get_pause_file, read_pause, store_pause
-from egressgate.releaser.sending.sent_days import get_manual_days_file, record_manual_release
 from egressgate.releaser.sending.verification import verify_reply
 from egressgate.releaser.sources.client_calls import ClientCalls
 from egressgate.releaser.sources.files import Location, find_outcome_files
@@ -164,13 +166,37 @@ class ReleaseClient:
     ) -> int:
         """Return the time of a release that `ledger` has for `window`; until it is logged, a later time."""
         name = next(name for name in ledger.query_bits if ledger.is_released(window, name))
-        # The gate returns the original. It cannot charge for an empty total.
-        request = _build_request(
-            _require_plan(ledger.plan), {name: b""}, window, None, "logged", self._random.randbytes(16)
+        (outcome,) = await self._fetch_originals(
+            ledger, window, [name], self._random.randbytes(16), timeout_seconds
         )
+        return ledger.time if outcome.entry is None else SiteLedger.decode_entry(outcome.entry).time
+
+    async def is_committed_attempt(
+        self,
+        ledger: SiteLedger,
+        window: datetime.date,
+        attempt_id: bytes,
+        timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
+    ) -> bool | None:
+        """Return whether `attempt_id` made the first release of `window`, or None until that is logged."""
+        names = [name for name in ledger.query_bits if ledger.is_released(window, name)]
+        outcomes = await self._fetch_originals(ledger, window, names, attempt_id, timeout_seconds)
+        is_committed = {each.index: not each.is_duplicate for each in outcomes if each.index is not None}
+        return is_committed[min(is_committed)] if is_committed else None
+
+    async def _fetch_originals(
+        self,
+        ledger: SiteLedger,
+        window: datetime.date,
+        query_names: Iterable[str],
+        attempt_id: bytes,
+        timeout_seconds: float,
+    ) -> list[ReleaseOutcome]:
+        """The gate returns the originals of `query_names`. It cannot charge for an empty total."""
+        totals = dict.fromkeys(query_names, b"")
+        request = _build_request(_require_plan(ledger.plan), totals, window, None, "logged", attempt_id)
         request = msgspec.structs.replace(request, wait_seconds=0)
-        entry = (await self._get_gate().call(RELEASE, request, timeout_seconds)).outcomes[0].entry
-        return ledger.time if entry is None else SiteLedger.decode_entry(entry).time
+        return (await self._get_gate().call(RELEASE, request, timeout_seconds)).outcomes
 
     async def announce_release(
         self,
@@ -272,10 +298,9 @@ class ReleaseClient:
                 request = _build_request(encoded_plan, dropped, window, base_version, wait_for, attempt_id)
                 return await self._submit_request(request, encoded_plan, deadline)
             policy_scope: contextlib.AbstractContextManager[None] = contextlib.nullcontext()
-            record_files = None
+            ledger = None
             if self._read_options.unit_register or self.config.schedule:
                 ledger = await self.fetch_ledger(deadline - loop.time())
-                record_files = functools.partial(self._record_files, ledger, window, files.entries)
                 if self._read_options.unit_register:  # The owner may pause, remove a unit and resume.
                     policy_scope = pin_policy(ledger)
             announcement_timeout_seconds = min((deadline - loop.time()) / 2, _ANNOUNCEMENT_TIMEOUT_SECONDS)
@@ -286,13 +311,15 @@ class ReleaseClient:
             totals = await calls.close_if_cancelled(
                 compute_totals_in_thread(encoded_plan, files, planned_names, options=self._read_options)
             )
-            deadline = loop.time() + remaining_seconds
             request = _build_request(
                 encoded_plan, {**totals.payloads, **dropped}, window, base_version, wait_for, attempt_id
             )
+            if ledger is not None:
+                await self._record_files(ledger, request, files.entries)
+            deadline = loop.time() + remaining_seconds
             try:
                 with policy_scope:
-                    report = await self._submit_request(request, encoded_plan, deadline, record_files)
+                    report = await self._submit_request(request, encoded_plan, deadline)
             except ConflictError:
                 continue  # The owner changed the plan or the pinned policy while the files were read.
             diagnostics = totals.diagnostics
@@ -302,27 +329,15 @@ class ReleaseClient:
         raise UnavailableError(f"the plan or policy changed {_MAX_PLAN_ATTEMPT_COUNT} times during the run")
 
     async def _record_files(
-        self,
-        earlier_ledger: SiteLedger,
-        window: datetime.date,
-        entries: list[FileEntry],
-        releases: Collection[Release],
-        deadline: float,
-    ) -> bool:
-        """Record `entries` for the scheduler if the gate has committed their totals. Return True if done."""
-        if (schedule := self.config.schedule) is None:
-            return True
-        is_committed = any(each.index is not None and not each.duplicate for each in releases)
-        names = [each.query for each in releases if each.status == "pending"]
-        names = [name for name in names if not earlier_ledger.is_released(window, name)]
-        if names and not is_committed:  # `pending` does not say whether a release is committed.
-            with contextlib.suppress(EgressGateError):
-                ledger = await self.fetch_ledger((deadline - asyncio.get_running_loop().time()) / 2)
-                is_committed = any(ledger.is_released(window, name) for name in names)
-        if is_committed:
-            path = get_manual_days_file(self.config)
-            await asyncio.to_thread(record_manual_release, path, schedule, window, entries)
-        return is_committed
+        self, ledger: SiteLedger, request: ReleaseRequest, entries: list[FileEntry]
+    ) -> None:
+        """Record `entries` for the scheduler, unless `ledger` already has a release of the window."""
+        schedule, window = self.config.schedule, request.window
+        if schedule is not None and window.toordinal() not in ledger.released_queries:
+            path, today = get_manual_days_file(self.config), convert_to_date(ledger.time)
+            await asyncio.to_thread(
+                record_manual_attempt, path, schedule, window, request.attempt_id, entries, today
+            )
 
     async def submit_totals(
         self,
@@ -416,11 +431,7 @@ class ReleaseClient:
         return await gate.call(RELEASE, request, deadline - loop.time())
 
     async def _submit_request(
-        self,
-        request: ReleaseRequest,
-        encoded_plan: bytes,
-        deadline: float,
-        record_files: Callable[[Collection[Release], float], Awaitable[bool]] | None = None,
+        self, request: ReleaseRequest, encoded_plan: bytes, deadline: float
     ) -> ReleaseReport:
         """Resend unfinished queries until each is refused or reaches `request.wait_for`, or `deadline`."""
         loop = asyncio.get_running_loop()
@@ -448,8 +459,6 @@ class ReleaseClient:
                 # A verified proof stays valid, even if a new leader cannot repeat it yet.
                 if release.index is not None or releases[release.query].index is None:
                     releases[release.query] = release
-            if record_files is not None and await record_files(releases.values(), deadline):
-                record_files = None
             unfinished = {
                 name: payload
                 for name, payload in request.totals.items()

@@ -6,6 +6,7 @@ import datetime
 import os
 import shutil
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 from unittest import mock
@@ -21,7 +22,14 @@ from egressgate.privacy.plan import decode_plan
 from egressgate.releaser.client import ReleaseClient
 from egressgate.releaser.config import ReleaserConfig, ScheduleConfig
 from egressgate.releaser.options import ReadOptions
-from egressgate.releaser.sending.sent_days import SentDays, get_manual_days_file, prepare_sent_days_file
+from egressgate.releaser.sending import manual_days
+from egressgate.releaser.sending.manual_days import (
+    get_manual_days_file,
+    read_manual_attempts,
+    record_manual_attempt,
+)
+from egressgate.releaser.sending.sent_days import prepare_sent_days_file
+from egressgate.releaser.sources.files import find_outcome_files
 from egressgate.transport.config import TlsConfig
 from tests.support.site_log import START_DATE
 from tests.unit.releaser.outcomes import rewrite_in_place
@@ -260,78 +268,113 @@ def test_file_that_a_manual_release_lacks_is_reported(
     run_scenario(scenario)
 
 
-@pytest.mark.parametrize("committer", ["this_run", "earlier_run", "none"])
-def test_pending_manual_release_is_recorded_only_if_its_totals_are_committed(
+def create_recording_client(site: ClientSite, directory: Path) -> ReleaseClient:
+    client = site.create_client()
+    client.config = replace(client.config, schedule=ScheduleConfig(directory=directory))
+    return client
+
+
+async def is_change_reported(site: ClientSite, directory: Path) -> bool:
+    path = get_manual_days_file(site.create_client().config)
+    async with run_scheduler(site, directory, manual_days_file=path) as scheduler:
+        await asyncio.sleep(3 * INTERVAL_SECONDS)
+    assert scheduler.metrics.error_count == 0
+    return bool(scheduler.metrics.changed_windows)
+
+
+@pytest.mark.parametrize("committer", ["this_run", "earlier_run", "later_run", "scheduler"])
+def test_files_of_a_pending_manual_release_count_only_if_its_totals_are_committed(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, committer: str
 ) -> None:
     async def scenario(site: ClientSite) -> None:
-        client = site.create_client()
-        client.config = replace(client.config, schedule=ScheduleConfig(directory=tmp_path))
+        client = create_recording_client(site, tmp_path)
         for host in site.witnesses:
             host.kill_process()
-        if committer == "earlier_run":
-            await site.create_client().release(day_directory, START_DATE, timeout_seconds=3)
-        elif committer == "none":
-            monkeypatch.setattr(Sequencer, "submit_request", lambda *_: asyncio.sleep(1, {}))
-        report = await client.release(day_directory, START_DATE, timeout_seconds=3)
+        with monkeypatch.context() as patches:
+            if committer == "earlier_run":
+                await site.create_client().release(day_directory, window, timeout_seconds=3)
+            elif committer != "this_run":
+                patches.setattr(Sequencer, "submit_request", lambda *_: asyncio.sleep(1, {}))
+            report = await client.release(day_directory / "a.csv", window, timeout_seconds=3)
         assert {release.status for release in report.releases} == {"pending"}
-        records = SentDays(get_manual_days_file(client.config)).get_file_versions()
-        assert (START_DATE in records) == (committer == "this_run")
+        if committer == "later_run":
+            await site.create_client().release(day_directory, window, timeout_seconds=3)
+        async with run_scheduler(
+            site, tmp_path, manual_days_file=get_manual_days_file(client.config)
+        ) as scheduler:
+            await asyncio.sleep(3 * INTERVAL_SECONDS)
+            for host in site.witnesses:
+                host.start_process()
+            await asyncio.sleep(6 * INTERVAL_SECONDS)
+        assert (await client.fetch_ledger()).is_released(window, "tasks")
+        assert scheduler.metrics.changed_windows == ({window} if committer == "this_run" else set())
 
     monkeypatch.chdir(tmp_path)
-    day_directory = publish_day(tmp_path, 0).directory
+    window = START_DATE - datetime.timedelta(days=1)
+    CHANGES["added"](day_directory := publish_unlisted_day(tmp_path))
     run_scenario(scenario)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="journal/bug-pending_manual_release_is_not_recorded.md"
-)
-def test_manual_release_whose_replies_are_lost_is_recorded(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+@pytest.mark.parametrize("is_late", [False, True])
+def test_late_file_is_reported_after_a_manual_release_whose_replies_are_lost(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_late: bool
 ) -> None:
     async def scenario(site: ClientSite) -> None:
-        client = site.create_client()
-        client.config = replace(client.config, schedule=ScheduleConfig(directory=tmp_path))
+        client = create_recording_client(site, tmp_path)
         with (
             mock.patch.object(site, "alter_reply", side_effect=UnavailableError("the reply is lost")),
             contextlib.suppress(UnavailableError),
         ):
             await client.release(day_directory, START_DATE, timeout_seconds=3)
-        report = await client.release(day_directory, START_DATE)
-        assert all(release.duplicate for release in report.releases)
-        if START_DATE not in SentDays(get_manual_days_file(client.config)).get_file_versions():
-            pytest.fail(f"the manual release of {START_DATE} has no recorded file versions")
+        if is_late:
+            CHANGES["added"](day_directory)
+        for _ in range(10):  # More than the limit of records for one window.
+            report = await client.release(day_directory, START_DATE)
+            assert all(release.duplicate for release in report.releases)
+        assert await is_change_reported(site, tmp_path) == is_late
 
     monkeypatch.chdir(tmp_path)
-    day_directory = publish_day(tmp_path, 0).directory
+    day_directory = publish_day(tmp_path, 0, is_complete=False).directory
     run_scenario(scenario)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="journal/bug-pending_manual_release_is_not_recorded.md"
-)
-def test_files_are_not_recorded_for_a_pending_release_of_another_client(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+@pytest.mark.parametrize(("committed_name", "uncommitted_name"), [("a.csv", ""), ("", "a.csv")])
+def test_day_is_compared_with_the_committed_one_of_two_pending_manual_releases(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, committed_name: str, uncommitted_name: str
 ) -> None:
     async def scenario(site: ClientSite) -> None:
-        async def release_first_file(*_: object, **__: object) -> None:
-            await site.create_client().release(day_directory / "a.csv", START_DATE, timeout_seconds=3)
+        async def release_concurrently(*_: object, **__: object) -> None:
+            other_client = create_recording_client(site, tmp_path)
+            # Its record is written, but it gets no reply.
+            with mock.patch.object(site, "alter_reply", side_effect=UnavailableError("the reply is lost")):
+                await other_client.release(day_directory / committed_name, START_DATE, timeout_seconds=3)
             assert (await client.fetch_ledger()).is_released(START_DATE, "tasks")
 
-        client = site.create_client()
-        client.config = replace(client.config, schedule=ScheduleConfig(directory=tmp_path))
+        client = create_recording_client(site, tmp_path)
         for host in site.witnesses:
             host.kill_process()
         # `announce_release` runs after `client` has read the ledger, and before it submits its totals.
-        monkeypatch.setattr(client, "announce_release", release_first_file)
-        report = await client.release(day_directory, START_DATE, timeout_seconds=6)
+        monkeypatch.setattr(client, "announce_release", release_concurrently)
+        report = await client.release(day_directory / uncommitted_name, START_DATE, timeout_seconds=6)
         assert {release.status for release in report.releases} == {"pending"}
-        if START_DATE in SentDays(get_manual_days_file(client.config)).get_file_versions():
-            pytest.fail(f"b.csv is recorded for {START_DATE}, whose release has only a.csv")
+        for host in site.witnesses:
+            host.start_process()
+        assert await is_change_reported(site, tmp_path) == (committed_name == "a.csv")
 
     monkeypatch.chdir(tmp_path)
     CHANGES["added"](day_directory := publish_day(tmp_path, 0, is_complete=False).directory)
     run_scenario(scenario)
+
+
+def test_concurrent_manual_releases_keep_all_records(tmp_path: Path) -> None:
+    def record_attempt(index: int) -> None:
+        record_manual_attempt(path, schedule, START_DATE, bytes([index] * 16), entries, START_DATE)
+
+    entries = find_outcome_files(publish_day(tmp_path, 0).directory).entries
+    path, schedule = tmp_path / "manual-days.json", ScheduleConfig(directory=tmp_path)
+    with mock.patch.object(manual_days, "_MAX_LOCK_POLL_COUNT", 10**6), ThreadPoolExecutor(8) as executor:
+        list(executor.map(record_attempt, range(8)))
+    assert len(read_manual_attempts(path)[START_DATE]) == 8
 
 
 @pytest.mark.parametrize(

@@ -8,6 +8,7 @@ from pathlib import Path
 from egressgate.ledger.roster import CLOCK_TOLERANCE_SECONDS
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.releaser.client import ReleaseClient
+from egressgate.releaser.sending.manual_days import ManualAttempt, read_manual_attempts
 from egressgate.releaser.sending.schedule_metrics import ScheduleMetrics
 from egressgate.releaser.sending.sent_days import SentDays
 from egressgate.releaser.sources.day_directories import DayDirectories
@@ -58,6 +59,7 @@ class PastDayMonitor:
         self._sent_days = sent_days
         self._metrics = metrics
         self._manual_days_file = manual_days_file
+        self._checked_attempts: dict[datetime.date, list[ManualAttempt]] = {}
 
     async def report_changed_days(
         self,
@@ -66,23 +68,24 @@ class PastDayMonitor:
         sent_windows: list[datetime.date],
         time_seconds: float,
     ) -> None:
-        manual_days = await asyncio.to_thread(SentDays, self._manual_days_file)
+        attempts = await asyncio.to_thread(read_manual_attempts, self._manual_days_file)
+        for window in self._checked_attempts.keys() - sent_windows:
+            del self._checked_attempts[window]
         for window in sent_windows:
             with self._metrics.report_errors(f"window {window} cannot be compared with its release"):
+                if not await self._apply_manual_attempts(client, ledger, window, attempts.get(window, [])):
+                    continue
                 versions = await asyncio.to_thread(self._directories.list_versions, window)
-                records = [days.get_file_versions() for days in (self._sent_days, manual_days)]
-                known_versions = [record[window] for record in records if window in record]
-                if window not in self._sent_days.get_changed_windows():
-                    known_versions = known_versions[-1:]  # A manual release supersedes an unsent reading.
-                if known_versions and not versions.without_change_times.difference(*known_versions):
+                known_versions = self._sent_days.get_file_versions().get(window)
+                if known_versions is not None and versions.without_change_times <= known_versions:
                     continue  # Deleting a sent day's files is normal.
-                has_late_file = not known_versions and await asyncio.to_thread(
+                has_late_file = known_versions is None and await asyncio.to_thread(
                     self._directories.has_modification,
                     window,
                     await client.fetch_release_time(ledger, window) + CLOCK_TOLERANCE_SECONDS,
                     time_seconds + CLOCK_TOLERANCE_SECONDS,  # A time in the future shows nothing.
                 )
-                if known_versions or has_late_file:
+                if known_versions is not None or has_late_file:
                     await asyncio.to_thread(self._sent_days.record_change, window)
                     self._metrics.changed_windows.add(window)
                     logger.error(
@@ -92,6 +95,22 @@ class PastDayMonitor:
                     )
                 await asyncio.to_thread(self._sent_days.record_day, window, versions.without_change_times)
         self._metrics.changed_windows = set(self._sent_days.get_changed_windows())
+
+    async def _apply_manual_attempts(
+        self, client: ReleaseClient, ledger: SiteLedger, window: datetime.date, attempts: list[ManualAttempt]
+    ) -> bool:
+        """Make the files of the committed attempt the record of `window`. Return False until it is known."""
+        if window in self._sent_days.get_changed_windows() or self._checked_attempts.get(window) == attempts:
+            return True
+        for attempt in reversed(attempts):
+            is_committed = await client.is_committed_attempt(ledger, window, attempt.attempt_id)
+            if is_committed is None:
+                return False
+            if is_committed:  # It supersedes an unsent reading.
+                await asyncio.to_thread(self._sent_days.record_day, window, attempt.file_versions)
+                break
+        self._checked_attempts[window] = attempts
+        return True
 
     async def report_partial_days(
         self, client: ReleaseClient, ledger: SiteLedger, due_windows: list[datetime.date]

@@ -14,9 +14,7 @@ from urllib.parse import quote
 import msgspec
 
 from egressgate.errors import InputError
-from egressgate.releaser.config import ReleaserConfig, ScheduleConfig
-from egressgate.releaser.sources.day_directories import DayDirectories, FileVersions
-from egressgate.releaser.sources.store import FileEntry
+from egressgate.releaser.sources.day_directories import FileVersions
 from egressgate.storage.files import write_state_file
 
 logger = logging.getLogger(__name__)
@@ -87,22 +85,3 @@ def prepare_sent_days_file(directory: Path, site: str) -> Path:
         if not path.exists():
             (directory / "sent-days.json").rename(path)
     return path
-
-
-def get_manual_days_file(config: ReleaserConfig) -> Path:
-    """`egressgate release` writes it, in the same format. Several sites may share its directory."""
-    return config.tls.ca_file.with_name(f"manual-days-{quote(config.site, safe='')}.json")
-
-
-def record_manual_release(
-    path: Path, schedule: ScheduleConfig, window: datetime.date, entries: list[FileEntry]
-) -> None:
-    """Tell `releaser serve` which files of its directory were in the first release of `window`."""
-    with suppress(InputError):  # `releaser serve` reports an invalid location.
-        versions = (
-            DayDirectories(schedule.get_location()).select_versions(window, entries).without_change_times
-        )
-        days = SentDays(path)
-        if versions and window not in days.get_file_versions():
-            days.retain_days(sorted(days.get_file_versions())[-schedule.catch_up_days - 2 :])
-            days.record_day(window, versions)
