@@ -8,6 +8,7 @@ import struct
 import threading
 import time
 import zlib
+from contextlib import nullcontext
 from pathlib import Path
 from unittest import mock
 
@@ -312,7 +313,7 @@ def test_input_with_the_stem_of_an_output_requires_no_other_input(
     assert compute_values(PLAN, directory) == {"rows": [1]}
 
 
-@pytest.mark.parametrize("prefix", ["", "day/", "../day/", "{root}/link/"])
+@pytest.mark.parametrize("prefix", ["", "day/", "../day/", "{root}/link/", "link/", "{root.name}/link/"])
 def test_list_named_inputs_covers_the_outcome_files_that_it_names(tmp_path: Path, prefix: str) -> None:
     (directory := tmp_path / "day").mkdir()
     (tmp_path / "link").symlink_to(directory)
@@ -322,6 +323,21 @@ def test_list_named_inputs_covers_the_outcome_files_that_it_names(tmp_path: Path
         (directory / "inputs.md5").write_text("".join(f"{MD5}  {prefix}{name}\n" for name in names))
         with pytest.raises(InputError, match=message):
             compute_values(PLAN, directory)
+
+
+@pytest.mark.parametrize("prefix", ["day/", "/mnt/bucket/day/", "s3://bucket/day/", "/raw/day/"])
+def test_list_named_inputs_covers_the_objects_whose_bucket_and_key_it_names(
+    tmp_path: Path, prefix: str
+) -> None:
+    (directory := tmp_path / "bucket/day").mkdir(parents=True)
+    (directory / "a.csv").write_bytes(DATA[:512])
+    for names, message in ((["a.csv"], "does not match"), (["a.csv", "b.csv"], "it is missing")):
+        (directory / "inputs.md5").write_text("".join(f"{MD5}  {prefix}{name}\n" for name in names))
+        with (
+            serve_object_store(tmp_path) as template,
+            nullcontext() if prefix == "/raw/day/" else pytest.raises(InputError, match=message),
+        ):
+            compute_values(PLAN, template.format("bucket/day"))
 
 
 @pytest.mark.parametrize("list_name", ["1 a.csv.md5", "checksums/1 a.csv.md5", "checksums/MD5SUMS"])

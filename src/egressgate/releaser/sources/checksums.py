@@ -194,10 +194,7 @@ def _read_digest_list(
             prefix = ""  # The names are those of another directory's files, which `entries` lacks.
         # A list such as inputs.sha256 may describe other files, even one with the stem of an outcome file.
         matches = [path for path in _resolve_names(names, directory, prefix) if _has_stem(sorted_paths, path)]
-        has_own_prefix = f"{directory}/".endswith(f"/{prefix.lstrip('/')}")
-        if matches and store.is_local and not has_own_prefix:
-            with suppress(OSError, ValueError):  # `prefix` may reach `directory` through a symbolic link.
-                has_own_prefix = Path(directory, prefix).samefile(directory)
+        has_own_prefix = bool(matches) and _is_prefix_of_directory(store, prefix, directory)
         has_equal_format = not entries.keys().isdisjoint(matches) or any(
             path in entries or _has_prefix(sorted_paths, f"{path}.")
             for path in map(_remove_codec_suffix, matches)
@@ -219,6 +216,19 @@ def _read_digest_list(
             raise InputError(
                 f"{path}: {source_name} lists this file, but it is missing; add it, or edit that list"
             )
+
+
+def _is_prefix_of_directory(store: Store, prefix: str, directory: str) -> bool:
+    """Return whether `prefix`, the start of the names in a list, is a path of `directory`."""
+    if f"{directory}/".endswith(f"/{prefix.lstrip('/')}"):
+        return True
+    if not store.is_local:  # A URL, or a path in a mount of the bucket.
+        return f"/{prefix}".endswith(f"/{directory}/")
+    for working_directory in (Path(directory), *Path(directory).parents):
+        with suppress(OSError, ValueError):  # `prefix` may reach `directory` through a symbolic link.
+            if (working_directory / prefix).samefile(directory):
+                return True
+    return False
 
 
 def _remove_size_fields(
