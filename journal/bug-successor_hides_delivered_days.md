@@ -7,10 +7,14 @@
 **Cause.** The releaser decides from the ledger, which has only the releases of the newest generation.
 
 **Fix.** For a window that a predecessor may have released, the releaser asks the new read-only `/v1/released`. A gate of 0.3.0 lacks it, and the ledger
-then decides as before. A day still counts as waiting if it lacks a query of the present plan. A probe of `/v1/release` with empty totals was tried
+then decides as before. As in the present log, one query settles a day, and a due day that lacks others is reported as partial. A probe of `/v1/release` with empty totals was tried
 first, in the simulator: for an unreleased day, it made an idle gate open its due period, which adds a log entry that the vendor sees.
 
-**Test.** `test_dry_run_reports_a_release_of_a_predecessor_log_as_a_duplicate` and `test_day_that_a_predecessor_log_delivered_does_not_wait`.
-`test_day_that_a_predecessor_log_delivered_without_one_query_does_not_wait` is expected to fail.
+**Still open.** A day counts as waiting, until it passes `catch_up_days`, if the present plan has none of its queries. The gate finds a predecessor's release only by
+window and query name. Listing the names in every earlier plan was not tried.
 
-**Cost.** One endpoint inside the site, and one request for each such window. A site without a successor sends none.
+**Test.** `test_dry_run_reports_a_release_of_a_predecessor_log_as_a_duplicate` and `test_day_that_a_predecessor_log_delivered_does_not_wait`.
+`test_day_that_a_predecessor_log_delivered_without_one_query_does_not_wait`.
+`test_day_that_a_predecessor_log_delivered_with_only_other_queries_does_not_wait` is expected to fail.
+
+**Cost.** One endpoint inside the site, and two requests for each such window in each attempt. A site without a successor sends none.

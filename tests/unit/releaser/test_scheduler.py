@@ -14,6 +14,8 @@ from egressgate.api.gate import RECOVER, START_SUCCESSOR
 from egressgate.api.log import Empty
 from egressgate.errors import UnavailableError
 from egressgate.ledger.commands import Pause, Resume, Withdraw
+from egressgate.owner.policy import build_approval
+from egressgate.privacy.plan import parse_plan_toml
 from egressgate.releaser.client import ReleaseClient
 from egressgate.releaser.config import ScheduleConfig
 from egressgate.releaser.results import Totals
@@ -21,7 +23,7 @@ from egressgate.releaser.sending.scheduler import Scheduler
 from egressgate.releaser.sources.files import FileListing
 from egressgate.releaser.totals import compute_file_totals
 from egressgate.releaser.writer import OutcomeWriter
-from tests.support.site_log import START_DATE, START_TIME_SECONDS
+from tests.support.site_log import PLAN_TOML, START_DATE, START_TIME_SECONDS
 from tests.unit.gate.test_recovery import sign_successor
 from tests.unit.releaser.site import CSV, ClientSite, run_scenario
 
@@ -310,7 +312,6 @@ def test_day_that_a_predecessor_log_delivered_does_not_wait(tmp_path: Path) -> N
     run_scenario(scenario)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-successor_hides_delivered_days.md")
 def test_day_that_a_predecessor_log_delivered_without_one_query_does_not_wait(tmp_path: Path) -> None:
     async def scenario(site: ClientSite) -> None:
         backups = [host.drive.take_backup() for host in site.gates]
@@ -320,6 +321,25 @@ def test_day_that_a_predecessor_log_delivered_without_one_query_does_not_wait(tm
         async with run_scheduler(site, tmp_path) as scheduler:
             await asyncio.sleep(5 * INTERVAL_SECONDS)
         assert scheduler.metrics.day_counts == {}
+        assert (scheduler.metrics.partial_windows, scheduler.metrics.error_count) == ({window}, 0)
 
     day_directory = publish_day(tmp_path, 1).directory
+    run_scenario(scenario)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-successor_hides_delivered_days.md")
+def test_day_that_a_predecessor_log_delivered_with_only_other_queries_does_not_wait(tmp_path: Path) -> None:
+    async def scenario(site: ClientSite) -> None:
+        backups = [host.drive.take_backup() for host in site.gates]
+        await site.release_window(1)
+        await start_successor_after_restore(site, backups)
+        action, payload = build_approval(
+            parse_plan_toml(PLAN_TOML.replace(b'"tasks"', b'"a"').replace(b'name = "update"', b'name = "b"'))
+        )
+        await site.submit_action(action, payload=payload)
+        async with run_scheduler(site, tmp_path) as scheduler:
+            await asyncio.sleep(5 * INTERVAL_SECONDS)
+        assert scheduler.metrics.day_counts == {}
+
+    publish_day(tmp_path, 1)
     run_scenario(scenario)

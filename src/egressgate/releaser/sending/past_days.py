@@ -23,10 +23,11 @@ def is_settled(ledger: SiteLedger, window: datetime.date) -> bool:
     return any(ledger.is_released(window, query) for query in ledger.query_bits)
 
 
-async def is_fully_released(client: ReleaseClient, ledger: SiteLedger, window: datetime.date) -> bool:
-    """Return whether this log or a predecessor has released every query of the plan in `window`."""
-    names = _get_query_names(ledger)
-    return bool(names) and await client.fetch_released_queries(ledger, window, names) == names
+async def has_release(client: ReleaseClient, ledger: SiteLedger, window: datetime.date) -> bool:
+    """Like `is_settled`, but also true if a predecessor log delivered any query of the plan."""
+    return is_settled(ledger, window) or bool(
+        await client.fetch_released_queries(ledger, window, _get_query_names(ledger))
+    )
 
 
 async def is_withdrawn(client: ReleaseClient, ledger: SiteLedger, window: datetime.date) -> bool:
@@ -123,11 +124,15 @@ class PastDayMonitor:
         plan_names, recorded_names = _get_query_names(ledger), self._sent_days.get_unreleased_queries()
         unreleased_names, partial_windows = {}, set()
         for window in due_windows + _list_earlier_windows(ledger, due_windows):
-            if not is_settled(ledger, window):
+            released_names = {name for name in ledger.query_bits if ledger.is_released(window, name)}
+            is_inherited = not released_names
+            if is_inherited and window in due_windows:
+                released_names = await client.fetch_released_queries(ledger, window, plan_names)
+            if not released_names:
                 unreleased_names[window] = plan_names
                 continue
             names = recorded_names.get(window, plan_names if window in due_windows else frozenset())
-            names = frozenset(name for name in names & plan_names if not ledger.is_released(window, name))
+            names = (names & plan_names) - released_names
             if names:
                 names = names.difference(await client.fetch_withdrawn_queries(window, names))
             if window in recorded_names or not names:  # Otherwise `names` may come from a later plan.
@@ -136,10 +141,12 @@ class PastDayMonitor:
                 partial_windows.add(window)
                 if window not in self._metrics.partial_windows:
                     logger.warning(
-                        "window %s is partly released, and lacks %s; run `egressgate release` for it, "
-                        "unless a later plan added those queries",
+                        "window %s is partly released, and lacks %s; %s",
                         window,
                         ", ".join(sorted(names)),
+                        "a recovery closed it, so they cannot be released"
+                        if is_inherited
+                        else "run `egressgate release` for it, unless a later plan added those queries",
                     )
         self._metrics.partial_windows = partial_windows
         await asyncio.to_thread(self._sent_days.record_unreleased_queries, unreleased_names)

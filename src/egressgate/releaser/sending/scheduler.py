@@ -26,7 +26,7 @@ from egressgate.releaser.config import ScheduleConfig
 from egressgate.releaser.options import DEFAULT_READ_OPTIONS, ReadOptions
 from egressgate.releaser.results import Diagnostics, Totals
 from egressgate.releaser.sending.estimates import advance_ledger, estimate_charges
-from egressgate.releaser.sending.past_days import PastDayMonitor, is_fully_released, is_settled, is_withdrawn
+from egressgate.releaser.sending.past_days import PastDayMonitor, has_release, is_settled, is_withdrawn
 from egressgate.releaser.sending.schedule_metrics import DayState, ScheduleMetrics, count_skips
 from egressgate.releaser.sending.sent_days import SentDays
 from egressgate.releaser.sources.day_directories import DayDirectories, DayVersions
@@ -329,7 +329,7 @@ class Scheduler:
         days = []
         day_counts: Counter[DayState] = Counter()
         for window in sorted(set(windows) - self._withdrawn_windows):
-            if is_settled(ledger, window) or await is_fully_released(client, ledger, window):
+            if await has_release(client, ledger, window):
                 continue
             if await self._record_withdrawal(client, ledger, window):
                 continue
