@@ -8,6 +8,6 @@
 
 **Fix.** The command line, and the merge's reader processes, write through a buffered file, which writes the rest.
 
-**Test.** `test_unbuffered_stdout_keeps_the_rest_of_an_interrupted_write`. The readers' case was not reproduced.
+**Test.** `test_unbuffered_stdout_keeps_the_rest_of_an_interrupted_write` and `test_unbuffered_reader_process_keeps_the_rest_of_an_interrupted_write`.
 
 **Cost.** None known. Each line is still flushed.

@@ -5,9 +5,13 @@ import io
 import os
 import pickle
 import resource
+import signal
+import subprocess
+import sys
 import tempfile
 from collections.abc import Iterator
 from pathlib import Path
+from types import SimpleNamespace
 from typing import Any
 
 import pytest
@@ -123,3 +127,26 @@ def test_error_from_a_reader_process_keeps_its_check() -> None:
     release_reader._ResultPickler(output).dump([VerificationError("usage-root", "the leaves differ")])
     (error,) = pickle.loads(output.getvalue())
     assert (type(error), error.check, error.detail) == (VerificationError, "usage-root", "the leaves differ")
+
+
+def test_unbuffered_reader_process_keeps_the_rest_of_an_interrupted_write() -> None:
+    program = (
+        "import asyncio; from egressgate.aggregator import release_reader;"
+        "release_reader._run_job = lambda *_: asyncio.sleep(0, bytes(2**22)); release_reader.serve_job()"
+    )
+    with tempfile.TemporaryFile() as job_file:
+        pickle.dump(SimpleNamespace(file_descriptor=job_file.fileno()), job_file)
+        job_file.seek(0)
+        with subprocess.Popen(
+            [sys.executable, "-u", "-c", program],
+            stdin=job_file,
+            stdout=subprocess.PIPE,
+            pass_fds=[job_file.fileno()],
+        ) as process:
+            assert process.stdout is not None
+            output = process.stdout.read(2**16)  # The write of the large value has begun, and cannot end.
+            process.send_signal(signal.SIGSTOP)
+            os.waitpid(process.pid, os.WUNTRACED)
+            process.send_signal(signal.SIGCONT)
+            output += process.stdout.read()
+    assert len(pickle.loads(output)) == 2**22
