@@ -1,13 +1,15 @@
-# A POST with `Upgrade: h2c` gets status 400
+# A POST with `Upgrade: h2c` got status 400
 
 **Found by.** An independent tester (a model).
 
-**How it showed.** A POST that offers an upgrade to HTTP/2 gets 400, although a server may ignore the offer.
+**How it showed.** A POST that offers an upgrade to HTTP/2 got 400, although a server may ignore the offer.
 
-**Cause.** httptools ends such a request after its headers and raises `HttpParserUpgrade`, which `transport/http_message.py` treats as an invalid message.
+**Cause.** httptools ends such a request after its headers and raises `HttpParserUpgrade`. So the handler got an empty body, and the connection closed.
 
-**Fix.** Open; none was attempted. It needs the body to be framed outside that parser, or the head to be parsed again without the header, on the path of every request. A client can omit the header, as egressgate's own do.
+**Fix.** The server gives a new parser the same head without `Upgrade`, and then the remaining bytes. So llhttp still does all the framing. The head is rebuilt from the list of fields,
+because a dictionary would lose a repeated `Transfer-Encoding`. `curl --http2` and Java's `HttpClient` then got their bodies back from an echo server.
+In 4,000 random draws of request fragments, no reply differed with and without the header.
 
-**Test.** `test_server_ignores_the_upgrade_header_of_a_post` in `tests/unit/transport/test_http_framing.py` is expected to fail.
+**Test.** `test_server_ignores_the_upgrade_header_of_a_post` and `test_body_after_an_upgrade_header_is_never_parsed_as_a_request`.
 
-**Cost.** None.
+**Cost.** Such a head is parsed twice, and every message's fields pass through a list. Not measured.

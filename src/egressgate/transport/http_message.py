@@ -12,7 +12,7 @@ from egressgate.errors import EgressGateError, FormatError
 
 Parser = TypeVar("Parser", HttpRequestParser, HttpResponseParser)
 
-MAX_HEADER_BYTES = 65536  # Checked after each read, so one read of up to 256 KiB may exceed it.
+MAX_HEADER_BYTES = 65536  # From the start line to the empty line, inclusive.
 
 
 def encode_head(start_line: str, headers: Mapping[str, str]) -> bytes:
@@ -33,9 +33,9 @@ class MessageReader(asyncio.Protocol, ABC, Generic[Parser]):
     def __init__(self, parser_type: type[Parser]) -> None:
         self.parser: Parser = parser_type(self)
         self.is_parsing = True
-        self._headers: dict[str, str] = {}
+        self.header_fields: list[tuple[bytes, bytes]] = []  # Of the incomplete head or trailer.
         self._body = io.BytesIO()
-        self._header_bytes = 0  # Received since the last body byte or message, so that trailers count too.
+        self._header_bytes = 0  # Parsed since the last head, body byte or message, so trailers count too.
 
     @abstractmethod
     def receive_headers(self, headers: dict[str, str]) -> None: ...
@@ -59,26 +59,36 @@ class MessageReader(asyncio.Protocol, ABC, Generic[Parser]):
         vars(self).pop("parser", None)
 
     def data_received(self, data: bytes) -> None:
-        if not self.is_parsing:
-            return
-        self._header_bytes += len(data)
-        try:
-            self.parser.feed_data(data)
-        except (HttpParserError, HttpParserUpgrade) as error:
-            cause = error.__context__
-            self._stop_parser(
-                cause if isinstance(cause, EgressGateError) else FormatError("invalid HTTP message")
-            )
-        else:
-            if self._header_bytes > MAX_HEADER_BYTES:
-                self._stop_parser(FormatError(f"the HTTP headers exceed {MAX_HEADER_BYTES} bytes"))
+        remaining = memoryview(data)
+        while remaining and self.is_parsing:
+            # The parser reports no offsets, so it gets at most the bytes that the head may still have.
+            part = remaining[: MAX_HEADER_BYTES - self._header_bytes]
+            self._header_bytes += len(part)
+            try:
+                remaining = remaining[self.feed_parser(part) :]
+            except (HttpParserError, HttpParserUpgrade) as error:
+                cause = error.__context__
+                self._stop_parser(
+                    cause if isinstance(cause, EgressGateError) else FormatError("invalid HTTP message")
+                )
+            else:
+                if self._header_bytes >= MAX_HEADER_BYTES:
+                    self._stop_parser(FormatError(f"the HTTP headers exceed {MAX_HEADER_BYTES} bytes"))
+
+    def feed_parser(self, data: memoryview) -> int:
+        """Return the number of bytes of `data` that the parser has consumed."""
+        self.parser.feed_data(data)
+        return len(data)
 
     def on_header(self, name: bytes, value: bytes) -> None:
-        self._headers[name.decode("latin-1").lower()] = value.decode("latin-1").rstrip(" \t")
+        self.header_fields.append((name.lower(), value))
 
     def on_headers_complete(self) -> None:
-        headers, self._headers = self._headers, {}
-        self.receive_headers(headers)
+        fields, self.header_fields = self.header_fields, []
+        self._header_bytes = 0
+        self.receive_headers(
+            {name.decode("latin-1"): value.decode("latin-1").rstrip(" \t") for name, value in fields}
+        )
 
     def on_body(self, chunk: bytes) -> None:
         self._header_bytes = 0
@@ -88,7 +98,7 @@ class MessageReader(asyncio.Protocol, ABC, Generic[Parser]):
     def on_message_complete(self) -> None:
         body = self._body.getvalue()
         self.discard_body()
-        self._headers.clear()  # Trailers are discarded.
+        self.header_fields.clear()  # Trailers are discarded.
         self._header_bytes = 0
         self.receive_body(body)
 

@@ -18,7 +18,7 @@ from http import HTTPStatus
 from typing import Protocol
 from wsgiref.handlers import format_date_time
 
-from httptools import HttpRequestParser
+from httptools import HttpParserUpgrade, HttpRequestParser
 from msgspec.structs import replace
 
 from egressgate.errors import AuthorizationError, EgressGateError, FormatError, UnavailableError
@@ -148,6 +148,7 @@ class _HttpConnection(MessageReader[HttpRequestParser]):
         self._retirement_timer: asyncio.TimerHandle | None = None
         self._is_receiving = False
         self._url = b""
+        self._head_without_upgrade: bytes | None = None  # Set until `feed_parser` has parsed it.
         self._request = Request("", "")  # The current request. It has its body only while it is queued.
         self._heartbeat_time = 0.0  # Of the request's head, or of the last heartbeat during its body.
         self._deferred: DeferredResponse | None = None  # From the current request's first heartbeat.
@@ -199,6 +200,19 @@ class _HttpConnection(MessageReader[HttpRequestParser]):
             timeout_seconds = self._server.limits.request_timeout_seconds
             self._timer = self._server.loop.call_later(timeout_seconds, self._refuse_and_close, response)
 
+    def feed_parser(self, data: memoryview) -> int:
+        """Ignore an `Upgrade` header. httptools skips the body after one, so a new parser gets the rest."""
+        try:
+            return super().feed_parser(data)
+        except HttpParserUpgrade as upgrade:
+            if self._head_without_upgrade is None:
+                raise
+            body_offset: int = upgrade.args[0]
+        head, self._head_without_upgrade = self._head_without_upgrade, None
+        self.parser = HttpRequestParser(self)
+        self.parser.feed_data(head)
+        return body_offset
+
     def pause_writing(self) -> None:
         self._writer.pause_writing()
 
@@ -213,6 +227,21 @@ class _HttpConnection(MessageReader[HttpRequestParser]):
 
     def on_url(self, part: bytes) -> None:
         self._url += part
+
+    def on_headers_complete(self) -> None:
+        if not (self.parser.should_upgrade() and b"upgrade" in dict(self.header_fields)):
+            super().on_headers_complete()
+            return
+        # Repeated fields keep their order, so that the body has the same framing as without `Upgrade`.
+        version = self.parser.get_http_version().encode()
+        start_line = b"%b %b HTTP/%b" % (self.parser.get_method(), self._url, version)
+        lines = [b"%b:%b" % field for field in self.header_fields if field[0] != b"upgrade"]
+        self._head_without_upgrade = b"\r\n".join([start_line, *lines, b"", b""])
+        self.header_fields.clear()
+
+    def on_message_complete(self) -> None:
+        if self._head_without_upgrade is None:
+            super().on_message_complete()
 
     def receive_headers(self, headers: dict[str, str]) -> None:
         server = self._server

@@ -301,7 +301,6 @@ def test_proxy_tunnel_needs_credentials_and_verifies_the_server(organisation, sc
     uvloop.run(run())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-upgrade_header_rejects_post.md")
 def test_server_ignores_the_upgrade_header_of_a_post():
     request = b"POST / HTTP/1.1\r\nConnection: upgrade, close\r\nUpgrade: h2c\r\nContent-Length: 3\r\n\r\nabc"
 
@@ -311,3 +310,56 @@ def test_server_ignores_the_upgrade_header_of_a_post():
 
     statuses, received = uvloop.run(send_request())
     assert (statuses, received[-3:]) == ([200], b"abc")
+
+
+async def deliver_reads(*reads):
+    """Like `exchange_bytes`, but the server's protocol gets each of `reads` in exactly one call."""
+    async with start_echo_server() as server:
+        reader, writer = await asyncio.open_connection("127.0.0.1", server.port)
+        with closing(writer):
+            await wait_until(lambda: server.connections)
+            (connection,) = server.connections
+            for data in reads:
+                connection.data_received(data)
+                await asyncio.gather(*server.tasks.values())
+            connection.retire_connection()
+            received = await asyncio.wait_for(reader.read(), WAIT_TIMEOUT_SECONDS)
+    return [int(status) for status in re.findall(rb"HTTP/1\.1 (\d+)", received)], received
+
+
+UPGRADE_HEADERS = b"Connection: Upgrade, HTTP2-Settings\r\nUpgrade: h2c\r\nHTTP2-Settings: AAMAAABk\r\n"
+
+
+@pytest.mark.parametrize("headers", [b"", UPGRADE_HEADERS], ids=["plain", "upgrade"])
+@pytest.mark.parametrize("read_bytes", [1000, 65_536, 200_000])
+@pytest.mark.parametrize(("head_bytes", "expected_status"), [(65_536, 200), (65_537, 400), (70_000, 400)])
+def test_header_limit_does_not_depend_on_read_sizes(head_bytes, expected_status, read_bytes, headers):
+    head = (b"POST / HTTP/1.1\r\n%bContent-Length: 3\r\nx: " % headers).ljust(head_bytes - 4, b"a")
+    data = head + b"\r\n\r\nabc"
+    reads = [data[offset : offset + read_bytes] for offset in range(0, len(data), read_bytes)]
+    assert uvloop.run(deliver_reads(*reads))[0] == [expected_status]
+
+
+@pytest.mark.parametrize("read_bytes", [1, 1000])
+@pytest.mark.parametrize(
+    ("method", "framing", "expected_statuses"),
+    [
+        (b"POST", b"Content-Length: 37\r\n\r\n%b", [200, 200]),
+        (b"POST", b"Expect: 100-continue\r\nContent-Length: 37\r\n\r\n%b", [100, 200, 200]),
+        (b"POST", b"Transfer-Encoding: chunked\r\n\r\n25\r\n%b\r\n0\r\n\r\n", [200, 200]),
+        (b"POST", b"Transfer-Encoding: gzip\r\n\r\n%b", [400]),
+        (b"POST", b"Transfer-Encoding: gzip\r\nTransfer-Encoding:\r\n\r\n%b", [400]),
+        (b"POST", b"Transfer-Encoding: chunked\r\nContent-Length: 0\r\n\r\n%b", [400]),
+        (b"POST", b"Content-Length: 37\r\nContent-Length: 0\r\n\r\n%b", [400]),
+        (b"POST", b"Content-Length: 101\r\n\r\n%b", [400]),
+        (b"PUT", b"Content-Length: 38\r\n\r\n%b", [404]),
+    ],
+)
+def test_body_after_an_upgrade_header_is_never_parsed_as_a_request(
+    method, framing, expected_statuses, read_bytes
+):
+    data = b"%b / HTTP/1.1\r\n%b%b" % (method, UPGRADE_HEADERS, framing % LAST_REQUEST)
+    reads = [data[offset : offset + read_bytes] for offset in range(0, len(data), read_bytes)]
+    statuses, received = uvloop.run(deliver_reads(*reads, b"GET / HTTP/1.1\r\n%b\r\n" % UPGRADE_HEADERS))
+    assert statuses == expected_statuses
+    assert (LAST_REQUEST in received) == (200 in statuses)
