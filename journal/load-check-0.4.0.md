@@ -39,7 +39,7 @@ Its 28 checks replay each final log, and compare each reply with the states that
 
 **The new delay.** Before a roster changes a log or replica key, `signedlog/key_check.py` asks every member for its keys, and waits 3 s for one that is down.
 With a killed follower and no load, `rotate-key log` took 3.6 s against 0.5 s in 0.3.0, and `replace-replica` 5.5 s against 2.4 s.
-It is not fixed, and the changelog lists it as a cost. The promised limit of 5 s covers only releases and audits.
+It was [fixed later](bug-key_check_waits_for_stopped_replica.md). The promised limit of 5 s covers only releases and audits.
 
 The checker detected 263 of 264 deliberate alterations of the records. The other one changed a reply of the driver's mock of a replaced replica, which the access check skips.
 
@@ -64,7 +64,7 @@ Another independent tester (a model) went through them at `6f3a71e` or later. Ea
 | 61 | Held |
 | 1 | Broken, and [fixed](bug-repaired_replica_stays_unverified.md): a replica lost its verification after it repaired a flipped bit |
 | 1 | Changed on purpose in `7ed17c4`: with one shard replica down and another rebooted, deliveries now wait too |
-| 1 | Broken, but harmless: 70,000 header bytes in one read pass the limit of 64 KiB. Only the documentation was changed |
+| 1 | Broken, but harmless: 70,000 header bytes in one read pass the limit of 64 KiB. It was [fixed later](bug-headers_in_one_read_exceed_limit.md) |
 | 15 | Not tried. Each has a test in this repository, which was selected by name or by a search, and not reviewed |
 | 1 | Not tried: an upgrade with a replica that lacks format 2 |
 

@@ -85,22 +85,32 @@ class KeyCheck:
             request = _KeysRequest((roster.log_key, roster.replicas[member_id].key))
             if member_id == self._node.member_id:
                 return await self._report_keys(member_id, request)
-            try:
-                return await self._node.call_member(
-                    member_id, msgspec.msgpack.encode(request), PEER_TIMEOUT_SECONDS
-                )
-            except UnavailableError:
-                # A member of 0.3.0 may have both keys. An absent one cannot lead, but may be a replacement.
-                is_running = self._node.has_link(member_id) and not self._node.is_follower_silent(member_id)
-                return bytes([is_running, True])
+            if self._node.has_link(member_id):  # Otherwise the request is dropped, and the call times out.
+                with suppress(UnavailableError):
+                    return await self._node.call_member(
+                        member_id, msgspec.msgpack.encode(request), PEER_TIMEOUT_SECONDS
+                    )
+            # A member of 0.3.0 may have both keys. An absent one cannot lead, but may be a replacement.
+            is_running = self._node.has_link(member_id) and not self._node.is_follower_silent(member_id)
+            return bytes([is_running, True])
 
-        replies = await asyncio.gather(*map(fetch_keys, range(len(roster.replicas))))
+        tasks = [asyncio.create_task(fetch_keys(member_id)) for member_id in range(len(roster.replicas))]
+        is_log_key_missing, replica_key_count = roster.log_key != current.log_key, 0
+        try:
+            for reply in asyncio.as_completed(tasks):
+                has_log_key, has_replica_key = await reply
+                is_log_key_missing = is_log_key_missing and not has_log_key
+                replica_key_count += has_replica_key
+                if not is_log_key_missing and replica_key_count >= roster.replica_majority:
+                    return  # No further reply can change the result.
+        finally:
+            for task in tasks:
+                task.cancel()
         prefix = "the roster is not logged, because key_directory of"
-        if roster.log_key != current.log_key and not any(has_log_key for has_log_key, _ in replies):
+        if is_log_key_missing:
             raise UnavailableError(f"{prefix} each running member lacks the log key {roster.log_key}")
-        missing_ids = [str(member_id) for member_id, (_, has_key) in enumerate(replies) if not has_key]
-        if len(replies) - len(missing_ids) < roster.replica_majority:
-            raise UnavailableError(f"{prefix} members {', '.join(missing_ids)} lacks their replica keys")
+        missing_ids = [str(member_id) for member_id, task in enumerate(tasks) if not task.result()[1]]
+        raise UnavailableError(f"{prefix} members {', '.join(missing_ids)} lacks their replica keys")
 
     async def _report_keys(self, _leader_id: int, request: _KeysRequest) -> bytes:
         return bytes(self._keyring.find_key(vkey) is not None for vkey in request.vkeys)

@@ -5,6 +5,7 @@ from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from egressgate.api.log import CHANGE_ROSTER, RosterChange
 from egressgate.errors import AuthorizationError
@@ -61,6 +62,28 @@ async def test_hung_follower_does_not_count_as_having_the_log_key(site: Simulate
     site.gates[2].process.pause()
     await asyncio.gather(rotate_log_key(site), return_exceptions=True)
     assert list_statuses(await site.release_window()) == ["delivered"] * 2
+
+
+@simulate_site()
+async def test_rotation_does_not_wait_for_a_hung_follower(site: SimulatedSite) -> None:
+    site.gates[2].process.pause()
+    async with asyncio.timeout(1):
+        await rotate_log_key(site)
+    assert list_statuses(await site.release_window()) == ["delivered"] * 2
+
+
+@simulate_site()
+async def test_key_check_does_not_call_a_member_without_a_link(site: SimulatedSite) -> None:
+    """The majority needs member 2, which may be a replacement that has its key."""
+    withhold_new_keys(site, 1)
+    site.gates[2].kill_process()
+    replica = site.gates[0].program.log._replica
+    replica.node.has_link = lambda member_id: member_id != 2  # A simulated link outlives its process.
+    roster = (await site.fetch_ledger()).chain.roster
+    replacement = Replica(derive_key("replacement-1", KeyType.COSIGNATURE).verifier.encode(), serial=1)
+    next_roster = replace(roster, replicas=(roster.replicas[0], replacement, roster.replicas[2]))
+    async with asyncio.timeout(1):
+        await replica.key_check.require_roster_keys(roster, next_roster)
 
 
 @simulate_site()
