@@ -85,6 +85,17 @@ def test_filters_and_categories_match_strings_integers_and_booleans(path: Path) 
     assert skipped_rows == {"null_value": 1, "unlisted_category": 1}
 
 
+def test_booleans_that_one_null_made_floats_still_match(path: Path) -> None:
+    plan = build_plan(
+        Query(name="count", kind="count", where={"x": (True,)}, clip_norm=1),
+        Query(name="flags", kind="histogram", column="x", categories=(False, True), clip_norm=1),
+        Query(name="both", kind="histogram", column="y", categories=(True, 1), clip_norm=1),
+    )
+    cells = [1.0, 1.0, 0.0, 2.0, None]
+    write_table(path, {"unit": range(5), "x": cells, "y": cells})
+    assert compute_values(plan, path) == {"count": [2], "flags": [1, 2], "both": [0, 2]}
+
+
 def test_one_column_can_be_unit_label_and_value(path: Path) -> None:
     plan = build_plan(Query(name="q", kind="sum", column="unit", clip_norm=100, where={"unit": (2, 3)}))
     assert compute_values(plan, write_table(path, {"unit": [1, 2, 3, 3]})) == {"q": [8]}

@@ -20,6 +20,8 @@ _INTEGER_PATTERN = re.compile(r"(-?[0-9]+)(?:\.0+)?")
 _NUMBER_PATTERN = re.compile(r"-?[0-9]{1,38}(\.[0-9]{1,256})?([eE]-[0-9]{1,3})?")
 _MAX_LABEL_CELL_LENGTH = 4096  # No longer text normalizes to a label, which has at most 256 characters.
 _BOOLEANS_BY_LETTER = {"t": "true", "f": "false"}  # As PostgreSQL writes them.
+# One null makes pandas convert a column of booleans to 1.0 and 0.0.
+_INTEGERS_BY_BOOLEAN = {"true": "1", "false": "0"}
 # What word processors and language models write for an apostrophe, a quote and a hyphen.
 _ASCII_PUNCTUATION = str.maketrans(
     "\u2018\u2019\u02bc\u201c\u201d\u2010\u2011\u2013\u2014\u2212", "'''\"\"-----"
@@ -32,7 +34,7 @@ class LabelColumn:
 
     name: str
     codes_by_label: dict[str, int]
-    codes_by_integer: dict[str, int]  # The labels that spell an integer, without any zero fraction.
+    codes_by_integer: dict[str, int]  # The labels that are booleans or spell an integer, by that integer.
     labels_by_fraction: dict[Decimal, str]  # The labels that spell any other number.
     plain_labels: frozenset[str]  # The labels with ASCII punctuation.
 
@@ -173,7 +175,11 @@ def _build_label_column(name: str, labels: list[Label]) -> LabelColumn:
     codes_by_label = {label: code for code, label in enumerate(distinct_labels, FIRST_LABEL_CODE)}
     # If several labels spell one integer, a cell that equals none of them gets the shortest.
     matches = map(_INTEGER_PATTERN.fullmatch, sorted(distinct_labels, key=len, reverse=True))
-    codes_by_integer = {match[1]: codes_by_label[match[0]] for match in matches if match}
+    codes_by_integer = {
+        integer: codes_by_label[label]
+        for label, integer in _INTEGERS_BY_BOOLEAN.items()
+        if label in codes_by_label
+    } | {match[1]: codes_by_label[match[0]] for match in matches if match}
     plain_labels = frozenset(label.translate(_ASCII_PUNCTUATION) for label in distinct_labels)
     return LabelColumn(
         name, codes_by_label, codes_by_integer, _index_fractions(distinct_labels), plain_labels
