@@ -16,6 +16,16 @@ units count, which exceeds its clip norm. For the file, no rule exists: typed an
 of their units are equal, so some file must displace others. Holding such a day back was built again, and undone: any one typed row then decides
 whether the day leaves.
 
+A rule on each row and its file's schema alone gives a row the same result in a mixed day as in its own file. That leaves three rules:
+
+| Rule | Result |
+| --- | --- |
+| Never skip, as 0.3.0 does | Tried. The expected failure passes, but 14 tests of mixed days fail. A unit that is in both files can count twice on any such day, whatever other units do |
+| Always skip those types | Tried. A day with only typed files loses every duration, nested or fractional float32 unit |
+| Give all texts of a value one key | Impossible. One hour is `3600000` from pandas' `to_json`, `3600000000` from pyarrow's CSV and `01:00:00` from DuckDB, which are also two integers and a time. DuckDB writes the list of `a b` and `c` as `[a b, c]` |
+
+The present rule exceeds the bound only if one unit decides that a file or a type exists, so it stays.
+
 **Test.** `test_one_typed_row_does_not_decide_whether_a_day_leaves`. `test_text_file_of_one_unit_does_not_decide_whether_typed_units_count` is
 expected to fail. The tests of the unattended refusal now expect the attended refusal, and the unattended count and cause.
 
