@@ -32,7 +32,8 @@ include the parts of `write_rows`, have no type to check. A UUID whose bytes are
 **Test.** `test_time_is_one_unit_in_the_spelling_of_each_exporter`, and the tests from there to `test_conversion_to_utc_agrees_with_datetime`.
 `test_typed_unit_equals_an_exported_text_that_is_also_another_label` is expected to fail. An independent tester (a model) agreed that
 each case of the expected failure that it replaced has a passing test, by a refusal for durations, nested units and `7,000`.
-`test_duration_or_struct_is_one_unit_in_two_exports_of_one_format` is expected to fail for retyped durations and structs, and for two untyped files.
+`test_duration_or_struct_is_one_unit_in_two_exports_of_one_format` is expected to fail for retyped durations, and for two untyped files.
+A struct and its JSON text [now share a key](bug-json_typed_unit_splits_beside_csv.md).
 A register needs no check of its type: rows with another text are unregistered, which alerts
 (`test_register_with_another_text_for_a_unit_reports_its_rows`).
 

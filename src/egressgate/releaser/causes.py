@@ -20,9 +20,9 @@ class Cause(Enum):
     """Each value describes the cause and its remedy. No description holds a cell or a count."""
 
     AMBIGUOUS_UNIT = (
-        "some unit labels differ only in letter case, padding, enclosing quotes, Unicode composition, "
-        "or the decimal mark or trailing zeros of a fraction; in releaser.toml, set unit_matching to "
-        '"normalized" if they name one unit, or to "exact" if they name several'
+        "some unit labels differ only in letter case, padding, enclosing quotes, JSON notation, Unicode "
+        "composition, or the decimal mark or trailing zeros of a fraction; in releaser.toml, set "
+        'unit_matching to "normalized" if they name one unit, or to "exact" if they name several'
     )
     NULL_MARKER_UNIT = (
         "a unit is a null marker such as NA, NULL or \\N; write a null as an empty CSV cell or a typed null"

@@ -137,10 +137,7 @@ def test_json_member_of_a_nested_unit_has_the_text_of_json_lines(
     assert (diagnostics.queries["q"].unit_count, diagnostics.causes) == (8, {"rounded_unit": 2})
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-json_typed_unit_splits_beside_csv.md"
-)
-@pytest.mark.parametrize("unit", ["domain\\user", "b'ab'"])
+@pytest.mark.parametrize("unit", ["domain\\user", "b'ab'", '"a"', "É\n😀", "\\xff41", "[1]"])
 def test_json_string_with_an_escape_or_bytes_literal_equals_its_csv_export(tmp_path: Path, unit: str) -> None:
     cell = json.dumps(unit)
     write_table(tmp_path / "a.parquet", {"unit": pa.array([cell], pa.json_())})
@@ -149,16 +146,29 @@ def test_json_string_with_an_escape_or_bytes_literal_equals_its_csv_export(tmp_p
     assert totals.diagnostics.queries["q"].unit_count == 1
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-oversized_nested_unit_depends_on_format.md"
+@pytest.mark.parametrize("cell", ['{"b": 1, "a": "\\u00c9"}', "[1, null]", '{ "a": null }'])
+def test_nested_json_value_and_its_csv_export_are_spellings_of_one_unit(tmp_path: Path, cell: str) -> None:
+    write_table(tmp_path / "a.parquet", {"unit": pa.array([cell], pa.json_())})
+    write_table(tmp_path / "b.csv", {"unit": [cell]})
+    with pytest.raises(InputError, match="unit_matching"):
+        compute_totals(COUNT_PLAN, tmp_path)
+    totals = compute_totals(COUNT_PLAN, tmp_path, unit_matching="normalized")
+    assert totals.diagnostics.queries["q"].unit_count == 1
+
+
+@pytest.mark.parametrize(
+    ("member", "expected_count"),
+    [("b" * 2**16, 1), ("b" * (2**16 - 8), 1), ("b" * (2**16 - 9), 2), ("é" * 30_000, 2), ([1] * 20_000, 1)],
+    ids=["far above", "above", "at the limit", "longer JSON text", "shorter JSON text"],
 )
-def test_nested_unit_over_64_kib_has_the_same_count_in_parquet_and_json_lines(tmp_path: Path) -> None:
-    unit_counts = []
-    for name in ("a.parquet", "a.jsonl"):
-        path = write_table(tmp_path / name, {"unit": [{"id": "a"}, {"id": "b" * 2**16}]})
+def test_nested_unit_over_64_kib_has_the_same_count_in_parquet_and_json_lines(
+    tmp_path: Path, member: str | list[int], expected_count: int
+) -> None:
+    for name in ("a.parquet", "a.jsonl", "a.egrows"):
+        path = write_table(tmp_path / name, {"unit": [{"id": member[:1]}, {"id": member}]})
         diagnostics = compute_totals(COUNT_PLAN, path, is_unattended=True).diagnostics
-        unit_counts.append(diagnostics.queries["q"].unit_count)
-    assert unit_counts[0] == unit_counts[1]
+        assert diagnostics.queries["q"].unit_count == expected_count
+        assert diagnostics.causes.get("oversized_unit", 0) == 2 - expected_count
 
 
 def test_repeated_json_cell_is_formatted_once() -> None:

@@ -1,6 +1,7 @@
 """Which labels name one unit, in every format and through OutcomeWriter."""
 
 import datetime
+import json
 import random
 import struct
 import uuid
@@ -348,7 +349,6 @@ def test_typed_unit_equals_an_exported_text_that_is_also_another_label(
         ),
         ("parquet", (datetime.timedelta(hours=1), datetime.time(1))),
         ("parquet", ({"id": datetime.timedelta(0)}, {"id": bytes(12)})),
-        ("parquet", ({"id": 1}, '{"id":1}')),
         ("csv", ("0 days 01:00:00", "3600000000")),
         ("jsonl", ("PT3600S", "01:00:00")),
         ("egrows", (datetime.timedelta(hours=1), "0 days 01:00:00")),
@@ -357,7 +357,6 @@ def test_typed_unit_equals_an_exported_text_that_is_also_another_label(
         "DuckDB interval",
         "fastparquet time",
         "nested DuckDB interval",
-        "fastparquet JSON",
         "csv",
         "jsonl",
         "egrows",
@@ -369,6 +368,13 @@ def test_duration_or_struct_is_one_unit_in_two_exports_of_one_format(
     for index, cell in enumerate(cells):
         write_table(tmp_path / f"{index}.{file_format}", {"unit": [cell]})
     assert count_units(tmp_path, is_unattended=True) <= 1
+
+
+def test_struct_and_the_json_text_that_fastparquet_writes_do_not_count_twice(tmp_path: Path) -> None:
+    for index, cell in enumerate(({"id": 1}, '{"id":1}')):
+        write_table(tmp_path / f"{index}.parquet", {"unit": [cell]})
+    assert count_unattended_units(tmp_path) == (0, {"ambiguous_unit": 1})
+    assert count_units(tmp_path, unit_matching="normalized") == 1
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-padded_label_is_read_as_uuid.md")
@@ -564,6 +570,24 @@ def test_unicode_padding_inside_quotes_is_not_part_of_the_key() -> None:
     labels = [f'"{text}"'.encode() for text in ("C1\u00a0", "\u3000 c1", "\ufeffc1", "\u00a0", "\ufeff")]
     assert read_keys([*labels], "normalized") == [b"c1", b"c1", b"c1", b"", b""]
     check_keys([*labels])
+
+
+def test_json_string_has_the_key_of_its_text() -> None:
+    generator = random.Random(1)
+    pieces = [*FRAGMENTS, *"\"'[]{},/\0\b\f\n\r\ufeff", "b'", "\\u", "10000000000000002.00"]
+    texts = ["".join(generator.choices(pieces, k=generator.randrange(6))) for _ in range(20_000)]
+    keys = read_keys([text.encode() for text in texts], "normalized")
+    for ensure_ascii in (False, True):
+        labels = [json.dumps(text, ensure_ascii=ensure_ascii).encode() for text in texts]
+        for text, key, quoted_key in zip(texts, keys, read_keys([*labels], "normalized"), strict=True):
+            assert key in (None, quoted_key), text
+
+
+def test_text_that_is_no_usable_json_value_keeps_its_key() -> None:
+    strings = [b"a\\", b"\\n\\q", b"\\u12", b"\\ud800", b"\\ud800\\u0041", b"\\udc00"]
+    assert read_keys([b'"%s"' % string for string in strings], "normalized") == strings
+    labels = [b"[1", b"[1e300]", b'["\\ud800"]', b"[" * 40 + b"1" + b"]" * 40, b"[" * 4000]
+    assert read_keys([*labels], "normalized") == labels
 
 
 @settings(derandomize=True, deadline=None, max_examples=1000)

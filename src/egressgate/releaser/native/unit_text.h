@@ -10,6 +10,7 @@
 /* Of a unit that is nested or not ASCII, for which Python needs tens of bytes for each byte of text. As in
  * sums/cell_text.py, which replaces a nested unit beyond its limits with OVERSIZED_LABEL. */
 enum { MAX_UNIT_SIZE_BYTES = 1 << 16 };
+enum { MAX_JSON_UNIT_SIZE_BYTES = 6 * MAX_UNIT_SIZE_BYTES }; /* As in sums/json_cells.py. */
 #define OVERSIZED_LABEL "\xffoversized"
 
 /* A canonical text is at most this much longer than its label. */
@@ -62,6 +63,17 @@ static inline bool is_bytes_literal(Span text) {
 /* Write to `output` the bytes that PostgreSQL spells as \xff41, DuckDB as \xFFA and Python as b'\xffA', or else
  * return `text`, which must not be empty. */
 Span decode_blob_text(Span text, char *output);
+
+/* Write to `output` the UTF-8 text of the JSON string that has `content` between its quotes, which is at most as
+ * long. Return `content` if it has an invalid escape or an unpaired surrogate. Escapes may have any letter case. */
+Span decode_json_escapes(Span content, char *output);
+
+/* Return false only if `text`, which has no padding, is no JSON array and no JSON object with a member. */
+static inline bool may_be_nested_json(Span text) {
+    if (text.size_bytes < 2 || text.size_bytes > MAX_JSON_UNIT_SIZE_BYTES) return false;
+    if (text.start[0] == '[') return text.start[text.size_bytes - 1] == ']';
+    return text.start[0] == '{' && (text.start[1] == '"' || is_space(text.start[1]));
+}
 
 enum { UUID_SIZE_BYTES = 16 };
 

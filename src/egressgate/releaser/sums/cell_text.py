@@ -38,9 +38,10 @@ def format_unit(cell: object, integer_limit: int = FLOAT64_INTEGER_LIMIT) -> byt
     """Like `format_cell`. From `integer_limit`, one float stands for several integers."""
     if isinstance(cell, dict | list):
         try:
-            return _format_json(cell, 0)
+            text = _format_json(cell, 0)
         except _UnusableUnitError as error:
             return bytes(error.args[0])
+        return OVERSIZED_LABEL if len(text) > MAX_UNIT_SIZE_BYTES else text
     return _ROUNDED_LABEL if isinstance(cell, float) and abs(cell) >= integer_limit else format_cell(cell)
 
 

@@ -3,10 +3,12 @@
 import json
 import re
 from collections.abc import Callable
+from contextlib import suppress
 from decimal import Decimal
 
 import pyarrow as pa
 
+from egressgate.privacy.plan import normalize_label
 from egressgate.releaser.sums.cell_text import (
     MAX_UNIT_SIZE_BYTES,
     OVERSIZED_LABEL,
@@ -18,6 +20,8 @@ from egressgate.releaser.sums.layout import LabelColumn
 
 # A string without escapes, an integer, or a number such as 7.50, whose scale a float would lose, is its text.
 PLAIN_KEY_PATTERN = re.compile(r'^("[^\\]*"|0|-?[1-9][0-9]*|-?[0-9]+\.([0-9]*[1-9]|0)0+)$')
+# As in native/unit_text.h. An escape has at most 6 characters for each byte of the canonical text.
+_MAX_JSON_UNIT_LENGTH = 6 * MAX_UNIT_SIZE_BYTES
 _SCALAR_DECODER = json.JSONDecoder(parse_int=str, strict=False)
 _NESTED_DECODER = json.JSONDecoder(parse_int=Decimal, strict=False)
 
@@ -51,7 +55,17 @@ def format_json_unit(cell: str) -> bytes | None:
     if not cell.startswith(("[", "{")):
         return format_unit(decode_scalar(cell))
     # The scanner's depth limit is well below the interpreter's recursion limit.
-    return OVERSIZED_LABEL if len(cell) > MAX_UNIT_SIZE_BYTES else format_unit(_NESTED_DECODER.decode(cell))
+    return OVERSIZED_LABEL if len(cell) > _MAX_JSON_UNIT_LENGTH else format_unit(_NESTED_DECODER.decode(cell))
+
+
+def normalize_unit(label: str) -> str:
+    """Like `normalize_label`, but the JSON text of a usable nested unit first becomes its canonical JSON."""
+    if (text := label.strip()).startswith(("[", "{")):
+        with suppress(ValueError, RecursionError):
+            canonical_text = (format_json_unit(text) or b"").decode()
+            if canonical_text.startswith(text[0]) and "\ufffd" not in canonical_text:
+                label = canonical_text
+    return normalize_label(label)
 
 
 def format_json_member(cell: str) -> bytes | None:

@@ -13,6 +13,7 @@ from egressgate.privacy.plan import normalize_label
 from egressgate.releaser._kernel import read_units
 from egressgate.releaser.causes import Anomaly, Cause
 from egressgate.releaser.results import RowStatus
+from egressgate.releaser.sums.json_cells import normalize_unit
 from egressgate.releaser.sums.keys import convert_to_unit_text, get_value_type
 from egressgate.releaser.sums.layout import Layout
 from egressgate.releaser.sums.rows import Rows, build_text_array, view_texts
@@ -52,8 +53,10 @@ def encode_units(array: pa.Array, layout: Layout, anomalies: list[Anomaly], has_
     """Return each row's unit. An unusable label becomes null, and is added to `anomalies`."""
     labels = view_texts(convert_to_unit_text(array, layout.unit_column))
     is_exact = layout.options.unit_matching == "exact"
+    # The labels of a nested type are canonical JSON already.
+    normalize_text = normalize_label if pa.types.is_nested(array.type) else normalize_unit
     texts, statuses, key_hashes, spelling_hashes, fault_counts, call_count = read_units(
-        labels, is_exact, has_typed_nulls, _FOLD_CACHE.table, normalize_label
+        labels, is_exact, has_typed_nulls, _FOLD_CACHE.table, normalize_text
     )
     _FOLD_CACHE.add_calls(call_count)
     for cause, count in zip(_FAULT_CAUSES, fault_counts, strict=True):
