@@ -12,4 +12,4 @@ The stop came from a `policy pause` after the restore, or from the backup, altho
 **Test.** `tests/unit/gate/test_stop.py`: `test_stop_of_a_restored_gate_does_not_refuse_a_delivered_release`.
 
 **Cost.** If most replicas have rebooted and the shard is unreachable, a release during a stop exits with 75, not 3. It is still not admitted.
-A [releaser of 0.3.0](bug-old_release_waits_through_stop.md) that is still waiting at the resume sends the totals that it had read.
+A [releaser of 0.3.0](bug-old_release_waits_through_stop.md) that was still waiting at the resume sent the totals that it had read, which needed another fix.

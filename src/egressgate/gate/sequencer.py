@@ -18,7 +18,13 @@ from egressgate.errors import (
 from egressgate.gate.noise_supply import NoiseSupply
 from egressgate.gate.periods import GateLog, is_period_due, update_time
 from egressgate.gate.policy_version import OutdatedRequestError, check_policy_version
-from egressgate.gate.stop import STOP_REFUSAL, get_stop, repeat_lost_stop
+from egressgate.gate.stop import (
+    PAUSED_ATTEMPT_REFUSAL,
+    STOP_REFUSAL,
+    PausedAttempts,
+    get_stop,
+    repeat_lost_stop,
+)
 from egressgate.gate.withdrawals import WithdrawalIndex
 from egressgate.ledger.entries import ReleaseEntry
 from egressgate.ledger.period import convert_to_date
@@ -55,6 +61,7 @@ class Sequencer:
         self._log = log
         self._noise_supply = noise_supply
         self._withdrawals = WithdrawalIndex(log)
+        self._paused_attempts = PausedAttempts(log)
         self._queue: collections.deque[_Submission] = collections.deque()
         self.is_waiting_for_noise = False
 
@@ -76,6 +83,8 @@ class Sequencer:
         """Wait until each of `queries` is committed or refused, or time runs out. Return the refusals."""
         loop = asyncio.get_running_loop()
         deadline = loop.time() + request.wait_seconds
+        if version is None and (self._log.store.state.is_paused or get_stop(self._log) is not None):
+            await self._paused_attempts.add_attempt(request.attempt_id)
         # A log restored together with its witnesses would noise a delivered release again, or refuse it.
         mirror = self._log.get_mirror()
         if not await self._log.wait_as_leader(lambda: mirror.is_checked, request.wait_seconds):
@@ -139,6 +148,9 @@ class Sequencer:
         queries = _list_new_queries(draft, submission)
         if get_stop(self._log) is not None:
             submission.refusals = dict.fromkeys(queries, STOP_REFUSAL)
+            return
+        if not draft.state.is_paused and self._paused_attempts.has_attempt(request.attempt_id):
+            submission.refusals = dict.fromkeys(queries, PAUSED_ATTEMPT_REFUSAL)
             return
         withdrawn = self._withdrawals.find_refusals(request.window, queries, time_seconds)
         charges, refusals = _admit_queries(

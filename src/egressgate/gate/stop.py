@@ -8,6 +8,7 @@ A resume is refused during a stop, and the pause uses up the next sequence numbe
 signed before the stop can end it. Nor can one whose client began earlier, and so states a lower stop count.
 """
 
+import asyncio
 import itertools
 import logging
 from collections.abc import Iterator
@@ -34,8 +35,41 @@ from egressgate.signedlog.records import STOP_SETTING
 
 STOP_FEATURE = "stop"
 STOP_REFUSAL = "paused: the owner stopped releases"
+PAUSED_ATTEMPT_REFUSAL = "paused: this run sent its totals during a pause; run the release again"
+_PAUSED_ATTEMPTS_SETTING = "paused-attempts/1"
+_MAX_PAUSED_ATTEMPT_COUNT = 256
+_ATTEMPT_IDS_DECODER = msgspec.msgpack.Decoder(list[bytes])
 
 logger = logging.getLogger(__name__)
+
+
+class PausedAttempts:
+    """The newest attempt IDs that arrived without a policy version during a stop or a pause.
+
+    A releaser up to 0.3.0 repeats the totals of a pending request, which a resume must not admit.
+    """
+
+    def __init__(self, log: GateLog) -> None:
+        self._log = log
+        self._lock = asyncio.Lock()
+        self._local_ids: list[bytes] = []  # Used until every replica can decode a setting.
+
+    def has_attempt(self, attempt_id: bytes) -> bool:
+        return attempt_id in self._local_ids or attempt_id in self._read_stored_ids()
+
+    async def add_attempt(self, attempt_id: bytes) -> None:
+        async with self._lock:
+            if self.has_attempt(attempt_id):
+                return
+            if not self._log.store.settings:
+                self._local_ids = [*self._local_ids, attempt_id][-_MAX_PAUSED_ATTEMPT_COUNT:]
+                return
+            attempt_ids = [*self._read_stored_ids(), attempt_id][-_MAX_PAUSED_ATTEMPT_COUNT:]
+            await self._log.commit_setting(_PAUSED_ATTEMPTS_SETTING, msgspec.msgpack.encode(attempt_ids))
+
+    def _read_stored_ids(self) -> list[bytes]:
+        value = self._log.store.settings.get(_PAUSED_ATTEMPTS_SETTING)
+        return _ATTEMPT_IDS_DECODER.decode(value) if value else []
 
 
 def get_stop(log: GateLog) -> Stop | None:

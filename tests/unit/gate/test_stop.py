@@ -81,23 +81,40 @@ async def test_stop_of_a_restored_gate_does_not_refuse_a_delivered_release(site:
     assert list_statuses(await site.release_window(2)) == REFUSED
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-old_release_waits_through_stop.md")
-@simulate_site()
-async def test_totals_without_a_policy_version_do_not_outlast_a_pause(site: SimulatedSite) -> None:
-    await site.submit_action(Pause())
-    for host in site.shards + site.gates:
-        host.cut_power()
-    for host in site.gates:
-        host.start_process()
-    await wait_until(site.find_leader)
-    statuses = list_statuses(await site.release_window())
-    await site.submit_action(Resume())
-    for host in site.shards:
-        host.start_process()
-    await wait_until(lambda: site.find_leader().program.log.get_mirror().is_checked)
-    if "pending" in statuses:  # A releaser of 0.3.0 repeats the same totals.
-        statuses = list_statuses(await site.release_window())
-    assert statuses == REFUSED
+@pytest.mark.parametrize("is_stop", [False, True])
+@pytest.mark.parametrize("is_gate_restarted", [False, True])
+def test_totals_without_a_policy_version_do_not_outlast_a_pause(is_stop: bool, is_gate_restarted: bool):
+    @simulate_site()
+    async def run_scenario(site: SimulatedSite) -> None:
+        async def restart_gates() -> None:
+            for host in site.gates:
+                host.cut_power()
+            for host in site.gates:
+                host.start_process()
+            await wait_until(site.find_leader)
+
+        async def send_requests() -> list[list[str]]:
+            """A releaser of 0.3.0 repeats the same totals under one attempt ID."""
+            calls = [site.release_window(attempt_id=bytes([index]) * 16) for index in range(3)]
+            return [list_statuses(outcomes) for outcomes in await asyncio.gather(*calls)]
+
+        await (stop_releases(site) if is_stop else site.submit_action(Pause()))
+        for host in site.shards:
+            host.cut_power()
+        await restart_gates()
+        assert await send_requests() == [["pending"] * 2] * 3
+        if is_gate_restarted:
+            await restart_gates()
+        if is_stop:
+            await site.submit_action(Pause())
+        await site.submit_action(Resume())
+        for host in site.shards:
+            host.start_process()
+        await wait_until(lambda: site.find_leader().program.log.get_mirror().is_checked)
+        assert await send_requests() == [REFUSED] * 3
+        assert list_statuses(await site.release_window()) == DELIVERED
+
+    run_scenario()
 
 
 @simulate_site()
