@@ -14,7 +14,7 @@ import msgspec
 
 from egressgate.api.log import Acknowledgement
 from egressgate.ledger.chain import RosterChain, RosterNotes, TrustAnchor, verify_chain
-from egressgate.ledger.commands import Close, Command, Withdraw
+from egressgate.ledger.commands import Close, Command, Pause, Resume, Withdraw
 from egressgate.ledger.period import convert_to_date
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.ledger.statement import parse_statement
@@ -113,6 +113,17 @@ class Archive:
         generation = ledger.chain.roster.generation
         copies = [] if ledger.is_closed else self.list_commands(generation, ledger.next_sequence)
         return [self._get_command_file(generation, copy) for copy in copies if copy.is_observed]
+
+    def has_lost_pause(self, ledger: SiteLedger) -> bool:
+        """Return whether `ledger` lacks a confirmed pause or closure that no confirmed resume follows."""
+        generation = self.extend_chain(ledger.roster_notes).roster.generation
+        is_same_log = generation == ledger.chain.roster.generation
+        is_confirmed = False  # A later acknowledgement confirms every earlier sequence number.
+        for copy in reversed(self.list_commands(generation, ledger.next_sequence if is_same_log else 0)):
+            is_confirmed = is_confirmed or copy.acknowledgement is not None or copy.is_observed
+            if is_confirmed and isinstance(action := copy.command.action, Pause | Resume | Close):
+                return not isinstance(action, Resume)
+        return False
 
     def confirm_closure(self, generation: int) -> None:
         """Record that the gate has logged the closure, so that a successor repeats it."""

@@ -209,6 +209,7 @@ class Owner(LogClient):
             )
             if recovery.successor is None:
                 await check_recovered_commands(session)
+            is_stopped = is_stopped and not (await fetch_policy(session)).ledger.is_closed
             return msgspec.structs.replace(recovery, is_stopped=is_stopped)
 
         return self.run_operation(recover_stop_and_log)

@@ -92,11 +92,13 @@ async def fetch_current_ledger(session: LogSession) -> SiteLedger:
 
 async def check_recovered_commands(session: LogSession) -> None:
     """A gate that was restored with its witnesses and its mirror does not halt for its lost commands."""
-    if files := session.archive.list_lost_command_files((await fetch_policy(session)).ledger):
+    ledger = (await fetch_policy(session)).ledger
+    if files := session.archive.list_lost_command_files(ledger):
         raise VerificationError(
             "rollback",
             "the gate and the mirror have lost acknowledged commands, which are no longer in force. Stop "
-            f"the releaser, move away {', '.join(map(str, files))}, and issue those commands again",
+            f"the releaser, move away {', '.join(map(str, files))}, and issue those commands again"
+            + ("; releases are stopped until `egressgate policy resume`" if ledger.is_paused else ""),
         )
 
 

@@ -97,12 +97,14 @@ async def submit_resume(session: LogSession, stop_id: str | None) -> Acknowledge
 
 
 async def restore_stop(session: LogSession) -> bool:
-    """Repeat the archive's stop, unless a healthy gate is paused already. Return whether it was repeated."""
-    if not session.archive.has_stop():
+    """Repeat the archive's stop or pause if the gate may have lost it. Return whether it was repeated."""
+    # The mirror may lack the pause too. A stop needs no sequence number, so it can precede the refill.
+    is_lost = session.archive.has_lost_pause((await fetch_policy(session)).ledger)
+    if not is_lost and not session.archive.has_stop():
         return False
     # A gate that has lost data may show an earlier pause, which its refill would end.
     with contextlib.suppress(NotFoundError, RefusedError):
-        is_healthy = (await session.call_endpoint(GET_STOP, Empty())).delay_reason is None
+        is_healthy = not is_lost and (await session.call_endpoint(GET_STOP, Empty())).delay_reason is None
         if not (is_healthy and (await fetch_policy(session)).ledger.is_paused):
             return await submit_stop(session) is not None
     return False

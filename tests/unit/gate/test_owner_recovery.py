@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from egressgate.api import gate
 from egressgate.api.witness import ADD_ROSTER, AddRoster
 from egressgate.errors import UnavailableError, VerificationError
-from egressgate.ledger.commands import Pause, Resume, SetBudget, SetLifetimeCap
+from egressgate.ledger.commands import Close, Pause, Resume, SetBudget, SetLifetimeCap
 from egressgate.ledger.roster import Mirror
 from egressgate.owner.archive import Archive, CommandCopy
 from egressgate.owner.client import Owner
@@ -391,7 +391,6 @@ async def test_unlogged_replacement_transfers_a_recovery_to_a_member_of_the_rost
     await check_lossless_recovery(site, session)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-recovery_ignores_lost_pause.md")
 @simulate_owner
 async def test_recovery_reinstates_a_pause_that_only_the_archive_holds(site, session):
     hosts = site.gates + site.witnesses + site.shards
@@ -402,3 +401,37 @@ async def test_recovery_reinstates_a_pause_that_only_the_archive_holds(site, ses
     with contextlib.suppress(VerificationError):  # It names the lost command.
         await Owner.recover_gate(client)
     assert list_statuses(await site.release_window()) == ["refused"] * 2
+
+
+@pytest.mark.parametrize(
+    ("mirrored_actions", "lost_actions", "expected_status"),
+    [
+        ([], [Close()], "refused"),
+        ([], [Pause(), Resume()], "delivered"),
+        ([Resume()], [Pause(), SetBudget(epsilon="1", delta="1e-6")], "refused"),
+    ],
+)
+def test_recovery_follows_the_last_acknowledged_pause_state(
+    tmp_path: Path, mirrored_actions: list, lost_actions: list, expected_status: str
+) -> None:
+    @simulate_site()
+    async def run_scenario(site: SimulatedSite) -> None:
+        session = open_session(site, tmp_path)
+        if mirrored_actions:  # The refill ends this pause.
+            await submit_action(session, await site.fetch_ledger(), Pause())
+        backups = take_backups(site.gates)
+        for action in mirrored_actions:
+            await submit_action(session, await site.fetch_ledger(), action)
+        await asyncio.sleep(5)
+        backups += take_backups(site.witnesses + site.shards)
+        for action in lost_actions:
+            await submit_action(session, await site.fetch_ledger(), action)
+        restore_hosts(site.gates + site.witnesses + site.shards, backups)
+        client = mock.Mock(config=mock.Mock(clock_file=None), run_operation=lambda run: run(session))
+        for _ in range(2):
+            with pytest.raises(VerificationError, match="lost acknowledged commands") as caught:
+                await Owner.recover_gate(client)
+            assert ("releases are stopped" in str(caught.value)) == (expected_status == "refused")
+            assert list_statuses(await site.release_window()) == [expected_status] * 2
+
+    run_scenario()
