@@ -8,12 +8,10 @@
 because it sees no later revocation.
 
 **Fix.** A receipt that is more than 600 s later than the version that read a release does not date it: `delivered_at` is null. The true time is not recovered.
-A release that was merged only after the move keeps the time of the move. Its log and receipts are the same as those of a release that the former shard
-never received, for which that time is correct.
+Nor does a receipt date a release if another shard than that of the release's roster signed it, or if it covers a later move.
 
-**Test.** `tests/unit/audit/test_recoveries.py`: `test_receipt_that_follows_the_merge_does_not_date_a_delivery`.
-An independent tester (a model) reproduced the open case, a release that no version read before the move. Its strict expected failure is
-`tests/integration/test_proposals.py`: `test_refill_after_a_move_does_not_postdate_an_unmerged_release`.
-Discarding every time that a later shard signed was not tried: it would also discard the correct time of a backlog that left with the move.
+**Test.** `tests/unit/audit/test_recoveries.py`: `test_receipt_that_follows_the_merge_does_not_date_a_delivery` and `test_new_shard_does_not_date_releases_before_the_move`.
+An independent tester (a model) reproduced the case of a release that no version read before the move:
+`test_refill_after_a_move_does_not_postdate_an_unmerged_release` in `tests/integration/test_proposals.py`.
 
-**Cost.** A `delivered` release can have no `delivered_at`. A `delivery` event still has its receipt's time.
+**Cost.** A `delivered` release can have no `delivered_at`. That includes a backlog that left with the move, whose log and receipts are the same as after lost receipts. A `delivery` event still has its receipt's time.

@@ -280,9 +280,6 @@ def test_gate_that_loses_every_disk_after_a_move_recovers_from_its_new_shard(tmp
         assert (report["generation"], len(report["releases"])) == (0, 6)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="journal/bug-refill_after_move_misdates_deliveries.md"
-)
 def test_refill_after_a_move_does_not_postdate_an_unmerged_release(tmp_path: Path) -> None:
     with provision_machines(tmp_path, [DEFAULT_PLAN]) as cluster:
         cluster.restart_nodes()

@@ -5,10 +5,12 @@ from msgspec.structs import replace
 
 from egressgate.audit import ReleaseFilter
 from egressgate.cli.audit_text import format_budget, format_report
-from egressgate.ledger.commands import ActivateFormat, SetLifetimeCap
+from egressgate.ledger.commands import ActivateFormat, Receipt, SetLifetimeCap
 from egressgate.ledger.period import SECONDS_PER_DAY
-from egressgate.ledger.roster import TreeHead
-from tests.support.audit_site import GATE_URLS, list_checks
+from egressgate.ledger.roster import Mirror, TreeHead
+from egressgate.ledger.statement import parse_statement
+from tests.support.audit_site import GATE_URLS, SHARD_URL, list_checks
+from tests.support.site_log import VENDOR_KEY, derive_key
 
 
 def test_successor_in_the_same_period_counts_its_cap_once(site):
@@ -139,3 +141,27 @@ def test_receipt_that_follows_the_merge_does_not_date_a_delivery(site):
     assert report.ok and {row.delivery for row in report.releases} == {"delivered"}
     assert [row.delivered_at is None for row in report.releases] == [True] * 4 + [False] * 2
     assert "unknown for 4 releases" in format_report(report, ReleaseFilter(), has_all_rows=False)
+
+
+@pytest.mark.parametrize("has_former_receipts", [False, True])
+@pytest.mark.parametrize("has_receipt_before_move", [False, True])
+def test_new_shard_does_not_date_releases_before_the_move(site, has_former_receipts, has_receipt_before_move):
+    key, receipts = derive_key("shard-1"), site.gate[0].receipts if has_former_receipts else []
+
+    def sign_receipt() -> str:
+        return parse_statement(site.log.sign_receipt(), Receipt).body.sign_note(key)
+
+    site.log.time_seconds += 10 * SECONDS_PER_DAY
+    receipts = receipts or [sign_receipt()] * has_receipt_before_move
+    mirror = Mirror("shard-1", key.verifier.encode(), (SHARD_URL,))
+    site.log.append_roster(
+        enrolment=replace(site.log.ledger.chain.enrolment, mirror=mirror).sign_note(VENDOR_KEY)
+    )
+    site.log.append_handover()
+    site.log_night()
+    site.mirror[0].receipts = site.gate[0].receipts = [*receipts, sign_receipt()]
+    releases = site.run_audit().releases
+    assert {row.delivery for row in releases} == {"delivered"}
+    expected_times = [row.logged_at if has_former_receipts else None for row in releases[:4]]
+    assert [row.delivered_at for row in releases] == expected_times + [row.logged_at for row in releases[4:]]
+    assert len(releases) == 6

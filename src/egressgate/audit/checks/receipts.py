@@ -16,6 +16,7 @@ class VerifiedReceipt:
     size: int
     time: int
     note: str
+    mirror_key: str  # Of the shard that signed it.
 
 
 def read_receipt_time(note: bytes) -> int:
@@ -83,7 +84,7 @@ class ReceiptIndex:
         is_prefix = log.has_prefix(receipt.size, bytes.fromhex(receipt.root))
         if receipt.origin != log.state.chain.roster.origin or not is_prefix:
             raise VerificationError("receipt-root", f"the receipt for size {receipt.size} is of another tree")
-        return VerifiedReceipt(receipt.size, receipt.time, note)
+        return VerifiedReceipt(receipt.size, receipt.time, note, key)
 
     def add_receipt(self, generation: int, receipt: VerifiedReceipt) -> None:
         if receipt.size <= self._evicted_sizes.get(generation, -1):

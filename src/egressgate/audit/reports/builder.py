@@ -29,6 +29,7 @@ from egressgate.audit.reports.report import (
 )
 from egressgate.errors import UnavailableError, UpgradeNeededError, VerificationError
 from egressgate.ledger.entries import ReleaseEntry
+from egressgate.ledger.log_state import GenesisEntry, RosterEntry
 from egressgate.ledger.period import SECONDS_PER_DAY, convert_to_date
 from egressgate.ledger.remaining_runs import count_lifetime_runs, count_remaining_runs
 from egressgate.ledger.site_ledger import SiteLedger
@@ -138,12 +139,15 @@ def _list_releases(
     traffic: Traffic | None,
     merged_counts: collections.Counter[int],
 ) -> list[ReleaseRow]:
-    rows = _create_rows(records.site.copies[generation], generation)  # By log index.
-    delivered_size = 0
+    log = records.site.copies[generation]
+    rows = _create_rows(log, generation)  # By log index.
+    delivered_size, moves = 0, _list_moves(log)
     for receipt in records.receipts.list_earliest(generation):
-        delivered_at = convert_to_datetime(receipt.time)
+        # A former shard may have received the entries before `move_index` earlier than this receipt's time.
+        move_index, mirror_key = max((move for move in moves if move[0] < receipt.size), default=(0, None))
+        delivered_at = convert_to_datetime(receipt.time) if receipt.mirror_key == mirror_key else None
         for row in filter(None, rows[delivered_size : receipt.size]):
-            row.delivery, row.delivered_at = "delivered", delivered_at
+            row.delivery, row.delivered_at = "delivered", delivered_at if row.index > move_index else None
         delivered_size = receipt.size
     if traffic is not None:
         for row in filter(None, rows[delivered_size:]):
@@ -167,6 +171,17 @@ def _list_releases(
                 merged_count += 1
         merged_counts[version] += merged_count
     return list(filter(None, rows))
+
+
+def _list_moves(log: SiteCopy) -> list[tuple[int, str]]:
+    """Return the index and the shard's key of each entry that names another shard, starting with genesis."""
+    moves: list[tuple[int, str]] = []
+    for index, ledger in log.snapshots.items():
+        if isinstance(log.control_entries[index], GenesisEntry | RosterEntry):
+            mirror = ledger.chain.roster.mirror
+            if mirror is not None and (not moves or moves[-1][1] != mirror.key):
+                moves.append((index, mirror.key))
+    return moves
 
 
 def _create_rows(log: SiteCopy, generation: int) -> list[ReleaseRow | None]:
