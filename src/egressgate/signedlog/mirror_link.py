@@ -1,5 +1,6 @@
 """The leader's operations on the log's mirror. Each head of the present mirror is a prefix of the log."""
 
+import itertools
 from collections.abc import Callable, Sequence
 from typing import Any
 
@@ -93,14 +94,15 @@ class MirrorLink:
         return head
 
     async def restore_receipts(self, generation: int, end: int) -> None:
-        """Commit the receipts of refilled releases up to size `end`, whose own receipt would exclude them."""
+        """Commit the receipts of releases up to size `end`, whose own receipt would exclude them."""
         store = self._replica.store
         start = store.heads[generation].delivered_size
-        leaves = (store.read_leaf(generation, index) for index in range(start, end))
-        if end > store.heads[generation].witnessed_size or not any(
-            not attempt_id and isinstance(store.state.decode_entry(leaf.entry), ReleaseEntry)
-            for leaf, attempt_id in leaves
-        ):
+        leaves = itertools.dropwhile(
+            lambda item: not isinstance(store.state.decode_entry(item[0].entry), ReleaseEntry),
+            (store.read_leaf(generation, index) for index in range(start, end)),
+        )
+        # From the first release on, any leaf without an attempt ID may have come from a refill.
+        if end > store.heads[generation].witnessed_size or all(attempt_id for _, attempt_id in leaves):
             return
         while start < end:
             page = await self._replica.outbound.fetch_mirror_page(store.state.chain, generation, start)

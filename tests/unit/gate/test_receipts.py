@@ -6,6 +6,7 @@ import pytest
 
 from egressgate.api import gate
 from egressgate.api.log import Empty
+from egressgate.ledger.commands import Pause, Resume
 from tests.simulation.runtime.loop import wait_until
 from tests.unit.gate.site import list_statuses, simulate_site
 from tests.unit.gate.test_mirror_check import take_backups
@@ -97,4 +98,31 @@ async def test_next_leader_restores_the_receipts_of_an_interrupted_refill(site):
     await site.call_gate("owner", gate.RECOVER, Empty())
     assert not leader.is_running
     await wait_until(lambda: site.find_leader().program.log.store.head.delivered_size == 64)
+    assert list_stored_receipts(site.find_leader()) == expected_receipts
+
+
+@simulate_site()
+async def test_refill_of_commands_restores_the_receipt_of_an_undelivered_release(site):
+    for host in site.shards:
+        host.kill_process()
+    await site.release_window()
+    backups = take_backups(site.gates)
+    for host in site.shards:
+        host.start_process()
+    for size, action in enumerate([Pause(), Resume()], 6):
+        await wait_until(lambda size=size: site.find_leader().program.log.store.head.delivered_size == size)
+        await site.submit_action(action)
+    await wait_until(lambda: site.find_leader().program.log.store.head.delivered_size == 8)
+    expected_receipts = list_stored_receipts(site.find_leader())
+    await site.restore_gates(backups)
+    leader = site.find_leader()
+
+    async def kill_leader(*_) -> None:
+        asyncio.get_running_loop().call_soon(leader.kill_process)
+        await asyncio.sleep(60)
+
+    leader.program.log.get_mirror().commit_receipt = kill_leader
+    await site.call_gate("owner", gate.RECOVER, Empty())
+    assert not leader.is_running
+    await wait_until(lambda: site.find_leader().program.log.store.head.delivered_size == 8)
     assert list_stored_receipts(site.find_leader()) == expected_receipts
