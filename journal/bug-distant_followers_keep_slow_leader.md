@@ -16,4 +16,4 @@ Equally slow uplinks with round trips of 100 ms, and fast links with 160 to 300 
 **Cost.** A probe that succeeds is sent twice.
 
 **Review.** An independent tester (a model) did not agree with raising the script's limit from 5 to 10 s after a run of 5.2 s. The documented stall limit is 5 s, and 0.3.0 met it.
-The limit is 5 s again, and [the bug remains open on long links](bug-long_round_trips_keep_slow_leader.md).
+The limit is 5 s again, and [long links needed a further fix](bug-long_round_trips_keep_slow_leader.md).

@@ -17,6 +17,8 @@ from egressgate.transport.interfaces import PeerNetwork
 
 # On a fast link, TCP's slow start sends `MAX_BATCH_SIZE_BYTES` in this many round trips.
 _SLOW_START_ROUND_COUNT = 8
+# One probe may not open the congestion window fully, so a late one is repeated.
+_MAX_TIMED_PROBE_COUNT = 3
 
 logger = logging.getLogger(__name__)
 
@@ -44,6 +46,8 @@ class SlowLinkDetector:
             size_bytes = await self._wait_for_slow_frame()
             role = core.role
             is_slow = loop.time() >= next_probe_time and await self._has_faster_quorum(size_bytes)
+            if is_slow is None:  # TCP's slow start on a long link must not hide a later slow frame.
+                continue
             if is_slow and isinstance(role, Followership) and core.role is role:
                 logger.warning("leader %d has a far slower link than other members", role.leader_id)
                 core.slow_link_term = core.replica.vote.term
@@ -72,8 +76,11 @@ class SlowLinkDetector:
             if is_blocked and (size_bytes := self._get_partial_size_bytes() - start_size_bytes) > 0:
                 return size_bytes
 
-    async def _has_faster_quorum(self, received_size_bytes: int) -> bool:
-        """Return whether a probe reaches a majority, without the leader, at a multiple of its rate."""
+    async def _has_faster_quorum(self, received_size_bytes: int) -> bool | None:
+        """Return whether a probe reaches a majority, without the leader, at a multiple of its rate.
+
+        Return None if it does, but the leader's frame has meanwhile ended or sped up.
+        """
         replica, timing = self._core.replica, self._timing
         bytes_per_second = received_size_bytes / timing.election_timeout_seconds
         if bytes_per_second >= timing.min_link_bytes_per_second:
@@ -92,10 +99,18 @@ class SlowLinkDetector:
         elapsed_seconds = max(loop.time() - start_time, timing.election_timeout_seconds)
         new_size_bytes = self._get_partial_size_bytes() - start_size_bytes
         is_still_slow = 0 <= new_size_bytes < 2 * bytes_per_second * elapsed_seconds
-        return is_still_slow and results.count(None) >= replica.member_count // 2
+        if results.count(None) < replica.member_count // 2:
+            return False
+        return True if is_still_slow else None
 
     async def _probe_link(self, member_id: int, size_bytes: int, transfer_seconds: float) -> None:
         round_trip_seconds = self._peers.read_link_state(member_id).min_round_trip_seconds
-        for round_count in (_SLOW_START_ROUND_COUNT, 1):  # The first probe opens the congestion window.
-            timeout_seconds = transfer_seconds + round_count * round_trip_seconds
+        timeout_seconds = transfer_seconds + _SLOW_START_ROUND_COUNT * round_trip_seconds
+        await self._calls.probe_link(member_id, size_bytes, timeout_seconds)  # Opens the congestion window.
+        loop = asyncio.get_running_loop()
+        for _ in range(_MAX_TIMED_PROBE_COUNT):
+            deadline = loop.time() + transfer_seconds + round_trip_seconds
             await self._calls.probe_link(member_id, size_bytes, timeout_seconds)
+            if loop.time() <= deadline:
+                return
+        raise TimeoutError(f"{_MAX_TIMED_PROBE_COUNT} probes of member {member_id} were late")

@@ -3,11 +3,13 @@
 import asyncio
 import contextlib
 import functools
+from collections import Counter
 
 import pytest
 
 from egressgate.errors import NotLeaderError
 from egressgate.raft import repair
+from egressgate.raft.calls import CallChannel
 from egressgate.raft.core import RaftCore
 from egressgate.raft.messages import LargeEntryNotice, TransferRequest, VoteRequest
 from tests.simulation.raft.core_simulator import CoreSimulator
@@ -378,6 +380,27 @@ async def test_link_probe_allows_for_the_round_trip_time(bytes_per_second: float
     assert [node.term for node in group.nodes[1:]] == [expected_term] * 2
 
 
+@pytest.mark.parametrize(("late_probe_count", "expected_term"), [(2, 2), (4, 1)])
+async def test_late_link_probe_is_repeated_a_limited_number_of_times(
+    late_probe_count: int, expected_term: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def probe_in_slow_start(
+        calls: CallChannel, member_id: int, size_bytes: int, timeout_seconds: float
+    ) -> None:
+        probe_counts[calls] += 1
+        delay_seconds = 0.3 if probe_counts[calls] <= late_probe_count else 0
+        await asyncio.sleep(delay_seconds)
+        await probe_link(calls, member_id, size_bytes, timeout_seconds - delay_seconds)
+
+    probe_link, probe_counts = CallChannel.probe_link, Counter[CallChannel]()
+    monkeypatch.setattr(CallChannel, "probe_link", probe_in_slow_start)
+    group = RaftGroup()
+    await group.start_members()
+    group.network.faults.base_latency_seconds = 0.11
+    await send_slow_frame(group, 10)
+    assert [node.term for node in group.nodes[1:]] == [expected_term] * 2
+
+
 async def send_frame_in_slow_start(group: RaftGroup, round_trip_seconds: float) -> None:
     group.network.faults.base_latency_seconds = round_trip_seconds / 2
     group.network.block_links(group.names[:1], group.names[1:], one_way=True)
@@ -411,12 +434,7 @@ async def test_link_probe_waits_for_the_announced_transfer_time(
     assert [node.term for node in group.nodes[1:]] == [expected_term] * 2
 
 
-HOLD_DOWN_BUG = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-long_round_trips_keep_slow_leader.md"
-)
-
-
-@pytest.mark.parametrize("idle_seconds", [65, pytest.param(5, marks=HOLD_DOWN_BUG)])
+@pytest.mark.parametrize("idle_seconds", [65, 5])
 async def test_slow_leader_is_replaced_after_an_earlier_slow_start(idle_seconds: int) -> None:
     group = RaftGroup()
     await group.start_members()
@@ -424,6 +442,22 @@ async def test_slow_leader_is_replaced_after_an_earlier_slow_start(idle_seconds:
     await asyncio.sleep(idle_seconds)
     assert group.find_leader().term == 1
     await send_slow_frame(group, 5)
+    assert [node.term for node in group.nodes[1:]] == [2, 2]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-long_round_trips_keep_slow_leader.md"
+)
+async def test_slow_leader_is_replaced_in_one_term_on_long_links() -> None:
+    group = RaftGroup()
+    await group.start_members()
+    group.network.faults.base_latency_seconds = 0.1
+    await asyncio.sleep(2)
+    group.network.block_links(group.names[:1], group.names, one_way=True)
+    for index in range(100):  # The frame reaches member 2 with a delay of 0.6 s.
+        group.nodes[1]._driver.handle_partial_frame(0, SLOW_BYTES_PER_SECOND // 10)
+        group.nodes[2]._driver.handle_partial_frame(0, SLOW_BYTES_PER_SECOND // 10 if index >= 6 else 0)
+        await asyncio.sleep(0.1)
     assert [node.term for node in group.nodes[1:]] == [2, 2]
 
 
