@@ -183,10 +183,12 @@ def _select_heads(read: SiteRead, logs: Sequence[vendor.MirroredLog]) -> None:
             read.roster_head = RosterHead(roster.epoch, chain.head_sha256)
     generation_count = max(len(read.cursors), max(mirrored, default=-1) + 1)
     read.heads = [mirrored.get(generation, (0, EMPTY_ROOT)) for generation in range(generation_count)]
+    is_truncated = [size < cursor.size for (size, _), cursor in zip(read.heads, read.cursors, strict=False)]
     for generation, cursor in enumerate(read.cursors):
         # A log with a successor may never be refilled. Its range stays empty; it never goes back.
-        # After a version has read the successor, it grows only if the successor's withdrawals are read again.
+        # After a version has read the successor, it grows only if the successor's withdrawals are read again,
+        # for which the mirror must still have every entry before the successor's cursor.
         has_successor = any(successor.size for successor in read.cursors[generation + 1 :])
         is_final = has_successor and not read.includes_earlier_entries
-        if is_final or read.heads[generation][0] < cursor.size:
+        if is_final or any(is_truncated[generation:]):
             read.heads[generation] = (cursor.size, cursor.compute_root())

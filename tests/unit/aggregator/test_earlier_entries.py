@@ -97,3 +97,32 @@ async def test_refilled_predecessor_is_used_except_for_what_its_successor_withdr
     result = await merge_releases(vendor.session, "third")
     assert (result.release_count, result.exclusion_counts) == (2, {"excluded-site": 2})
     assert (await recompute_version(vendor.session)).statistics[0].last_window < START_DATE
+
+
+@simulate_vendor(site_count=1)
+async def test_predecessor_stays_unused_while_its_mirror_lacks_a_successor_that_a_version_read(
+    vendor: SimulatedVendor,
+) -> None:
+    (site,), hosts = vendor.sites, vendor.shards[0]
+    empty_backups = [host.drive.take_backup() for host in hosts]
+    for age_days in range(2):
+        append_update(site, age_days)
+    predecessor = copy.copy(site)
+    start_successor(site)
+    site.append_command(Withdraw(first_window=START_DATE))
+    await vendor.deliver_log(site)
+    await merge_releases(vendor.session, "first")
+    for host, backup in zip(hosts, empty_backups, strict=True):
+        host.restore_backup(backup)
+    await vendor.start_hosts(hosts)
+    await vendor.deliver_log(predecessor)
+    lost_successor = copy.copy(site)
+    start_successor(site)
+    await vendor.deliver_log(site)
+    result = await merge_releases(vendor.session, "second")
+    assert (result.release_count, result.exclusion_counts, result.deferred_sites) == (0, {}, {})
+    assert (await vendor.read_lineage(site))[-1].ranges[0].end == 0
+    await recompute_version(vendor.session)
+    await vendor.deliver_log(lost_successor)
+    result = await merge_releases(vendor.session, "third")
+    assert (result.release_count, result.exclusion_counts) == (2, {"excluded-site": 2})

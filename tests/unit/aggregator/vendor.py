@@ -69,10 +69,11 @@ def append_update(
 
 
 def start_successor(site: SiteLogBuilder) -> None:
-    site.log_key = site.log_key.rename_key(site.ledger.chain.enrolment.format_origin(1))
+    generation = site.ledger.chain.roster.generation + 1
+    site.log_key = site.log_key.rename_key(site.ledger.chain.enrolment.format_origin(generation))
     last_witnessed = TreeHead(site.tree.size, site.tree.compute_root().hex())
     note = site.sign_roster(
-        generation=1, log_key=site.log_key.verifier.encode(), last_witnessed=last_witnessed
+        generation=generation, log_key=site.log_key.verifier.encode(), last_witnessed=last_witnessed
     )
     site.start_log((*site.ledger.roster_notes, note))
 
