@@ -6,7 +6,7 @@
 
 **Cause.** Its committed entries conflicted with the leader's, and it could not tell which of the two logs the group had abandoned.
 
-**Fix.** It [compares its log with all members](bug-old_backup_stops_intact_majority.md), and catches up if a majority contradicts it. Otherwise it
+**Fix.** It [compares its log with all members](bug-old_backup_stops_intact_majority.md), and catches up if a majority or [a verified member](bug-old_backups_stop_intact_replica.md) contradicts it. Otherwise it
 still stops, and the message now says which directory to move.
 
 **Test.** `test_backup_from_before_the_loss_of_all_disks_catches_up`, which replaces a test that required the exit, and

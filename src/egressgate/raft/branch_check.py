@@ -26,22 +26,31 @@ REPORT_DIGEST = EMPTY_LOG_POSITION.digest
 class _EntryReport(msgspec.Struct, frozen=True, array_like=True, tag="entry-report/1"):
     digest: bytes
     is_committed: bool  # False if the sender does not know.
+    is_verified: bool = False
 
 
 def encode_entry_report(replica: MemberState, index: int) -> bytes:
     """Describe this member's entry at `index`, or return nothing if it has no intact one."""
     with contextlib.suppress(DamagedEntryError):
         if 0 < index <= replica.log.last.log_index:
-            report = _EntryReport(replica.log.get_position(index).digest, _is_committed(replica, index))
+            digest = replica.log.get_position(index).digest
+            report = _EntryReport(digest, _is_committed(replica, index), replica.is_verified)
             return msgspec.msgpack.encode(report)
     return b""
 
 
 async def find_abandoned_index(replica: MemberState, calls: CallChannel) -> int | None:
+    """Return the index at which this member's log leaves the committed entries of its group, if it does.
+
+    Raises `UnavailableError` unless every member answers.
+    """
+    return await _find_majority_conflict(replica, calls) or await _find_verified_conflict(replica, calls)
+
+
+async def _find_majority_conflict(replica: MemberState, calls: CallChannel) -> int | None:
     """Return the index at which a majority holds a committed entry that conflicts with this member's log.
 
     Only the first entry that a majority lacks is examined, which is where an abandoned branch starts.
-    Raises `UnavailableError` unless every member answers.
     """
     log, majority = replica.log, replica.member_count // 2 + 1
     low_index, high_index = 0, log.last.log_index + 1
@@ -61,6 +70,26 @@ async def find_abandoned_index(replica: MemberState, calls: CallChannel) -> int 
             )
             return high_index if has_conflict else None
     return None
+
+
+async def _find_verified_conflict(replica: MemberState, calls: CallChannel) -> int | None:
+    """Return the first index that no verified member shares, if one has committed another entry there.
+
+    A group that has lost most disks continues only with all members, so a verified member is on its branch.
+    """
+    log = replica.log
+    low_index, high_index = 0, log.last.log_index + 1
+    index, committed_digests = 1, list[bytes]()  # Without a verified member, one round ends the search.
+    while low_index < index < high_index:
+        replies = await fetch_reports(calls, replica.list_peer_ids(), index)
+        reports = [each for each in replies if each.is_verified]
+        if any(log.contains_prefix(index, each.digest) for each in reports):
+            low_index = index
+        else:
+            high_index, committed_digests = index, [each.digest for each in reports if each.is_committed]
+        index = (low_index + high_index) // 2
+    has_conflict = any(not log.contains_prefix(high_index, digest) for digest in committed_digests)
+    return high_index if has_conflict and high_index <= log.last.log_index else None
 
 
 async def fetch_reports(calls: CallChannel, member_ids: list[int], index: int) -> list[_EntryReport]:

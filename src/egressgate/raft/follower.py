@@ -102,9 +102,9 @@ class Followership:
             raise BranchConflictError(
                 "log-matching",
                 f"the log of leader {self.leader_id} conflicts with committed entry {conflict_index}; "
-                "at least half of the members have lost data. Delete no data directory. If most members stop "
-                f"with this error, move that of member {self.leader_id} away; otherwise move this member's. "
-                "Then restart the members",
+                "at least half of the members have lost data. Delete no data directory. Keep the one that "
+                "was in use most recently, even if its member stopped with this error. Move away those that "
+                "were restored from an older backup, and restart the members",
             )
 
     def _create_acknowledgement(self) -> AppendReply:

@@ -425,7 +425,28 @@ async def test_backup_from_before_the_loss_of_all_disks_catches_up(
         assert any(b"in a high term" in files[name].content for name in files if ".abandoned-" in name)
 
 
-async def test_branch_that_no_majority_contradicts_is_not_discarded() -> None:
+@pytest.mark.parametrize("is_emptied", [False, True])
+@pytest.mark.parametrize("backup_kinds", ["old old", "old empty", "old old old", "old old old empty"])
+@pytest.mark.parametrize("seed", range(5))
+async def test_majority_with_backups_from_before_the_loss_catches_up_with_a_verified_member(
+    seed: int, backup_kinds: str, *, is_emptied: bool
+) -> None:
+    kinds = backup_kinds.split()
+    group = RaftGroup(3 if len(kinds) == 2 else 5, seed)
+    backups = await lose_all_disks(group, is_emptied=is_emptied)
+    await group.commit_records(b"after the loss")
+    await group.wait_for_convergence()
+    for member_id, kind in enumerate(kinds):
+        group.hosts[member_id].restore_backup(backups[member_id] if kind == "old" else EMPTY_BACKUP)
+    await group.start_members()
+    await group.commit_records(b"after the restore")
+    await group.wait_for_convergence()
+    assert list(group.history.values())[-2:] == [b"after the loss", b"after the restore"]
+
+
+async def test_branch_that_no_majority_contradicts_is_not_discarded(monkeypatch: pytest.MonkeyPatch) -> None:
+    # As in version 0.3.0, the verified member 2 reports no entry, so member 0 keeps its branch and leads.
+    monkeypatch.setattr("egressgate.raft.repair.encode_entry_report", lambda *_: b"")
     group = RaftGroup()
     backups = await lose_all_disks(group, is_emptied=True)
     await group.commit_records(b"after the loss")
@@ -436,6 +457,7 @@ async def test_branch_that_no_majority_contradicts_is_not_discarded() -> None:
         host.restore_backup(backup)
         host.start_process()
     await wait_until(lambda: not group.hosts[2].is_running)
+    assert "Keep the one that was in use most recently" in str(group.hosts[2].exit_error)
     assert b"after the loss" in group.hosts[2].drive.files[ENTRY_FILE_NAME].content
 
 
