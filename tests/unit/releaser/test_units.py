@@ -79,7 +79,9 @@ def read_keys(labels: list[bytes | None], unit_matching: UnitMatching) -> list[b
 def test_spellings_of_one_number_are_one_unit(tmp_path: Path, file_format: str, unit_matching: str) -> None:
     groups = [
         ["7", "7.0", "7.00"],
-        ["0", "-0.0"],
+        ["0", "-0.0", ".0000", "-.0"],
+        ["0.0001", ".0001"],
+        ["-0.50", "-.50"],
         ["100000", "1e+05", "1.0E5"],
         ["007"],
         ["7.5", "7.5e0", "7,5e+00"],
@@ -111,6 +113,8 @@ def test_spellings_of_one_number_are_one_unit(tmp_path: Path, file_format: str, 
         ("Aé", "A\\xC3\\xA9"),
         ("c-17", "b'c-17'"),
         ("0.0000001", "1E-7"),
+        ("23:02:03", "01:02:03+02"),
+        ("00:32:03.25", "23:02:03.250-01:30"),
         ("合同编号001", "合同编号001\n"),  # 16 bytes, as a UUID has.
         ("\\x" + "ff" * 16, " \\x" + "ff" * 16),
         ("b'\\xff'", " b'\\xff'"),
@@ -370,6 +374,42 @@ def test_duration_or_struct_is_one_unit_in_two_exports_of_one_format(
     assert count_units(tmp_path, is_unattended=True) <= 1
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-geometry_or_union_unit_splits_between_formats.md"
+)
+@pytest.mark.parametrize(
+    ("typed_cell", "exported_cell"),
+    [(struct.pack("<BIdd", 1, 1, 1, 2), "POINT (1 2)"), ({"element1": 0, "a": 1}, {"a": 1})],
+    ids=["geometry", "union"],
+)
+def test_geometry_or_union_is_one_unit_in_parquet_and_json_lines(
+    tmp_path: Path, typed_cell: object, exported_cell: object
+) -> None:
+    write_table(tmp_path / "a.parquet", {"unit": [typed_cell]})
+    write_table(tmp_path / "b.jsonl", {"unit": [exported_cell]})
+    assert count_units(tmp_path, is_unattended=True) <= 1
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-struct_unit_splits_beside_partition.md"
+)
+def test_struct_is_one_unit_in_a_column_and_a_partition(tmp_path: Path) -> None:
+    write_table(tmp_path / "a.parquet", {"unit": [{"id": 1}]})
+    (directory := tmp_path / "unit=%7B%27id%27%3A%201%7D").mkdir()
+    write_table(directory / "b.parquet", {"x": [1]})
+    assert count_units(tmp_path, is_unattended=True) <= 1
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-slash_truncates_partition_value.md"
+)
+def test_partition_values_with_an_unescaped_slash_are_distinct_units(tmp_path: Path) -> None:
+    for index, unit in enumerate(("a/b", "a/c")):
+        (directory := tmp_path / f"unit={unit}").mkdir(parents=True)
+        write_table(directory / "part.0.parquet", {"x": [index]})
+    assert count_units(tmp_path) == 2
+
+
 def test_struct_and_the_json_text_that_fastparquet_writes_do_not_count_twice(tmp_path: Path) -> None:
     for index, cell in enumerate(({"id": 1}, '{"id":1}')):
         write_table(tmp_path / f"{index}.parquet", {"unit": [cell]})
@@ -497,6 +537,8 @@ def test_unknown_unit_matching_is_an_error(tmp_path: Path) -> None:
         (datetime.timedelta(hours=1), pa.array([3600], pa.duration("s"))),
         (uuid.UUID(int=2**100), pa.array([uuid.UUID(int=2**100).bytes], pa.uuid())),
         (np.float32(7), pa.array([7])),
+        (np.longdouble(7.5), pa.array([7.5])),
+        (np.array([7, 0.5], np.longdouble), pa.array([[7, 0.5]])),
         ("7.50", pa.array([Decimal("7.50")])),
         ("\\xFFA\\x5C", pa.array([b"\xffA\\"])),
         ("\ufeffa", pa.array(["a"])),

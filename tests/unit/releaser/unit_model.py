@@ -40,6 +40,8 @@ def _read_text(label: bytes) -> tuple[bytes, bytes] | None:
 
 
 def _canonicalize_text(text: str, is_normalized: bool) -> bytes | None:
+    if re.fullmatch(r"-?\.[0-9]+", text):
+        text = text.replace(".", "0.")
     fraction_pattern = (
         r"[.,][0-9]+" if is_normalized and not re.fullmatch(r"-?[1-9][0-9]{,2},000", text) else r"\.0+"
     )

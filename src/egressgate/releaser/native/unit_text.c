@@ -228,7 +228,15 @@ bool canonicalize_text(Span *text, bool is_normalized, char *output) {
     const char *end = text->start + text->size_bytes, *digit = text->start + (*text->start == '-');
     const char *point = skip_digits(digit, end);
     if (point < end && (*point == '-' || *point == ':')) {
-        *text = canonicalize_time(*text, output);
+        *text = canonicalize_time(*text, is_normalized, output);
+        return true;
+    }
+    if (point == digit && end - point > 1 && *point == '.' && skip_digits(point + 1, end) == end) {
+        /* DuckDB omits the leading zero of a decimal whose scale equals its precision. */
+        char *output_point = mempcpy(output, text->start, (size_t)(digit - text->start));
+        *output_point++ = '0';
+        Span number = make_span(output, mempcpy(output_point, point, (size_t)(end - point)));
+        *text = canonicalize_fraction(number, output_point, is_normalized, output);
         return true;
     }
     if (point == digit || (*digit == '0' && point > digit + 1)) return true;

@@ -39,12 +39,13 @@ static inline bool may_be_special(Span text) {
     char first = text.start[0], last = text.start[text.size_bytes - 1];
     if (text.size_bytes == 36 && text.start[8] == '-') return false; /* A UUID, whose digits are unpredictable. */
     if (text.size_bytes > 19 && text.start[13] == ':') return true; /* A timestamp may end in Z. */
-    return first == '\\' || (is_digit(last) ? is_digit(first) || first == '-' : text.size_bytes <= 11);
+    return first == '\\' || (is_digit(last) ? is_digit(first) || first == '-' || first == '.' : text.size_bytes <= 11);
 }
 
 /* Replace `text` with its canonical text, which is a part of it or is written to `output`.
  *
  * A number loses its exponent and a fraction of zeros, and escaped bytes such as \xff01 become those bytes.
+ * A fraction such as .5 gains a leading zero.
  * 1.1, 1.10 and 1,1 may be one number or three identifiers, so they share a text only if `is_normalized`.
  * A timestamp or a time follows time_text.h. Return false for a number that may have been rounded. */
 bool canonicalize_text(Span *text, bool is_normalized, char *output);

@@ -115,7 +115,10 @@ def _is_exact_as_json_fraction(cell: Decimal) -> bool:
 def _convert_numpy_value(value: Any) -> Any:
     if not hasattr(value, "tolist") or isinstance(value, memoryview):
         return value
-    if getattr(getattr(value, "dtype", None), "kind", "") != "M":
+    dtype = getattr(value, "dtype", None)
+    if getattr(dtype, "char", "") == "g" and not value.ndim:
+        return float(value)  # `tolist` returns a longdouble unchanged.
+    if getattr(dtype, "kind", "") != "M":
         return value.tolist()
     if value.ndim:
         return list(map(_convert_numpy_value, value))
