@@ -96,6 +96,23 @@ def test_booleans_that_one_null_made_floats_still_match(path: Path) -> None:
     assert compute_values(plan, path) == {"count": [2], "flags": [1, 2], "both": [0, 2]}
 
 
+def test_label_with_an_exponent_or_without_a_leading_zero_matches_its_digits(path: Path) -> None:
+    cells_by_category: dict[int | str, list[str]] = {
+        100_000: ["1e+05", "1.0E5"],
+        -15_000_000: ["-1.5e+07", "-1,5e+07"],
+        0: ["0e+00", ".0000"],
+        "0.0001": ["1e-04", ".0001"],
+        "-0.50": ["-.50"],
+        "1e+06": ["1E+06"],
+        1_000_000: ["1.0e+06"],
+    }
+    unlisted_cells = ["1e5", "1e-4", "1.000001e+05", "1e+999", "1e+" + "9" * 30, "e+05", "."]
+    cells = [*(cell for group in cells_by_category.values() for cell in group), *unlisted_cells]
+    query = Query(name="q", kind="histogram", column="x", categories=tuple(cells_by_category), clip_norm=1)
+    write_table(path, {"unit": range(len(cells)), "x": cells})
+    assert compute_values(build_plan(query), path) == {"q": list(map(len, cells_by_category.values()))}
+
+
 def test_one_column_can_be_unit_label_and_value(path: Path) -> None:
     plan = build_plan(Query(name="q", kind="sum", column="unit", clip_norm=100, where={"unit": (2, 3)}))
     assert compute_values(plan, write_table(path, {"unit": [1, 2, 3, 3]})) == {"q": [8]}

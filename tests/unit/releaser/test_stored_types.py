@@ -11,6 +11,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from egressgate.errors import InputError
+from egressgate.privacy.payload import decode_values
 from egressgate.privacy.plan import Query
 from egressgate.releaser.sums.json_cells import format_json_array
 from egressgate.releaser.totals import compute_totals
@@ -169,6 +170,44 @@ def test_nested_unit_over_64_kib_has_the_same_count_in_parquet_and_json_lines(
         diagnostics = compute_totals(COUNT_PLAN, path, is_unattended=True).diagnostics
         assert diagnostics.queries["q"].unit_count == expected_count
         assert diagnostics.causes.get("oversized_unit", 0) == 2 - expected_count
+
+
+@pytest.mark.parametrize("suffix", [".parquet", ".csv"])
+def test_json_string_label_matches_in_its_csv_export(tmp_path: Path, suffix: str) -> None:
+    categories = ("accepted", "é\\", 7, '"b"', "b")
+    plan = build_plan(Query(name="q", kind="histogram", column="x", categories=categories, clip_norm=1))
+    labels = [" Accepted", '"accepted"', "É\\", "7.0", '"b"', "b.", "\ud800", "other"]
+    cells = [*map(json.dumps, labels), '"accepted', '"accepted" "accepted"', '"']
+    column = pa.array(cells, pa.json_() if suffix == ".parquet" else pa.string())
+    path = write_table(tmp_path / f"a{suffix}", {"unit": range(len(cells)), "x": column})
+    totals = compute_totals(plan, path, is_unattended=True)
+    assert list(decode_values(plan.queries[0], totals.payloads["q"])) == [2, 1, 1, 1, 0]
+    assert totals.diagnostics.causes == {"similar_label": 1}
+
+
+@pytest.mark.parametrize("suffix", [".parquet", ".arrow", ".egtable"])
+@pytest.mark.parametrize(
+    "cell",
+    [
+        {"metadata": b"\x01\x00\x00", "value": b"\x05a"},
+        {"metadata": b"\x01\x00\x00", "typed_value": "a"},
+        [{"metadata": b"\x01\x00\x00", "value": None, "typed_value": "a"}],
+    ],
+    ids=["unshredded", "shredded", "in a list"],
+)
+def test_variant_unit_is_refused_by_its_type(tmp_path: Path, suffix: str, cell: object) -> None:
+    path = write_table(tmp_path / f"a{suffix}", {"unit": pa.array([None, cell])[:1]})
+    with pytest.raises(InputError, match="column 'unit' has the VARIANT type"):
+        compute_totals(COUNT_PLAN, path, is_unattended=True)
+
+
+@pytest.mark.parametrize(
+    "cell",
+    [{"metadata": "a", "value": "b"}, {"metadata": b"a"}, {"metadata": b"a", "value": b"b", "id": 1}],
+    ids=str,
+)
+def test_struct_that_resembles_a_variant_is_a_unit(tmp_path: Path, cell: object) -> None:
+    assert compute_values(COUNT_PLAN, write_table(tmp_path / "a.parquet", {"unit": [cell]})) == {"q": [1]}
 
 
 def test_repeated_json_cell_is_formatted_once() -> None:

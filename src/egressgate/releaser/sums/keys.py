@@ -125,6 +125,11 @@ def _convert_values(array: pa.Array, name: str) -> Sequence[object]:
     """Like `to_pylist`, but each scalar is its text, so that no value makes this fail."""
     values: Iterable[object]
     if isinstance(array, pa.StructArray):
+        if _is_variant(array.type):
+            raise InputError(
+                f"column {name!r} has the VARIANT type, which can encode one unit in several ways; "
+                "export it as a string"
+            )
         fields = [_convert_values(field, name) for field in array.flatten()]
         values = (
             {key: field[row] for key, field in zip(array.type.names, fields, strict=True)}
@@ -147,6 +152,13 @@ def _convert_values(array: pa.Array, name: str) -> Sequence[object]:
         value if is_valid else None
         for value, is_valid in zip(values, array.is_valid().to_pylist(), strict=True)
     ]
+
+
+def _is_variant(data_type: pa.StructType) -> bool:
+    """pyarrow reads a VARIANT as this struct, whose members depend on the other rows of its file."""
+    types = {field.name: get_value_type(field.type) for field in data_type}
+    is_binary = types.get("metadata") in (pa.binary(), pa.large_binary(), pa.binary_view())
+    return is_binary and len(types) > 1 and types.keys() <= {"metadata", "value", "typed_value"}
 
 
 def _format_uuids(storage: pa.Array) -> pa.Array:

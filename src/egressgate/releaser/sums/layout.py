@@ -1,5 +1,6 @@
 """A plan compiled for one pass over the rows: the columns to read and the queries grouped by filter."""
 
+import json
 import re
 import struct
 import unicodedata
@@ -18,6 +19,10 @@ NULL_CODE, UNLISTED_CODE, FIRST_LABEL_CODE = 0, 1, 2
 # Spreadsheets and data frames write an integer column that has empty cells as 1.0, 2.0, ...
 _INTEGER_PATTERN = re.compile(r"(-?[0-9]+)(?:\.0+)?")
 _NUMBER_PATTERN = re.compile(r"-?[0-9]{1,38}(\.[0-9]{1,256})?([eE]-[0-9]{1,3})?")
+# R writes 1e+05, and DuckDB writes .50. As in native/unit_text.c, 1e5 and 1e-5 are identifiers.
+_ABBREVIATED_NUMBER_PATTERN = re.compile(
+    r"-?(\.[0-9]+|[0-9](([.,][0-9]+e[+-]?|e\+)[0-9]{1,3}|e-0[0-9]{1,2}))"
+)
 _MAX_LABEL_CELL_LENGTH = 4096  # No longer text normalizes to a label, which has at most 256 characters.
 _BOOLEANS_BY_LETTER = {"t": "true", "f": "false"}  # As PostgreSQL writes them.
 # One null makes pandas convert a column of booleans to 1.0 and 0.0.
@@ -46,9 +51,13 @@ class LabelColumn:
         if len(text.strip()) > _MAX_LABEL_CELL_LENGTH:
             return UNLISTED_CODE
         label = normalize_label(text)
+        if label not in self.codes_by_label and _ABBREVIATED_NUMBER_PATTERN.fullmatch(label):
+            label = f"{Decimal(label.replace(',', '.')):f}"
         if label not in self.codes_by_label and (match := _INTEGER_PATTERN.fullmatch(label)):
             return self.codes_by_integer.get(match[1], UNLISTED_CODE)
         if label not in self.codes_by_label:
+            if (string := _decode_json_string(text)) is not None:
+                return self.get_code(string)
             label = _BOOLEANS_BY_LETTER.get(label, label)
         return self.codes_by_label.get(label, UNLISTED_CODE)
 
@@ -65,7 +74,18 @@ class LabelColumn:
         plain_text = unicodedata.normalize("NFKC", text).rstrip().removesuffix(".")
         if normalize_label(plain_text).translate(_ASCII_PUNCTUATION) in self.plain_labels:
             return True
-        return plain_text != text and self.get_code(plain_text) != UNLISTED_CODE
+        if plain_text != text and self.get_code(plain_text) != UNLISTED_CODE:
+            return True
+        return (string := _decode_json_string(text)) is not None and self.is_similar_label(string)
+
+
+def _decode_json_string(text: str) -> str | None:
+    """Return None unless `text` is a JSON string, as DuckDB writes a cell of its JSON type in CSV."""
+    text = text.strip()
+    try:
+        return str(json.loads(text, strict=False)) if text.startswith('"') else None
+    except ValueError:
+        return None
 
 
 @dataclass(frozen=True)
