@@ -10,6 +10,7 @@ from egressgate.errors import UnavailableError
 from egressgate.ledger.chain import RosterChain
 from egressgate.shard.peer_messages import DiskUsage
 from egressgate.shard.quorum import Quorum
+from egressgate.shard.refused_chains import RefusedChains
 from egressgate.shard.snapshot import Heads, Snapshot
 from egressgate.storage.interfaces import Disk
 
@@ -29,12 +30,12 @@ class SiteQuota:
         self._quota_mib = quota_mib
         # By key: the heads at the last refusal, and its reason.
         self._refusals: dict[str, tuple[Heads, str]] = {}
-        # By key: the heads at the last refusal, and the newest chain of a delivery that was refused at them.
-        self._pending_chains: dict[str, tuple[Heads, RosterChain]] = {}
+        self.refused_chains = RefusedChains(disk)
 
     def check_delivery(self, snapshot: Snapshot, chain: RosterChain, size_bytes: int) -> None:
         """Raise unless the site of `snapshot` may store `size_bytes` more. Its gate then retries."""
-        factor = PENDING_ROSTER_FACTOR if len(chain.notes) > len((snapshot.chain or chain).notes) else 1
+        has_new_roster = len(chain.notes) > len((snapshot.chain or chain).notes)
+        factor = PENDING_ROSTER_FACTOR if has_new_roster else 1
         reason, stored_bytes = self._describe_excess(snapshot, factor), snapshot.count_stored_bytes()
         if not reason and stored_bytes > factor * MAX_STORED_TO_FREE_RATIO * (
             self._estimate_free_bytes() - size_bytes
@@ -47,17 +48,12 @@ class SiteQuota:
             if self._refusals.get(snapshot.key) != (refusal := (snapshot.heads, reason)):
                 self._refusals[snapshot.key] = refusal
                 logger.warning("refusing the deliveries of %s: %s", snapshot.key, reason)
-            self._pending_chains[snapshot.key] = (snapshot.heads, self.select_pending_chain(snapshot, chain))
+            if has_new_roster:
+                self.refused_chains.add_chain(snapshot, chain)
             raise UnavailableError(QUOTA_REFUSAL_PREFIX + reason)
 
     def select_pending_chain(self, snapshot: Snapshot, chain: RosterChain) -> RosterChain:
-        """Return the chain of the refused deliveries after `snapshot` if it extends `chain`, or else `chain`.
-
-        No stored checkpoint proves that chain, so one that diverges from it is not an error.
-        """
-        heads, pending = self._pending_chains.get(snapshot.key, (None, chain))
-        is_extension = heads == snapshot.heads and pending.notes[: len(chain.notes)] == chain.notes
-        return pending if is_extension else chain
+        return self.refused_chains.select_chain(snapshot, chain)
 
     def find_refusal(self, snapshot: Snapshot) -> str | None:
         """Return why the leaves after `snapshot` are refused, if they are. They may include a withdrawal."""

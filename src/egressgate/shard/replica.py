@@ -85,6 +85,7 @@ class ShardReplica:
             tasks.create_task(self._exchanger.send_answers_forever())
             tasks.create_task(self._exchanger.store_costly_records_forever())
             tasks.create_task(self._quorum.finish_rounds_forever())
+            tasks.create_task(self.quota.refused_chains.store_chains_forever())
             while await self.log.changes.wait_until(lambda: self.log.is_loaded):
                 await self._run_incarnation(self.verification)
 

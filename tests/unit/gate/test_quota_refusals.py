@@ -18,6 +18,7 @@ from egressgate.tlog.keys import SigningKey, parse_verifier_key
 from egressgate.transport.rpc import call_endpoint
 from egressgate.transport.signed import Credentials
 from egressgate.transport.timing import MAX_PAUSE_SECONDS
+from tests.simulation.runtime.disk import EMPTY_BACKUP
 from tests.support.site_log import derive_key
 from tests.unit.gate.site import SimulatedSite, list_statuses, simulate_site
 from tests.unit.gate.test_owner_recovery import change_roster, move_to_new_shard, simulate_owner
@@ -50,12 +51,14 @@ async def test_shard_stores_a_rotation_but_no_later_release(site, session):
     assert list_statuses(await site.release_window(1)) == ["logged"] * 2
 
 
-RESTART_FAILURE = pytest.mark.xfail(
+EMPTY_DISK_FAILURE = pytest.mark.xfail(
     strict=True, raises=pytest.fail.Exception, reason="journal/bug-quota_keeps_revoked_key.md"
 )
 
 
-@pytest.mark.parametrize("event", ["none", "move", "restart", pytest.param("outage", marks=RESTART_FAILURE)])
+@pytest.mark.parametrize(
+    "event", ["none", "move", "restart", "outage", pytest.param("empty disk", marks=EMPTY_DISK_FAILURE)]
+)
 @mock.patch.object(delivery, "MAX_RANGE_BYTES", 1)  # A backlog of real size takes many deliveries.
 def test_shard_refuses_a_key_that_is_rotated_after_a_backlog_of_twice_the_quota(
     tmp_path: Path, event: str
@@ -82,8 +85,11 @@ def test_shard_refuses_a_key_that_is_rotated_after_a_backlog_of_twice_the_quota(
             await move_to_new_shard(site, session)
         await change_roster(site, session, auditor_keys=(new_key.verifier.encode(),))
         await asyncio.sleep(MAX_PAUSE_SECONDS)
-        for host in site.gates if event == "outage" else ():
+        for host in site.gates if event in ("outage", "empty disk") else ():
             host.kill_process()
+        for host in site.shards[:1] if event == "empty disk" else ():
+            host.restore_backup(EMPTY_BACKUP)
+            host.start_process()
         for host in site.shards if event in ("restart", "outage") else ():
             host.kill_process()
             host.start_process()
