@@ -9,6 +9,6 @@ it catches up. Only the files were checked; no proxy was run.
 
 **Fix.** It adds the hosts to each witness that has `direct_hosts`, and names the files to copy. A merge calls shards without the proxy anyway.
 
-**Test.** `test_witnesses_reach_an_added_shard_without_the_proxy` in `tests/unit/provision/test_addresses.py`.
+**Test.** `test_witnesses_and_model_log_reach_an_added_shard_without_the_proxy` in `tests/unit/provision/test_addresses.py`.
 
 **Cost.** A vendor with a proxy restarts its witnesses after it adds a shard on new hosts.

@@ -11,6 +11,7 @@ from egressgate.admin.config_editor import ConfigEditor, add_item
 from egressgate.admin.moves import MoveResult, move_node
 from egressgate.aggregator.config import OperatorConfig
 from egressgate.errors import InputError, NotFoundError
+from egressgate.modellog.config import ModelLogConfig
 from egressgate.owner.files import hold_lock
 from egressgate.provision.layout import DATA_DIRECTORY_NAME, Address, NodeLayout, VendorLayout
 from egressgate.provision.organisation import Organisation
@@ -54,12 +55,14 @@ def add_witness_group(config_file: Path, addresses: Sequence[Address]) -> tuple[
 
 
 def add_direct_shard_hosts(vendor: Organisation, shard: str) -> list[Path]:
-    """Add the hosts of `shard` to each witness that has `direct_hosts`. Return the changed files."""
+    """Add the hosts of `shard` to the `direct_hosts` of nodes that call shards. Return the changed files."""
     editor, nodes = ConfigEditor(), vendor.layout.list_nodes()
     hosts = [str(urlsplit(node.url).hostname) for node in nodes if node.group == shard]
-    paths = [vendor.get_config_file(node) for node in nodes if node.role == "witness"]
-    for path in filter(Path.exists, paths):
-        outbound = editor.open_document(path, WitnessConfig).get("outbound", {})
+    for node in nodes:
+        if node.role not in ("witness", "model-log") or not (path := vendor.get_config_file(node)).exists():
+            continue
+        config_type = WitnessConfig if node.role == "witness" else ModelLogConfig
+        outbound = editor.open_document(path, config_type).get("outbound", {})
         for host in hosts if outbound.get("direct_hosts") else ():
             add_item(outbound, "direct_hosts", host)
     return editor.write_changes()

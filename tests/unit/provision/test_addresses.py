@@ -18,6 +18,7 @@ from egressgate.cli.node import describe_steps
 from egressgate.cluster.local import DEFAULT_PLAN
 from egressgate.cluster.provisioning import SiteDefinition, provision_cluster
 from egressgate.errors import InputError, RefusedError
+from egressgate.modellog.config import ModelLogConfig
 from egressgate.owner.policy import build_budget
 from egressgate.provision.layout import NodeSettings, SiteLayout, VendorLayout
 from egressgate.provision.organisation import Organisation
@@ -374,7 +375,7 @@ def test_write_balancer_names_the_certificate_that_an_external_authority_must_is
         assert ("OU=balancer" in run_cli(*arguments).stderr) == is_needed
 
 
-def test_witnesses_reach_an_added_shard_without_the_proxy(tmp_path: Path) -> None:
+def test_witnesses_and_model_log_reach_an_added_shard_without_the_proxy(tmp_path: Path) -> None:
     layout = VendorLayout(
         name="vendor.example",
         witness_groups=(allocate_addresses(11, 12, 13, 14),),
@@ -385,7 +386,9 @@ def test_witnesses_reach_an_added_shard_without_the_proxy(tmp_path: Path) -> Non
     initialize_vendor(directory := tmp_path / "vendor", layout)
     addresses = "a.example:7400,b.example:7400,c.example:7400"
     result = run_cli("vendor", "add-shard", addresses, "--config", directory / "operator.toml")
-    for path in (directory / f"witness-{index}/node.toml" for index in range(4)):
-        direct_hosts = load_config(path, WitnessConfig).outbound.direct_hosts
+    config_types = {directory / f"witness-{index}/node.toml": WitnessConfig for index in range(4)}
+    config_types |= {directory / f"model-log-{index}/node.toml": ModelLogConfig for index in range(3)}
+    for path, config_type in config_types.items():
+        direct_hosts = load_config(path, config_type).outbound.direct_hosts
         assert {"127.0.0.11", "a.example", "b.example", "c.example"} <= set(direct_hosts)
         assert str(path) in result.stderr
