@@ -219,3 +219,12 @@ def test_directory_from_before_a_key_rotation_prepares_a_replacement_that_is_rea
     cluster.start_nodes(["site-0000-gate-1"])
     cluster.wait_until_ready(60)
     assert editor.replace_replica(1).roster.epoch == 2
+
+
+def test_key_file_of_another_program_does_not_fail_a_logged_roster_change(editor):
+    directory = editor.organisation.default_key_directory
+    (retired_file,) = directory.glob("owner-*.key")
+    (path := directory / "client.key").write_text("another program's key")
+    assert editor.rotate_key("owner").roster == editor.get_chain().roster
+    assert path.exists() and not retired_file.exists()
+    path.unlink()

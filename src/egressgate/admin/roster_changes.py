@@ -8,6 +8,7 @@ that was interrupted at any step, with the same keys.
 import asyncio
 import contextlib
 import itertools
+import logging
 import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
@@ -67,6 +68,8 @@ from egressgate.tlog.merkle import EMPTY_ROOT
 from egressgate.tlog.note import parse_note
 from egressgate.transport.config import load_config, load_signing_key
 from egressgate.transport.timing import CALL_TIMEOUT_SECONDS, DEFAULT_TIMEOUT_SECONDS
+
+logger = logging.getLogger(__name__)
 
 _ROSTER_GROWTH_BYTES = 512  # A successor's roster adds a checkpoint, and a later key may have a longer name.
 _KEY_CHANGES = "revoke-certificate", "rotate-key"
@@ -453,7 +456,12 @@ class RosterEditor:
         # A configured `key_directory` may be read-only, or hold the current key of another site.
         for directory in (*directories, organisation.log_directory, organisation.default_key_directory):
             for key_file in list_key_files(directory):
-                if load_message_signer(key_file).verifier.public_key in retired_keys:
+                try:
+                    public_key = load_message_signer(key_file).verifier.public_key
+                except InputError as error:  # The file may be another program's, and the roster is logged.
+                    logger.warning("%s is kept; delete it if it is a retired key: %s", key_file, error)
+                    continue
+                if public_key in retired_keys:
                     key_file.unlink()
         organisation.write_policy_file(chain)
         organisation.write_replica_serials(chain)
