@@ -198,7 +198,7 @@ class Auditor:
         if not self._records.site.copies:
             raise UnavailableError("no part of the site log has been verified, so there is nothing to export")
         verdict = VerdictRecord.from_assessment(self._collect_findings(), self._get_coverage())
-        with open_output_file(path) as file:
+        with open_output_file(path, keeps_permissions=True) as file:
             forks = list(self._store.read_evidence().values())
             write_bundle(
                 file, self._records, self._store.read_leaves, forks, verdict, self._peers.signing_key

@@ -100,5 +100,5 @@ class ReportOutput:
 
 
 def write_output_file(path: Path, data: bytes) -> None:
-    with open_output_file(path) as file:
+    with open_output_file(path, keeps_permissions=True) as file:
         file.write(data)

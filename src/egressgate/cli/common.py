@@ -137,8 +137,9 @@ def print_json(result: object) -> None:
         encoded = msgspec.json.encode(json.loads(text.encode(errors="replace")))
     # msgspec has no ASCII mode, and would print a terminal's 8-bit control characters unescaped.
     text = msgspec.json.format(encoded, indent=0).decode()
-    _print_line(re.sub("[^ -~]", lambda match: json.dumps(match[0])[1:-1], text), sys.stdout)
-    output_state.has_json_result = True
+    text = re.sub("[^ -~]", lambda match: json.dumps(match[0])[1:-1], text)
+    output_state.has_json_result = True  # No error object may follow a write that a signal interrupts.
+    _print_line(text, sys.stdout)
 
 
 def print_result(result: object, text: str, is_json: bool) -> None:

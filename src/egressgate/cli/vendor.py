@@ -30,7 +30,7 @@ from egressgate.provision.balancer import BALANCER_NAME, RELOAD_STEP
 from egressgate.provision.enrolment import EnrolmentRequest
 from egressgate.provision.layout import Address, NodeLayout, VendorLayout, repeat_groups
 from egressgate.provision.organisation import Organisation
-from egressgate.storage.files import write_file
+from egressgate.storage.files import create_directory, open_output_file
 from egressgate.transport.certificates import is_issued_by
 from egressgate.transport.config import load_config
 from egressgate.transport.timing import DEFAULT_TIMEOUT_SECONDS
@@ -132,7 +132,9 @@ def enrol_site(
     response, repair = vendor.enrol_site(config, request, shard, timeout_seconds)
     for line in _describe_repair(repair) if repair else [_UNCHECKED_SLOT_TEXT]:
         print_progress(f"warning: {line}")
-    write_file(output_file, response.encode())
+    create_directory(output_file.parent)
+    with open_output_file(output_file, keeps_permissions=True) as file:
+        file.write(response.encode())
     text = f"Enrolled {request.site} with the owner key {request.owner_key}.\nSend {output_file} to the site."
     print_result(
         {"site": request.site, "owner_key": request.owner_key, "response": output_file}, text, is_json
@@ -178,7 +180,7 @@ def add_shard(
 
     def update_witnesses(organisation: Organisation, shard: str) -> None:
         for path in vendor_witnesses.add_direct_shard_hosts(organisation, shard):
-            print_progress(f"{path} has new direct_hosts. Copy it to its witness, and restart that witness.")
+            print_progress(f"{path} has new direct_hosts. Copy it to its node, and restart that node.")
 
     mirror = vendor.add_shard(config, options.parse_addresses(addresses), update_witnesses)
     text = (

@@ -1,12 +1,15 @@
 """Bounded file reads, and atomic, durable writes: after a crash, a file is wholly old or wholly new."""
 
 import errno
+import fcntl
 import io
 import logging
 import mmap
 import os
+import re
 import secrets
 import stat
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -15,6 +18,8 @@ from typing import BinaryIO
 from egressgate.errors import InputError
 
 MAX_SETTINGS_FILE_SIZE_BYTES = 2**20
+_LOCK_POLL_INTERVAL_SECONDS, _MAX_LOCK_POLL_COUNT = 0.01, 200
+_MAX_SYMBOLIC_LINK_COUNT = 40  # The limit of Linux for one path.
 
 logger = logging.getLogger(__name__)
 
@@ -82,23 +87,62 @@ def _read_unless_unreadable(descriptor: int, offset: int, size_bytes: int) -> by
 def resolve_output_path(path: Path) -> Path:
     if path.exists() and not path.is_file():
         raise InputError(f"the output path {path} exists and is not a regular file")
+    if _is_redirected_file(path):
+        raise InputError(
+            f"the output path {path} is an open file descriptor or the file of stdout or stderr, "
+            "which cannot be replaced; name another file"
+        )
     target = path.resolve()
     if not target.parent.is_dir():
         raise InputError(f"the directory of the output path {path} does not exist")
     return target
 
 
+def _is_redirected_file(path: Path) -> bool:
+    """A rename over such a file would discard its content, and every later write to the descriptor."""
+    for descriptor in (1, 2):
+        with suppress(OSError):
+            if os.path.samestat(path.stat(), os.fstat(descriptor)):
+                return True
+    for _ in range(_MAX_SYMBOLIC_LINK_COUNT):
+        if not path.is_symlink():
+            break
+        if path.parent.resolve().match("/proc/*/fd"):
+            return True
+        path = path.parent / path.readlink()
+    return False
+
+
+def is_mount_point(path: Path) -> bool:
+    """Unlike `os.path.ismount`, detect a bind mount of a file. No rename can replace one."""
+    escaped_path = re.sub(rb"[ \t\n\\]", lambda match: b"\\%03o" % match[0][0], bytes(path.resolve()))
+    with suppress(OSError):  # See proc_pid_mountinfo(5).
+        lines = Path("/proc/self/mountinfo").read_bytes().split(b"\n")
+        return any(line.split(b" ")[4:5] == [escaped_path] for line in lines)
+    return False
+
+
 @contextmanager
-def open_output_file(path: Path, *, is_secret: bool = False) -> Iterator[BinaryIO]:
-    """Yield a file that replaces `path` if the block completes. Otherwise `path` is left unchanged."""
+def open_output_file(
+    path: Path, *, is_secret: bool = False, keeps_permissions: bool = False
+) -> Iterator[BinaryIO]:
+    """Yield a file that replaces `path` if the block completes. Otherwise `path` is left unchanged.
+
+    With `keeps_permissions`, it has the mode of an existing `path`, and its owner and group where permitted.
+    """
     target = resolve_output_path(path)
+    former_status = target.stat() if keeps_permissions and target.exists() else None
     temporary_path = target.with_name(f".egressgate-{secrets.token_hex(8)}.tmp")
     with _set_error_filename(path, temporary_path):
         descriptor = os.open(
-            temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600 if is_secret else 0o644
+            temporary_path,
+            os.O_WRONLY | os.O_CREAT | os.O_EXCL,
+            0o600 if is_secret or former_status else 0o644,
         )
         try:
             with os.fdopen(descriptor, "wb") as file:
+                if former_status:
+                    _copy_permissions(former_status, descriptor)
                 yield file
                 file.flush()
                 os.fsync(descriptor)
@@ -107,6 +151,15 @@ def open_output_file(path: Path, *, is_secret: bool = False) -> Iterator[BinaryI
             temporary_path.unlink(missing_ok=True)
             raise
         sync_directory(target.parent)
+
+
+def _copy_permissions(status: os.stat_result, descriptor: int) -> None:
+    with suppress(OSError):  # Only root and the group's members can assign a group.
+        os.fchown(descriptor, -1, status.st_gid)
+    with suppress(OSError):  # Some file systems have no modes.
+        os.fchmod(descriptor, status.st_mode & 0o777)
+    with suppress(OSError):  # Only root can assign an owner.
+        os.fchown(descriptor, status.st_uid, -1)
 
 
 @contextmanager
@@ -154,5 +207,24 @@ def sync_directory(directory: Path) -> None:
     descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
     try:
         os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+@contextmanager
+def hold_directory_lock(directory: Path) -> Iterator[None]:
+    """Serialize concurrent writers. Continue without the lock if it is unsupported, or after a timeout."""
+    descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        for _ in range(_MAX_LOCK_POLL_COUNT):
+            try:
+                fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except BlockingIOError:
+                time.sleep(_LOCK_POLL_INTERVAL_SECONDS)
+                continue
+            except OSError:
+                pass
+            break
+        yield
     finally:
         os.close(descriptor)

@@ -15,6 +15,7 @@ import pytest
 import typer
 
 from egressgate.cli import main
+from egressgate.cli.audit_options import write_output_file
 from egressgate.cli.common import escape_text, format_table, print_json, print_text
 from egressgate.errors import RefusedError, UnavailableError, VerificationError
 
@@ -260,3 +261,41 @@ def test_failed_write_is_not_repeated_at_exit(is_unbuffered, monkeypatch):
     monkeypatch.setenv("PYTHONUNBUFFERED", is_unbuffered)
     with Path("/dev/full").open("wb") as output:
         assert subprocess.run([sys.executable, "-m", "egressgate", "--help"], stdout=output).returncode == 2
+
+
+def test_no_error_object_follows_an_interrupted_json_result(monkeypatch):
+    monkeypatch.setattr(main, "_dispatch_command", lambda _: print_json({"ok": True}))
+    with mock.patch.object(sys, "stdout") as stdout:
+        stdout.write.side_effect = [KeyboardInterrupt, None, None]
+        assert main.run_command(["budget", "--json"]) == 130
+    assert stdout.write.call_count == 1
+
+
+@pytest.mark.parametrize("name", ["/dev/stdout", "/dev/fd/{descriptor}", "{path}"])
+def test_redirected_file_is_not_replaced(tmp_path, name):
+    program = (
+        "import pathlib, sys; from egressgate.cli.audit_options import write_output_file;"
+        "write_output_file(pathlib.Path(sys.argv[1]), b'new')"
+    )
+    (path := tmp_path / "history").write_text("earlier")
+    with path.open("a") as file:
+        result = subprocess.run(
+            [sys.executable, "-c", program, name.format(descriptor=file.fileno(), path=path)],
+            stdout=subprocess.DEVNULL if "descriptor" in name else file,
+            stderr=subprocess.PIPE,
+            pass_fds=[file.fileno()],
+        )
+    assert path.read_text() == "earlier"
+    assert b"InputError: the output path" in result.stderr
+
+
+@pytest.mark.parametrize("mode", [0o600, 0o664])
+def test_replaced_output_file_keeps_its_permissions(tmp_path, mode):
+    (path := tmp_path / "report").touch()
+    path.chmod(mode)
+    if os.geteuid() == 0:
+        os.chown(path, 65534, 65534)
+    former_status = path.stat()
+    write_output_file(path, b"new")
+    assert (path.read_bytes(), path.stat().st_mode & 0o777) == (b"new", mode)
+    assert (path.stat().st_uid, path.stat().st_gid) == (former_status.st_uid, former_status.st_gid)
