@@ -22,7 +22,6 @@ from egressgate.privacy.plan import decode_plan
 from egressgate.releaser.client import ReleaseClient
 from egressgate.releaser.config import ReleaserConfig, ScheduleConfig
 from egressgate.releaser.options import ReadOptions
-from egressgate.releaser.sending import manual_days
 from egressgate.releaser.sending.manual_days import (
     get_manual_days_file,
     read_manual_attempts,
@@ -30,6 +29,7 @@ from egressgate.releaser.sending.manual_days import (
 )
 from egressgate.releaser.sending.sent_days import prepare_sent_days_file
 from egressgate.releaser.sources.files import find_outcome_files
+from egressgate.storage import files
 from egressgate.transport.config import TlsConfig
 from tests.support.site_log import START_DATE
 from tests.unit.releaser.outcomes import rewrite_in_place
@@ -372,7 +372,7 @@ def test_concurrent_manual_releases_keep_all_records(tmp_path: Path) -> None:
 
     entries = find_outcome_files(publish_day(tmp_path, 0).directory).entries
     path, schedule = tmp_path / "manual-days.json", ScheduleConfig(directory=tmp_path)
-    with mock.patch.object(manual_days, "_MAX_LOCK_POLL_COUNT", 10**6), ThreadPoolExecutor(8) as executor:
+    with mock.patch.object(files, "_MAX_LOCK_POLL_COUNT", 10**6), ThreadPoolExecutor(8) as executor:
         list(executor.map(record_attempt, range(8)))
     assert len(read_manual_attempts(path)[START_DATE]) == 8
 
@@ -629,3 +629,32 @@ def test_changed_register_that_cannot_be_listed_holds_the_day_back(tmp_path: Pat
     register_file.write_text("contract_id\na\nb\n")
     publish_day(tmp_path, 1)
     run_scenario(scenario)
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+@pytest.mark.parametrize(("is_empty", "is_url"), [(True, False), (True, True), (False, True)])
+def test_late_file_is_reported_after_a_manual_release_of_an_empty_or_linked_day(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_empty: bool, is_url: bool, is_late: bool
+) -> None:
+    async def scenario(site: ClientSite) -> None:
+        location = day_directory.as_uri() if is_url else day_directory
+        await create_recording_client(site, root).release(location, START_DATE - datetime.timedelta(days=1))
+        if is_late:
+            CHANGES["added"](day_directory)
+        assert await is_change_reported(site, root) == is_late
+
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "volume").mkdir()
+    (root := tmp_path / "days").symlink_to("volume")
+    day_directory = root / publish_unlisted_day(root).name
+    if is_empty:
+        (day_directory / "a.csv").unlink()
+    run_scenario(scenario)
+
+
+def test_manual_release_of_another_directory_is_not_recorded(tmp_path: Path) -> None:
+    publish_day(tmp_path / "days", 0)
+    entries = find_outcome_files(publish_day(tmp_path / "copy", 0).directory).entries
+    path, schedule = tmp_path / "manual-days.json", ScheduleConfig(directory=tmp_path / "days")
+    record_manual_attempt(path, schedule, START_DATE, bytes(16), entries, START_DATE)
+    assert read_manual_attempts(path) == {}

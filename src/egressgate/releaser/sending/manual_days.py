@@ -4,12 +4,8 @@ A record precedes its request, which can take effect without a reply. The gate k
 """
 
 import datetime
-import fcntl
 import logging
-import os
-import time
-from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import suppress
 from pathlib import Path
 from typing import Annotated, Literal
 from urllib.parse import quote
@@ -20,10 +16,9 @@ from egressgate.errors import InputError
 from egressgate.releaser.config import ReleaserConfig, ScheduleConfig
 from egressgate.releaser.sources.day_directories import DayDirectories, FileVersions
 from egressgate.releaser.sources.store import FileEntry
-from egressgate.storage.files import write_state_file
+from egressgate.storage.files import hold_directory_lock, write_state_file
 
 _MAX_WINDOW_ATTEMPT_COUNT = 8  # The committed run is among the last, because later runs are not recorded.
-_LOCK_POLL_INTERVAL_SECONDS, _MAX_LOCK_POLL_COUNT = 0.01, 200
 
 logger = logging.getLogger(__name__)
 
@@ -68,33 +63,14 @@ def record_manual_attempt(
         return  # `releaser serve` reports an invalid location.
     # The newest due window is up to 2 days before `today`.
     oldest_window = today - datetime.timedelta(days=schedule.catch_up_days + 2)
-    if not versions.without_change_times or window < oldest_window:
+    if versions is None or window < oldest_window:
         return
     attempt = ManualAttempt(attempt_id=attempt_id, file_versions=versions.without_change_times)
     try:
-        with _lock_directory(path.parent):
+        with hold_directory_lock(path.parent):
             attempts = {day: each for day, each in read_manual_attempts(path).items() if day >= oldest_window}
             others = [each for each in attempts.get(window, ()) if each != attempt]
             attempts[window] = [*others, attempt][-_MAX_WINDOW_ATTEMPT_COUNT:]
             write_state_file(path, msgspec.json.encode(_ManualDaysFile(attempts=attempts)), is_secret=True)
     except (OSError, InputError) as error:
         logger.warning("cannot write %s, so it lacks the files of window %s: %s", path, window, error)
-
-
-@contextmanager
-def _lock_directory(directory: Path) -> Iterator[None]:
-    """Serialize concurrent runs. Continue without the lock if it is unsupported, or after a timeout."""
-    descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
-    try:
-        for _ in range(_MAX_LOCK_POLL_COUNT):
-            try:
-                fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            except BlockingIOError:
-                time.sleep(_LOCK_POLL_INTERVAL_SECONDS)
-                continue
-            except OSError:
-                pass
-            break
-        yield
-    finally:
-        os.close(descriptor)

@@ -1,9 +1,11 @@
 """The directory that `releaser serve` reads, which holds one YYYY-MM-DD directory for each day."""
 
 import datetime
+import functools
 import hashlib
 import os
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
+from pathlib import Path
 from typing import NamedTuple
 
 from egressgate.errors import InputError
@@ -62,16 +64,40 @@ class DayDirectories:
             times = self._store.list_modification_times(path)
         return any(start_seconds < times[each] < end_seconds for each in times if not is_ignored_path(each))
 
-    def select_versions(self, window: datetime.date, entries: Iterable[FileEntry]) -> DayVersions:
-        """Return the versions of those `entries` that are in the day's directory."""
+    def select_versions(self, window: datetime.date, entries: Iterable[FileEntry]) -> DayVersions | None:
+        """Return the versions of those `entries` that are in the day's directory, or None if none is.
+
+        The result is empty if the directory had only ignored files, such as its marker.
+        """
         path = self._get_day_path(window)
-        path = os.path.realpath(path) if self._store.is_local else path
-        return _hash_versions(path, (entry for entry in entries if entry.path.startswith(f"{path}/")))
+        if self._store.is_local:
+            path = os.path.realpath(path)
+            entries = _resolve_directory_aliases(path, entries)
+        selected_entries = [entry for entry in entries if entry.path.startswith(f"{path}/")]
+        return _hash_versions(path, selected_entries) if selected_entries else None
 
     def _get_day_path(self, window: datetime.date) -> str:
         # A local location may be a symbolic link, which can be replaced at any time.
         root = resolve_location(self._location)[1] if self._store.is_local else self._root
         return f"{root.rstrip('/')}/{window}"
+
+
+def _resolve_directory_aliases(directory: str, entries: Iterable[FileEntry]) -> Iterator[FileEntry]:
+    """Yield those `entries` that have an ancestor whose real path is `directory`, with that as their prefix.
+
+    Links inside `directory` stay unresolved, as in its listing.
+    """
+
+    @functools.cache
+    def resolve_parent(path: Path) -> Path | None:
+        for ancestor in (path, *path.parents):
+            if os.path.realpath(ancestor) == directory:
+                return Path(os.path.normpath(directory / path.relative_to(ancestor)))
+        return None
+
+    for entry in entries:
+        if parent := resolve_parent((path := Path(entry.path)).parent):
+            yield entry._replace(path=str(parent / path.name))
 
 
 def _hash_versions(directory: str, entries: Iterable[FileEntry]) -> DayVersions:
