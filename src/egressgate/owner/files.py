@@ -2,6 +2,7 @@
 
 import contextlib
 import fcntl
+import os
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -10,7 +11,7 @@ from typing import TypeVar
 import msgspec
 
 from egressgate.errors import InputError, UnavailableError, UpgradeNeededError
-from egressgate.storage.files import write_file
+from egressgate.storage.files import create_directory, hold_directory_lock, write_file
 from egressgate.transport.timing import POLL_INTERVAL_SECONDS
 
 Value = TypeVar("Value")
@@ -70,3 +71,17 @@ def hold_lock(path: Path, timeout_seconds: float = LOCK_TIMEOUT_SECONDS) -> Iter
                     ) from None
                 time.sleep(POLL_INTERVAL_SECONDS)
         yield file.fileno()
+
+
+def require_absent_key_file(path: Path) -> None:
+    if os.path.lexists(path):
+        raise InputError(f"{path} exists, and a key file is never overwritten")
+
+
+@contextlib.contextmanager
+def reserve_key_file(path: Path) -> Iterator[None]:
+    """Raise InputError if `path` exists. Otherwise exclude concurrent commands while the block writes it."""
+    create_directory(path.parent)
+    with hold_directory_lock(path.parent):
+        require_absent_key_file(path)
+        yield

@@ -1,6 +1,5 @@
 """Signing of the owner's statements, with a key file, a PKCS#11 token or detached signatures."""
 
-import os
 from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -10,7 +9,7 @@ from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.commands import Command, GapAcknowledgement
 from egressgate.ledger.roster import Roster
 from egressgate.ledger.statement import Statement, parse_statement, parse_statement_text
-from egressgate.owner.files import read_text_file
+from egressgate.owner.files import read_text_file, reserve_key_file
 from egressgate.owner.token_key import TOKEN_KEY_SUFFIX, TokenKey, load_message_signer
 from egressgate.storage.files import write_file
 from egressgate.tlog.keys import KeyType, MessageSigner, SigningKey, generate_signing_key
@@ -125,11 +124,10 @@ def write_key_file(path: Path, key: SigningKey) -> None:
 
 def create_key_file(path: Path, name: str, key_type: KeyType = KeyType.ED25519) -> str:
     """Generate a key in the new file `path`, and return its verifier key."""
-    if os.path.lexists(path):
-        raise InputError(f"{path} exists, and a key file is never overwritten")
     try:
         key = generate_signing_key(name, key_type)
     except FormatError as error:
         raise InputError(error.detail) from error
-    write_key_file(path, key)
+    with reserve_key_file(path):
+        write_key_file(path, key)
     return key.verifier.encode()

@@ -1,7 +1,6 @@
 """An Ed25519 key that stays in a PKCS#11 token, such as an HSM. A `*.pkcs11` file refers to it."""
 
 import getpass
-import os
 import stat
 import sys
 from collections.abc import Iterator
@@ -13,6 +12,7 @@ import msgspec
 import tomli_w
 
 from egressgate.errors import FormatError, InputError, VerificationError
+from egressgate.owner.files import require_absent_key_file, reserve_key_file
 from egressgate.storage.files import read_bounded_text, write_file
 from egressgate.tlog.ed25519 import KEY_SIZE_BYTES
 from egressgate.tlog.keys import KeyType, MessageSigner, VerifierKey, parse_verifier_key
@@ -101,8 +101,7 @@ def link_token_key(path: Path, name: str, token: TokenConfig) -> str:
     """Write the new file `path`, which refers to an existing key pair, and return its verifier key."""
     if path.suffix != TOKEN_KEY_SUFFIX:
         raise InputError(f"the name of {path} must end with {TOKEN_KEY_SUFFIX}")
-    if os.path.lexists(path):
-        raise InputError(f"{path} exists, and a key file is never overwritten")
+    require_absent_key_file(path)
     try:
         verifier = VerifierKey(name, KeyType.ED25519, _read_public_key(token))
     except FormatError as error:
@@ -116,7 +115,8 @@ def link_token_key(path: Path, name: str, token: TokenConfig) -> str:
     )
     key = TokenKey(config)
     key.check_signing()
-    key.write_reference(path)
+    with reserve_key_file(path):
+        key.write_reference(path)
     return config.verifier_key
 
 

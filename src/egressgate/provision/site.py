@@ -92,6 +92,19 @@ def join_site(
     clock_file: Path | None = None,
 ) -> RosterChain:
     """Sign the start of the site's log, and write the configuration of every node and client."""
+    # Loading the record first names the cause if this is not a site's directory.
+    with Organisation(directory, load_site_record(directory).layout).hold_lock():
+        return _join_locked_site(directory, response_note, vendor_key, budget, plan, clock_file)
+
+
+def _join_locked_site(
+    directory: Path,
+    response_note: str,
+    vendor_key: str,
+    budget: SetBudget,
+    plan: Plan | None,
+    clock_file: Path | None,
+) -> RosterChain:
     record = load_site_record(directory)
     site = Organisation(directory, record.layout)
     if (directory / OWNER_CONFIG_FILE_NAME).exists():

@@ -1,6 +1,8 @@
 """The exchange between a site and the vendor, without any running node."""
 
+import fcntl
 from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -139,3 +141,27 @@ def test_layout_refuses_overlapping_ports_and_even_groups():
         SiteLayout(name="acme", replicas=tuple(Address("g.example", port) for port in (7400, 7402, 7406)))
     with pytest.raises(InputError, match="3 or 5"):
         SiteLayout(name="acme", replicas=list_addresses("g", 4))
+
+
+def test_join_is_refused_if_another_join_precedes_its_lock(tmp_path, vendor, config_file, site_request):
+    def join_concurrently(*_):
+        if flock.call_count == 1:
+            join_site(*arguments)
+
+    (response,) = enrol_sites(config_file, [site_request])
+    arguments = tmp_path / "site", response, vendor.vendor_key, DEFAULT_BUDGET, None
+    with (
+        mock.patch.object(fcntl, "flock", side_effect=join_concurrently) as flock,
+        pytest.raises(InputError, match="already joined"),
+    ):
+        join_site(*arguments)
+
+
+def test_key_that_a_concurrent_command_created_is_not_overwritten(tmp_path):
+    path = tmp_path / "owner.key"
+    with (
+        mock.patch.object(fcntl, "flock", side_effect=lambda *_: path.write_text("other key")),
+        pytest.raises(InputError, match="never overwritten"),
+    ):
+        create_key_file(path, "acme/owner")
+    assert path.read_text() == "other key"
