@@ -1,15 +1,14 @@
-# A mounted certificate file blocked its revocation
+# A TLS file that was a writable mount point stopped a revocation
 
-**Found by** an independent tester (a model). It was a regression of the fix for `rotation_ignores_configured_paths`; 0.3.0 passes.
+**Found by.** An independent tester (a model).
 
-**Symptom.** If `[tls]` in `owner.toml` named files that were mounted read-only one by one, `roster revoke-certificate owner` and `site
-renew-certificates` exited with 2: "Device or resource busy".
+**How it showed.** With `[tls]` naming writable bind mounts, `site renew-certificates` and `roster revoke-certificate owner` exited with 2, "Device or resource busy". 0.3.0 passed.
 
-**Cause.** Only the directory was checked for write access, and a mount point cannot be replaced.
+**Cause.** `list_tls_destinations` left out only read-only files, but no rename replaces a mount point. It also did not look at the key's file.
 
-**Fix.** A certificate on a read-only mount also counts as read-only, so only `owner/tls/` changes. A file that is mounted writable is not
-detected; that case was not tried.
+**Fix.** A mount point counts as read-only, so the commands write `owner/tls/`, as 0.3.0 does. A reissue checks the key's file too. Writing in place was
+rejected, because a crash would leave a cut key or certificate.
 
-**Test.** `test_read_only_mount_of_one_file_is_left_unchanged` in `tests/unit/provision/test_configured_tls.py`.
+**Test.** `test_writable_mount_of_one_file_is_left_unchanged`, with a mocked mount table. The tester's script passes with real mounts.
 
-**Cost.** None.
+**Cost.** The owner updates mounted files from `owner/tls/`.

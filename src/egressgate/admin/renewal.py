@@ -67,4 +67,4 @@ def _list_tls_configs(organisation: Organisation) -> list[TlsConfig]:
     names = [*(node.directory_name for node in nodes), *organisation.client_roles]
     if any(node.public_url for node in nodes):
         names.append(BALANCER_NAME)
-    return [tls for name in names for tls in organisation.list_tls_destinations(name)]
+    return [tls for name in names for tls in organisation.list_tls_destinations(name, has_new_key=False)]

@@ -43,6 +43,7 @@ from egressgate.provision.layout import (
 from egressgate.signedlog.config import SignedLogConfig
 from egressgate.storage.files import (
     create_directory,
+    is_mount_point,
     read_bounded_file,
     read_optional_file,
     sync_directory,
@@ -153,14 +154,14 @@ class Organisation:
             return self.administrator_tls
         return certificates.build_tls_config(self.directory / directory_name / "tls")
 
-    def list_tls_destinations(self, directory_name: str) -> list[TlsConfig]:
-        """Return the configured files unless they are read-only, and the default ones that users copy."""
+    def list_tls_destinations(self, directory_name: str, *, has_new_key: bool = True) -> list[TlsConfig]:
+        """Return the configured files if a rename can replace them, and the default ones that users copy."""
         configured = self.get_tls_config(directory_name)
         default = certificates.build_tls_config(self.directory / directory_name / "tls")
-        if (path := configured.certificate_file.resolve()) == default.certificate_file.resolve():
+        if configured.certificate_file.resolve() == default.certificate_file.resolve():
             return [configured]
-        is_read_only_mount = path.exists() and os.statvfs(path).f_flag & os.ST_RDONLY
-        if is_read_only_mount or not os.access(path.parent, os.W_OK):
+        paths = [configured.certificate_file, *([configured.key_file] if has_new_key else [])]
+        if not all(_is_replaceable(path.resolve()) for path in paths):
             return [default]
         return [configured, default] if default.certificate_file.exists() else [configured]
 
@@ -339,6 +340,11 @@ class Organisation:
         data = read_bounded_file(self.log_directory / name, "file", MAX_INPUT_FILE_BYTES)
         write_file(target_directory / name, data, is_secret=name.endswith(".key"))
         return target_directory / name
+
+
+def _is_replaceable(path: Path) -> bool:
+    is_read_only_mount = path.exists() and os.statvfs(path).f_flag & os.ST_RDONLY
+    return not is_read_only_mount and not is_mount_point(path) and os.access(path.parent, os.W_OK)
 
 
 def get_replica_config_type(node: NodeLayout) -> type[SignedLogConfig]:

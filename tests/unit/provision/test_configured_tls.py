@@ -4,6 +4,7 @@ import operator
 import os
 import shutil
 from dataclasses import replace
+from pathlib import Path
 from unittest.mock import Mock
 
 import msgspec
@@ -84,3 +85,16 @@ def test_renewal_keeps_the_owner_and_mode_of_the_certificate_file(site):
     expected = get_permissions(path.stat())
     assert path in renew_certificates(site)
     assert get_permissions(path.stat()) == expected
+
+
+@pytest.mark.parametrize("name", ["certificate.pem", "key.pem"])
+def test_writable_mount_of_one_file_is_left_unchanged(site, tmp_path, monkeypatch, name):
+    directory = (tmp_path / "secrets").rename(tmp_path / "my secrets")
+    site, former_files = replace(site, administrator_tls=build_tls_config(directory)), read_files(directory)
+    mount_point = str(directory.resolve() / name).replace(" ", r"\040")
+    mounts = {Path("/proc/self/mountinfo"): f"36 35 8:1 /a {mount_point} rw - ext4 /dev/a rw\n".encode()}
+    read_bytes = Path.read_bytes
+    monkeypatch.setattr(Path, "read_bytes", lambda path: mounts.get(path) or read_bytes(path))
+    site.reissue_client_certificate("owner", 0)
+    assert read_files(directory) == former_files != read_files(site.directory / "owner/tls")
+    assert (directory / "certificate.pem" in renew_certificates(site)) == (name == "key.pem")
