@@ -435,3 +435,42 @@ def test_recovery_follows_the_last_acknowledged_pause_state(
             assert list_statuses(await site.release_window()) == [expected_status] * 2
 
     run_scenario()
+
+
+@pytest.mark.parametrize(
+    ("lengths", "elapsed_quarter_count", "is_change_lost", "expected_length"),
+    [
+        (["year"], 0, False, "quarter"),
+        (["year"], 0, True, "quarter"),
+        (["year"], 1, False, "year"),
+        (["year"], 1, True, "year"),
+        (["year", "quarter"], 1, False, "year"),
+        (["year", "quarter"], 1, True, "year"),
+        (["year", "quarter"], 4, False, "quarter"),
+        (["year", "quarter"], 4, True, "year"),  # The archive does not show that it preceded the rollover.
+    ],
+)
+def test_successor_forfeits_only_a_period_that_can_be_open(
+    tmp_path: Path, lengths, elapsed_quarter_count, is_change_lost, expected_length
+):
+    @simulate_site()
+    async def run_scenario(site: SimulatedSite) -> None:
+        session, hosts = open_session(site, tmp_path), site.gates + site.shards
+        for index, length in enumerate(lengths):
+            site.world.time_offset_seconds += index * QUARTER_SECONDS
+            await site.release_window(-91 * index)
+            backups = take_backups(hosts)
+            budget = SetBudget(epsilon="8", delta="1e-6", period_length=length)
+            await submit_action(session, await site.fetch_ledger(), budget)
+        await asyncio.sleep(2)
+        backups = backups if is_change_lost else take_backups(hosts)
+        await site.release_window(1 - 91 * index)
+        kill_hosts(hosts)
+        site.world.time_offset_seconds += elapsed_quarter_count * QUARTER_SECONDS
+        restore_hosts(hosts, backups)
+        await recover_site(site, session)
+        ledger = await site.fetch_ledger()
+        assert ledger.period.is_forfeited and ledger.budget.period_length == expected_length
+        assert (ledger.next_budget or ledger.budget) == budget
+
+    run_scenario()
