@@ -221,7 +221,7 @@ class FakeSite:
         self.model.append_version(self.origin, [span], "supplied", **fields)
         self.model_checkpoint = self.witnessed_model_checkpoint = self.model.signer.sign_checkpoint()
 
-    def start_successor(self, last_witnessed: TreeHead | None = None) -> None:
+    def start_successor(self, last_witnessed: TreeHead | None = None, period_length: str = "quarter") -> None:
         head = last_witnessed or TreeHead(self.log.tree.size, self.log.tree.compute_root().hex())
         generation = self.generation + 1
         log_key = self.log.log_key.rename_key(f"{self.origin}/{generation}")
@@ -230,7 +230,7 @@ class FakeSite:
         )
         self.log.log_key = log_key
         self.log.start_log((*self.log.ledger.roster_notes, note))
-        self.log.enable_releases()
+        self.log.enable_releases(period_length=period_length)
         self.publish_checkpoint()
 
     @contextmanager

@@ -135,10 +135,18 @@ class SiteLogBuilder:
         self.append_leaf(entry.build_leaf())
 
     def enable_releases(
-        self, epsilon: str = "8", runs_per_period: int | None = None, plan_toml: bytes = PLAN_TOML
+        self,
+        epsilon: str = "8",
+        runs_per_period: int | None = None,
+        plan_toml: bytes = PLAN_TOML,
+        period_length: str = "quarter",
     ) -> "SiteLogBuilder":
         """Append a budget, a plan and the first period."""
-        self.append_command(SetBudget(epsilon=epsilon, delta="1e-6", runs_per_period=runs_per_period))
+        self.append_command(
+            SetBudget(
+                epsilon=epsilon, delta="1e-6", runs_per_period=runs_per_period, period_length=period_length
+            )
+        )
         self.approve_plan(plan_toml)
         self.open_period()
         return self

@@ -80,6 +80,7 @@ def _compute_uncounted_rho(
     budgets = [action for action in actions if isinstance(action, SetBudget)]
     max_rho = known.period.rho_spent + compute_forfeited_rho(known.period, budgets, end_seconds)
     first_date, last_date = convert_to_date(known.period.start), convert_to_date(max(end_seconds, known.time))
-    return max(
-        0, max_rho - sum(row.rho_spent for row in report.periods if first_date <= row.start <= last_date)
-    )
+    if known.period.is_forfeited:  # Its calendar bounds may include a predecessor's earlier periods.
+        first_date = known.closed_through or first_date
+    rows = [row for row in report.periods if first_date < row.end and row.start <= last_date]
+    return max(0, max_rho - sum(row.rho_spent for row in rows))

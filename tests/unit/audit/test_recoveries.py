@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from egressgate.audit import ReleaseFilter
 from egressgate.cli.audit_text import format_budget, format_report
-from egressgate.ledger.commands import ActivateFormat, Receipt, SetLifetimeCap
+from egressgate.ledger.commands import ActivateFormat, Receipt, SetBudget, SetLifetimeCap
 from egressgate.ledger.period import SECONDS_PER_DAY
 from egressgate.ledger.roster import Mirror, TreeHead
 from egressgate.ledger.statement import parse_statement
@@ -46,6 +46,29 @@ def test_every_period_that_lost_entries_could_cover_counts_as_spent(site):
     assert (report.lifetime.rho, report.lifetime.is_lower_bound) == (3 * report.periods[0].rho_cap, True)
     assert report.ok
     assert "last 2 entries are lost" in report.warnings[0].detail
+
+
+@pytest.mark.parametrize("successor_count", [1, 2])
+@pytest.mark.parametrize("is_lost", [True, False])
+@pytest.mark.parametrize("second_length", ["quarter", "year"])
+def test_successor_period_does_not_overlap_earlier_periods(site, second_length, is_lost, successor_count):
+    rho_spent = site.log.ledger.period.rho_spent
+    site.log.append_command(SetBudget(epsilon="8", delta="1e-6", period_length=second_length))
+    site.log.time_seconds += 91 * SECONDS_PER_DAY
+    site.log.open_period()
+    for _ in range(successor_count):
+        site.publish_checkpoint()
+        site.deliver_log()
+        if is_lost:
+            site.log.append_command(ActivateFormat(format=1))
+        site.start_successor(period_length="year")
+    report = site.run_audit()
+    rho_cap = site.log.ledger.period.rho_cap
+    assert [(str(row.start), str(row.end), row.rho_spent) for row in report.periods] == [
+        ("2027-01-01", "2027-04-01", rho_spent),
+        ("2027-04-01", "2028-01-01", rho_cap),
+    ]
+    assert report.lifetime.rho == rho_spent + rho_cap
 
 
 @pytest.mark.parametrize("is_lost", [True, False])

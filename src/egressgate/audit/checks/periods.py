@@ -52,12 +52,38 @@ def list_periods(history: SiteHistory, receipts: ReceiptIndex) -> list[PeriodRow
     """Return every period in which the site did spend, or could have spent, budget."""
     rows: dict[tuple[datetime.date, datetime.date], PeriodRow] = {}
     for generation, log in history.copies.items():
-        for row in _list_logged_periods(log) + _list_lost_periods(history, generation, receipts):
+        own_rows = _list_logged_periods(log) + _list_lost_periods(history, generation, receipts)
+        if (recovery_date := log.state.closed_through) is not None:
+            _align_first_period(rows, own_rows, recovery_date)
+        for row in own_rows:
             if (earlier := rows.setdefault((row.start, row.end), row)) is not row:
                 earlier.forfeit_budget(row)
     for row in rows.values():
         row.epsilon_spent = min(row.epsilon, compute_epsilon(row.rho_spent, repr(row.delta)))
     return [rows[bounds] for bounds in sorted(rows)]
+
+
+def _align_first_period(
+    rows: dict[tuple[datetime.date, datetime.date], PeriodRow],
+    successor_rows: list[PeriodRow],
+    recovery_date: datetime.date,
+) -> None:
+    """Give a successor's first period and the one of `rows` that it continues the same bounds.
+
+    The successor's ledger lacks the earlier periods, so its first one has the full calendar bounds.
+    It admits no release, and stands for the period that was open on `recovery_date`.
+    """
+    bounds = start, end = successor_rows[0].start, successor_rows[0].end
+    if open_rows := [row for row in rows.values() if row.start <= recovery_date < row.end <= end]:
+        continued = max(open_rows, key=lambda row: row.end)
+        del rows[continued.start, continued.end]
+        start, continued.end = continued.start, end
+        rows[start, end] = continued
+    else:
+        start = max([start, *(row.end for row in rows.values() if row.end <= recovery_date)])
+    for row in successor_rows:
+        if (row.start, row.end) == bounds:
+            row.start = start
 
 
 def _list_logged_periods(log: SiteCopy) -> list[PeriodRow]:
