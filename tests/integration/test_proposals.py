@@ -325,6 +325,20 @@ def test_gate_that_loses_every_disk_during_a_move_recovers_from_its_former_shard
         assert cluster.run_as("operator", "model", "merge", "--label", "first")["release_count"] == 2
 
 
+def test_emptied_former_shard_does_not_block_a_gate_with_rotated_keys(tmp_path: Path) -> None:
+    with provision_machines(tmp_path, [DEFAULT_PLAN]) as cluster:
+        cluster.restart_nodes()
+        cluster.run_release()
+        new_names = add_shard(cluster)
+        move_without_probe(cluster)
+        rotate_replica_keys(cluster)
+
+        names = [*cluster.list_members("shard-0"), *new_names, *cluster.list_members(f"{SITE}-gate")]
+        cluster.erase_disks(*names)
+        cluster.start_nodes(names)
+        assert cluster.run_as("owner", "gate", "recover", "--timeout", 30)["successor"]
+
+
 def test_recovery_during_a_move_does_not_wait_for_a_removed_former_shard(tmp_path: Path) -> None:
     with provision_machines(tmp_path, [DEFAULT_PLAN]) as cluster:
         cluster.restart_nodes()

@@ -168,7 +168,7 @@ class SiteEndpoints:
         return self._build_head(mirror)
 
     async def _read_page(self, request: shard.MirrorReadRequest, signer: VerifierKey) -> shard.MirrorPage:
-        mirror, chain = await self._read_mirror(request, signer)
+        mirror, chain = await self._read_mirror(request, signer, accepts_former_site=True)
         self._authorize_pending_reader(chain, signer)
         # A refilled log keeps one checkpoint of each page, so each may have to fit one delivery later.
         is_replica = signer in chain.roster.list_replica_keys()
@@ -221,10 +221,10 @@ class SiteEndpoints:
         return build_reply_batch(map(replies.get, batch.queries))
 
     async def _read_mirror(
-        self, request: shard.MirrorRequest, signer: VerifierKey
+        self, request: shard.MirrorRequest, signer: VerifierKey, *, accepts_former_site: bool = False
     ) -> tuple[MirrorState[MirroredLedger] | None, RosterChain]:
         """Return the requested log as a majority holds it, if that state's roster admits `signer`."""
-        snapshot, chain = await self._confirm_site(request.roster_notes, None)
+        snapshot, chain = await self._confirm_site(request.roster_notes, None, accepts_former_site)
         authorize_reader(chain, signer)
         return snapshot.find_mirror(chain.enrolment.format_origin(request.generation)), chain
 
@@ -237,11 +237,11 @@ class SiteEndpoints:
         authorize_reader(self._replica.quota.select_pending_chain(snapshot, chain), signer)
 
     async def _confirm_site(
-        self, roster_notes: RosterNotes, record: bytes | None
+        self, roster_notes: RosterNotes, record: bytes | None, accepts_former_site: bool = False
     ) -> tuple[Snapshot, RosterChain]:
         key = verify_chain(roster_notes).enrolment.origin
         snapshot = await self._replica.confirm_state(key, record)
-        return snapshot, self._select_chain(roster_notes, snapshot)
+        return snapshot, self._select_chain(roster_notes, snapshot, accepts_former_site)
 
     async def _require_loaded(self) -> None:
         self._replica.log.require_loaded()
@@ -249,17 +249,22 @@ class SiteEndpoints:
     def _authorize_site(self, roster_notes: RosterNotes, signer: VerifierKey) -> str:
         """Refuse an unlisted `signer` from local state, before it causes traffic between the replicas."""
         key = verify_chain(roster_notes).enrolment.origin
-        authorize_reader(self._select_chain(roster_notes, self._store.get_snapshot(key)), signer)
+        chain = self._select_chain(roster_notes, self._store.get_snapshot(key), accepts_former_site=True)
+        authorize_reader(chain, signer)
         return key
 
-    def _select_chain(self, roster_notes: RosterNotes, snapshot: Snapshot) -> RosterChain:
+    def _select_chain(
+        self, roster_notes: RosterNotes, snapshot: Snapshot, accepts_former_site: bool = False
+    ) -> RosterChain:
         settings = self._replica.settings
         chain = verify_chain(roster_notes)
         if chain.enrolment.vendor_key != settings.vendor_key:
             raise AuthorizationError(f"the vendor of {settings.shard} did not enrol {chain.enrolment.site}")
         chain = chain.select_longer(snapshot.chain or chain)
         # A site is served until this shard has stored its move, so that a later replica key can deliver it.
-        mirrors = (chain.enrolment.mirror, (snapshot.chain or chain).enrolment.mirror)
+        mirrors = [chain.enrolment.mirror, (snapshot.chain or chain).enrolment.mirror]
+        if accepts_former_site and snapshot.chain is None:  # A refill must learn that this shard is empty.
+            mirrors += [roster.mirror for roster in chain.rosters]
         if not any(mirror and mirror.shard == settings.shard for mirror in mirrors):
             raise AuthorizationError(f"{chain.enrolment.site} is not enrolled on {settings.shard}")
         return chain
