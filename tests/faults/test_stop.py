@@ -4,6 +4,8 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
+import pytest
+
 from egressgate.owner.files import hold_lock
 from tests.faults.scenario import GATE, SHARD, WITNESSES, Scenario
 from tests.support.cluster import run_cli, wait_until
@@ -124,3 +126,39 @@ def test_policy_shows_a_stop_that_a_restore_undid_unnoticed(
     assert run_policy(scenario, "show")["is_stop_lost"]
     cluster.run_as("owner", "gate", "recover")
     scenario.release(status="refused")
+
+
+@pytest.mark.parametrize(
+    "expects_release",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="journal/bug-restored_stop_outlives_resume.md"
+            ),
+        ),
+    ],
+)
+def test_recovery_reports_a_restored_stop_that_a_refilled_resume_had_ended(
+    create_scenario: Callable[..., Scenario], tmp_path: Path, expects_release: bool
+) -> None:
+    scenario = create_scenario(site_count=1)
+    cluster, members = scenario.cluster, scenario.cluster.list_members(GATE)
+    key_directory = cluster.get_config("owner").parent / "owner" / "keys"
+    offline_directory = key_directory.rename(tmp_path / "offline")
+    run_policy(scenario, "pause", expected_exit_code=2)
+    cluster.back_up_disks(*members)
+    offline_directory.rename(key_directory)
+    run_policy(scenario, "resume")
+    scenario.release()
+    cluster.replace_disks("old", *members)
+    cluster.start_nodes(members)
+
+    recovery = cluster.run_as("owner", "gate", "recover")
+    if not expects_release:
+        assert recovery["is_stopped"]
+        scenario.release(status="refused")
+        run_policy(scenario, "resume")
+    assert not run_policy(scenario, "show")["is_paused"]
+    scenario.release()

@@ -61,7 +61,7 @@ def recover_gate(
     )
     if (policy_file := config.parent / POLICY_FILE_NAME).exists():  # A successor has another origin.
         write_file(policy_file, owner.archive.read_chain().roster.format_policy().encode())
-    stop_text = "\nThe stop in the owner's archive is in force. `egressgate policy resume` ends it."
+    stop_text = "\nReleases are stopped. `egressgate policy resume` ends the stop."
     print_result(recovery, _describe_recovery(recovery) + stop_text * recovery.is_stopped, is_json)
 
 

@@ -209,8 +209,10 @@ class Owner(LogClient):
             )
             if recovery.successor is None:
                 await check_recovered_commands(session)
-            is_stopped = is_stopped and not (await fetch_policy(session)).ledger.is_closed
-            return msgspec.structs.replace(recovery, is_stopped=is_stopped)
+            ledger = (await fetch_policy(session)).ledger
+            # A restored stop stays after a refilled resume, because it may have been repeated since.
+            is_stopped = is_stopped or await fetch_stop(session, ledger) is not None
+            return msgspec.structs.replace(recovery, is_stopped=is_stopped and not ledger.is_closed)
 
         return self.run_operation(recover_stop_and_log)
 
