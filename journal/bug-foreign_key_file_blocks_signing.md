@@ -12,3 +12,6 @@ an error, so that a key file never signs in place of a token.
 **Test.** `tests/unit/owner/test_signer.py`.
 
 **Cost.** None.
+
+**An offline key.** Beside such a file, commands still exited with 2 and wrote no statement to sign. Now only an invalid `owner-*.key` raises.
+Any other invalid `*.key` gets a warning, and the command asks for a signature. Test: `test_key_is_offline_beside_the_key_file_of_another_program`.

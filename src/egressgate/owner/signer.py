@@ -1,5 +1,6 @@
 """Signing of the owner's statements, with a key file, a PKCS#11 token or detached signatures."""
 
+import logging
 from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -17,6 +18,8 @@ from egressgate.tlog.note import Note, parse_signature_lines, sign_text
 
 SIGNATURE_SUFFIX = ".sig"
 UNSIGNED_DIRECTORY_NAME = "unsigned"
+
+logger = logging.getLogger(__name__)
 
 
 class SignatureNeededError(InputError):
@@ -51,8 +54,12 @@ class Signer:
         ]
 
     def find_key(self, owner_key: str) -> MessageSigner | None:
-        """An unreadable `*.key` may be another program's, so it raises only if no file has `owner_key`."""
-        errors = []
+        """Return None if the key is offline.
+
+        An invalid `*.key` may be another program's. It raises only if no file has `owner_key`, and only
+        under the name of a generated key, `owner-*.key`.
+        """
+        errors = {}
         for path in list_key_files(self.key_directory):
             try:
                 if (key := load_message_signer(path)).verifier.encode() == owner_key:
@@ -60,9 +67,11 @@ class Signer:
             except InputError as error:
                 if path.suffix == TOKEN_KEY_SUFFIX:
                     raise
-                errors.append(str(error))
-        if errors:
-            raise InputError("; ".join(errors))
+                errors[path] = str(error)
+        if any(path.match("owner-*.key") for path in errors):
+            raise InputError("; ".join(errors.values()))
+        for message in errors.values():
+            logger.warning("a key file is ignored: %s", message)
         return None
 
     def register_key(self, key: str | TokenKey) -> str:

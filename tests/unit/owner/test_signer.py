@@ -20,3 +20,10 @@ def test_key_file_is_not_used_beside_an_invalid_token_reference(tmp_path):
     (tmp_path / "owner.pkcs11").write_text("damaged")
     with pytest.raises(InputError, match=r"owner\.pkcs11"):
         Signer(tmp_path, tmp_path).find_key(owner_key)
+
+
+def test_key_is_offline_beside_the_key_file_of_another_program(tmp_path, caplog):
+    owner_key = create_key_file(tmp_path / "offline" / "owner.key", "acme/owner")
+    (tmp_path / "client.key").write_text("another program's key")
+    assert Signer(tmp_path, tmp_path).find_key(owner_key) is None
+    assert "client.key does not contain a signing key" in caplog.text
