@@ -191,3 +191,14 @@ def test_second_replacement_is_unfinished_until_the_client_reports_its_serials(
     roster = cluster.run_as(role, "roster", "show")
     assert (roster["epoch"], [each["serial"] for each in roster["replicas"]]) == (3, [0, 1, 1])
     replace_member(cluster, group, 0, is_file_copied=False)
+
+
+def test_merge_with_a_repeated_label_reports_the_serials(cluster: RunningCluster) -> None:
+    cluster.run_release()
+    cluster.run_as("operator", "model", "merge", "--label", "first")
+    for member_id, exit_code in ((1, 0), (2, 75)):
+        replace_member(cluster, "model-log", member_id, is_file_copied=False, expected_exit_code=exit_code)
+        cluster.start_nodes([name := f"model-log-{member_id}"])
+        wait_until(lambda: cluster.read_metrics(name)["ready"])
+    assert cluster.run_as("operator", "model", "merge", "--label", "first")["duplicate"]
+    assert cluster.run_as("operator", "roster", "replace-replica", 2)["is_check_only"]

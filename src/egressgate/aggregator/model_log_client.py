@@ -150,8 +150,10 @@ class ModelLogClient:
 
     async def submit_version(self, payload: VersionPayload) -> None:
         """Return once a version with the payload's label is witnessed. `fetch_history` then proves it."""
-        request = encode_version(payload)
-        await self._group.call_and_report_serials(vendor.SUBMIT_VERSION, request, self._timeout_seconds)
+        await self._group.call(vendor.SUBMIT_VERSION, encode_version(payload), self._timeout_seconds)
+
+    async def report_serials(self) -> None:
+        await self._group.report_serials(self._timeout_seconds)
 
 
 def select_overflowing_slots(payload: VersionPayload) -> set[int]:

@@ -74,6 +74,7 @@ async def add_version(
             raise UnavailableError(
                 f"other versions or withdrawals were added during all {MAX_ATTEMPT_COUNT} attempts"
             )
+        await client.report_serials()
         if own_payload is not None and compute_digest(own_payload.manifest) == logged.entry.manifest_sha256:
             payload = own_payload
         else:

@@ -88,17 +88,19 @@ class VouchedGroupClient:
     async def call_and_report_serials(
         self, endpoint: Endpoint[Message, Reply], message: Message, timeout_seconds: float
     ) -> Reply:
-        """Like `call`, and then tell the log of the stored replacements, unless this client already has."""
+        """Like `call`, followed by `report_serials`."""
         loop = asyncio.get_running_loop()
         deadline = loop.time() + timeout_seconds
         reply = await self.call(endpoint, message, timeout_seconds)
+        await self.report_serials(deadline - loop.time())
+        return reply
+
+    async def report_serials(self, timeout_seconds: float) -> None:
+        """Tell the log of the stored replacements, unless this client already has."""
         if sum(serials := self._serials.stored_serials) > sum(self._reported_serials):
             with contextlib.suppress(EgressGateError):  # The next call repeats the report.
-                await self.call(
-                    REPORT_SERIALS, StoredSerials(minimum_serials=serials), deadline - loop.time()
-                )
+                await self.call(REPORT_SERIALS, StoredSerials(minimum_serials=serials), timeout_seconds)
                 self._reported_serials = serials
-        return reply
 
     async def send_request(self, base_url: str, request: Request, timeout_seconds: float) -> Response:
         """Send one attempt of `call`. Every retry, redirect and hedged request passes through here."""
