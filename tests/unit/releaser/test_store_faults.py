@@ -111,6 +111,22 @@ def test_object_that_was_empty_in_the_listing_is_not_taken_for_a_directory(root:
         count_rows(root, replace_listing({"day/a.csv": DATA, "day/b.csv": b""}))
 
 
+@pytest.mark.parametrize("is_directory", [True, False])
+def test_empty_object_is_a_directory_if_its_metadata_says_so(root: Path, is_directory: bool) -> None:
+    def add_metadata(request: StoreRequest) -> StoreResponse | None:
+        if request.path != "bucket/day/verdict=late":
+            return None
+        headers = answer_request(root / request.path, request).headers
+        return StoreResponse(200, headers=(*headers, ("x-amz-meta-hdi_isfolder", str(is_directory).lower())))
+
+    (root / "bucket/day/verdict=late").touch()
+    if is_directory:
+        assert count_rows(root, add_metadata) == 2
+    else:
+        with pytest.raises(InputError, match="unknown format"):
+            count_rows(root, add_metadata)
+
+
 def test_invalid_key_of_one_day_does_not_fail_the_root_directory(root: Path) -> None:
     with serve_object_store(root, replace_listing({"day/2020-01-01//a.csv": DATA})) as template:
         DayDirectories(template.format("bucket/day")).check_root()

@@ -8,6 +8,7 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import obstore
 import pytest
 
 from benchmarks import workload
@@ -55,6 +56,17 @@ def test_every_format_gives_the_local_totals(server: StoreServer, directory: str
     assert list(totals.diagnostics.ignored_files) == [f"{directory}/_SUCCESS"]
     with pytest.raises(NotFoundError):
         compute_totals(PLAN, server.url_template.format(f"{directory}/region"))
+
+
+@pytest.mark.parametrize("server", ["abfs"], indirect=True)
+@pytest.mark.parametrize("key", ["hdi_isfolder", "Hdi_isfolder"])
+def test_empty_directory_blob_is_no_outcome_file(server: StoreServer, directory: str, key: str) -> None:
+    upload_object(server, f"{directory}/x=1/y=1/a.csv", b"unit\na\n")
+    store, _ = resolve_location(url := server.url_template.format(directory))
+    for name in ("x=1", "x=2", "_temporary"):
+        path = f"{directory.removeprefix('bucket/')}/{name}"
+        obstore.put(store._clients.uploads, path, b"", attributes={key: "true"})
+    assert [file.path for file in find_outcome_files(url)] == [f"{directory}/x=1/y=1/a.csv"]
 
 
 def test_keys_with_control_characters_are_read_from_s3(server: StoreServer, directory: str) -> None:

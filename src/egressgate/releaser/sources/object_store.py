@@ -6,6 +6,7 @@ import re
 from collections.abc import Awaitable, Callable, Coroutine, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from functools import partial
+from itertools import compress
 from typing import TYPE_CHECKING, TypeVar
 
 import obstore
@@ -250,8 +251,18 @@ class ObjectStore:
         paths.discard(f"{directory}/{MARKER_FILE_NAME}")
         parents = {directory, *(entry.path.rpartition("/")[0] for entry in entries)} if paths else set()
         unknown_paths = list(paths - parents - {entry.path for entry in entries if entry.size_bytes})
-        files = map_requests(self.find_file, unknown_paths, is_local=False)
-        return paths - {file.path for file in files if file is not None}
+        are_files = map_requests(self._is_file, unknown_paths, is_local=False)
+        return paths - set(compress(unknown_paths, are_files))
+
+    def _is_file(self, path: str) -> bool:
+        """On Azure, Hadoop and blobfuse write an empty blob NAME with the metadata `hdi_isfolder` instead."""
+        options: GetOptions = {"head": True}
+        with suppress(FileNotFoundError):
+            start_call = partial(obstore.get_async, *self._resolve_key(_get_key(path)), options=options)
+            response = self._run_request(self._run_hedged_call(self._reads, start_call))
+            attributes = {name.lower(): value.lower() for name, value in response.attributes.items()}
+            return response.meta["size"] > 0 or attributes.get("hdi_isfolder") != "true"
+        return False
 
     def _describe_object(self, metadata: "ObjectMeta") -> FileEntry:
         return self._build_entry(
