@@ -157,6 +157,7 @@ class RaftDriver:
     def schedule_repair(self, index: int) -> None:
         if index not in self._damaged_indexes:
             logger.warning("log entry %d is damaged; repairing it from another member", index)
+            self.damage_count += 1
             self._damaged_indexes.append(index)
             self._has_damage.set()
             self.core.is_damaged = True
@@ -310,7 +311,6 @@ class RaftDriver:
         self._derived.discard_state(cause)
 
     def _drop_verification(self) -> None:
-        self.damage_count += 1
         self._is_verification_suspended = False
         self.storage.mark_unverified()
         self.core.start_unverified_incarnation(self._random.randrange(1, MAX_NUMBER), self._loop.time())
@@ -336,6 +336,7 @@ class RaftDriver:
     async def _check_vote_file(self) -> None:
         if not self.storage.votes.is_intact():
             logger.warning("the vote file is damaged; rewriting it")
+            self.damage_count += 1
             self._drop_verification()
             await self.storage.votes.rewrite_slots()
 
