@@ -151,11 +151,12 @@ class _SiteHistory:
         """Return the state for which the site's own ledger refused one of `queries` at the night's end."""
         if (ledger := (await self.find_policy(queries)).ledger) is None:
             return None
+        end_seconds = self._night_end_seconds
+        if ledger.budget is not None and ledger.budget.lookback_days == 0:
+            end_seconds -= SECONDS_PER_DAY  # During the night, `old-window` would hide the other refusals.
         for query in queries:
             try:
-                ledger.verify_admission(
-                    self._window, query, min(self.now_seconds, self._night_end_seconds - 1)
-                )
+                ledger.verify_admission(self._window, query, min(self.now_seconds, end_seconds - 1))
             except VerificationError as error:
                 if error.check in _STATES_BY_REFUSAL:
                     return _STATES_BY_REFUSAL[error.check]

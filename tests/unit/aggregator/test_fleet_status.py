@@ -221,3 +221,17 @@ async def test_shard_that_is_emptied_after_its_heads_were_read_is_detected(vendo
     with mock.patch.object(HeadReader, "fetch_heads", fetch_heads_and_restore_shard):
         (site,) = await fetch_fleet_status(vendor.session, START_DATE)
     assert site.state in ("behind", "unknown")
+
+
+@simulate_vendor(site_count=1)
+async def test_site_without_lookback_is_out_of_budget(vendor: SimulatedVendor) -> None:
+    (site,) = vendor.sites
+    site.append_command(SetBudget(epsilon="8", delta="1e-6", runs_per_period=2, lookback_days=0))
+    for day in (0, 3):
+        set_day(vendor, day)
+        site.append_night(get_window(day))
+    await vendor.deliver_log(site)
+    set_day(vendor, 7)
+    states = await fetch_states(vendor, range(7))
+    assert states[:2] == ["delivered", "missing"]
+    assert states[3:] == ["delivered", *["out-of-budget"] * 3]
