@@ -134,6 +134,22 @@ def test_wrong_witness_key_or_url_changes_nothing(cluster):
     assert RosterEditor(cluster.get_config("owner")).set_witnesses((first, second, *others)).roster.epoch == 1
 
 
+def test_witness_that_only_a_stale_archive_lists_is_checked(cluster):
+    first, *others = get_spare_witnesses(cluster)
+    wrong_witness = replace(first, key=derive_key(get_key_name(first), KeyType.COSIGNATURE).verifier.encode())
+    editor = RosterEditor(cluster.get_config("owner"))
+    rosters_file = cluster.get_config("owner").parent / "owner/archive/rosters.json"
+    cluster.kill_nodes(name := next(node.name for node in cluster.get_status() if node.url == first.url))
+    editor.set_witnesses((wrong_witness, *others))
+    backup = rosters_file.read_bytes()
+    cluster.start_nodes([name])
+    wait_until(lambda: cluster.read_metrics(name)["ready"])
+    editor.set_witnesses((first, *others))
+    rosters_file.write_bytes(backup)
+    with pytest.raises(InputError, match=f"no witness was changed.*{first.url}"):
+        editor.set_witnesses((wrong_witness, *others))
+
+
 def test_witnesses_change_without_archived_rosters(cluster):
     (cluster.get_config("owner").parent / "owner/archive/rosters.json").unlink()
     assert (

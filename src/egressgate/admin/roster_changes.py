@@ -291,6 +291,7 @@ class RosterEditor:
 
     def _check_witness_keys(self, roster: Roster) -> None:
         _check_structure(roster)
+        self.get_chain()  # It updates the archive, whose last roster may list a replaced witness.
         current_witnesses = self.read_archived_chain().roster.witnesses
         known_pairs = {(each.key, each.url) for each in current_witnesses if not each.is_standard}
         witnesses = [
