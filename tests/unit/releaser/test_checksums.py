@@ -1,6 +1,7 @@
 """A file is verified against the checksum files beside it."""
 
 import base64
+import datetime
 import gzip
 import hashlib
 import json
@@ -17,6 +18,7 @@ import pytest
 from egressgate.errors import InputError, UnavailableError
 from egressgate.privacy.plan import Query, encode_plan
 from egressgate.releaser.sources.checksums import list_checksums, verify_checksums
+from egressgate.releaser.sources.day_directories import DayDirectories
 from egressgate.releaser.sources.files import find_outcome_files
 from egressgate.releaser.sources.local_store import LOCAL_STORE
 from egressgate.releaser.sources.store import FileEntry
@@ -323,6 +325,24 @@ def test_list_named_inputs_covers_the_outcome_files_that_it_names(tmp_path: Path
         (directory / "inputs.md5").write_text("".join(f"{MD5}  {prefix}{name}\n" for name in names))
         with pytest.raises(InputError, match=message):
             compute_values(PLAN, directory)
+
+
+@pytest.mark.parametrize("is_scheduled", [False, True])
+@pytest.mark.parametrize("prefix", ["outcomes", "srv/outcomes", "raw"])
+def test_list_named_inputs_covers_the_outcome_files_below_a_link_to_another_volume(
+    tmp_path: Path, prefix: str, is_scheduled: bool
+) -> None:
+    window = datetime.date(2026, 1, 1)
+    for name in (f"mnt/volume/{window}", f"srv/raw/{window}"):
+        (tmp_path / name).mkdir(parents=True)
+    (link := tmp_path / "srv/outcomes").symlink_to(tmp_path / "mnt/volume")
+    ((directory := link / str(window)) / "a.csv").write_bytes(DATA)
+    (directory / "inputs.md5").write_text("".join(f"{MD5}  {prefix}/{window}/{name}.csv\n" for name in "ab"))
+    with nullcontext() if prefix == "raw" else pytest.raises(InputError, match="it is missing"):
+        if is_scheduled:
+            DayDirectories(link).list_files(window)
+        else:
+            find_outcome_files(directory)
 
 
 @pytest.mark.parametrize("prefix", ["day/", "/mnt/bucket/day/", "s3://bucket/day/", "/raw/day/"])

@@ -69,7 +69,7 @@ def find_outcome_files(
         (store, path), text = resolve_location(location, open_stores, calls), os.fspath(location)
         # The name of a symbolic link gives the format and the partitions, not that of its target.
         name, named_path = (redact_url(text), path) if is_url(text) else (text, os.path.abspath(text))  # noqa: PTH100
-        lookups.append(_Lookup(store, path, name, named_path))
+        lookups.append(_Lookup(store, path, name, named_path, named_path))
     if not lookups:
         raise InputError("no outcome files were named")
     requests = [
@@ -89,9 +89,9 @@ def find_outcome_files(
     return builder.finish_listing()
 
 
-def list_outcome_files(store: Store, directory: str) -> FileListing:
+def list_outcome_files(store: Store, directory: str, unresolved_path: str = "") -> FileListing:
     """List the outcome files under `directory`, recursively and sorted by path. There may be none."""
-    lookup = _Lookup(store, directory, directory, directory)
+    lookup = _Lookup(store, directory, directory, directory, unresolved_path)
     _run_lookups([lookup], [lookup.find_marker, lookup.list_files])
     builder = _ListingBuilder([lookup])
     builder.add_directory(lookup)
@@ -106,6 +106,7 @@ class _Lookup:
     path: str
     name: str  # For messages.
     named_path: str
+    unresolved_path: str  # `path` before its symbolic links were resolved. It gives no partitions.
     file: FileEntry | None = None
     marker: FileEntry | None = None
     denial: PermissionError | None = None
@@ -198,7 +199,9 @@ class _ListingBuilder:
             table_formats.check_commit_markers(lookup.store, entries, ignored_entries)
             for marker in (each for each in ignored_entries if each.path.endswith(f"/{MARKER_FILE_NAME}")):
                 self._apply_marker(lookup.store, marker, entries)
-            self.listing.checksums += list_checksums(lookup.store, entries, ignored_entries)
+            self.listing.checksums += list_checksums(
+                lookup.store, entries, ignored_entries, unresolved_path=lookup.unresolved_path
+            )
         self.listing.ignored_paths += ignored_paths
         # The partitions in the name of a link to the directory override those of its target.
         named_directory = lookup.path if lookup.named_path == lookup.path else lookup.path + lookup.named_path
