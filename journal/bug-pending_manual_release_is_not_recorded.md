@@ -13,8 +13,10 @@ recorded ID with empty totals, and the gate, also one of 0.3.0, calls all but th
 
 **Test.** `test_late_file_is_reported_after_a_manual_release_whose_replies_are_lost`, `test_day_is_compared_with_the_committed_one_of_two_pending_manual_releases` and
 `test_files_of_a_pending_manual_release_count_only_if_its_totals_are_committed`. They check the alert, where the three tests that they replace checked the file.
+An independent tester (a model) confirmed that they are as strict as those three.
 `test_concurrent_manual_releases_keep_all_records`.
+`test_day_is_compared_with_the_first_of_two_manual_releases_of_different_queries` fails if the day's last release decides instead of its first.
 
 **Cost.** Version 2 of `manual-days-SITE.json`; no release wrote version 1. Its sync now precedes the request. The scheduler makes one request for each recorded run, up to
-8 a day, and again after a restart. A day with a record is compared only once its release is logged. A gate that is refilled from its shard has no attempt IDs, so a run that the
-scheduler has not checked by then counts as one from another host. Speed was not measured.
+8 a day, and again after a restart. A day with a record is compared only once its release is logged. A gate that is refilled from its shard has no attempt IDs, which caused
+[a regression](bug-refill_discards_manual_record.md). Speed was not measured.

@@ -47,7 +47,12 @@ from egressgate.privacy.plan import decode_plan
 from egressgate.releaser.config import ReleaserConfig
 from egressgate.releaser.reports import DryRunReport, Release, ReleaseReport
 from egressgate.releaser.sending.estimates import advance_ledger, estimate_charges
-from egressgate.releaser.sending.manual_days import get_manual_days_file, record_manual_attempt
+from egressgate.releaser.sending.manual_days import (
+    ManualAttempt,
+    get_manual_days_file,
+    record_first_release,
+    record_manual_attempt,
+)
 from egressgate.releaser.sending.pause_record import get_pause_file, read_pause, store_pause
 from egressgate.releaser.sending.verification import verify_reply
 from egressgate.releaser.sources.client_calls import ClientCalls
@@ -175,13 +180,19 @@ class ReleaseClient:
         self,
         ledger: SiteLedger,
         window: datetime.date,
-        attempt_id: bytes,
+        attempt: ManualAttempt,
         timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
     ) -> bool | None:
-        """Return whether `attempt_id` made the first release of `window`, or None until that is logged."""
+        """Return whether `attempt` made the first release of `window`, or None until that is logged."""
         names = [name for name in ledger.query_bits if ledger.is_released(window, name)]
-        outcomes = await self._fetch_originals(ledger, window, names, attempt_id, timeout_seconds)
-        is_committed = {each.index: not each.is_duplicate for each in outcomes if each.index is not None}
+        outcomes = await self._fetch_originals(ledger, window, names, attempt.attempt_id, timeout_seconds)
+        # A gate that was refilled from its shard has no attempt IDs, and calls every release a duplicate.
+        is_committed = {
+            each.index: not each.is_duplicate
+            or attempt.first_release == (each.index, compute_digest(each.payload or b""))
+            for each in outcomes
+            if each.index is not None
+        }
         return is_committed[min(is_committed)] if is_committed else None
 
     async def _fetch_originals(
@@ -322,6 +333,7 @@ class ReleaseClient:
                     report = await self._submit_request(request, encoded_plan, deadline)
             except ConflictError:
                 continue  # The owner changed the plan or the pinned policy while the files were read.
+            await self._record_first_release(report, attempt_id)
             diagnostics = totals.diagnostics
             return msgspec.structs.replace(
                 report, warnings=diagnostics.list_warnings(), diagnostics=diagnostics
@@ -338,6 +350,16 @@ class ReleaseClient:
             await asyncio.to_thread(
                 record_manual_attempt, path, schedule, window, request.attempt_id, entries, today
             )
+
+    async def _record_first_release(self, report: ReleaseReport, attempt_id: bytes) -> None:
+        releases = [
+            (each.index, each.payload_sha256)
+            for each in report.releases
+            if each.index is not None and each.payload_sha256 is not None and not each.duplicate
+        ]
+        if self.config.schedule is not None and releases:
+            path = get_manual_days_file(self.config)
+            await asyncio.to_thread(record_first_release, path, report.window, attempt_id, min(releases))
 
     async def submit_totals(
         self,

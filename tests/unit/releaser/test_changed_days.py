@@ -366,6 +366,70 @@ def test_day_is_compared_with_the_committed_one_of_two_pending_manual_releases(
     run_scenario(scenario)
 
 
+def remove_attempt_ids(site: ClientSite) -> None:
+    """Reply as a gate does that was refilled from its shard."""
+    site.alter_reply = lambda reply: replace(
+        reply, outcomes=[replace(each, is_duplicate=each.index is not None) for each in reply.outcomes]
+    )
+
+
+@pytest.mark.parametrize(
+    ("has_reply", "is_late"),
+    [
+        (True, False),
+        (True, True),
+        pytest.param(
+            False,
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="journal/bug-refill_discards_manual_record.md"
+            ),
+        ),
+    ],
+)
+def test_late_file_is_reported_after_a_manual_release_and_a_refill(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, has_reply: bool, is_late: bool
+) -> None:
+    async def scenario(site: ClientSite) -> None:
+        if not has_reply:
+            site.alter_reply = mock.Mock(side_effect=UnavailableError("the reply is lost"))
+        await create_recording_client(site, tmp_path).release(day_directory, START_DATE, timeout_seconds=3)
+        if is_late:
+            CHANGES["added"](day_directory)
+        remove_attempt_ids(site)
+        assert await is_change_reported(site, tmp_path) == is_late
+
+    monkeypatch.chdir(tmp_path)
+    day_directory = publish_day(tmp_path, 0, is_complete=False).directory
+    run_scenario(scenario)
+
+
+@pytest.mark.parametrize("is_refilled", [False, True])
+@pytest.mark.parametrize(("first_name", "second_name"), [("a.csv", ""), ("", "a.csv")])
+def test_day_is_compared_with_the_first_of_two_manual_releases_of_different_queries(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, first_name: str, second_name: str, is_refilled: bool
+) -> None:
+    async def scenario(site: ClientSite) -> None:
+        async def release_concurrently(*_: object, **__: object) -> None:
+            other_client = create_recording_client(site, tmp_path)
+            await other_client.release(day_directory / first_name, START_DATE, query_names=[first_query])
+
+        client = create_recording_client(site, tmp_path)
+        second_query, first_query, *_ = decode_plan(await client.fetch_plan()).queries_by_name
+        # `announce_release` runs after `client` has read the ledger, so both runs are recorded.
+        monkeypatch.setattr(client, "announce_release", release_concurrently)
+        report = await client.release(day_directory / second_name, START_DATE, query_names=[second_query])
+        assert (report.exit_code, report.releases[0].duplicate) == (0, False)
+        assert len(read_manual_attempts(get_manual_days_file(client.config))[START_DATE]) == 2
+        if is_refilled:
+            remove_attempt_ids(site)
+        assert await is_change_reported(site, tmp_path) == (first_name == "a.csv")
+
+    monkeypatch.chdir(tmp_path)
+    CHANGES["added"](day_directory := publish_day(tmp_path, 0, is_complete=False).directory)
+    run_scenario(scenario)
+
+
 def test_concurrent_manual_releases_keep_all_records(tmp_path: Path) -> None:
     def record_attempt(index: int) -> None:
         record_manual_attempt(path, schedule, START_DATE, bytes([index] * 16), entries, START_DATE)

@@ -1,6 +1,7 @@
 """Records the files of each run of `egressgate release`, so that `releaser serve` can report late ones.
 
-A record precedes its request, which can take effect without a reply. The gate knows which run it committed.
+A record precedes its request, which can take effect without a reply. The gate knows which run it committed,
+unless it was refilled from its shard, so a run that gets a logged reply adds that release to its record.
 """
 
 import datetime
@@ -11,6 +12,7 @@ from typing import Annotated, Literal
 from urllib.parse import quote
 
 import msgspec
+from msgspec.structs import replace
 
 from egressgate.errors import InputError
 from egressgate.releaser.config import ReleaserConfig, ScheduleConfig
@@ -26,10 +28,11 @@ logger = logging.getLogger(__name__)
 class ManualAttempt(msgspec.Struct, frozen=True, kw_only=True):
     attempt_id: Annotated[bytes, msgspec.Meta(min_length=16, max_length=16)]
     file_versions: FileVersions
+    first_release: tuple[int, str] | None = None  # The index and `payload_sha256` of the first that it made.
 
 
 class _ManualDaysFile(msgspec.Struct, frozen=True, kw_only=True):
-    format: Literal[2] = 2
+    format: Literal[2, 3] = 3  # Version 2 lacks `first_release`.
     attempts: dict[datetime.date, list[ManualAttempt]]  # Oldest first.
 
 
@@ -74,3 +77,21 @@ def record_manual_attempt(
             write_state_file(path, msgspec.json.encode(_ManualDaysFile(attempts=attempts)), is_secret=True)
     except (OSError, InputError) as error:
         logger.warning("cannot write %s, so it lacks the files of window %s: %s", path, window, error)
+
+
+def record_first_release(
+    path: Path, window: datetime.date, attempt_id: bytes, first_release: tuple[int, str]
+) -> None:
+    """Add `first_release` to the record of `attempt_id`, if there is one. A failure raises nothing."""
+    try:
+        with hold_directory_lock(path.parent):
+            attempts = read_manual_attempts(path)
+            if any(each.attempt_id == attempt_id for each in attempts.get(window, ())):
+                attempts[window] = [
+                    replace(each, first_release=first_release) if each.attempt_id == attempt_id else each
+                    for each in attempts[window]
+                ]
+                encoded_file = msgspec.json.encode(_ManualDaysFile(attempts=attempts))
+                write_state_file(path, encoded_file, is_secret=True)
+    except (OSError, InputError) as error:
+        logger.warning("cannot write %s, so it lacks the release of window %s: %s", path, window, error)

@@ -104,7 +104,7 @@ class PastDayMonitor:
         if window in self._sent_days.get_changed_windows() or self._checked_attempts.get(window) == attempts:
             return True
         for attempt in reversed(attempts):
-            is_committed = await client.is_committed_attempt(ledger, window, attempt.attempt_id)
+            is_committed = await client.is_committed_attempt(ledger, window, attempt)
             if is_committed is None:
                 return False
             if is_committed:  # It supersedes an unsent reading.
