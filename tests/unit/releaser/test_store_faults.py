@@ -13,7 +13,6 @@ from fnmatch import fnmatch
 from functools import partial
 from pathlib import Path
 from unittest import mock
-from urllib.parse import quote_plus
 
 import pytest
 
@@ -536,58 +535,10 @@ def test_rejected_key_is_not_quoted(root: Path) -> None:
     assert "secret" not in str(error.value)
 
 
-def list_encoded_keys(root: Path, request: StoreRequest) -> StoreResponse | None:
-    """Answer as AWS does, but with one key in each page, and without a continuation token."""
-    if request.query.get("encoding-type") != "url":
-        return None
-    bucket = root / request.path
-    keys = (str(path.relative_to(bucket)) for path in (bucket / request.query["prefix"]).rglob("*.csv"))
-    items = [
-        describe_object(quote_plus(key, safe="/"), (bucket / key).read_bytes())
-        for key in sorted(keys)
-        if key > request.query.get("start-after", "")
-    ]
-    body = f"<ListBucketResult>{''.join(items[:1])}<EncodingType>url</EncodingType></ListBucketResult>"
-    return StoreResponse(200, body.encode())
-
-
-@pytest.mark.parametrize("is_encoded", [False, True])
-@pytest.mark.parametrize("name", ["x=a\tb/b.csv", "x=a\n +%41#?é/y=1/b.csv", "x=\x7f/b\t.csv"])
-def test_partition_value_with_a_control_character_is_read(root: Path, name: str, is_encoded: bool) -> None:
-    (path := root / "bucket/day" / name).parent.mkdir(parents=True)
-    path.write_bytes(DATA + b"c\n")
-    assert count_rows(root, partial(list_encoded_keys, root) if is_encoded else lambda _: None) == 5
-
-
-@pytest.mark.parametrize(
-    "response",
-    [
-        StoreResponse(403),
-        StoreResponse(200, b"<Error/>"),
-        StoreResponse(200, b"<ListBucketResult>"),
-        StoreResponse(200, b"<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>"),
-        *(
-            StoreResponse(200, f"<ListBucketResult>{describe_object(key, DATA)}</ListBucketResult>".encode())
-            for key in ("day/a.csv", "day/y=\t/../a.csv")
-        ),
-    ],
-)
-def test_failed_page_of_an_encoded_listing_does_not_end_it(root: Path, response: StoreResponse) -> None:
-    def answer_listing(request: StoreRequest) -> StoreResponse | None:
-        is_second_page = "encoding-type" in request.query and request.query.get("start-after") == "day/a.csv"
-        return response if is_second_page else list_encoded_keys(root, request)
-
-    (directory := root / "bucket/day/x=a\tb").mkdir()
-    (directory / "b.csv").write_bytes(DATA + b"c\n")
-    with pytest.raises(InputError, match="control character"):
-        count_rows(root, answer_listing)
-
-
 @pytest.mark.xfail(
     strict=True, raises=InputError, reason="journal/bug-control_character_in_partition_holds_day.md"
 )
-def test_partition_value_with_two_slashes_is_read(root: Path) -> None:
-    objects = {"day/a.csv": DATA, "day/x=a//b/b.csv": DATA + b"c\n"}
-    (directory := root / "bucket/day/x=a/b").mkdir(parents=True)
+def test_partition_value_with_a_control_character_is_read(root: Path) -> None:
+    (directory := root / "bucket/day/x=a\tb").mkdir()
     (directory / "b.csv").write_bytes(DATA + b"c\n")
-    assert count_rows(root, replace_listing(objects)) == 5
+    assert count_rows(root, lambda _: None) == 5

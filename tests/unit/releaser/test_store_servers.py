@@ -69,26 +69,6 @@ def test_empty_directory_blob_is_no_outcome_file(server: StoreServer, directory:
     assert [file.path for file in find_outcome_files(url)] == [f"{directory}/x=1/y=1/a.csv"]
 
 
-def test_keys_with_control_characters_are_read_from_s3(server: StoreServer, directory: str) -> None:
-    if not server.url_template.startswith("s3:"):
-        pytest.skip("only an S3 store lists such keys")
-    names = [
-        "a.csv",
-        "x=\x01 +%41#?&/a.csv",
-        "x=\r\n/y=1/a.csv",
-        "x=a-b/a.csv",
-        "x=a/\t.csv",
-        "x=\ufffe\t/a.csv",
-    ]
-    names += [f"x=b\t/{index:04}.csv" for index in range(1001)]
-    server.filesystem.create_dir(f"{directory}/x=empty\t")
-    for name in names:
-        upload_object(server, f"{directory}/{name}", name.encode())
-    store, path = resolve_location(server.url_template.format(directory))
-    contents = {entry.path: store.read_file(entry, 1) for entry in store.list_files(path)}
-    assert contents == {f"{directory}/{name}": name.encode()[1:] for name in names}
-
-
 @pytest.mark.parametrize("new_data", [b"ABCDEF", b"A", None])
 def test_only_the_listed_version_is_read(server: StoreServer, directory: str, new_data: bytes | None) -> None:
     store, path = resolve_location(server.url_template.format(f"{directory}/day/a.csv"))

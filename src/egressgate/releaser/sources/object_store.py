@@ -12,17 +12,16 @@ from typing import TYPE_CHECKING, TypeVar
 import obstore
 import uvloop  # noqa: F401  # Otherwise a signal handler can find it half imported by the first request.
 from obstore.exceptions import AlreadyExistsError, BaseError, InvalidPathError, PreconditionError
-from obstore.store import MemoryStore, S3Store
+from obstore.store import MemoryStore
 
 from egressgate.releaser.sources.client_calls import ClientCalls
 from egressgate.releaser.sources.concurrency import map_requests, start_request
-from egressgate.releaser.sources.encoded_keys import EncodedKeyClient
 from egressgate.releaser.sources.hedging import Hedger
 from egressgate.releaser.sources.marker import MARKER_FILE_NAME
 from egressgate.releaser.sources.object_listing import fetch_first_page, list_objects
 from egressgate.releaser.sources.replaced_keys import restore_replaced_keys
 from egressgate.releaser.sources.store import BadRequestError, FileEntry, build_change_error
-from egressgate.releaser.sources.store_urls import BucketUrl, Client, build_clients
+from egressgate.releaser.sources.store_urls import BucketUrl, build_clients
 
 if TYPE_CHECKING:
     from obstore import GetOptions, ListResult, ObjectMeta, PutResult
@@ -42,7 +41,6 @@ _URL_PATTERN = re.compile(r"https?://[^\s)]+")
 _DENIAL_PATTERN = re.compile(r"status code: (401|403) ")
 # The client retries a request with its first token, which can expire meanwhile.
 _EXPIRY_PATTERN = re.compile(r"after \d+ retries.*status code: 401 ")
-_ILLEGAL_CHARACTER_MESSAGE = 'the client rejects a key with a control character, or a segment "." or ".."'
 
 
 class _InvalidKeyError(OSError):
@@ -62,9 +60,6 @@ class ObjectStore:
     def load_credentials(self) -> None:
         with self._convert_errors():
             self._clients = build_clients(self._url)
-        self._encoded_keys = (
-            EncodedKeyClient(self._clients) if isinstance(self._clients.reads, S3Store) else None
-        )
 
     def __eq__(self, other: object) -> bool:
         return isinstance(other, ObjectStore) and self._url == other._url
@@ -130,10 +125,10 @@ class ObjectStore:
         options: GetOptions = {"if_match": f'"{entry.version}"'}
         if end - start < entry.size_bytes:
             options["range"] = (start, end)
+        start_download = partial(
+            obstore.get_async, self._clients.reads, _get_key(entry.path), options=options
+        )
         with self._convert_errors(), suppress(FileNotFoundError, PreconditionError):
-            start_download = partial(
-                obstore.get_async, *self._resolve_key(_get_key(entry.path)), options=options
-            )
             for retry_count in range(_MAX_BODY_RETRY_COUNT + 1):
                 try:
                     response = await self._run_hedged_call(self._reads, start_download)
@@ -189,26 +184,7 @@ class ObjectStore:
 
     def _list_objects(self, key: str, start_after: str | None = None) -> "list[ObjectMeta]":
         request = partial(list_objects, self._clients, self._calls, self._listings, key, start_after)
-        try:
-            return self._run_request(_retry_after_expiry(request))
-        except _InvalidKeyError as error:
-            if (
-                self._encoded_keys is None
-                or start_after is not None
-                or str(error) != _ILLEGAL_CHARACTER_MESSAGE
-            ):
-                raise
-        try:
-            return self._encoded_keys.list_objects(
-                key, lambda call: self._run_request(self._calls.run_call(call))
-            )
-        except OSError as error:
-            raise _InvalidKeyError(f"{_ILLEGAL_CHARACTER_MESSAGE}; {error}") from None
-
-    def _resolve_key(self, key: str) -> tuple[Client, str]:
-        return (
-            (self._clients.reads, key) if self._encoded_keys is None else self._encoded_keys.resolve_key(key)
-        )
+        return self._run_request(_retry_after_expiry(request))
 
     def _list_children(self, key: str) -> "ListResult[Sequence[ObjectMeta]]":
         return self._run_request(
@@ -238,7 +214,7 @@ class ObjectStore:
         raise OSError(f"the upload of {size_bytes} bytes did not finish in {timeout_seconds:.0f} s")
 
     async def _fetch_metadata(self, key: str) -> "ObjectMeta":
-        return await self._run_hedged_call(self._reads, partial(obstore.head_async, *self._resolve_key(key)))
+        return await self._run_hedged_call(self._reads, lambda: obstore.head_async(self._clients.reads, key))
 
     async def _run_hedged_call(self, hedger: Hedger, start_call: Callable[[], Awaitable[Result]]) -> Result:
         return await _retry_after_expiry(
@@ -258,7 +234,7 @@ class ObjectStore:
         """On Azure, Hadoop and blobfuse write an empty blob NAME with the metadata `hdi_isfolder` instead."""
         options: GetOptions = {"head": True}
         with suppress(FileNotFoundError):
-            start_call = partial(obstore.get_async, *self._resolve_key(_get_key(path)), options=options)
+            start_call = partial(obstore.get_async, self._clients.reads, _get_key(path), options=options)
             response = self._run_request(self._run_hedged_call(self._reads, start_call))
             attributes = {name.lower(): value.lower() for name, value in response.attributes.items()}
             return response.meta["size"] > 0 or attributes.get("hdi_isfolder") != "true"
@@ -291,7 +267,7 @@ class ObjectStore:
                 raise FileExistsError(message) from None
             if isinstance(error, InvalidPathError):
                 if "illegal character" in message:  # It quotes the key's segment, which can hold a cell.
-                    message = _ILLEGAL_CHARACTER_MESSAGE
+                    message = 'the client rejects a key with a control character, or a segment "." or ".."'
                 raise _InvalidKeyError(message) from None
             if _DENIAL_PATTERN.search(summary) and not _EXPIRY_PATTERN.search(summary):
                 raise PermissionError(message) from None

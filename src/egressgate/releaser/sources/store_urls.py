@@ -72,8 +72,6 @@ class Clients(NamedTuple):
     uploads: Client  # Has no timeout of its own.
     get_probe_client: Callable[[], Client]  # For listings, without retries.
     upload_timeout_seconds: float  # For an empty object.
-    build_read_client: Callable[..., Client]  # Like `reads`. Keyword arguments replace those of the store.
-    connection_options: dict[str, Any]
 
 
 def _decode_escapes(text: str) -> str:
@@ -114,11 +112,8 @@ def build_clients(url: BucketUrl) -> Clients:
     constructor, endpoint = _BUILDERS[url.scheme](url, options)
     common_options |= {"allow_http": (endpoint or "").startswith("http://"), "timeout": _NO_TIMEOUT}
 
-    def build_client(
-        max_retry_count: int = sys.maxsize, config: dict[str, Any] | None = None, **client_options: object
-    ) -> Client:
+    def build_client(max_retry_count: int = sys.maxsize, **client_options: object) -> Client:
         return constructor(
-            **(config or {}),
             client_options=common_options | client_options,
             retry_config=retry_config | {"max_retries": max_retry_count},
         )
@@ -132,8 +127,6 @@ def build_clients(url: BucketUrl) -> Clients:
         uploads=build_client(),
         get_probe_client=cache(partial(build_client, max_retry_count=0)),
         upload_timeout_seconds=retry_seconds + _REQUEST_TIMEOUT_SECONDS,
-        build_read_client=lambda **config: build_client(config=config, read_timeout=read_timeout),
-        connection_options=common_options,
     )
 
 
