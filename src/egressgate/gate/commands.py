@@ -63,7 +63,10 @@ async def submit_command(
         msgspec.json.decode(log.store.read_leaf(generation, index)[0].entry, type=CommandEntry).command
         != command_note
     ):
-        raise ConflictError(f"another command already has sequence {sequence}")
+        raise ConflictError(
+            f"another command already has sequence {sequence}; "
+            "review `egressgate policy show`, and run this command again"
+        )
     if is_new:
         log_command(command.action, index)
     await end_stop(log, command_note)

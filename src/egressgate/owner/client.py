@@ -15,7 +15,14 @@ from egressgate.api.log import Acknowledgement, Empty
 from egressgate.api.policy_version import PolicyVersionClient
 from egressgate.api.replica_serials import refuse_replaced_replicas
 from egressgate.api.stop import StopReply
-from egressgate.errors import EgressGateError, InputError, NotFoundError, RefusedError, UnavailableError
+from egressgate.errors import (
+    ConflictError,
+    EgressGateError,
+    InputError,
+    NotFoundError,
+    RefusedError,
+    UnavailableError,
+)
 from egressgate.ledger.chain import Trust
 from egressgate.ledger.commands import Close, Withdraw
 from egressgate.ledger.remaining_runs import find_exhausted_cap
@@ -181,7 +188,7 @@ class Owner(LogClient):
                 )
             return await submit_action(session, ledger, selection)
 
-        return self.run_operation(submit_withdrawal, aborts_on_halt=True)
+        return self.run_operation(_retry_after_conflict(submit_withdrawal), aborts_on_halt=True)
 
     def close_site(self) -> Acknowledgement | None:
         """Refuse new releases permanently. Returns None if the site was already closed."""
@@ -192,7 +199,7 @@ class Owner(LogClient):
 
         with contextlib.suppress(RefusedError):  # The site is closed already.
             self._stop_releases()
-        return self.run_operation(submit_close, aborts_on_halt=True)
+        return self.run_operation(_retry_after_conflict(submit_close), aborts_on_halt=True)
 
     def recover_gate(
         self, *, skips_former_shard: bool = False, skips_lost_witnesses: bool = False
@@ -220,6 +227,19 @@ class Owner(LogClient):
         self.archive.renew_stop_id()
         # Another command may hold the lock for its whole timeout, waiting for the witnesses.
         return self.run_operation(submit_stop, is_exclusive=False)
+
+
+def _retry_after_conflict(
+    operation: Callable[[LogSession], Awaitable[Result]],
+) -> Callable[[LogSession], Awaitable[Result]]:
+    """Repeat `operation` if another command, such as one that had timed out, took its sequence number."""
+
+    async def run_attempts(session: LogSession) -> Result:
+        while True:  # The session's deadline bounds the loop.
+            with contextlib.suppress(ConflictError):
+                return await operation(session)
+
+    return run_attempts
 
 
 async def _abort_on_halt(result: Awaitable[Result], client: GroupClient) -> Result:

@@ -1,17 +1,21 @@
 """The policy of a successor after commands whose outcome is unknown."""
 
 from pathlib import Path
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
 from egressgate.admin.roster_changes import _check_no_command_is_lost
 from egressgate.errors import RefusedError, UnavailableError
-from egressgate.ledger.commands import Action, Close, Command, Resume, SetBudget
+from egressgate.ledger.commands import Action, Close, Command, Resume, SetBudget, Withdraw
+from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.owner.archive import CommandCopy
+from egressgate.owner.client import Owner
 from egressgate.owner.policy import build_approval
 from egressgate.owner.recovery import Successor
 from egressgate.owner.session import LogSession, fetch_policy, submit_action
+from egressgate.owner.stop import fetch_command_base
 from egressgate.privacy.plan import decode_plan
 from tests.unit.gate.site import SimulatedSite, simulate_site
 from tests.unit.gate.test_mirror_check import take_backups
@@ -166,3 +170,28 @@ async def test_command_of_0_3_0_keeps_a_closure_that_the_gate_has_shown(
     start_hosts(site.witnesses)
     await start_successor(site, session)
     assert (await site.fetch_ledger()).is_closed
+
+
+@pytest.mark.parametrize("is_closure", [False, True])
+def test_restriction_is_signed_again_after_a_timed_out_command(tmp_path: Path, is_closure: bool) -> None:
+    @simulate_site()
+    async def run_scenario(site: SimulatedSite) -> None:
+        session, sequence = open_session(site, tmp_path), (await site.fetch_ledger()).next_sequence
+        owner = mock.Mock(run_operation=lambda operation, **_: operation(session))
+
+        async def fetch_outdated_base(session: LogSession) -> SiteLedger:
+            ledger = await fetch_command_base(session)
+            if ledger.next_sequence == sequence:
+                await site.submit_action(BUDGET)
+            return ledger
+
+        with mock.patch("egressgate.owner.client.fetch_command_base", fetch_outdated_base):
+            await (Owner.close_site(owner) if is_closure else Owner.withdraw_releases(owner, Withdraw()))
+        (copy,) = session.archive.list_commands(0, sequence)
+        assert (copy.command.sequence, type(copy.command.action)) == (
+            sequence + 1,
+            Close if is_closure else Withdraw,
+        )
+        assert copy.acknowledgement is not None
+
+    run_scenario()
