@@ -32,7 +32,7 @@ class ManualAttempt(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class _ManualDaysFile(msgspec.Struct, frozen=True, kw_only=True):
-    format: Literal[2, 3] = 3  # Version 2 lacks `first_release`.
+    format: Literal[3] = 3
     attempts: dict[datetime.date, list[ManualAttempt]]  # Oldest first.
 
 
