@@ -7,7 +7,7 @@ So one unit decided whether all others counted.
 
 **Cause.** pandas gives such a column the type float64. The cell `1.0` matched the label `1`, but not `true`.
 
-**Fix.** `true` also matches the integer 1 in any spelling, and `false` matches 0. If the released queries list that integer for the same column, the cell keeps that label.
+**Fix.** `true` also matches the integer 1 in any spelling, and `false` matches 0. If [the same list](bug-boolean_total_depends_on_other_queries.md) has that integer, the cell keeps that label.
 
 **Test.** `test_booleans_that_one_null_made_floats_still_match`.
 

@@ -113,6 +113,16 @@ def test_label_with_an_exponent_or_without_a_leading_zero_matches_its_digits(pat
     assert compute_values(build_plan(query), path) == {"q": list(map(len, cells_by_category.values()))}
 
 
+def test_boolean_labels_match_integers_that_another_query_lists(path: Path) -> None:
+    plan = build_plan(
+        Query(name="count", kind="count", where={"x": (True,)}, clip_norm=1),
+        Query(name="flags", kind="histogram", column="x", categories=(False, True), clip_norm=1),
+        Query(name="both", kind="histogram", column="x", categories=(True, 1, 0, "t"), clip_norm=1),
+    )
+    write_table(path, {"unit": range(6), "x": ["true", "1.0", "1", "t", "0", "2"]})
+    assert compute_values(plan, path) == {"count": [4], "flags": [1, 4], "both": [1, 2, 1, 1]}
+
+
 def test_one_column_can_be_unit_label_and_value(path: Path) -> None:
     plan = build_plan(Query(name="q", kind="sum", column="unit", clip_norm=100, where={"unit": (2, 3)}))
     assert compute_values(plan, write_table(path, {"unit": [1, 2, 3, 3]})) == {"q": [8]}

@@ -101,7 +101,7 @@ class CompiledQuery(NamedTuple):
 
     query: Query
     column_index: int
-    category_codes: tuple[int, ...]
+    category_codes: tuple[int, ...]  # The code at index i selects the category i % query.size.
 
 
 # A label column's index, and the codes that pass.
@@ -144,7 +144,7 @@ def compile_layout(
 
     def compile_labels(column: str, labels: Iterable[Label]) -> Condition:
         index = label_indexes[normalize_label(column)]
-        return index, tuple(label_columns[index].codes_by_label[normalize_label(label)] for label in labels)
+        return index, _compile_codes(label_columns[index], list(map(normalize_label, labels)))
 
     def compile_query(query: Query) -> CompiledQuery:
         if query.column is None:
@@ -162,7 +162,7 @@ def compile_layout(
     queries_by_filter: dict[tuple[Condition, ...], list[CompiledQuery]] = {}
     for query in queries:
         conditions = (compile_labels(column, labels) for column, labels in query.where.items())
-        filter_key = tuple(sorted((index, tuple(sorted(codes))) for index, codes in conditions))
+        filter_key = tuple(sorted((index, tuple(sorted(set(codes)))) for index, codes in conditions))
         queries_by_filter.setdefault(filter_key, []).append(compile_query(query))
 
     unit_column = normalize_label(plan.privacy_unit)
@@ -178,6 +178,23 @@ def compile_layout(
         vector_only_names=frozenset(column.name for column in value_widths) - scalar_names,
         values_per_row=1 + len(label_columns) + sum(value_widths.values()),
     )
+
+
+def _compile_codes(column: LabelColumn, labels: list[str]) -> tuple[int, ...]:
+    """Return codes of `column`. The code at index i matches the label i % len(labels).
+
+    A spelling of a boolean, such as 1 or t, has its own code if another query lists it.
+    """
+    codes = [column.codes_by_label[label] for label in labels]
+    result = codes.copy()
+    if not _INTEGERS_BY_BOOLEAN.keys().isdisjoint(labels):
+        own_column = _build_label_column(column.name, [*labels])
+        own_labels = dict(enumerate(own_column.codes_by_label, FIRST_LABEL_CODE))
+        for label, code in column.codes_by_label.items():
+            own_label = own_labels.get(own_column.get_code(label))
+            if own_label in _INTEGERS_BY_BOOLEAN and own_label != label:
+                result += [code if each == own_label else column.codes_by_label[each] for each in labels]
+    return tuple(result)
 
 
 def _collect_label_columns(queries: Iterable[Query]) -> tuple[LabelColumn, ...]:
