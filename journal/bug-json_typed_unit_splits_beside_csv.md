@@ -13,19 +13,22 @@ units out with an alert, and `unit_matching = "normalized"` joins them. A CSV ce
 `mixed_format_unit` was rejected, because it skips all typed rows beside any CSV file. A JSON member is now embedded as a value.
 
 That still split strings with a backslash escape, strings like `b'ab'`, objects and arrays. DuckDB's exports of 100 such units counted as 200, and as 100 in 0.3.0.
-Now the key of a quoted text is the key of the string that it decodes to, through up to four pairs of quotes. The key of the JSON text of an object or array is that of its
-canonical JSON. Both rules apply in every format and change only the key, so those days count 100 under `"normalized"`, and are ambiguous without a setting.
+Now the key of the JSON text of an object or array is that of its
+canonical JSON. That rule applies in every format and changes only the key, so those days count 100 under `"normalized"`, and are ambiguous without a setting.
 
-Of 1,500 generated days in all six formats, each read with every `unit_matching` by both commands, 8 changed. Each had lists or structs in both CSV and JSON, which had counted twice.
+**Still open.** Strings with a backslash escape or like `b'ab'` split. Decoding a quoted text joined them, but
+[split labels that differ only in quotes or letter case](bug-json_unit_splits_by_letter_case.md), and was undone.
+
+With that decoding, of 1,500 generated days in all six formats, each read with every `unit_matching` by both commands, 8 changed. Each had lists or structs in both CSV and JSON, which had counted twice.
 
 Each distinct JSON cell of a batch is now formatted once. Before, 200 equal cells of 60 KB, in a Parquet file of 3 KB, took 17 s.
 
 **Test.** `test_json_string_and_its_csv_export_are_spellings_of_one_unit`, `test_json_member_of_a_nested_unit_has_the_text_of_json_lines`
 and `test_repeated_json_cell_is_formatted_once`.
-For the second fix, `test_json_string_with_an_escape_or_bytes_literal_equals_its_csv_export`, `test_json_string_has_the_key_of_its_text`
-and `test_nested_json_value_and_its_csv_export_are_spellings_of_one_unit`.
+For the second fix, `test_nested_json_value_and_its_csv_export_are_spellings_of_one_unit`.
+`test_json_string_with_an_escape_or_bytes_literal_equals_its_csv_export` is expected to fail.
 
 **Cost.** A day that has both `c1` and `"c1"` needs `unit_matching`, as does one with both `[1]` and `["1"]`. Under `"exact"`, such pairs stay two units.
-With the second fix, the key of a quoted label takes 97 ns instead of 62 ns, and that of an integer or a plain string takes no longer. A unit that is the text of a JSON
-object with two members takes 12 to 16 microseconds instead of 0.2 to 0.3, once for each distinct label of a batch, unless `unit_matching` is `"exact"`.
-Nested units of JSON Lines, `write_rows` and the JSON type pay that too. Structs, lists and maps do not.
+With the second fix, a unit that is the text of a JSON
+object with two members takes about 21 microseconds instead of 0.2 to 0.3, once for each distinct label of a batch, unless `unit_matching` is `"exact"`.
+Nested units of every format pay that too.

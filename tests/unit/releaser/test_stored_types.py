@@ -3,6 +3,7 @@
 import base64
 import datetime
 import json
+from collections.abc import Callable
 from pathlib import Path
 from unittest import mock
 
@@ -13,6 +14,7 @@ import pytest
 from egressgate.errors import InputError
 from egressgate.privacy.payload import decode_values
 from egressgate.privacy.plan import Query
+from egressgate.releaser.sums import cell_text, json_cells
 from egressgate.releaser.sums.json_cells import format_json_array
 from egressgate.releaser.totals import compute_totals
 from tests.unit.releaser.outcomes import build_plan, build_vector_plan, compute_values, write_table
@@ -138,7 +140,10 @@ def test_json_member_of_a_nested_unit_has_the_text_of_json_lines(
     assert (diagnostics.queries["q"].unit_count, diagnostics.causes) == (8, {"rounded_unit": 2})
 
 
-@pytest.mark.parametrize("unit", ["domain\\user", "b'ab'", '"a"', "É\n😀", "\\xff41", "[1]"])
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-json_typed_unit_splits_beside_csv.md"
+)
+@pytest.mark.parametrize("unit", ["domain\\user", "b'ab'", '"a"', "É\n😀", "\\xff41"])
 def test_json_string_with_an_escape_or_bytes_literal_equals_its_csv_export(tmp_path: Path, unit: str) -> None:
     cell = json.dumps(unit)
     write_table(tmp_path / "a.parquet", {"unit": pa.array([cell], pa.json_())})
@@ -147,7 +152,7 @@ def test_json_string_with_an_escape_or_bytes_literal_equals_its_csv_export(tmp_p
     assert totals.diagnostics.queries["q"].unit_count == 1
 
 
-@pytest.mark.parametrize("cell", ['{"b": 1, "a": "\\u00c9"}', "[1, null]", '{ "a": null }'])
+@pytest.mark.parametrize("cell", ['{"b": 1, "a": "\\u00c9"}', "[1, null]", '{ "a": null }', '"[1]"'])
 def test_nested_json_value_and_its_csv_export_are_spellings_of_one_unit(tmp_path: Path, cell: str) -> None:
     write_table(tmp_path / "a.parquet", {"unit": pa.array([cell], pa.json_())})
     write_table(tmp_path / "b.csv", {"unit": [cell]})
@@ -208,6 +213,13 @@ def test_variant_unit_is_refused_by_its_type(tmp_path: Path, suffix: str, cell: 
 )
 def test_struct_that_resembles_a_variant_is_a_unit(tmp_path: Path, cell: object) -> None:
     assert compute_values(COUNT_PLAN, write_table(tmp_path / "a.parquet", {"unit": [cell]})) == {"q": [1]}
+
+
+@pytest.mark.parametrize("convert", [json_cells.format_json_unit, json_cells.normalize_unit])
+def test_formatting_of_a_nested_unit_stops_at_the_size_limit(convert: Callable[[str], object]) -> None:
+    with mock.patch.object(cell_text, "format_cell", wraps=cell_text.format_cell) as format_cell:
+        convert(json.dumps([["a" * 60] * 1000] * 5))
+    assert format_cell.call_count < 1100
 
 
 def test_repeated_json_cell_is_formatted_once() -> None:

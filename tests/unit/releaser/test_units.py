@@ -1,7 +1,6 @@
 """Which labels name one unit, in every format and through OutcomeWriter."""
 
 import datetime
-import json
 import random
 import struct
 import uuid
@@ -614,15 +613,27 @@ def test_unicode_padding_inside_quotes_is_not_part_of_the_key() -> None:
     check_keys([*labels])
 
 
-def test_json_string_has_the_key_of_its_text() -> None:
-    generator = random.Random(1)
-    pieces = [*FRAGMENTS, *"\"'[]{},/\0\b\f\n\r\ufeff", "b'", "\\u", "10000000000000002.00"]
-    texts = ["".join(generator.choices(pieces, k=generator.randrange(6))) for _ in range(20_000)]
-    keys = read_keys([text.encode() for text in texts], "normalized")
-    for ensure_ascii in (False, True):
-        labels = [json.dumps(text, ensure_ascii=ensure_ascii).encode() for text in texts]
-        for text, key, quoted_key in zip(texts, keys, read_keys([*labels], "normalized"), strict=True):
-            assert key in (None, quoted_key), text
+@pytest.mark.parametrize(
+    "labels",
+    [
+        ('{"id": 1, "customer": "a"}', '{"ID": 1, "customer": "a"}', '{"\\u0049d": 1, "customer": "a"}'),
+        ("[true, 1]", "[True, 1]", '"[TRUE, 1]"'),
+        ('"a\\\\b"', "a\\\\b"),
+        ("\"b'ab'\"", "\"B'ab'\""),
+    ],
+)
+def test_json_texts_that_differ_in_letter_case_or_quotes_have_one_key(labels: tuple[str, ...]) -> None:
+    assert len(set(read_keys([label.encode() for label in labels], "normalized"))) == 1
+
+
+def test_structs_whose_names_differ_in_letter_case_have_one_key(tmp_path: Path) -> None:
+    for index, name in enumerate(("id", "ID")):
+        write_table(tmp_path / f"{index}.parquet", {"unit": [{name: 1, "customer": "a"}]})
+    assert count_units(tmp_path, unit_matching="normalized") == 1
+
+
+def test_members_whose_names_differ_in_letter_case_are_both_in_the_key() -> None:
+    assert len(set(read_keys([b'{"id":1,"ID":3}', b'{"id":2,"ID":3}'], "normalized"))) == 2
 
 
 def test_text_that_is_no_usable_json_value_keeps_its_key() -> None:

@@ -11,9 +11,6 @@ enum { GIL_HOLD_ROW_COUNT = 1024 };
 /* A longer key is replaced with a digest, so that no label can fill the kernel's memory or cause further passes. */
 enum { MAX_KEY_SIZE_BYTES = 4096 };
 
-/* A key loses at most this many pairs of enclosing quotes, so that a label costs time in proportion to its size. */
-enum { MAX_QUOTE_DEPTH = 4 };
-
 typedef struct {
     Rows labels;
     int is_exact, has_typed_nulls; /* Only delimited text has no typed nulls. */
@@ -25,9 +22,8 @@ typedef struct {
     Arena result_texts;
     bool is_ascii, has_upper_case, has_backslash; /* Of the CLASSIFIED_ROW_COUNT rows around the current one. */
     bool has_failed;
-    int quote_depth; /* How many pairs of quotes enclose the text that is being read. */
-    ByteVector blob, normalized, spelling, key, unquoted; /* Capacity for the current row. */
-    TextColumn keys;                                      /* Empty for as long as each key equals its label. */
+    ByteVector blob, normalized, spelling, key; /* Capacity for the current row. */
+    TextColumn keys;                            /* Empty for as long as each key equals its label. */
     uint8_t *statuses;
     UnalignedInt64 *key_hashes, *spelling_hashes;
     Py_ssize_t fault_counts[UNIT_USABLE];
@@ -106,26 +102,6 @@ static Span normalize_label(UnitReader *reader, Span label, bool is_ascii) {
     return (Span){output, text.size_bytes};
 }
 
-static UnitFault read_unit(UnitReader *reader, Span label, Span *spelling, Span *key);
-
-/* Return the key of the string between the first and the last quote of `label`. This overwrites every buffer. */
-__attribute__((noinline)) static Span read_quoted_key(UnitReader *reader, Span label) {
-    const char *start = label.start, *end = start + label.size_bytes;
-    while (start < end && *start++ != '"') continue;
-    while (start < end && *--end != '"') continue;
-    char *output = reserve_output(reader, &reader->key, label);
-    if (output == NULL) return label;
-    Span text = decode_json_escapes(make_span(start, end), output), spelling, key;
-    text.start = memmove(output, text.start, text.size_bytes); /* `label` may be in `reader->unquoted`. */
-    if ((output = reserve_output(reader, &reader->unquoted, text)) == NULL) return text;
-    text.start = memcpy(output, text.start, text.size_bytes);
-    reader->is_ascii = false, reader->has_upper_case = reader->has_backslash = true;
-    reader->quote_depth++;
-    read_unit(reader, text, &spelling, &key); /* A quoted marker is no marker, so the fault is ignored. */
-    reader->quote_depth--;
-    return key;
-}
-
 /* Set `spelling` and `key`. Bytes that are not UTF-8 stay as they are, unless they are a UUID. */
 static UnitFault read_text(UnitReader *reader, Span label, Span *spelling, Span *key) {
     *spelling = *key = label;
@@ -147,13 +123,18 @@ static UnitFault read_text(UnitReader *reader, Span label, Span *spelling, Span 
     Span normalized = *key = normalize_label(reader, label, is_ascii);
     /* DuckDB's CSV keeps the quotes of a JSON string. They may also be part of a text, so only the key loses them. */
     if (normalized.size_bytes >= 2 && *normalized.start == '"' && normalized.start[normalized.size_bytes - 1] == '"') {
-        UnitFault fault = find_marker(label, normalized);
-        if (!reader->is_exact && reader->quote_depth < MAX_QUOTE_DEPTH) *key = read_quoted_key(reader, label);
-        return fault;
+        *key = trim_padding((Span){normalized.start + 1, normalized.size_bytes - 2});
+        end = key->start + key->size_bytes;
+        if (key->size_bytes > 0 && (*key->start | end[-1]) & 0x80) /* Padding may be outside ASCII. */
+            *key = call_normalize_text(reader, make_span(skip_byte_order_marks(key->start, end), end));
+        else if (!reader->is_exact && may_be_nested_json(*key))
+            *key = call_normalize_text(reader, *key);
+        char *output = reserve_output(reader, &reader->key, *key);
+        if (output != NULL) canonicalize_text(key, true, output);
+        return find_marker(label, normalized);
     }
     if (is_ascii && !may_be_special(normalized)) return UNIT_USABLE;
-    if (!reader->is_exact && reader->quote_depth == 0 && may_be_rounded_integer(normalized, !reader->has_typed_nulls))
-        return UNIT_ROUNDED;
+    if (!reader->is_exact && may_be_rounded_integer(normalized, !reader->has_typed_nulls)) return UNIT_ROUNDED;
     char *output = reserve_output(reader, &reader->key, normalized);
     if (output == NULL || !canonicalize_text(key, true, output)) return UNIT_ROUNDED;
     if (!is_equal(label, *key) && (output = reserve_output(reader, &reader->spelling, label)) != NULL)
@@ -172,9 +153,8 @@ static UnitFault read_unit(UnitReader *reader, Span label, Span *spelling, Span 
         if (output != NULL) bytes = decode_blob_text(text, output);
         reader->is_ascii = false, reader->has_upper_case = true;
     }
-    bool is_own_spelling = text.size_bytes != label.size_bytes || (bytes.start != text.start && is_utf8(bytes));
     UnitFault fault = read_text(reader, bytes, spelling, key);
-    if (is_own_spelling) *spelling = label;
+    if (text.size_bytes != label.size_bytes || (bytes.start != text.start && is_utf8(bytes))) *spelling = label;
     return fault;
 }
 
@@ -296,6 +276,5 @@ PyObject *read_units(PyObject *Py_UNUSED(module), PyObject *arguments) {
     free(reader.normalized.data);
     free(reader.spelling.data);
     free(reader.key.data);
-    free(reader.unquoted.data);
     return result;
 }

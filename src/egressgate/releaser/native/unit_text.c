@@ -87,54 +87,6 @@ Span decode_blob_text(Span text, char *output) {
     return make_span(output, next);
 }
 
-/* Return the UTF-16 code unit of the escape, such as \u00e9, at `start`, or -1. */
-static int32_t decode_code_unit(const char *start, const char *end) {
-    if (end - start < 6 || start[0] != '\\' || convert_to_lower_case(start[1]) != 'u') return -1;
-    int32_t code = 0;
-    for (size_t index = 2; index < 6; index++) {
-        int digit = decode_hex_digit(convert_to_lower_case(start[index]), 'a');
-        if (digit < 0) return -1;
-        code = code * 16 + digit;
-    }
-    return code;
-}
-
-/* Return the end of the UTF-8 bytes of `code` in `output`. */
-static char *encode_code_point(int32_t code, char *output) {
-    static const uint8_t LEAD_BITS[] = {0, 0xc0, 0xe0, 0xf0};
-    int count = (code >= 0x80) + (code >= 0x800) + (code >= 0x10000);
-    *output++ = (char)(LEAD_BITS[count] | code >> 6 * count);
-    while (count-- > 0) *output++ = (char)(0x80 | (code >> 6 * count & 0x3f));
-    return output;
-}
-
-Span decode_json_escapes(Span content, char *output) {
-    static const char LETTERS[] = "\"\\/bfnrt", BYTES[] = "\"\\/\b\f\n\r\t";
-    char *next = output;
-    for (const char *start = content.start, *end = start + content.size_bytes; start < end;) {
-        if (*start != '\\') {
-            *next++ = *start++;
-            continue;
-        }
-        if (end - start < 2) return content;
-        const char *letter = memchr(LETTERS, convert_to_lower_case(start[1]), sizeof LETTERS - 1);
-        if (letter != NULL) {
-            *next++ = BYTES[letter - LETTERS], start += 2;
-            continue;
-        }
-        int32_t code = decode_code_unit(start, end);
-        if (code < 0 || (code >= 0xdc00 && code < 0xe000)) return content;
-        start += 6;
-        if (code >= 0xd800 && code < 0xdc00) {
-            int32_t low_surrogate = decode_code_unit(start, end);
-            if (low_surrogate < 0xdc00 || low_surrogate >= 0xe000) return content;
-            code = 0x10000 + ((code - 0xd800) << 10) + (low_surrogate - 0xdc00), start += 6;
-        }
-        next = encode_code_point(code, next);
-    }
-    return make_span(output, next);
-}
-
 bool is_binary_uuid(Span label) {
     const uint8_t *bytes = (const uint8_t *)label.start;
     uint8_t all_bits = 0; /* This loop is vectorised, unlike that of `is_utf8`. */

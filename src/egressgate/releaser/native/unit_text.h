@@ -65,10 +65,6 @@ static inline bool is_bytes_literal(Span text) {
  * return `text`, which must not be empty. */
 Span decode_blob_text(Span text, char *output);
 
-/* Write to `output` the UTF-8 text of the JSON string that has `content` between its quotes, which is at most as
- * long. Return `content` if it has an invalid escape or an unpaired surrogate. Escapes may have any letter case. */
-Span decode_json_escapes(Span content, char *output);
-
 /* Return false only if `text`, which has no padding, is no JSON array and no JSON object with a member. */
 static inline bool may_be_nested_json(Span text) {
     if (text.size_bytes < 2 || text.size_bytes > MAX_JSON_UNIT_SIZE_BYTES) return false;

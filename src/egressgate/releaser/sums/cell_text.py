@@ -38,10 +38,9 @@ def format_unit(cell: object, integer_limit: int = FLOAT64_INTEGER_LIMIT) -> byt
     """Like `format_cell`. From `integer_limit`, one float stands for several integers."""
     if isinstance(cell, dict | list):
         try:
-            text = _format_json(cell, 0)
+            return _format_json(cell, 0, MAX_UNIT_SIZE_BYTES)
         except _UnusableUnitError as error:
             return bytes(error.args[0])
-        return OVERSIZED_LABEL if len(text) > MAX_UNIT_SIZE_BYTES else text
     return _ROUNDED_LABEL if isinstance(cell, float) and abs(cell) >= integer_limit else format_cell(cell)
 
 
@@ -50,10 +49,11 @@ def format_decimal(cell: Decimal) -> str:
     return f"{cell:.0f}" if cell == cell.to_integral_value() else f"{cell:f}"
 
 
-def _format_json(value: object, depth: int) -> bytes:
+def _format_json(value: object, depth: int, max_size_bytes: int) -> bytes:
     """Return canonical JSON: no spaces, sorted members, and each scalar as the string of its text.
 
     A null member is left out, because a typed struct has one where a JSON object has no key.
+    Formatting stops as soon as the members of a list or an object exceed `max_size_bytes`.
     """
     if depth > _MAX_UNIT_DEPTH:
         raise _UnusableUnitError(OVERSIZED_LABEL)
@@ -61,15 +61,18 @@ def _format_json(value: object, depth: int) -> bytes:
         if value in (OVERSIZED_LABEL, _ROUNDED_LABEL):
             raise _UnusableUnitError(value)
         return value
-    if isinstance(value, dict):
-        members = (
-            _format_json(key, depth + 1) + b":" + _format_json(item, depth + 1)
-            for key, item in value.items()
-            if item is not None and item == item
-        )
-        return b"{%s}" % b",".join(sorted(members))
-    if isinstance(value, list):
-        return b"[%s]" % b",".join(_format_json(item, depth + 1) for item in value)
+    if isinstance(value, dict | list):
+        is_object = isinstance(value, dict)
+        members = []
+        max_size_bytes -= 1  # The opening bracket. A comma or the closing bracket follows each member.
+        for key, item in value.items() if isinstance(value, dict) else enumerate(value):
+            if is_object and (item is None or item != item):
+                continue
+            prefix = _format_json(key, depth + 1, max_size_bytes) + b":" if is_object else b""
+            members.append(prefix + _format_json(item, depth + 1, max_size_bytes))
+            if (max_size_bytes := max_size_bytes - len(members[-1]) - 1) < 0:
+                raise _UnusableUnitError(OVERSIZED_LABEL)
+        return b"{%s}" % b",".join(sorted(members)) if is_object else b"[%s]" % b",".join(members)
     if (text := format_unit(value)) == _ROUNDED_LABEL:
         raise _UnusableUnitError(text)
     return json.dumps(None if text is None else spell_bytes(text), ensure_ascii=False).encode()

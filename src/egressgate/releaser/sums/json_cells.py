@@ -59,13 +59,38 @@ def format_json_unit(cell: str) -> bytes | None:
 
 
 def normalize_unit(label: str) -> str:
-    """Like `normalize_label`, but the JSON text of a usable nested unit first becomes its canonical JSON."""
-    if (text := label.strip()).startswith(("[", "{")):
+    """Like `normalize_label`, but the JSON text of a usable nested unit then becomes its canonical JSON.
+
+    The result depends only on `normalize_label(label)`, so labels that are equal there stay equal.
+    """
+    text = normalize_label(label)
+    # Only null members would let a text with more commas fit in `MAX_UNIT_SIZE_BYTES`.
+    is_small = len(text) <= _MAX_JSON_UNIT_LENGTH and text.count(",") <= MAX_UNIT_SIZE_BYTES
+    if is_small and text.startswith(("[", "{")):
         with suppress(ValueError, RecursionError):
-            canonical_text = (format_json_unit(text) or b"").decode()
-            if canonical_text.startswith(text[0]) and "\ufffd" not in canonical_text:
-                label = canonical_text
-    return normalize_label(label)
+            canonical_text = _canonicalize_json(text)
+            # An escape can hide an upper-case letter, which affects the order of the members.
+            folded_text = normalize_label(canonical_text)
+            return folded_text if folded_text == canonical_text else _canonicalize_json(folded_text)
+    return text
+
+
+def _canonicalize_json(text: str) -> str:
+    """Raises ValueError unless `text` is a usable nested unit without duplicate member names."""
+    canonical_text = (format_unit(_UNIQUE_NAME_DECODER.decode(text)) or b"").decode()
+    if not canonical_text.startswith(text[0]) or "\ufffd" in canonical_text:
+        raise ValueError("the nested unit has a rounded number or an invalid character")
+    return canonical_text
+
+
+def _build_object(members: list[tuple[str, object]]) -> dict[str, object]:
+    """Case folding can make two names equal, and dropping either member would merge distinct units."""
+    if len(result := dict(members)) < len(members):
+        raise ValueError("duplicate member name")
+    return result
+
+
+_UNIQUE_NAME_DECODER = json.JSONDecoder(parse_int=Decimal, strict=False, object_pairs_hook=_build_object)
 
 
 def format_json_member(cell: str) -> bytes | None:

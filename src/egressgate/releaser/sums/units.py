@@ -53,10 +53,8 @@ def encode_units(array: pa.Array, layout: Layout, anomalies: list[Anomaly], has_
     """Return each row's unit. An unusable label becomes null, and is added to `anomalies`."""
     labels = view_texts(convert_to_unit_text(array, layout.unit_column))
     is_exact = layout.options.unit_matching == "exact"
-    # The labels of a nested type are canonical JSON already.
-    normalize_text = normalize_label if pa.types.is_nested(array.type) else normalize_unit
     texts, statuses, key_hashes, spelling_hashes, fault_counts, call_count = read_units(
-        labels, is_exact, has_typed_nulls, _FOLD_CACHE.table, normalize_text
+        labels, is_exact, has_typed_nulls, _FOLD_CACHE.table, normalize_unit
     )
     _FOLD_CACHE.add_calls(call_count)
     for cause, count in zip(_FAULT_CAUSES, fault_counts, strict=True):
