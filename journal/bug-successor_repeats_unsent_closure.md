@@ -6,7 +6,7 @@
 
 **Cause.** The archive stores a command before it is sent. A repeat of `site close` that found the site closed exited with 0 and recorded nothing, so a confirmed closure left the same archive as an unsent one.
 
-**Fix.** Every owner's command that reads a closed ledger records that in the closure's copy, before it reports anything. A successor repeats a closure that was acknowledged or observed. It replaces any other
+**Fix.** Every owner's command that reads a closed ledger records that [in the archive](bug-old_command_overwrites_closure.md), before it reports anything. A successor repeats a closure that was acknowledged or observed. It replaces any other
 with a pause, which refuses the same releases, and `gate recover` names it in `unacknowledged_commands`. Later acknowledged commands do not confirm a closure, because they may belong to a successor that omitted it.
 
 **Open.** Version 0.3.0 recorded no observation, so its copy of a closure whose repeat exited with 0 equals that of an unsent one. The former must stay permanent, so both are repeated.

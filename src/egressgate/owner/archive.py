@@ -21,6 +21,7 @@ from egressgate.ledger.statement import parse_statement
 from egressgate.owner.files import read_json_file, read_text_file, write_json_file
 from egressgate.storage.files import write_file
 
+_CLOSURE_DIRECTORY_NAME = "closures"
 _STOP_FILE_NAME = "stop.json"
 _STOP_ID_FILE_NAME = "stop-id"
 
@@ -31,7 +32,6 @@ class CommandCopy(msgspec.Struct, frozen=True, kw_only=True):
     payload: bytes
     acknowledgement: Acknowledgement | None = None  # None if the outcome is unknown, or in a bootstrap.
     log_time: int = 0  # Of the ledger that the command was signed for; 0 if unknown.
-    is_observed: bool = False  # Of a closure without `acknowledgement`: the gate has shown a closed ledger.
 
     @property
     def command(self) -> Command:
@@ -39,8 +39,8 @@ class CommandCopy(msgspec.Struct, frozen=True, kw_only=True):
 
     @property
     def is_unconfirmed_closure(self) -> bool:
-        """A copy without `log_time` is from a bootstrap, or from 0.3.0, which never set `is_observed`."""
-        is_confirmed = self.acknowledgement or self.is_observed or not self.log_time
+        """A copy without `log_time` is from a bootstrap, or from 0.3.0, which never recorded an observation."""
+        is_confirmed = self.acknowledgement or not self.log_time
         return not is_confirmed and isinstance(self.command.action, Close)
 
     def find_withdrawal(self) -> Withdraw | None:
@@ -58,6 +58,10 @@ class _ChainCopy(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class _StopCopy(msgspec.Struct, frozen=True, kw_only=True):
+    format: Literal[1] = 1
+
+
+class _ClosureMarker(msgspec.Struct, frozen=True, kw_only=True):
     format: Literal[1] = 1
 
 
@@ -109,27 +113,29 @@ class Archive:
         return [self._get_command_file(generation, copy) for copy in copies if copy.acknowledgement]
 
     def list_lost_closure_files(self, ledger: SiteLedger) -> list[Path]:
-        """Return the copies of the closures that the gate has shown and that `ledger` lacks."""
-        generation = ledger.chain.roster.generation
-        copies = [] if ledger.is_closed else self.list_commands(generation, ledger.next_sequence)
-        return [self._get_command_file(generation, copy) for copy in copies if copy.is_observed]
+        """Return the markers of the closures that the gate has shown and that `ledger` lacks."""
+        files = [] if ledger.is_closed else sorted((self.directory / _CLOSURE_DIRECTORY_NAME).glob("*.json"))
+        return [file for file in files if int(file.stem) >= ledger.chain.roster.generation]
 
     def has_lost_pause(self, ledger: SiteLedger) -> bool:
         """Return whether `ledger` lacks a confirmed pause or closure that no confirmed resume follows."""
         generation = self.extend_chain(ledger.roster_notes).roster.generation
+        if self.list_lost_closure_files(ledger):
+            return True
         is_same_log = generation == ledger.chain.roster.generation
         is_confirmed = False  # A later acknowledgement confirms every earlier sequence number.
         for copy in reversed(self.list_commands(generation, ledger.next_sequence if is_same_log else 0)):
-            is_confirmed = is_confirmed or copy.acknowledgement is not None or copy.is_observed
+            is_confirmed = is_confirmed or copy.acknowledgement is not None
             if is_confirmed and isinstance(action := copy.command.action, Pause | Resume | Close):
                 return not isinstance(action, Resume)
         return False
 
     def confirm_closure(self, generation: int) -> None:
         """Record that the gate has logged the closure, so that a successor repeats it."""
-        for copy in self.list_commands(generation):
-            if copy.is_unconfirmed_closure:
-                self.store_command(generation, msgspec.structs.replace(copy, is_observed=True))
+        # The marker is a separate file, because a command of 0.3.0 can overwrite the closure's copy.
+        path = self.directory / _CLOSURE_DIRECTORY_NAME / f"{generation}.json"
+        if not path.exists() and any(copy.is_unconfirmed_closure for copy in self.list_commands(generation)):
+            write_json_file(path, _ClosureMarker())
 
     def store_stop(self) -> None:
         """Record a stop, which no witness or mirror can restore until a signed pause has replaced it."""

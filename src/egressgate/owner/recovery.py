@@ -146,6 +146,9 @@ async def _start_successor(session: LogSession, reply: gate.RecoveryReply, time_
     restrictions = compute_restrictions(
         ledger, lost_copies, time_seconds, _find_unfinished_budget(session.archive)
     )
+    if ledger.is_closed or session.archive.list_lost_closure_files(ledger):
+        ledger = msgspec.structs.replace(ledger, is_closed=True)
+        restrictions.pop("close", None)
     lost_commands = [copy.command for copy in lost_copies]
     open_lengths = await _fetch_open_lengths(session, ledger, lost_commands, time_seconds)
     actions, next_budget = select_restored_actions(

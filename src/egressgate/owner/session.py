@@ -106,8 +106,7 @@ async def submit_action(
     session: LogSession, ledger: SiteLedger, action: Action, payload: bytes = b""
 ) -> Acknowledgement:
     """Sign `action` as the command that follows `ledger`, and return the verified proof that it is logged."""
-    is_observed = bool(session.archive.list_lost_closure_files(ledger))
-    if is_observed and not isinstance(action, Close):  # Its copy could overwrite the closure's.
+    if session.archive.list_lost_closure_files(ledger) and not isinstance(action, Close):
         raise RefusedError(
             "the owner closed this site, but the gate has lost that command; "
             "run `egressgate gate recover`, and then `egressgate site close` again"
@@ -115,21 +114,15 @@ async def submit_action(
     roster = ledger.chain.roster
     command = Command(origin=roster.origin, sequence=ledger.next_sequence, action=action)
     (note,) = session.signer.sign_statements([command], roster.owner_key)
-    return await submit_note(session, roster.generation, note, payload, ledger.time, is_observed=is_observed)
+    return await submit_note(session, roster.generation, note, payload, ledger.time)
 
 
 async def submit_note(
-    session: LogSession,
-    generation: int,
-    note: str,
-    payload: bytes = b"",
-    log_time: int = 0,
-    *,
-    is_observed: bool = False,
+    session: LogSession, generation: int, note: str, payload: bytes = b"", log_time: int = 0
 ) -> Acknowledgement:
     """Submit a signed command, and return the verified proof that it is logged."""
     # The copy is stored first: the gate may log the command even if no reply arrives.
-    copy = CommandCopy(note=note, payload=payload, log_time=log_time, is_observed=is_observed)
+    copy = CommandCopy(note=note, payload=payload, log_time=log_time)
     replaced_copy = session.archive.find_command(generation, copy)
     session.archive.store_command(generation, copy)
     try:
@@ -138,13 +131,13 @@ async def submit_note(
     except AuthorizationError:
         raise  # An attempt before a revocation may have been logged.
     except (RefusedError, InputError):
-        if replaced_copy is None or (replaced_copy.note == note and not is_observed):
+        if replaced_copy is None or replaced_copy.note == note:
             session.archive.remove_command(generation, copy)
         else:  # It timed out, and may be the command that took the sequence number.
             session.archive.store_command(generation, replaced_copy)
         raise
     verify_acknowledgement(acknowledgement, session.archive, note)
-    copy = msgspec.structs.replace(copy, acknowledgement=acknowledgement, is_observed=False)
+    copy = msgspec.structs.replace(copy, acknowledgement=acknowledgement)
     session.archive.store_command(generation, copy)
     if isinstance(copy.command.action, Pause | Resume | Close):
         session.archive.remove_stop()

@@ -160,16 +160,19 @@ async def test_successor_omits_a_closure_that_0_3_0_never_sent(site: SimulatedSi
     assert not (await site.fetch_ledger()).is_closed
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-old_command_overwrites_closure.md")
 @simulate_owner
 async def test_command_of_0_3_0_keeps_a_closure_that_the_gate_has_shown(
     site: SimulatedSite, session: LogSession
 ):
     await restore_gate_without_closure(site, session)
     await archive_unsent_actions(site, session, [(BUDGET, b"")], has_log_time=False)  # It timed out.
+    assert session.archive.has_lost_pause(await site.fetch_ledger())
+    with pytest.raises(RefusedError, match=r"move away \S*closures/0\.json"):
+        await _check_no_command_is_lost(session)
     start_hosts(site.witnesses)
-    await start_successor(site, session)
-    assert (await site.fetch_ledger()).is_closed
+    for _ in range(2):
+        await start_successor(site, session)
+        assert (await site.fetch_ledger()).is_closed
 
 
 @pytest.mark.parametrize("is_closure", [False, True])
