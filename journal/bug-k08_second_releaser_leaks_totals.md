@@ -19,11 +19,26 @@ as an idle gate, so any fix needs a witness round before each run's totals. Ther
 
 - At the request for the plan, or the announcement. That is ruled out: the vendor would see when reading starts and ends, and so learn about the table's size.
   The [threat model](../docs/threat-model.md#noise-in-advance) promises that an announcement causes no request outside the site.
-- After reading: the releaser sends empty totals first, and real ones once the leader has had a new round. The vendor sees a request at that time anyway, and no guarantee
-  is known to forbid it. It would change [the documented order of requests](../docs/failover.md#before-a-release), add a round trip to the vendor, and keep totals
-  at the releaser during any outage of the witnesses, where the gate now commits them. It would not bind a copy that runs 0.3.0 or altered code.
+- After reading: the releaser sends empty totals first, and real ones once the leader has had a new round. It would not bind a copy that runs 0.3.0 or altered code.
 
-**The second is untried**, for lack of time. Nothing shows that it is impossible.
+**The second was built in four variants, and none was kept.** In each, the releaser always sends empty totals first, and the leader asks the witnesses before it answers.
+It asks either for cosignatures or for their roster chains. If no quorum answers in time, it either keeps the totals away (strict) or accepts them.
+Each was run once in the simulator, with four witnesses:
+
+| Variant | The copy reaches the witnesses | The copy is cut off from them | Witness requests: delivered / refused run | Releases of a run that times out in a witness outage |
+| --- | --- | --- | --- | --- |
+| Unchanged | Leak | Not run | 4 / 0 | Both delivered afterwards |
+| Cosignatures, strict | Leak | No leak | 8 / 4 | None; the run must be repeated |
+| Cosignatures, at most 2 s | Leak | Leak | 8 / 4 | Both delivered afterwards |
+| Roster chains, strict | No leak | No leak | 8 / 4 | None; the run must be repeated |
+| Roster chains, at most 1 s | No leak | Leak | 8 / 4 | Both delivered afterwards |
+
+The test gives the witnesses the new roster but no larger checkpoint, so they still cosign the copy's. With a larger one they should refuse; that was not run.
+
+So a fix is possible, and the third variant is one. But a cut-off copy cannot tell its state from an outage of the witnesses, so whatever protects it also stops an
+ordinary gate from committing during one. The fourth keeps that availability, and misses a copy that is cut off. All four make
+[two round trips to the vendor](../docs/failover.md#before-a-release) three, in every release. They also show the vendor each refused run, for example
+during a pause, although [refusals must not reach it](../docs/threat-model.md#what-crosses). Deciding the refusals before the round should avoid that, and was not built.
 
 The script takes a queued request as a leak, so it first failed on the empty ones. Only those now wait outside the queue; real totals still
 show there. An independent tester (a model) agreed that it passes for a real reason: with a releaser of 0.3.0 it still reports 3 leaks in
