@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from egressgate.aggregator.mirror_heads import SiteRead
 from egressgate.aggregator.model_log_client import ModelLogClient
 from egressgate.api.vendor import READ_RANGES, LeafRange, RangesRequest
-from egressgate.errors import FormatError, UnavailableError, VerificationError
+from egressgate.errors import FormatError, VerificationError
 from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.period import convert_to_date
 from egressgate.lineage.model_ledger import LoggedVersion
@@ -138,9 +138,7 @@ class EarlierEntryReader:
                 if leaves:
                     yield index, item.start, leaves
                 else:
-                    ranges[index][0].error = UnavailableError(
-                        f"its mirror has fewer than {item.end} entries until its gate refills it"
-                    )
+                    ranges[index][0].record_missing_range(item)
                 if 0 < len(leaves) < item.end - item.start:
                     pending[index] = replace(item, start=item.start + len(leaves))
                 else:

@@ -9,7 +9,7 @@ from msgspec.structs import asdict, replace
 
 from egressgate.aggregator.earlier_entries import drop_excluded_updates
 from egressgate.aggregator.inventory import SiteLocations, locate_sites
-from egressgate.aggregator.mirror_heads import SiteRead
+from egressgate.aggregator.mirror_heads import HeadReader, SiteRead
 from egressgate.aggregator.model_log_client import History
 from egressgate.aggregator.registry import REBUILD_ADVICE
 from egressgate.aggregator.release_reader import open_release_store, read_releases
@@ -21,7 +21,7 @@ from egressgate.aggregator.results import (
     summarize_version,
 )
 from egressgate.aggregator.session import Session
-from egressgate.errors import InputError, UnavailableError, VerificationError
+from egressgate.errors import InputError, NotFoundError, UnavailableError, VerificationError
 from egressgate.lineage.manifest import compute_staleness, decode_manifest, list_inheriting_versions
 from egressgate.lineage.model_file import encode_model
 from egressgate.lineage.model_ledger import LoggedVersion, VersionPayload, verify_sites
@@ -29,6 +29,7 @@ from egressgate.lineage.recipe import SEPARATE_CLIP_ALGORITHM
 from egressgate.lineage.release_table import Definitions, ReleaseStore
 from egressgate.lineage.statistics import Statistic
 from egressgate.lineage.version_builder import MergeInput, VersionHeader, build_merge, build_payload
+from egressgate.transport.group_client import ShardClient
 
 
 @dataclass(frozen=True, slots=True)
@@ -189,9 +190,30 @@ async def _read_listed_ranges(
         if isinstance(read.error, VerificationError):
             raise VerificationError(read.error.check, f"{read.enrolment.site}: {read.error.detail}")
         if read.error is not None:
+            await _check_lost_entries(session, read)
             raise UnavailableError(f"{read.enrolment.site}: {read.error}")
     sites = {slot: read.releases for slot, read in completed.items() if read.releases}
     return MergeInput(cursors, sites, store.take_definitions(plans, sites))
+
+
+async def _check_lost_entries(session: Session, read: SiteRead) -> None:
+    """Raise NotFoundError if the mirror lacks entries of `read` and holds a later generation.
+
+    A gate refills each ended generation as far as it can before it delivers the next one.
+    """
+    if read.missing_position is None or read.enrolment.mirror is None:
+        return
+    generation, end = read.missing_position
+    group = ShardClient(session.http, session.get_shard_urls(read.enrolment.mirror))
+    current = SiteRead(read.slot, read.enrolment, [])
+    await HeadReader(group, None, session.shard_timeout_seconds).fetch_heads([current])
+    heads = current.heads if current.error is None and current.heads else []
+    if generation < len(heads) - 1 and (size := heads[generation][0]) < end:
+        raise NotFoundError(
+            f"{read.enrolment.site}: this version needs {end} entries of generation {generation}, but the "
+            f"mirror has {size}, and the gate has delivered a successor log without the rest; they are lost, "
+            "unless a backup of the shard holds them"
+        )
 
 
 def _list_releases(payload: VersionPayload, source: MergeInput) -> list[ListedRelease]:

@@ -35,10 +35,17 @@ class SiteRead:
     includes_earlier_entries: bool = False  # Whether `EarlierEntryReader` completes `releases`.
     releases: SiteReleases | None = None
     error: EgressGateError | None = None  # Set exactly when `releases` is not.
+    missing_position: LogPosition | None = None  # The end of a range that the mirror could not return.
     mirrored: LogPosition = field(default_factory=LogPosition)
     roster: Roster | None = None  # The mirror's newest.
     unavailable_reason: str | None = None  # From the shard.
     witnessed: WitnessVerdict = field(default_factory=WitnessVerdict)
+
+    def record_missing_range(self, item: vendor.LeafRange) -> None:
+        self.missing_position = LogPosition(item.generation, item.end)
+        self.error = UnavailableError(
+            f"its mirror has fewer than {item.end} entries until its gate refills it"
+        )
 
     @property
     def is_behind(self) -> bool:

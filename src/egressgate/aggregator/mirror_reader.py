@@ -102,9 +102,7 @@ class _ShardReader:
             if read.error is not None:
                 continue
             if not leaves:
-                read.error = UnavailableError(
-                    f"its mirror has fewer than {item.end} entries until its gate refills it"
-                )
+                read.record_missing_range(item)
                 continue
             try:
                 releases += verifiers[read.slot].add_leaves(item.generation, leaves)

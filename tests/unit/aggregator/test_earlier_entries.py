@@ -5,9 +5,11 @@ import datetime
 
 import pytest
 
-from egressgate.aggregator.inspection import recompute_version
+from egressgate.aggregator.inspection import describe_version, recompute_version
+from egressgate.aggregator.statistics_export import export_statistics
 from egressgate.aggregator.versions import merge_preview, merge_releases, preview_merge
 from egressgate.api.vendor import READ_RANGES, RangesRequest
+from egressgate.errors import NotFoundError, UnavailableError
 from egressgate.ledger.commands import Withdraw
 from egressgate.lineage.recipe import Recipe
 from egressgate.privacy.accounting import GRID_BOUND
@@ -97,6 +99,34 @@ async def test_refilled_predecessor_is_used_except_for_what_its_successor_withdr
     result = await merge_releases(vendor.session, "third")
     assert (result.release_count, result.exclusion_counts) == (2, {"excluded-site": 2})
     assert (await recompute_version(vendor.session)).statistics[0].last_window < START_DATE
+
+
+@simulate_vendor(site_count=1)
+async def test_version_with_lost_entries_is_not_found_once_the_mirror_has_a_successor(
+    vendor: SimulatedVendor,
+) -> None:
+    (site,), hosts, session = vendor.sites, vendor.shards[0], vendor.session
+    await vendor.deliver_log(site)
+    backups = [host.drive.take_backup() for host in hosts]
+    append_update(site)
+    await vendor.deliver_log(site)
+    await merge_releases(session, "first")
+    for host, backup in zip(hosts, backups, strict=True):
+        host.restore_backup(backup)
+    await vendor.start_hosts(hosts)
+    with pytest.raises(UnavailableError, match="until its gate refills it"):
+        await export_statistics(session)
+    predecessor = copy.copy(site)
+    start_successor(site)
+    await vendor.deliver_log(site)
+    await merge_releases(session, "second")
+    with pytest.raises(NotFoundError, match="needs 6 entries of generation 0, but the mirror has 4"):
+        await export_statistics(session, 1, 1)
+    with pytest.raises(NotFoundError, match="successor log"):
+        await describe_version(session, 1, include_releases=True)
+    assert (await export_statistics(session, 2)).release_count == 0
+    await vendor.deliver_log(predecessor)
+    assert (await export_statistics(session, 1, 1)).release_count > 0
 
 
 @simulate_vendor(site_count=1)
