@@ -38,7 +38,7 @@ The test gives the witnesses the new roster but no larger checkpoint, so they st
 So a fix is possible, and the third variant is one. But a cut-off copy cannot tell its state from an outage of the witnesses, so whatever protects it also stops an
 ordinary gate from committing during one. The fourth keeps that availability, and misses a copy that is cut off. All four make
 [two round trips to the vendor](../docs/failover.md#before-a-release) three, in every release. They also show the vendor each refused run, for example
-during a pause, although [refusals must not reach it](../docs/threat-model.md#what-crosses). Deciding the refusals before the round should avoid that, and was not built.
+during a pause, although [refusals must not reach it](../docs/threat-model.md#what-crosses-the-boundary). Deciding the refusals before the round should avoid that, and was not built.
 
 The script takes a queued request as a leak, so it first failed on the empty ones. Only those now wait outside the queue; real totals still
 show there. An independent tester (a model) agreed that it passes for a real reason: with a releaser of 0.3.0 it still reports 3 leaks in

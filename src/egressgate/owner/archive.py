@@ -39,7 +39,7 @@ class CommandCopy(msgspec.Struct, frozen=True, kw_only=True):
 
     @property
     def is_unconfirmed_closure(self) -> bool:
-        """A copy without `log_time` is from a bootstrap, or from 0.3.0, which never recorded an observation."""
+        """A copy without `log_time` is from a bootstrap, or from 0.3.0, which wrote no closure marker."""
         is_confirmed = self.acknowledgement or not self.log_time
         return not is_confirmed and isinstance(self.command.action, Close)
 
