@@ -10,11 +10,11 @@
 then decides as before. As in the present log, one query settles a day, and a due day that lacks others is reported as partial. A probe of `/v1/release` with empty totals was tried
 first, in the simulator: for an unreleased day, it made an idle gate open its due period, which adds a log entry that the vendor sees.
 
-**Still open.** A day counts as waiting, until it passes `catch_up_days`, if the present plan has none of its queries. The gate finds a predecessor's release only by
-window and query name. Listing the names in every earlier plan was not tried.
+The gate lists the window's keys in the index of each generation, so it also finds the queries of earlier plans. The first fix asked only for those of the present plan,
+and a day with none of them still counted as waiting.
 
 **Test.** `test_dry_run_reports_a_release_of_a_predecessor_log_as_a_duplicate` and `test_day_that_a_predecessor_log_delivered_does_not_wait`.
 `test_day_that_a_predecessor_log_delivered_without_one_query_does_not_wait`.
-`test_day_that_a_predecessor_log_delivered_with_only_other_queries_does_not_wait` is expected to fail.
+`test_day_that_a_predecessor_log_delivered_with_only_other_queries_does_not_wait`.
 
 **Cost.** One endpoint inside the site, and two requests for each such window in each attempt. A site without a successor sends none.

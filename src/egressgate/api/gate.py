@@ -44,6 +44,10 @@ class PolicyReply(Message, frozen=True, kw_only=True):
     halt_reason: str | None
 
 
+class WindowRequest(Message, frozen=True, kw_only=True):
+    window: datetime.date
+
+
 class WindowQueries(Message, frozen=True, kw_only=True):
     window: datetime.date
     queries: list[Name]
@@ -184,8 +188,8 @@ GET_PLAN = Endpoint("/v1/plan", Empty, PlanReply)
 GET_POLICY = Endpoint("/v1/policy", Empty, PolicyReply)
 # Role releaser. Leader only. InputError for a future window or malformed totals; nothing is then charged.
 RELEASE = Endpoint("/v1/release", ReleaseRequest, ReleaseReply, MAX_RELEASE_REQUEST_BYTES)
-# Role releaser. Leader only. Returns those queries for which `RELEASE` has an original, in any generation.
-FIND_RELEASED = Endpoint("/v1/released", WindowQueries, WindowQueries)
+# Role releaser. Leader only. Returns every query for which `RELEASE` has an original, in any generation.
+FIND_RELEASED = Endpoint("/v1/released", WindowRequest, WindowQueries)
 # Role owner. Leader only. Idempotent. ConflictError for a used sequence number, RefusedError by the ledger.
 SUBMIT_COMMAND = Endpoint("/v1/command", CommandRequest, Acknowledgement, 2**19)
 # Role owner. Leader only. Asks the shard for the vendor's newest plan proposal.

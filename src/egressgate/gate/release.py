@@ -6,7 +6,7 @@ from dataclasses import dataclass
 
 import msgspec
 
-from egressgate.api.gate import ReleaseOutcome, ReleaseReply, ReleaseRequest, WindowQueries
+from egressgate.api.gate import ReleaseOutcome, ReleaseReply, ReleaseRequest, WindowQueries, WindowRequest
 from egressgate.api.policy_version import PolicyVersion
 from egressgate.errors import SignatureError
 from egressgate.gate.delivery import Deliverer, get_deliverable_size
@@ -96,13 +96,17 @@ async def run_release(
     return _build_reply(log, request, generation, positions, refusals, delay_reason)
 
 
-async def find_released_queries(log: GateLog, request: WindowQueries) -> WindowQueries:
+async def find_released_queries(log: GateLog, request: WindowRequest) -> WindowQueries:
     await log.confirm_leadership()
-    return WindowQueries(window=request.window, queries=list(_find_releases(log, request, request.queries)))
+    store, prefix = log.store, format_release_key(request.window, "")
+    names = set(store.state.query_bits)  # `_find_releases` detects an index that lacks a key of the ledger.
+    for generation in range(len(store.heads)):
+        names.update(store.list_key_suffixes(generation, prefix))
+    return WindowQueries(window=request.window, queries=list(_find_releases(log, request, sorted(names))))
 
 
 def _find_releases(
-    log: GateLog, request: ReleaseRequest | WindowQueries, queries: Iterable[str]
+    log: GateLog, request: ReleaseRequest | WindowRequest, queries: Iterable[str]
 ) -> dict[str, _Position]:
     """Return the committed releases of `queries` in the request's window."""
     store = log.store

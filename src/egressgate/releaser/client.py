@@ -22,7 +22,7 @@ from egressgate.api.gate import (
     ReleaseOutcome,
     ReleaseReply,
     ReleaseRequest,
-    WindowQueries,
+    WindowRequest,
 )
 from egressgate.api.log import Empty, RosterView
 from egressgate.api.policy_version import PolicyVersionClient, pin_policy
@@ -146,15 +146,14 @@ class ReleaseClient:
         self,
         ledger: SiteLedger,
         window: datetime.date,
-        query_names: Collection[str],
         timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
     ) -> set[str]:
-        """Return those of `query_names` that `ledger` or a predecessor log has released for `window`."""
+        """Return the queries, of any plan, that `ledger` or a predecessor log has released for `window`."""
         if ledger.chain.roster.generation > 0 and not ledger.remembers_window(window):
             with contextlib.suppress(NotFoundError):  # A replica of 0.3.0.
-                request = WindowQueries(window=window, queries=list(query_names))
+                request = WindowRequest(window=window)
                 return set((await self._get_gate().call(FIND_RELEASED, request, timeout_seconds)).queries)
-        return {name for name in query_names if ledger.is_released(window, name)}
+        return {name for name in ledger.query_bits if ledger.is_released(window, name)}
 
     async def fetch_withdrawn_queries(
         self,
@@ -274,7 +273,9 @@ class ReleaseClient:
                 ledger = await self.fetch_ledger(timeout_seconds)
                 encoded_plan = _require_plan(ledger.plan)
                 names = query_names or decode_plan(encoded_plan).queries_by_name
-                released_names = await self.fetch_released_queries(ledger, window, names, timeout_seconds)
+                released_names = set(names) & await self.fetch_released_queries(
+                    ledger, window, timeout_seconds
+                )
             except EgressGateError:
                 raise error from None
             if not released_names.issuperset(names):
@@ -407,7 +408,7 @@ class ReleaseClient:
         )
         queries = map(decode_plan(encoded_plan).get_query, totals.payloads)
         refusals = await self.fetch_withdrawn_queries(window, totals.payloads, timeout_seconds)
-        released_names = await self.fetch_released_queries(ledger, window, totals.payloads, timeout_seconds)
+        released_names = await self.fetch_released_queries(ledger, window, timeout_seconds)
         estimates = estimate_charges(ledger, queries, window, time_seconds, refusals, released_names)
         return DryRunReport(
             site=self.config.site,
@@ -429,7 +430,7 @@ class ReleaseClient:
         _check_window(window)
         loop = asyncio.get_running_loop()
         ledger = await self.fetch_ledger(deadline - loop.time())
-        released_names = await self.fetch_released_queries(ledger, window, names, deadline - loop.time())
+        released_names = await self.fetch_released_queries(ledger, window, deadline - loop.time())
         return {name: b"" for name in names if name in released_names}
 
     async def _is_certificate_accepted(self, timeout_seconds: float) -> bool:

@@ -219,6 +219,10 @@ class LogStore(Generic[State]):
             return self._recent_indexes[1][lookup_key]
         return self._indexes.find_value(generation, lookup_key)
 
+    def list_key_suffixes(self, generation: int, prefix: str) -> list[str]:
+        """Return the rest of each committed lookup key that extends `prefix`."""
+        return self._indexes.list_key_suffixes(generation, prefix)
+
     def find_roster_index(self, epoch: int) -> int | None:
         """Return the index of the entry that added `epoch`, or None if the genesis entry already had it."""
         chain = self.state.chain

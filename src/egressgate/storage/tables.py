@@ -54,19 +54,30 @@ class Table(Generic[Value]):
             self._unwritten = []
 
     def find_value(self, generation: int, key: Key) -> Value | None:
-        values = self._select_values("=", generation, key, 1)
-        return values[0] if values else None
+        items = self._select_items("=", generation, key, 1)
+        return items[0][1] if items else None
 
     def list_values_after(self, generation: int, key: int, max_count: int) -> list[Value]:
         """Return the values whose keys are above `key`, in key order."""
-        return self._select_values(">", generation, key, max_count)
+        return [value for _, value in self._select_items(">", generation, key, max_count)]
 
-    def _select_values(self, comparison: str, generation: int, key: Key, max_count: int) -> list[Value]:
+    def list_key_suffixes(self, generation: int, prefix: str) -> list[str]:
+        """Return the rest of each key that extends `prefix`, in key order."""
+        suffixes, key = [], prefix
+        while (items := self._select_items(">", generation, key, 1)) and (key := str(items[0][0])).startswith(
+            prefix
+        ):
+            suffixes.append(key.removeprefix(prefix))
+        return suffixes
+
+    def _select_items(
+        self, comparison: str, generation: int, key: Key, max_count: int
+    ) -> list[tuple[Key, Value]]:
         query = (
             f"SELECT key, value FROM {self._name} "
             f"WHERE generation = ? AND key {comparison} ? ORDER BY key LIMIT ?"
         )
-        values = []
+        items = []
         try:
             self.flush_values()
             for row_key, blob in self._database.execute(query, (generation, key, max_count)).fetchall():
@@ -76,7 +87,7 @@ class Table(Generic[Value]):
                 # SQLite trusts the order of its index, so a damaged index can return another key's row.
                 if not _COMPARISONS[comparison](stored_key, key):
                     raise CorruptStateError(f"a query for key {comparison} {key} returned key {stored_key}")
-                values.append(value)
+                items.append((stored_key, value))
         except (CorruptStateError, sqlite3.DatabaseError, msgspec.DecodeError, TypeError) as error:
             raise self._schedule_rebuild(f"table {self._name} is unreadable: {error}") from error
-        return values
+        return items

@@ -327,7 +327,6 @@ def test_day_that_a_predecessor_log_delivered_without_one_query_does_not_wait(tm
     run_scenario(scenario)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-successor_hides_delivered_days.md")
 def test_day_that_a_predecessor_log_delivered_with_only_other_queries_does_not_wait(tmp_path: Path) -> None:
     async def scenario(site: ClientSite) -> None:
         backups = [host.drive.take_backup() for host in site.gates]

@@ -24,10 +24,8 @@ def is_settled(ledger: SiteLedger, window: datetime.date) -> bool:
 
 
 async def has_release(client: ReleaseClient, ledger: SiteLedger, window: datetime.date) -> bool:
-    """Like `is_settled`, but also true if a predecessor log delivered any query of the plan."""
-    return is_settled(ledger, window) or bool(
-        await client.fetch_released_queries(ledger, window, _get_query_names(ledger))
-    )
+    """Like `is_settled`, but also true if a predecessor log delivered any query."""
+    return is_settled(ledger, window) or bool(await client.fetch_released_queries(ledger, window))
 
 
 async def is_withdrawn(client: ReleaseClient, ledger: SiteLedger, window: datetime.date) -> bool:
@@ -127,7 +125,7 @@ class PastDayMonitor:
             released_names = {name for name in ledger.query_bits if ledger.is_released(window, name)}
             is_inherited = not released_names
             if is_inherited and window in due_windows:
-                released_names = await client.fetch_released_queries(ledger, window, plan_names)
+                released_names = await client.fetch_released_queries(ledger, window)
             if not released_names:
                 unreleased_names[window] = plan_names
                 continue
