@@ -7,9 +7,14 @@ and as `{"a": 1}` in JSON Lines. Each pair is two units.
 
 **Cause.** Each export is a valid other unit, as with [other types](bug-timestamp_unit_splits_between_formats.md).
 
-**Still open.** No fix was written. pyarrow reports those columns as plain bytes and a plain struct, and their Parquet columns have no logical type, so a rule on the type would also skip ordinary units.
-A rule on the cell needs each exporter's notation of geometries.
+**Fix.** Both are now a `mixed_format_unit` beside a text file, like a duration. pyarrow reads a geometry as plain bytes, so the Parquet reader takes the type from the footer's `geo` key or the
+logical type. A union is a struct whose first member is an integer, unnamed or `element1`, without `element2`. Exports of DuckDB 2.0.1 (the union, and `GEOPARQUET_VERSION` V1, V2 and NONE) now count once.
 
-**Test.** `test_geometry_or_union_is_one_unit_in_parquet_and_json_lines` is expected to fail.
+**Still open.** Such a unit still splits beside a partition's name (run with DuckDB's exports), and so does a geometry in an Arrow file or without a declaration. Undeclared bytes are a valid other unit.
+The rule was not extended to partitions: one unit's directory would decide whether all typed rows count.
 
-**Cost.** None.
+**Test.** `test_geometry_or_union_is_one_unit_in_parquet_and_json_lines` and `test_unit_that_resembles_a_geometry_or_union_counts`. The first now writes the `geo` key, as DuckDB does.
+Its earlier input is `test_undeclared_geometry_is_one_unit_in_parquet_and_json_lines`, which is expected to fail.
+
+**Cost.** Beside a text file, `release` refuses these rows and `releaser serve` skips them, so [one text file decides whether they count](bug-one_typed_row_holds_day_back.md).
+Finding the type takes about 5 microseconds for a Parquet file of one column.

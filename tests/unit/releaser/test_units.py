@@ -1,6 +1,7 @@
 """Which labels name one unit, in every format and through OutcomeWriter."""
 
 import datetime
+import json
 import random
 import struct
 import uuid
@@ -8,6 +9,7 @@ from decimal import Decimal
 from pathlib import Path
 from typing import Any
 from unittest import mock
+from urllib.parse import quote
 
 import numpy as np
 import pyarrow as pa
@@ -31,6 +33,8 @@ from tests.unit.releaser.unit_model import NULL_MARKERS, SUMMARY_LABELS, may_be_
 QUERY = Query(name="q", kind="count", clip_norm=1)
 PLAN = build_plan(QUERY)
 TIMESTAMP = datetime.datetime(2027, 2, 10, 1, 2, 3)
+WKB_POINT = struct.pack("<BIdd", 1, 1, 1, 2)
+GEOPARQUET_METADATA = {"version": "1.0.0", "columns": {"unit": {"encoding": "WKB"}}}
 FRAGMENTS = [
     *"0017.-+eExX \t\x1f\\aÉéßİΣςǅ契가\u1100\u1161\u11a8\u0301\u0345\u00a0\u212b\ufffd\U00010400",
     *(".0", "e+1", "\\x", "ff", *sorted(NULL_MARKERS | SUMMARY_LABELS)),
@@ -373,39 +377,137 @@ def test_duration_or_struct_is_one_unit_in_two_exports_of_one_format(
     assert count_units(tmp_path, is_unattended=True) <= 1
 
 
+def write_parquet(path: Path, table: pa.Table, metadata: dict[str, object]) -> None:
+    path.parent.mkdir(parents=True, exist_ok=True)
+    encoded_metadata = {key: json.dumps(value) for key, value in metadata.items()}
+    pq.write_table(table.replace_schema_metadata(encoded_metadata), path)
+
+
+def write_partition(directory: Path, value: str) -> None:
+    write_parquet(directory / f"unit={quote(value, safe='')}" / "b.parquet", pa.table({"x": [1]}), {})
+
+
+@pytest.mark.parametrize("row_count", [1, 200_000])
+@pytest.mark.parametrize(
+    ("typed_cell", "exported_cell"),
+    [
+        (WKB_POINT, "POINT (1 2)"),
+        (WKB_POINT.ljust(2**11), "POINT (1 2)"),
+        ({"element1": 0, "a": 1}, {"a": 1}),
+    ],
+    ids=["geometry", "long geometry", "union"],
+)
+def test_geometry_or_union_is_one_unit_in_parquet_and_json_lines(
+    tmp_path: Path, typed_cell: object, exported_cell: object, row_count: int
+) -> None:
+    metadata: dict[str, object] = {"geo": GEOPARQUET_METADATA} if isinstance(typed_cell, bytes) else {}
+    write_parquet(tmp_path / "a.parquet", pa.table({"unit": pa.repeat(typed_cell, row_count)}), metadata)
+    assert count_unattended_units(tmp_path) == (1, {})
+    write_table(tmp_path / "b.jsonl", {"unit": [exported_cell], "x": [1]})
+    assert count_unattended_units(tmp_path) == (1, {"mixed_format_unit": row_count})
+
+
+@pytest.mark.parametrize(
+    ("cell", "metadata"),
+    [
+        (b"a", {"columns": {"shape": {}}}),
+        (b"a", "EU"),
+        ("a", GEOPARQUET_METADATA),
+        ({"element1": 0, "element2": 1}, None),
+    ],
+    ids=["other column", "other application", "string", "tuple"],
+)
+def test_unit_that_resembles_a_geometry_or_union_counts(
+    tmp_path: Path, cell: object, metadata: object
+) -> None:
+    write_parquet(tmp_path / "a.parquet", pa.table({"unit": [cell]}), {"geo": metadata})
+    write_table(tmp_path / "b.jsonl", {"unit": ["b"]})
+    assert count_unattended_units(tmp_path) == (2, {})
+
+
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="journal/bug-geometry_or_union_unit_splits_between_formats.md"
 )
-@pytest.mark.parametrize(
-    ("typed_cell", "exported_cell"),
-    [(struct.pack("<BIdd", 1, 1, 1, 2), "POINT (1 2)"), ({"element1": 0, "a": 1}, {"a": 1})],
-    ids=["geometry", "union"],
-)
-def test_geometry_or_union_is_one_unit_in_parquet_and_json_lines(
-    tmp_path: Path, typed_cell: object, exported_cell: object
-) -> None:
-    write_table(tmp_path / "a.parquet", {"unit": [typed_cell]})
-    write_table(tmp_path / "b.jsonl", {"unit": [exported_cell]})
+def test_undeclared_geometry_is_one_unit_in_parquet_and_json_lines(tmp_path: Path) -> None:
+    write_table(tmp_path / "a.parquet", {"unit": [WKB_POINT]})
+    write_table(tmp_path / "b.jsonl", {"unit": ["POINT (1 2)"]})
     assert count_units(tmp_path, is_unattended=True) <= 1
+
+
+@pytest.mark.parametrize(
+    ("cell", "text"),
+    [
+        ({"id": 1}, "{'id': 1}"),
+        ({"t": "a b", "n": None, "b": True}, "{'t': a b, 'n': NULL, 'b': true}"),
+        (
+            {"a": "x, y", "b": "it's", "c": "NULL", "d": ""},
+            r"{'a': 'x, y', 'b': 'it\'s', 'c': 'NULL', 'd': ''}",
+        ),
+        ({"f": 1.0, "t": "007", "u": "1e5"}, "{'f': 1.0, 't': 007, 'u': 1e5}"),
+        ([{"l": ["a", "É"]}], "[{'l': [a, É]}]"),
+    ],
+)
+def test_struct_is_one_unit_in_a_column_and_a_partition(tmp_path: Path, cell: object, text: str) -> None:
+    write_partition(tmp_path, text)
+    assert count_unattended_units(tmp_path) == (1, {})
+    write_table(tmp_path / "a.parquet", {"unit": [cell]})
+    assert count_unattended_units(tmp_path) == (0, {"ambiguous_unit": 1})
+    assert count_units(tmp_path, unit_matching="normalized") == 1
+
+
+def test_malformed_struct_texts_are_distinct_units(tmp_path: Path) -> None:
+    labels = ["{'a': 1}", "{'a': '1}", "{'a': 1", "{'a': 1, 'a': 1}", "{'a': 1} b", "{'" + "\\'" * 30_000]
+    path = write_table(tmp_path / "a.parquet", {"unit": labels})
+    assert count_units(path, unit_matching="normalized") == len(labels)
 
 
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="journal/bug-struct_unit_splits_beside_partition.md"
 )
-def test_struct_is_one_unit_in_a_column_and_a_partition(tmp_path: Path) -> None:
-    write_table(tmp_path / "a.parquet", {"unit": [{"id": 1}]})
-    (directory := tmp_path / "unit=%7B%27id%27%3A%201%7D").mkdir()
-    write_table(directory / "b.parquet", {"x": [1]})
+@pytest.mark.parametrize(
+    ("cell", "text"),
+    [(["a", "b"], "[a, b]"), ({"element1": 0, "a": 1}, "1"), ({"t": "1.0"}, "{'t': 1.0}")],
+    ids=["list of strings", "union", "numeric string"],
+)
+def test_other_nested_value_is_one_unit_in_a_column_and_a_partition(
+    tmp_path: Path, cell: object, text: str
+) -> None:
+    write_table(tmp_path / "a.parquet", {"unit": [cell]})
+    write_partition(tmp_path, text)
     assert count_units(tmp_path, is_unattended=True) <= 1
+
+
+def write_fastparquet_partitions(directory: Path, units: list[str], subdirectory: str = "") -> None:
+    metadata: dict[str, object] = {"pandas": {"partition_columns": [{"name": "unit"}, {"name": "k"}]}}
+    for index, unit in enumerate(units):
+        path = directory / f"unit={unit}" / subdirectory / f"part.{index}.parquet"
+        write_parquet(path, pa.table({"x": [index]}), metadata)
+        path.write_bytes(path.read_bytes().replace(b"parquet-cpp", b"fastparquet"))  # The field `created_by`.
+
+
+@pytest.mark.parametrize("subdirectory", ["", "k=1/2"])
+def test_partition_values_with_an_unescaped_slash_are_distinct_units(
+    tmp_path: Path, subdirectory: str
+) -> None:
+    units = ["a", "a/b", "a/c", "a/b/c", "a/b=1", "a%2Fb", "/a"]
+    write_fastparquet_partitions(tmp_path, units, subdirectory)
+    assert count_units(tmp_path) == len(units)
+    write_table(tmp_path / "b.parquet", {"unit": units})
+    assert count_units(tmp_path) == len(units)
+
+
+@pytest.mark.parametrize("metadata", [{}, {"partition_columns": [{"name": "unit"}]}])
+def test_subdirectories_of_another_writer_do_not_split_a_partition(tmp_path: Path, metadata: object) -> None:
+    for name in "bc":
+        write_parquet(tmp_path / "unit=a" / name / "0.parquet", pa.table({"x": [name]}), {"pandas": metadata})
+    assert count_units(tmp_path) == 1
 
 
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="journal/bug-slash_truncates_partition_value.md"
 )
-def test_partition_values_with_an_unescaped_slash_are_distinct_units(tmp_path: Path) -> None:
-    for index, unit in enumerate(("a/b", "a/c")):
-        (directory := tmp_path / f"unit={unit}").mkdir(parents=True)
-        write_table(directory / "part.0.parquet", {"x": [index]})
+def test_partition_values_that_differ_in_a_trailing_slash_are_distinct_units(tmp_path: Path) -> None:
+    write_fastparquet_partitions(tmp_path, ["a", "a/"])
     assert count_units(tmp_path) == 2
 
 

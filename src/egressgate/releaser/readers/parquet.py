@@ -7,7 +7,7 @@ are decoded in large batches by a second reader, on another thread if there is o
 import zlib
 from bisect import bisect_right
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import lru_cache, partial
 from typing import NamedTuple
 
@@ -32,6 +32,7 @@ from egressgate.releaser.readers.base import (
     get_columns,
 )
 from egressgate.releaser.readers.duckdb_arrays import iterate_batches
+from egressgate.releaser.readers.fastparquet_partitions import find_unescaped_partitions
 from egressgate.releaser.readers.parquet_metadata import Footer, FooterTemplate, open_reader, parse_row_group
 from egressgate.releaser.readers.parquet_pages import (
     BYTES_PER_TEXT_BYTE,
@@ -40,7 +41,13 @@ from egressgate.releaser.readers.parquet_pages import (
     is_small,
     may_repeat_long_text,
 )
-from egressgate.releaser.readers.parquet_types import SCHEMA_KEY, find_stored_types, restore_type
+from egressgate.releaser.readers.parquet_types import (
+    GEOPARQUET_KEY,
+    SCHEMA_KEY,
+    find_geometry_types,
+    find_stored_types,
+    restore_type,
+)
 from egressgate.releaser.readers.shared_values import divide_rows, list_leaves, split_batch
 from egressgate.releaser.readers.validation import validate_structure
 from egressgate.releaser.readers.workers import Workers
@@ -88,6 +95,8 @@ class RowGroupSegment:
 def list_segments(file: OutcomeFile, layout: Layout) -> list[RowGroupSegment]:
     with file.open_random_access() as source:
         footer = Footer(source, file.size_bytes)
+        if values := find_unescaped_partitions(file, footer):
+            file = replace(file, partition_values={**file.partition_values, **values})
         reader, has_latency = footer.template.open_reader(), file.prefetched is not None
         leaves, forecaster = (
             _find_leaves(reader, layout),
@@ -133,9 +142,14 @@ def _describe_file(
         {field.name: field.type for field in fields.values()},
         _find_leaves(reader, layout),
         [field.name for field in label_fields if field.type in (pa.string(), pa.binary())],
-        find_stored_types(footer.key_values.get(SCHEMA_KEY), layout.column_names),
+        _find_column_types(reader, footer, layout),
         index_columns,
     )
+
+
+def _find_column_types(reader: pq.ParquetReader, footer: Footer, layout: Layout) -> dict[str, pa.DataType]:
+    geometry_types = find_geometry_types(reader, footer.key_values.get(GEOPARQUET_KEY), layout.unit_column)
+    return geometry_types | find_stored_types(footer.key_values.get(SCHEMA_KEY), layout.column_names)
 
 
 def read_small_file(file: OutcomeFile, layout: Layout, anomalies: list[Anomaly]) -> Iterator[pa.Table]:
@@ -145,6 +159,8 @@ def read_small_file(file: OutcomeFile, layout: Layout, anomalies: list[Anomaly])
     footer = Footer(source := pa.BufferReader(data), len(data))
     if footer.row_count > get_batch_row_count(layout):
         raise NotSmallError
+    if find_unescaped_partitions(file, footer):
+        raise NotSmallError  # Small files are encoded together, with the partition values of the first.
     reader = open_reader(b"".join((memoryview(data)[: footer.offset], footer.build_tail())))
     leaves = _find_leaves(reader, layout)
     groups = [parse_row_group(metadata, leaves) for metadata in footer.iterate_row_groups()]
@@ -157,9 +173,7 @@ def read_small_file(file: OutcomeFile, layout: Layout, anomalies: list[Anomaly])
     table = reader.read_all([index for index, _ in leaves], use_threads=False)
     if table.num_rows != footer.row_count:
         raise DamagedFileError("the row groups do not have the number of rows that the footer states")
-    for name, stored_type in find_stored_types(
-        footer.key_values.get(SCHEMA_KEY), layout.column_names
-    ).items():
+    for name, stored_type in _find_column_types(reader, footer, layout).items():
         if (index := table.schema.get_field_index(name)) >= 0:
             table = table.set_column(index, name, restore_type(table[index].combine_chunks(), stored_type))
     if table.num_columns < len(layout.column_names):

@@ -5,9 +5,12 @@ their index type, and allocates a stated list size for each null.
 """
 
 import base64
+from contextlib import suppress
 from functools import lru_cache
 
+import msgspec
 import pyarrow as pa
+import pyarrow.parquet as pq
 
 from egressgate.privacy.plan import MAX_QUERY_VALUE_COUNT, normalize_label
 from egressgate.releaser.readers.arrow_messages import FileRange, read_metadata
@@ -17,8 +20,30 @@ from egressgate.releaser.readers.arrow_schema import (
     read_message_schema,
 )
 from egressgate.releaser.readers.nested_arrays import map_children
+from egressgate.releaser.sums.units import GEOMETRY_TYPE
 
-SCHEMA_KEY = b"ARROW:schema"
+SCHEMA_KEY, GEOPARQUET_KEY = b"ARROW:schema", b"geo"
+
+
+class _GeoParquetMetadata(msgspec.Struct):
+    columns: dict[str, msgspec.Raw] = {}
+
+
+def find_geometry_types(
+    reader: pq.ParquetReader, geoparquet_metadata: bytes | None, unit_column: str
+) -> dict[str, pa.DataType]:
+    """Like `find_stored_types`, for a unit column of geometries, which pyarrow reads as plain bytes."""
+    for index, path in enumerate(reader.column_paths):
+        if len(path) == 1 and normalize_label(name := path[0]) == unit_column:
+            if reader.metadata.schema.column(index).logical_type.type in ("GEOMETRY", "GEOGRAPHY"):
+                return {name: GEOMETRY_TYPE}
+            with suppress(ValueError, RecursionError):  # Another application may use the key.
+                if (
+                    name
+                    in msgspec.json.decode(geoparquet_metadata or b"{}", type=_GeoParquetMetadata).columns
+                ):
+                    return {name: GEOMETRY_TYPE}
+    return {}
 
 
 @lru_cache(maxsize=16)
@@ -45,7 +70,7 @@ def restore_type(array: pa.Array, stored_type: pa.DataType) -> pa.Array:
         return format_wide_integers(array, stored_type) if array.type == pa.binary(16) else array
     if pa.types.is_duration(stored_type):
         return array.view(stored_type) if array.type == pa.int64() else array
-    if isinstance(stored_type, pa.JsonType) and isinstance(array, pa.DictionaryArray):
+    if isinstance(stored_type, pa.JsonType | pa.OpaqueType) and isinstance(array, pa.DictionaryArray):
         return pa.DictionaryArray.from_arrays(array.indices, restore_type(array.dictionary, stored_type))
     if isinstance(stored_type, pa.JsonType) and array.type in (pa.string(), pa.large_string()):
         return pa.json_(array.type).wrap_array(array)
@@ -68,6 +93,6 @@ def _changes_meaning(data_type: pa.DataType) -> bool:
         )
     if is_wide_integer(data_type) or pa.types.is_duration(data_type) or data_type in (pa.uuid(), pa.bool8()):
         return True
-    if isinstance(data_type, pa.JsonType):
+    if isinstance(data_type, pa.JsonType) or data_type == GEOMETRY_TYPE:
         return True
     return any(_changes_meaning(data_type.field(index).type) for index in range(data_type.num_fields))

@@ -28,7 +28,8 @@ _FAULT_CAUSES = (
 )
 _MAX_UNCACHED_CALL_COUNT = 2**16  # Building the fold table takes as many calls of `normalize_label`.
 _HANGUL_JAMO = range(0x1100, 0x1200)  # Like marks, these compose with the preceding character.
-_VARYING_TYPE_TESTS = (pa.types.is_duration, pa.types.is_interval)
+GEOMETRY_TYPE = pa.opaque(pa.binary(), "geometry", "egressgate")  # Well-known binary (WKB).
+_VARYING_TYPE_TESTS = (pa.types.is_duration, pa.types.is_interval, GEOMETRY_TYPE.equals)
 _VARYING_MEMBER_TESTS = (
     *_VARYING_TYPE_TESTS,
     *(pa.types.is_float16, pa.types.is_float32, pa.types.is_timestamp, pa.types.is_time),
@@ -102,12 +103,22 @@ def _has_varying_text(data_type: pa.DataType, is_member: bool = False) -> bool:
     """native/unit_text.h unifies the spellings of times and bytes, but not inside a nested unit."""
     if pa.types.is_dictionary(data_type):
         return _has_varying_text(data_type.value_type, is_member)
+    if _is_duckdb_union(data_type):
+        return True
     if pa.types.is_nested(data_type):
         member_types = (data_type.field(index).type for index in range(data_type.num_fields))
         return any(_has_varying_text(member_type, is_member=True) for member_type in member_types)
     return any(
         is_type(data_type) for is_type in (_VARYING_MEMBER_TESTS if is_member else _VARYING_TYPE_TESTS)
     )
+
+
+def _is_duckdb_union(data_type: pa.DataType) -> bool:
+    """In Parquet, DuckDB writes a UNION as a struct whose first member is the tag. Its texts omit the tag."""
+    if not pa.types.is_struct(data_type) or data_type.num_fields < 2:
+        return False
+    names, tag = data_type.names, data_type.field(0)
+    return tag.name in ("", "element1") and pa.types.is_integer(tag.type) and "element2" not in names
 
 
 class _FoldCache:
