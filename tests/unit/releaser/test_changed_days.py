@@ -722,3 +722,32 @@ def test_manual_release_of_another_directory_is_not_recorded(tmp_path: Path) -> 
     path, schedule = tmp_path / "manual-days.json", ScheduleConfig(directory=tmp_path / "days")
     record_manual_attempt(path, schedule, START_DATE, bytes(16), entries, START_DATE)
     assert read_manual_attempts(path) == {}
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+@pytest.mark.parametrize("link_type", ["only_file", "second_file", "directory", "into_day"])
+def test_manual_release_records_a_named_symbolic_link(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, link_type: str, is_late: bool
+) -> None:
+    async def scenario(site: ClientSite) -> None:
+        client = create_recording_client(site, root)
+        await client.release(locations, START_DATE - datetime.timedelta(days=1))
+        if is_late:
+            CHANGES["added"](day_directory)
+        assert await is_change_reported(site, root) == is_late
+
+    monkeypatch.chdir(tmp_path)
+    day_directory = publish_unlisted_day(root := tmp_path / "days")
+    (volume := tmp_path / "volume").mkdir()
+    (volume / "export.csv").write_text(OTHER_CSV)
+    link, target = {
+        "only_file": (day_directory / "link.csv", volume / "export.csv"),
+        "second_file": (day_directory / "link.csv", volume / "export.csv"),
+        "directory": (day_directory / "link", volume),
+        "into_day": (volume / "link.csv", day_directory / "a.csv"),
+    }[link_type]
+    link.symlink_to(target)
+    if link_type == "only_file":
+        (day_directory / "a.csv").unlink()
+    locations = [link] if link_type in ("only_file", "into_day") else [link, day_directory / "a.csv"]
+    run_scenario(scenario)

@@ -86,7 +86,7 @@ class DayDirectories:
 def _resolve_directory_aliases(directory: str, entries: Iterable[FileEntry]) -> Iterator[FileEntry]:
     """Yield those `entries` that have an ancestor whose real path is `directory`, with that as their prefix.
 
-    Links inside `directory` stay unresolved, as in its listing.
+    Links inside `directory` stay unresolved, as in its listing, so an entry's `named_path` counts too.
     """
 
     @functools.cache
@@ -97,14 +97,15 @@ def _resolve_directory_aliases(directory: str, entries: Iterable[FileEntry]) -> 
         return None
 
     for entry in entries:
-        if parent := resolve_parent((path := Path(entry.path)).parent):
-            yield entry._replace(path=str(parent / path.name))
+        for path in map(Path, filter(None, (entry.path, entry.named_path))):
+            if parent := resolve_parent(path.parent):
+                yield entry._replace(path=str(parent / path.name))
 
 
 def _hash_versions(directory: str, entries: Iterable[FileEntry]) -> DayVersions:
     def hash_version(entry: FileEntry, version: str) -> bytes:
         text = f"{entry.path.removeprefix(directory)}\0{entry.size_bytes}\0{version}"
-        return hashlib.blake2b(text.encode(), digest_size=9).digest()
+        return hashlib.blake2b(text.encode(errors="surrogateescape"), digest_size=9).digest()
 
     outcome_entries = [entry for entry in entries if not is_ignored_path(entry.path)]
     return DayVersions(

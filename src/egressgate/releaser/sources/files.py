@@ -177,7 +177,7 @@ class _ListingBuilder:
         self._magic_formats = _read_magic_formats(lookups)
 
     def add_file(self, store: Store, entry: FileEntry, named_path: str) -> None:
-        self.listing.entries.append(entry)
+        self._record_entry(entry, named_path)
         self._named_files_by_directory[store, posixpath.dirname(named_path)][named_path] = entry
         try:
             self._add_entry(store, entry, named_path)
@@ -186,7 +186,8 @@ class _ListingBuilder:
 
     def add_directory(self, lookup: _Lookup) -> int:
         """Return the number of outcome files in the directory, including those that were added before."""
-        self.listing.entries += lookup.entries
+        for entry in lookup.entries:
+            self._record_entry(entry, lookup.named_path + entry.path.removeprefix(lookup.path))
         entries = {entry.path: entry for entry in lookup.entries}
         if lookup.marker is not None and lookup.marker.path not in entries:
             raise FileChangedError(
@@ -221,6 +222,10 @@ class _ListingBuilder:
         map_requests(self._read_adjacent_marker, directories, all(store.is_local for store, _ in directories))
         self.listing.checksums += find_adjacent_checksums(self._named_files_by_directory)
         return self.listing
+
+    def _record_entry(self, entry: FileEntry, named_path: str) -> None:
+        is_resolved = named_path != entry.path
+        self.listing.entries.append(entry._replace(named_path=named_path) if is_resolved else entry)
 
     def _read_adjacent_marker(self, directory: tuple[Store, str]) -> None:
         if (entry := _find_marker(*directory)) is not None:

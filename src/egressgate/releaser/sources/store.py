@@ -19,6 +19,7 @@ class FileEntry(NamedTuple):
     version: str  # It changes when the content does: an ETag, or a file's times and inode.
     identity: Hashable = None  # Equal for every path that leads to one file.
     target_path: str | None = None  # Where `path` leads, if it has a symbolic link.
+    named_path: str | None = None  # The path that the caller named, if resolving it gave another `path`.
 
 
 class Store(Protocol):
