@@ -158,11 +158,11 @@ class Organisation:
         """Return the configured files if a rename can replace them, and the default ones that users copy."""
         configured = self.get_tls_config(directory_name)
         default = certificates.build_tls_config(self.directory / directory_name / "tls")
-        if configured.certificate_file.resolve() == default.certificate_file.resolve():
-            return [configured]
         paths = [configured.certificate_file, *([configured.key_file] if has_new_key else [])]
         if not all(_is_replaceable(path.resolve()) for path in paths):
             return [default]
+        if configured.certificate_file.resolve() == default.certificate_file.resolve():
+            return [configured]
         return [configured, default] if default.certificate_file.exists() else [configured]
 
     def issue_node_certificate(

@@ -98,3 +98,14 @@ def test_writable_mount_of_one_file_is_left_unchanged(site, tmp_path, monkeypatc
     site.reissue_client_certificate("owner", 0)
     assert read_files(directory) == former_files != read_files(site.directory / "owner/tls")
     assert (directory / "certificate.pem" in renew_certificates(site)) == (name == "key.pem")
+
+
+def test_read_only_key_beside_the_default_certificate_is_left_unchanged(site, tmp_path, monkeypatch):
+    default_tls, key_file = build_tls_config(site.directory / "owner/tls"), site.administrator_tls.key_file
+    site = replace(site, administrator_tls=msgspec.structs.replace(default_tls, key_file=key_file))
+    flags = {key_file.resolve(): os.ST_RDONLY}
+    monkeypatch.setattr(os, "statvfs", lambda path: Mock(f_flag=flags.get(path, 0)))
+    former_key = key_file.read_bytes()
+    site.reissue_client_certificate("owner", 0)
+    assert key_file.read_bytes() == former_key != default_tls.key_file.read_bytes()
+    create_client_context(default_tls, check_hostname=False)
