@@ -107,7 +107,7 @@ def _is_redirected_file(path: Path) -> bool:
     for _ in range(_MAX_SYMBOLIC_LINK_COUNT):
         if not path.is_symlink():
             break
-        if path.parent.resolve().match("/proc/*/fd"):
+        if re.fullmatch(r"/proc/[0-9]+(/task/[0-9]+)?/fd", str(path.parent.resolve())):
             return True
         path = path.parent / path.readlink()
     return False

@@ -271,7 +271,9 @@ def test_no_error_object_follows_an_interrupted_json_result(monkeypatch):
     assert stdout.write.call_count == 1
 
 
-@pytest.mark.parametrize("name", ["/dev/stdout", "/dev/fd/{descriptor}", "{path}"])
+@pytest.mark.parametrize(
+    "name", ["/dev/stdout", "/dev/fd/{descriptor}", "/proc/thread-self/fd/{descriptor}", "{path}"]
+)
 def test_redirected_file_is_not_replaced(tmp_path, name):
     program = (
         "import pathlib, sys; from egressgate.cli.audit_options import write_output_file;"
