@@ -52,7 +52,9 @@ class LabelColumn:
             return UNLISTED_CODE
         label = normalize_label(text)
         if label not in self.codes_by_label and _ABBREVIATED_NUMBER_PATTERN.fullmatch(label):
-            label = f"{Decimal(label.replace(',', '.')):f}"
+            has_exponent, label = "e" in label, f"{Decimal(label.replace(',', '.')):f}"
+            if has_exponent and "." in label:  # Java pads the mantissa, as in 1.0E-4.
+                label = self.spell_number(label.rstrip("0").removesuffix("."))
         if label not in self.codes_by_label and (match := _INTEGER_PATTERN.fullmatch(label)):
             return self.codes_by_integer.get(match[1], UNLISTED_CODE)
         if label not in self.codes_by_label:
