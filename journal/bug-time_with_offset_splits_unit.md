@@ -1,4 +1,4 @@
-# A time of day with an offset counted twice
+# A time of day with an offset counts twice
 
 **Found by.** An independent tester (a model) noted the lead, and a developer (a model) reproduced it.
 
@@ -6,9 +6,9 @@
 
 **Cause.** Only timestamps were converted to UTC.
 
-**Fix.** A time with a numeric offset has the key of its time in UTC. Two such times may also be two units, so the pair is an `ambiguous_unit` until `unit_matching = "normalized"` joins it.
-An offset with seconds is not converted, and neither is `24:00:00`.
+**Still open.** An attempt gave a time with a numeric offset the key of its time in UTC. It [merged distinct text units](bug-time_range_units_are_merged.md) such as `08:00:00-02` and `09:00:00-01`,
+or refused their day, so it was undone. A text cell does not say whether its suffix is an offset, and the Parquet cell has lost the offset.
 
-**Test.** `test_labels_that_may_name_one_unit_or_two_need_unit_matching`.
+**Test.** `test_time_with_an_offset_is_one_unit_in_parquet_and_csv` is expected to fail.
 
-**Cost.** A day with two spellings of one time in UTC needs `unit_matching`. Under `"exact"`, they stay two units.
+**Cost.** None.

@@ -116,8 +116,6 @@ def test_spellings_of_one_number_are_one_unit(tmp_path: Path, file_format: str, 
         ("Aé", "A\\xC3\\xA9"),
         ("c-17", "b'c-17'"),
         ("0.0000001", "1E-7"),
-        ("23:02:03", "01:02:03+02"),
-        ("00:32:03.25", "23:02:03.250-01:30"),
         ("合同编号001", "合同编号001\n"),  # 16 bytes, as a UUID has.
         ("\\x" + "ff" * 16, " \\x" + "ff" * 16),
         ("b'\\xff'", " b'\\xff'"),
@@ -509,6 +507,22 @@ def test_subdirectories_of_another_writer_do_not_split_a_partition(tmp_path: Pat
 def test_partition_values_that_differ_in_a_trailing_slash_are_distinct_units(tmp_path: Path) -> None:
     write_fastparquet_partitions(tmp_path, ["a", "a/"])
     assert count_units(tmp_path) == 2
+
+
+@pytest.mark.parametrize("unit_matching", [None, "exact", "normalized"])
+def test_texts_that_resemble_one_time_with_two_offsets_are_distinct_units(
+    tmp_path: Path, unit_matching: str | None
+) -> None:
+    units = ["08:00:00-02", "09:00:00-01", "10:00:00", "08:00:00-17:00", "09:00:00-16:00"]
+    path = write_table(tmp_path / "a.jsonl", {"unit": units})
+    assert count_units(path, unit_matching=unit_matching) == len(units)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-time_with_offset_splits_unit.md")
+def test_time_with_an_offset_is_one_unit_in_parquet_and_csv(tmp_path: Path) -> None:
+    write_table(tmp_path / "a.parquet", {"unit": [datetime.time(23, 2, 3)]})
+    write_table(tmp_path / "b.csv", {"unit": ["01:02:03+02"]})
+    assert count_units(tmp_path, is_unattended=True, unit_matching="normalized") <= 1
 
 
 def test_struct_and_the_json_text_that_fastparquet_writes_do_not_count_twice(tmp_path: Path) -> None:

@@ -75,25 +75,10 @@ static bool convert_to_utc(char *timestamp, int offset_minutes) {
     return true;
 }
 
-static Span canonicalize_time_of_day(Span text, bool is_normalized, char *output) {
+Span canonicalize_time(Span text, char *output) {
     const char *start = text.start, *end = start + text.size_bytes, *trimmed_end;
-    const char *zone = skip_fraction(start + TIME_SIZE_BYTES, end, &trimmed_end);
-    if (zone == end) return make_span(start, trimmed_end);
-    int hour = read_digit_pair(start), minute = read_digit_pair(start + 3), offset_minutes;
-    /* `may_be_special` does not hold for every time that ends in a letter. */
-    if (!is_normalized || !is_digit(end[-1]) || hour > 23 || minute > 59) return text;
-    if (!read_utc_offset(zone, end, &offset_minutes)) return text;
-    int minutes = MINUTES_PER_DAY + hour * 60 + minute - offset_minutes;
-    size_t size_bytes = (size_t)(trimmed_end - start);
-    memcpy(output, start, size_bytes);
-    write_digit_pair(output, minutes / 60 % 24);
-    write_digit_pair(output + 3, minutes % 60);
-    return (Span){output, size_bytes};
-}
-
-Span canonicalize_time(Span text, bool is_normalized, char *output) {
-    const char *start = text.start, *end = start + text.size_bytes, *trimmed_end;
-    if (starts_with_pattern(start, end, "00:00:00")) return canonicalize_time_of_day(text, is_normalized, output);
+    if (starts_with_pattern(start, end, "00:00:00"))
+        return skip_fraction(start + TIME_SIZE_BYTES, end, &trimmed_end) == end ? make_span(start, trimmed_end) : text;
     if (!starts_with_pattern(start, end, "0000-00-00 00:00:00") &&
         !starts_with_pattern(start, end, "0000-00-00t00:00:00")) {
         return text;

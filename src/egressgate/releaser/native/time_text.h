@@ -6,6 +6,5 @@
 /* Return the canonical text, which is a part of `text` or is written to `output`. Any other text is unchanged.
  *
  * A fraction loses its trailing zeros, and midnight is its date. A timestamp with an offset is converted to UTC and
- * loses the offset, as it does in Parquet's INT96. Two times of day with different offsets may be two units, so
- * those are converted only if `is_normalized`. The result is no longer than `text`. */
-Span canonicalize_time(Span text, bool is_normalized, char *output);
+ * loses the offset, as it does in Parquet's INT96. The result is no longer than `text`. */
+Span canonicalize_time(Span text, char *output);

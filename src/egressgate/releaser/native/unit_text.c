@@ -180,7 +180,7 @@ bool canonicalize_text(Span *text, bool is_normalized, char *output) {
     const char *end = text->start + text->size_bytes, *digit = text->start + (*text->start == '-');
     const char *point = skip_digits(digit, end);
     if (point < end && (*point == '-' || *point == ':')) {
-        *text = canonicalize_time(*text, is_normalized, output);
+        *text = canonicalize_time(*text, output);
         return true;
     }
     if (point == digit && end - point > 1 && *point == '.' && skip_digits(point + 1, end) == end) {
