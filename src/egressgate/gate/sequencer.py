@@ -22,6 +22,7 @@ from egressgate.gate.stop import (
     PAUSED_ATTEMPT_REFUSAL,
     STOP_REFUSAL,
     PausedAttempts,
+    are_releases_paused,
     get_stop,
     repeat_lost_stop,
 )
@@ -83,11 +84,14 @@ class Sequencer:
         """Wait until each of `queries` is committed or refused, or time runs out. Return the refusals."""
         loop = asyncio.get_running_loop()
         deadline = loop.time() + request.wait_seconds
-        if version is None and (self._log.store.state.is_paused or get_stop(self._log) is not None):
-            await self._paused_attempts.add_attempt(request.attempt_id)
-        # A log restored together with its witnesses would noise a delivered release again, or refuse it.
         mirror = self._log.get_mirror()
-        if not await self._log.wait_as_leader(lambda: mirror.is_checked, request.wait_seconds):
+        if version is None:
+            await self._log.wait_as_leader(
+                lambda: mirror.is_checked or are_releases_paused(self._log), request.wait_seconds
+            )
+            await self._paused_attempts.record_request(request)
+        # A log restored together with its witnesses would noise a delivered release again, or refuse it.
+        if not await self._log.wait_as_leader(lambda: mirror.is_checked, deadline - loop.time()):
             return {}
         if get_stop(self._log) is not None:  # A draft would first wait for the witnesses.
             await self._log.confirm_leadership()

@@ -117,6 +117,52 @@ def test_totals_without_a_policy_version_do_not_outlast_a_pause(is_stop: bool, i
     run_scenario()
 
 
+@pytest.mark.parametrize("is_pause_within_wait", [False, True])
+@pytest.mark.parametrize("is_gate_restarted", [False, True])
+def test_later_windows_without_a_policy_version_do_not_outlast_a_pause(
+    is_pause_within_wait: bool, is_gate_restarted: bool
+):
+    @simulate_site()
+    async def run_scenario(site: SimulatedSite) -> None:
+        async def restart_gates() -> None:
+            for host in site.gates:
+                host.cut_power()
+            for host in site.gates:
+                host.start_process()
+            await wait_until(lambda: (leader := site.find_leader()) and leader.program.log.is_checked)
+
+        async def send_window(age_days: int, run_index: int) -> list[str]:
+            """`releaser serve` of 0.3.0 sends its windows oldest first, each under a new attempt ID."""
+            attempt_id = bytes([age_days, run_index]) * 8
+            return list_statuses(
+                await site.release_window(age_days, attempt_id=attempt_id, wait_for="logged")
+            )
+
+        for host in site.shards:
+            host.cut_power()
+        await restart_gates()
+        if not is_pause_within_wait:
+            await site.submit_action(Pause())
+        first_request = asyncio.create_task(send_window(3, 0))
+        await asyncio.sleep(0.5)
+        if is_pause_within_wait:
+            await site.submit_action(Pause())
+        await site.submit_action(Resume())
+        assert not first_request.done()
+        assert await first_request == ["pending"] * 2
+        if is_gate_restarted:
+            await restart_gates()
+        for host in site.shards:
+            host.start_process()
+        await wait_until(lambda: site.find_leader().program.log.get_mirror().is_checked)
+        for age_days in (3, 3, 2, 2, 1, 1):
+            assert await send_window(age_days, 0) == REFUSED
+        for age_days in (3, 2, 1):  # The next run has read its files again.
+            assert set(await send_window(age_days, 1)) <= {"logged", "delivered"}
+
+    run_scenario()
+
+
 @simulate_site()
 async def test_stop_lists_exactly_the_releases_that_still_leave(site: SimulatedSite) -> None:
     await site.release_window(2)
