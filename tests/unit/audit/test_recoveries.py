@@ -10,7 +10,7 @@ from egressgate.ledger.period import SECONDS_PER_DAY
 from egressgate.ledger.roster import Mirror, TreeHead
 from egressgate.ledger.statement import parse_statement
 from tests.support.audit_site import GATE_URLS, SHARD_URL, list_checks
-from tests.support.site_log import VENDOR_KEY, derive_key
+from tests.support.site_log import SHARD_KEY, VENDOR_KEY, derive_key
 
 
 def test_successor_in_the_same_period_counts_its_cap_once(site):
@@ -188,3 +188,22 @@ def test_new_shard_does_not_date_releases_before_the_move(site, has_former_recei
     expected_times = [row.logged_at if has_former_receipts else None for row in releases[:4]]
     assert [row.delivered_at for row in releases] == expected_times + [row.logged_at for row in releases[4:]]
     assert len(releases) == 6
+
+
+@pytest.mark.parametrize("is_receipt_late", [False, True])
+def test_former_shard_does_not_date_releases_after_the_move(site, is_receipt_late):
+    site.log.time_seconds += 30
+    receipt_seconds = site.log.time_seconds + (30 if is_receipt_late else 0)
+    receipt = replace(parse_statement(site.log.sign_receipt(), Receipt).body, time=receipt_seconds)
+    enrolment = site.log.ledger.chain.enrolment
+    for mirror in (
+        Mirror("shard-1", derive_key("shard-1").verifier.encode(), (SHARD_URL,)),
+        enrolment.mirror,
+    ):
+        site.log.append_roster(enrolment=replace(enrolment, mirror=mirror).sign_note(VENDOR_KEY))
+        site.log.append_handover()
+        site.log.time_seconds += 60
+    site.log_night()
+    site.mirror[0].receipts = site.gate[0].receipts = [receipt.sign_note(SHARD_KEY), site.log.sign_receipt()]
+    releases = site.run_audit().releases
+    assert [row.delivered_at is None for row in releases[2:]] == [is_receipt_late] * 2 + [False] * 2

@@ -145,7 +145,12 @@ def _list_releases(
     for receipt in records.receipts.list_earliest(generation):
         # A former shard may have received the entries before `move_index` earlier than this receipt's time.
         move_index, mirror_key = max((move for move in moves if move[0] < receipt.size), default=(0, None))
-        delivered_at = convert_to_datetime(receipt.time) if receipt.mirror_key == mirror_key else None
+        # The gate completes a former shard's copy after the move, when the next shard has the entries.
+        is_after_move = any(
+            index >= receipt.size and log.control_entries[index].time < receipt.time for index, _ in moves
+        )
+        is_dated = receipt.mirror_key == mirror_key and not is_after_move
+        delivered_at = convert_to_datetime(receipt.time) if is_dated else None
         for row in filter(None, rows[delivered_size : receipt.size]):
             row.delivery, row.delivered_at = "delivered", delivered_at if row.index > move_index else None
         delivered_size = receipt.size
