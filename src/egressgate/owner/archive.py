@@ -117,12 +117,12 @@ class Archive:
         files = [] if ledger.is_closed else sorted((self.directory / _CLOSURE_DIRECTORY_NAME).glob("*.json"))
         return [file for file in files if int(file.stem) >= ledger.chain.roster.generation]
 
-    def has_lost_pause(self, ledger: SiteLedger) -> bool:
+    def has_lost_pause(self, ledger: SiteLedger, *, is_diverged: bool = False) -> bool:
         """Return whether `ledger` lacks a confirmed pause or closure that no confirmed resume follows."""
         generation = self.extend_chain(ledger.roster_notes).roster.generation
         if self.list_lost_closure_files(ledger):
             return True
-        is_same_log = generation == ledger.chain.roster.generation
+        is_same_log = generation == ledger.chain.roster.generation and not is_diverged
         is_confirmed = False  # A later acknowledgement confirms every earlier sequence number.
         for copy in reversed(self.list_commands(generation, ledger.next_sequence if is_same_log else 0)):
             is_confirmed = is_confirmed or copy.acknowledgement is not None

@@ -27,7 +27,7 @@ from egressgate.owner.bootstrap import sign_bootstrap
 from egressgate.owner.files import read_json_file, write_json_file
 from egressgate.owner.lifetime import fetch_delivered_ledger, fetch_successor_actions
 from egressgate.owner.policy import build_approval, summarize_policy
-from egressgate.owner.session import LogSession, fetch_policy, submit_action
+from egressgate.owner.session import LogSession, fetch_policy, find_diverged_sequence, submit_action
 from egressgate.owner.stop import fetch_command_base
 from egressgate.owner.unacknowledged import compute_restrictions
 from egressgate.privacy.plan import decode_plan
@@ -139,7 +139,9 @@ async def _start_successor(session: LogSession, reply: gate.RecoveryReply, time_
     ledger = halted_reply.ledger
     time_seconds = max(time_seconds, ledger.time)
     chain = session.archive.extend_chain(reply.roster_notes)
-    lost_copies = session.archive.list_commands(ledger.chain.roster.generation, ledger.next_sequence)
+    diverged_sequence = await find_diverged_sequence(session, ledger)
+    lost_sequence = ledger.next_sequence if diverged_sequence is None else diverged_sequence
+    lost_copies = session.archive.list_commands(ledger.chain.roster.generation, lost_sequence)
     for generation in range(ledger.chain.roster.generation + 1, chain.roster.generation + 1):
         lost_copies += session.archive.list_commands(generation)
     withdrawals = await _fetch_withdrawals(session, ledger)

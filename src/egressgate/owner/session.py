@@ -7,7 +7,7 @@ from dataclasses import dataclass
 import msgspec
 
 from egressgate.api import gate
-from egressgate.api.log import CHANGE_ROSTER, Acknowledgement, Empty, RosterChange
+from egressgate.api.log import CHANGE_ROSTER, Acknowledgement, Empty, LeavesRequest, RosterChange
 from egressgate.api.long_chains import EXTEND_LONG_CHAIN, MAX_SHORT_EPOCH_COUNT
 from egressgate.errors import (
     AuthorizationError,
@@ -90,6 +90,25 @@ async def fetch_current_ledger(session: LogSession) -> SiteLedger:
     return ledger
 
 
+async def find_diverged_sequence(session: LogSession, ledger: SiteLedger) -> int | None:
+    """Return the first sequence number that `ledger` may have used for another command than the archive's.
+
+    A restored gate can hold an unwitnessed command whose number an acknowledged one has reused.
+    """
+    generation, sequence = ledger.chain.roster.generation, None
+    for copy in reversed(session.archive.list_commands(generation)):
+        if copy.command.sequence >= ledger.next_sequence:
+            continue
+        if (proof := copy.acknowledgement) is not None:
+            request = LeavesRequest(generation=generation, start=proof.index, end=proof.index + 1)
+            leaves = (await session.call_endpoint(gate.READ_LEAVES, request)).leaves
+            if leaves and leaves[0].entry == proof.entry:
+                break
+        if proof is not None or (sequence is not None and copy.log_time):
+            sequence = copy.command.sequence
+    return sequence
+
+
 async def check_recovered_commands(session: LogSession) -> None:
     """A gate that was restored with its witnesses and its mirror does not halt for its lost commands."""
     ledger = (await fetch_policy(session)).ledger
@@ -113,6 +132,8 @@ async def submit_action(
         )
     roster = ledger.chain.roster
     command = Command(origin=roster.origin, sequence=ledger.next_sequence, action=action)
+    if isinstance(action, Pause):
+        session.signer.remove_resume_signatures()
     (note,) = session.signer.sign_statements([command], roster.owner_key)
     return await submit_note(session, roster.generation, note, payload, ledger.time)
 

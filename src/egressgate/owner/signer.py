@@ -1,5 +1,6 @@
 """Signing of the owner's statements, with a key file, a PKCS#11 token or detached signatures."""
 
+import contextlib
 import logging
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -7,7 +8,7 @@ from pathlib import Path
 
 from egressgate.errors import FormatError, InputError, VerificationError
 from egressgate.ledger.canonical import compute_digest
-from egressgate.ledger.commands import Command, GapAcknowledgement
+from egressgate.ledger.commands import Command, GapAcknowledgement, Resume
 from egressgate.ledger.roster import Roster
 from egressgate.ledger.statement import Statement, parse_statement, parse_statement_text
 from egressgate.owner.files import read_text_file, reserve_key_file
@@ -52,6 +53,14 @@ class Signer:
             _attach_signature(statement, file.with_suffix(SIGNATURE_SUFFIX), owner_key)
             for statement, file in zip(statements, files, strict=True)
         ]
+
+    def remove_resume_signatures(self) -> None:
+        """Remove each detached signature of a resume, which is valid again if a restore lost its position."""
+        for file in (self.archive_directory / UNSIGNED_DIRECTORY_NAME).glob(f"{Command.kind}-*.txt"):
+            with contextlib.suppress(InputError):  # `sign_statements` rewrites a damaged file.
+                statement = read_unsigned_statement(file)
+                if isinstance(statement, Command) and isinstance(statement.action, Resume):
+                    file.with_suffix(SIGNATURE_SUFFIX).unlink(missing_ok=True)
 
     def find_key(self, owner_key: str) -> MessageSigner | None:
         """Return None if the key is offline.

@@ -19,6 +19,7 @@ from egressgate.owner.session import (
     LogSession,
     fetch_current_ledger,
     fetch_policy,
+    find_diverged_sequence,
     submit_action,
     submit_note,
 )
@@ -99,7 +100,11 @@ async def submit_resume(session: LogSession, stop_id: str | None) -> Acknowledge
 async def restore_stop(session: LogSession) -> bool:
     """Repeat the archive's stop or pause if the gate may have lost it. Return whether it was repeated."""
     # The mirror may lack the pause too. A stop needs no sequence number, so it can precede the refill.
-    is_lost = session.archive.has_lost_pause((await fetch_policy(session)).ledger)
+    ledger = (await fetch_policy(session)).ledger
+    is_lost = session.archive.has_lost_pause(ledger) or (
+        session.archive.has_lost_pause(ledger, is_diverged=True)
+        and await find_diverged_sequence(session, ledger) is not None
+    )
     if not is_lost and not session.archive.has_stop():
         return False
     # A gate that has lost data may show an earlier pause, which its refill would end.

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import functools
 from pathlib import Path
 from unittest import mock
@@ -10,16 +11,25 @@ import pytest
 from msgspec.structs import replace
 
 from egressgate.api import gate
+from egressgate.api.log import Empty
+from egressgate.api.withdrawals import LIST_WITHDRAWALS
 from egressgate.api.witness import ADD_ROSTER, AddRoster
 from egressgate.errors import UnavailableError, VerificationError
-from egressgate.ledger.commands import Close, Pause, Resume, SetBudget, SetLifetimeCap
+from egressgate.ledger.commands import Close, Pause, Resume, SetBudget, SetLifetimeCap, Withdraw
 from egressgate.ledger.roster import Mirror
 from egressgate.owner.archive import Archive, CommandCopy
 from egressgate.owner.client import Owner
 from egressgate.owner.limits import LimitChange, submit_limits
 from egressgate.owner.recovery import Recovery, build_next_roster, recover_log
 from egressgate.owner.session import LogSession, submit_action
-from egressgate.owner.signer import Signer, write_key_file
+from egressgate.owner.signer import (
+    SignatureNeededError,
+    Signer,
+    read_unsigned_statement,
+    write_detached_signature,
+    write_key_file,
+)
+from egressgate.owner.stop import submit_resume
 from egressgate.releaser.sending.verification import verify_reply
 from egressgate.shard.replica import ShardSettings
 from egressgate.shard.service import ShardService
@@ -30,7 +40,7 @@ from egressgate.transport.interfaces import PeerIdentity
 from egressgate.transport.rpc import Endpoint, call_endpoint
 from tests.simulation.runtime.disk import EMPTY_BACKUP
 from tests.simulation.runtime.host import Host
-from tests.support.site_log import START_TIME_SECONDS, VENDOR_KEY, derive_key
+from tests.support.site_log import START_DATE, START_TIME_SECONDS, VENDOR_KEY, derive_key
 from tests.unit.gate.site import SimulatedSite, list_statuses, simulate_site
 from tests.unit.gate.test_mirror_check import take_backups
 from tests.unit.gate.test_recovery import start_new_witnesses
@@ -472,5 +482,91 @@ def test_successor_forfeits_only_a_period_that_can_be_open(
         ledger = await site.fetch_ledger()
         assert ledger.period.is_forfeited and ledger.budget.period_length == expected_length
         assert (ledger.next_budget or ledger.budget) == budget
+
+    run_scenario()
+
+
+@pytest.mark.parametrize("action", [Pause(), Withdraw(first_window=START_DATE, last_window=START_DATE)])
+def test_successor_repeats_a_command_whose_sequence_number_the_gate_reused(tmp_path: Path, action) -> None:
+    @simulate_site()
+    async def run_scenario(site: SimulatedSite) -> None:
+        session = open_session(site, tmp_path)
+        client = mock.Mock(config=mock.Mock(clock_file=None), run_operation=lambda run: run(session))
+        await site.release_window(1)
+        older_backups, ledger = take_backups(site.gates), await site.fetch_ledger()
+        kill_hosts(site.witnesses)
+        with pytest.raises(UnavailableError):
+            await submit_action(session.limit_time(4), ledger, SetBudget(epsilon="7", delta="1e-6"))
+        assert (await site.fetch_ledger()).next_sequence == ledger.next_sequence + 1
+        newer_backups = take_backups(site.gates)
+        await site.restore_gates(older_backups, is_halt_expected=False)
+        start_hosts(site.witnesses)
+        await submit_action(session, await site.fetch_ledger(), action)
+        await asyncio.sleep(5)
+        await site.restore_gates(newer_backups)
+        with mock.patch("egressgate.owner.client.read_time_seconds", return_value=START_TIME_SECONDS):
+            recovery = await Owner.recover_gate(client)
+        assert recovery.successor.restored_command_count == 1
+        is_pause = isinstance(action, Pause)
+        assert recovery.is_stopped == (await site.fetch_ledger()).is_paused == is_pause
+        withdrawals = (await site.call_gate("owner", LIST_WITHDRAWALS, Empty())).withdrawals
+        assert withdrawals == ([] if is_pause else [action])
+
+    run_scenario()
+
+
+@pytest.mark.parametrize(
+    "is_signature_copied_back",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=pytest.fail.Exception,
+                reason="journal/bug-resume_reuses_detached_signature.md",
+            ),
+        ),
+    ],
+)
+def test_detached_signature_of_a_lost_resume_does_not_end_a_later_stop(
+    tmp_path: Path, is_signature_copied_back: bool
+) -> None:
+    @simulate_site()
+    async def run_scenario(site: SimulatedSite) -> None:
+        session = dataclasses.replace(
+            open_session(site, tmp_path), signer=Signer(tmp_path / "keys", tmp_path)
+        )
+        client = mock.Mock(config=mock.Mock(clock_file=None), run_operation=lambda run: run(session))
+        hosts, signatures = site.gates + site.witnesses + site.shards, {}
+        backups = take_backups(hosts)
+        for action in (Pause(), Resume(), Pause()):
+            with pytest.raises(SignatureNeededError) as caught:
+                await submit_action(session, await site.fetch_ledger(), action)
+            (file,) = caught.value.statement_files
+            signature_file = write_detached_signature(
+                read_unsigned_statement(file), file, site.keys.owner_key
+            )
+            signatures[signature_file] = signature_file.read_bytes()
+            await submit_action(session, await site.fetch_ledger(), action)
+
+        def restore_signatures() -> None:
+            for path, signature in signatures.items():
+                path.write_bytes(signature)
+
+        restore_signatures()  # Version 0.3.0 removes none.
+        restore_hosts(hosts, backups)
+        with pytest.raises(VerificationError, match="releases are stopped"):
+            await Owner.recover_gate(client)
+        for path in session.archive.list_lost_command_files(await site.fetch_ledger()):
+            path.unlink()
+        with pytest.raises(SignatureNeededError) as caught:
+            await submit_resume(session, None)
+        assert isinstance(read_unsigned_statement(caught.value.statement_files[0]).action, Resume)
+        if is_signature_copied_back:
+            restore_signatures()
+        with pytest.raises(SignatureNeededError):
+            await submit_resume(session, None)
+        assert list_statuses(await site.release_window()) == ["refused"] * 2
 
     run_scenario()
