@@ -11,7 +11,7 @@ literal text (both tried on its memory store). Skipping the key would drop rows.
 
 **Attempt, undone.** `24770c2f` listed an S3 day again with `encoding-type=url`, through urllib3, and read each such key with a client whose endpoint held the key's encoded start.
 That read the day from MinIO. But an independent tester (a model) found that a stalled listing then delayed SIGINT and SIGTERM by 63 s, and that 5 s of 503 replies refused the day
-despite `retry_limit_seconds` (`encoded_listing_ignores_signal_and_retry_limit`). It also needed a second HTTP client with its own TLS and proxy settings, and let undocumented behaviour of
+despite `retry_limit_seconds` ([its entry](bug-encoded_listing_ignores_signal_and_retry_limit.md)). It also needed a second HTTP client with its own TLS and proxy settings, and let undocumented behaviour of
 obstore decide where signed requests go. It could not be tried on AWS, and covered neither Google nor Azure. The bug loses nothing and names its cause, so the attempt was the greater risk.
 
 **Test.** `test_rejected_key_is_not_quoted`. `test_partition_value_with_a_control_character_is_read` is expected to fail.

@@ -32,5 +32,18 @@ Fast links with 200 and 300 ms had no election in 16 releases. The `paths` and `
 With all uplinks at 1.5 Mbit/s and round trips of 80 or 200 ms, 12 runs of two releases had 11 elections and one release that exceeded 120 s, against 7 elections and none before. The samples are too small to show a difference.
 [Congestion](bug-slow_transfer_deposes_leader.md) causes elections there in both versions.
 
+**Independent check.** An independent tester (a model) compared the fix with the code before it, on a heavily loaded machine:
+
+| Links | Measure | Before (`0df4301`) | After (`bce0fa4b`) |
+| --- | --- | --- | --- |
+| All equally slow, with round trips of 80 or 200 ms | Runs | 40 | 39 |
+| | Elections | 29 | 31 |
+| | Mean time of a release | 87.7 s | 87.7 s |
+| | Timeouts at 120 s | 0 | 3 |
+| Only the leader's is slow, 6 runs each | `policy pause` | 22 to 28 s | 4 to 10 s |
+| | Timeouts of a release | 3 | 0 |
+
+The difference in timeouts on equal links is not significant (p = 0.12), but with the runs above it is 0 against 4, so more timeouts are not ruled out. The fix was kept.
+
 **What remains.** On long links, the election can take several terms, and a request then waits over 5 s. The likely cause is that the 50 ms between two members' pre-votes is less than a round trip. No fix was tried.
 `test_slow_leader_is_replaced_in_one_term_on_long_links` is expected to fail. A slow leader also still stays within 60 s of a failed probe.

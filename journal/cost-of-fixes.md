@@ -39,5 +39,23 @@ the one run of 0.3.0 that the host did not delay. These fixes were not timed by 
 | A refill | It also [downloads](bug-refill_drops_earlier_receipts.md) the entries that it holds without a receipt |
 | Witnesses | [One round trip](bug-k28c_disk_destroyed_leaves_two_copies.md) in a first catch-up. A silent one [delays `set-witnesses`](bug-unusable_roster_stops_releases.md) by 5 s, and [an enrolment](bug-enrolment_assigns_stopped_witnesses.md) by up to a twelfth of its timeout |
 
+**After `0df4301`.** The night was not run again. Only the costs with a figure were measured:
+
+| Path | Added work or delay |
+| --- | --- |
+| Reading | 21 microseconds for each distinct [nested or JSON unit](bug-json_unit_splits_by_letter_case.md) of a batch, with two members, and 5 for [each Parquet file](bug-geometry_or_union_unit_splits_between_formats.md). Up to two `stat` calls for each ancestor of [a list from another directory](bug-input_list_through_link_to_other_volume.md) |
+| A manual release | [A synced write](bug-pending_manual_release_is_not_recorded.md) before the request, and [one after the reply](bug-refill_discards_manual_record.md). `releaser serve` makes one request for each recorded run, up to 8 a day |
+| `releaser serve` | A second request for each [window before a successor](bug-successor_hides_delivered_days.md) |
+| A releaser of 0.3.0 during a pause | [One Raft record](bug-old_release_waits_through_stop.md) for each run. A record and a retry interval for [each later day](bug-old_serve_sends_later_days_after_pause.md) of `releaser serve` |
+| `gate recover` | Up to three requests for [a lost pause](bug-recovery_ignores_lost_pause.md), one for [a restored stop](bug-restored_stop_outlives_resume.md), and two for [a reused sequence number](bug-recovery_misses_pause_with_reused_sequence.md), with two more for each diverged command |
+| Raft | On equally slow, long links, [the probe](bug-long_round_trips_keep_slow_leader.md) takes 1.8 to 4.8 s instead of about 1 s, and more timeouts are not ruled out. [One round trip](bug-old_backups_stop_intact_replica.md) before an election among rebooted members |
+| A new leader | It may [read the mirror's pages](bug-refill_of_commands_drops_receipt.md) if a release and a later command lack a committed receipt |
+| HTTP | A body is [parsed in parts](bug-headers_in_one_read_exceed_limit.md) of at most 64 KiB |
+| A shard | [One file](bug-quota_keeps_revoked_key.md) of up to 2 MiB for each refused site with a new roster, which is never deleted |
+| A merge | One request in [a repeated merge](bug-repeated_merge_reports_no_serials.md), if a replica was ever replaced. As in 0.3.0, a predecessor's unmerged releases [stay unused](bug-lost_successor_defers_site_permanently.md) if a successor that a version has read is lost |
+| `set-witnesses` | [One read of the log](bug-stale_archive_skips_witness_check.md), which adds up to 5 s to `--timeout` if the log does not answer |
+| `vendor add-shard` | With a proxy, [a restart](bug-added_shard_keeps_rotated_key_behind_proxy.md) of the model log's replicas |
+| An audit | A backlog that leaves with a move, and sometimes [a release just before one](bug-return_to_shard_postdates_backlog.md), has no `delivered_at` |
+
 **Not measured again.** Every other benchmark. Each `bug-NAME.md` has its own cost, and the
 [changelog](../CHANGELOG.md#what-the-fixes-cost) lists the largest.

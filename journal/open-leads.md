@@ -4,23 +4,36 @@ Independent testers (models) read these in the code, or saw them once, and had n
 
 | Part | Lead |
 | --- | --- |
-| Releaser | One null makes `pandas.read_json` turn booleans into 1.0, which a `where` on `true` may omit |
-| Releaser | A checksum list that is named like `inputs.sha256` may be ignored if it names outcome files by relative paths through a link, or is in an object store |
-| Recovery | An owner's command of 0.3.0 may overwrite an observed closure in the archive |
+| Releaser | Files that are named through a link, with a checksum list that is relative to the real volume, passed a dry run with a truncated part. That was seen once |
+| Releaser | Queries that list different spellings of one number for one column, such as `1` and `"1.0"`, may divide those cells, so that a total depends on `--query` |
+| Recovery | A recovery that crosses a period boundary while it runs is untried |
+| Raft | Beyond the fault bound, a rebooted intact member beside an old backup and an empty disk has its log overwritten without a copy. That was seen only in the simulator |
+| Releaser | A releaser of 0.3.0 that has no request at the gate at any time during a pause may send its old totals afterwards, as with gates of 0.3.0 |
+| Recovery | `policy show` may miss a lost command whose sequence number the gate has reused. Only `gate recover` compares them |
 | Shards | A revoked owner key may regain access to a shard that refuses the site for its quota, by signing a diverging chain |
 | Audits | `replica_notes` may be stale after a downgrade |
-| Recovery | `restore_receipts` may skip a backup's undelivered release if only commands follow it |
-| Witnesses | With a stale archive, the check of new witnesses' keys may be skipped |
 | Witnesses | A proxy that holds token exchanges without a reply may block a catch-up |
 | Shards | A bit flip in one replica while another is down may stop the shard |
-| Certificates | A `[tls]` file that is itself a writable mount point may stop a revocation or renewal |
-| Keys | An offline owner key beside another program's `*.key` file is untried |
 | Raft | The repair of a damaged entry is untried with five replicas, and after EIO |
 | Shards | The message of `site close` may omit the quota if the site has reached it |
 | Object stores | Writes to Google Cloud Storage, and the expiry of Google and Azure tokens, are untried. So are Azure's hierarchical namespace, and unusual characters in its names |
 | Disks | The send journal's `ftruncate` past an unreadable page has run only with injected errors, not on a real file system with a bad page |
 | Memory | A Parquet column with a long text in its dictionary, and later pages in a delta encoding, may make the other columns exceed the limit |
 | Audits | One audit took 13.2 s under many faults |
+| Object stores | On MinIO, an empty `hdi_isfolder` object with the day directory's own name is refused |
+| Commands | After SIGINT, the message may block if stderr is on a full pipe, as with `2>&1` |
+| Keys | A repeated `rotate-key` beside `gate recover` once exited with 2 without advice |
+| Releaser | A call that spans a refill may report its own new release as `duplicate` |
+| Witnesses | `ConnectionCheck.require_witness_connections` may wait for a stopped follower if the leader cannot reach the new witnesses |
+| Transport | A trailer, or a head that is pipelined behind a refused request, may have up to 128 KiB |
+
+These were seen, but have neither a fix nor a test:
+
+| Part | Observation |
+| --- | --- |
+| Releaser | fastparquet's partition value `a/_b` or `a/../b` [holds its day back](bug-slash_truncates_partition_value.md) |
+| Releaser | A text unit that is a JSON array of 16,000 to 65,000 digits [takes 50 to 60 ms](bug-json_text_unit_slows_reading.md) for each distinct label of a batch |
+| Transport | With 512 KiB at 1.5 Mbit/s between releaser and gate, about one release in four sends 3.8 copies, and takes 11 s instead of 3.7 s. The cause was not traced |
 
 Apart from [two units in a container](../docs/deployment.md#what-was-validated), nothing has run under real systemd. Nobody has run the Kubernetes
 manifests on a cluster, or `OutcomeWriter` on real NFS. The leads on overload and timing [have been tried](overload-leads.md).
