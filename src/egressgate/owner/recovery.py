@@ -4,9 +4,9 @@ import asyncio
 import dataclasses
 import datetime
 import statistics
-from collections.abc import Container, Iterable, Sequence
+from collections.abc import Iterable, Sequence
 from http import HTTPStatus
-from typing import Literal, get_args
+from typing import Literal
 
 import msgspec
 
@@ -17,7 +17,7 @@ from egressgate.api.withdrawals import LIST_WITHDRAWALS
 from egressgate.errors import NotFoundError, UnavailableError
 from egressgate.ledger import commands
 from egressgate.ledger.chain import RosterChain
-from egressgate.ledger.commands import Action, Command, PeriodLength, SetBudget
+from egressgate.ledger.commands import Action, PeriodLength, SetBudget
 from egressgate.ledger.period import compute_period_bounds
 from egressgate.ledger.roster import Roster, TreeHead
 from egressgate.ledger.site_ledger import SiteLedger
@@ -151,11 +151,11 @@ async def _start_successor(session: LogSession, reply: gate.RecoveryReply, time_
     if ledger.is_closed or session.archive.list_lost_closure_files(ledger):
         ledger = msgspec.structs.replace(ledger, is_closed=True)
         restrictions.pop("close", None)
-    lost_commands = [copy.command for copy in lost_copies]
-    open_lengths = await _fetch_open_lengths(session, ledger, lost_commands, time_seconds)
+    branch_lengths = await _fetch_branch_lengths(session, ledger.chain.roster.generation, time_seconds)
     actions, next_budget = select_restored_actions(
-        ledger, withdrawals, lost_copies, time_seconds, restrictions.values(), open_lengths
+        ledger, withdrawals, lost_copies, time_seconds, restrictions.values(), branch_lengths
     )
+    lost_commands = [copy.command for copy in lost_copies]
     lost_commands += [
         msgspec.structs.replace(lost_commands[-1], action=each) for each in restrictions.values()
     ]
@@ -231,34 +231,16 @@ def _find_unfinished_budget(archive: Archive) -> SetBudget | None:
     return read_json_file(path, _UnfinishedRecovery).next_budget if path.exists() else None
 
 
-async def _fetch_open_lengths(
-    session: LogSession, ledger: SiteLedger, lost_commands: Sequence[Command], time_seconds: int
-) -> set[PeriodLength]:
-    """Return each length that the lost history's period at `time_seconds` can have."""
-    lengths = _list_open_lengths(ledger, lost_commands, time_seconds)
-    actions = (ledger.budget, ledger.next_budget, *(command.action for command in lost_commands))
-    if any(isinstance(action, SetBudget) and action.period_length not in lengths for action in actions):
-        # The lost entries may branch off anywhere after the last receipt.
-        delivered = await fetch_delivered_ledger(session, ledger.chain.roster.generation)
-        lengths |= _list_open_lengths(delivered, lost_commands, time_seconds)
-    return lengths
-
-
-def _list_open_lengths(
-    prefix: SiteLedger, lost_commands: Sequence[Command], time_seconds: int
-) -> set[PeriodLength]:
-    """Like `_fetch_open_lengths`, for a history that continues `prefix`."""
-    if prefix.period is None or prefix.budget is None:
-        return set(get_args(PeriodLength))
-    has_ended = time_seconds >= prefix.period.end
-    budget = (prefix.next_budget or prefix.budget) if has_ended else prefix.budget
-    # A new length waits for the end of the open period, except in a lost successor, which opens its own.
-    return {budget.period_length} | {
-        command.action.period_length
-        for command in lost_commands
-        if isinstance(command.action, SetBudget)
-        and (has_ended or command.origin != prefix.chain.roster.origin)
-    }
+async def _fetch_branch_lengths(
+    session: LogSession, generation: int, time_seconds: int
+) -> list[PeriodLength]:
+    """Return the lengths with which a branch after the last receipt can have opened a new period."""
+    delivered = await fetch_delivered_ledger(session, generation)
+    if delivered.period is not None and time_seconds < delivered.period.end:
+        return []
+    copies = session.archive.list_commands(generation, delivered.next_sequence)
+    actions = (delivered.next_budget or delivered.budget, *(copy.command.action for copy in copies))
+    return [action.period_length for action in actions if isinstance(action, SetBudget)]
 
 
 def select_restored_actions(
@@ -267,7 +249,7 @@ def select_restored_actions(
     lost_copies: Sequence[CommandCopy],
     time_seconds: int,
     restrictions: Iterable[Action] = (),
-    open_lengths: Container[PeriodLength] = get_args(PeriodLength),
+    branch_lengths: Iterable[PeriodLength] = (),
 ) -> tuple[list[tuple[Action, bytes]], SetBudget | None]:
     """Return the successor's first actions, and the budget to set once its first period is open, if any."""
     budgets = [budget for budget in (ledger.budget, ledger.next_budget) if budget is not None]
@@ -289,10 +271,12 @@ def select_restored_actions(
             case commands.Close():
                 is_closed = True
 
-    # Any budget with one of `open_lengths` may have opened the period whose spend is unknown. The successor
-    # forfeits the period that ends last; a shorter one would hand out new budget within the old period.
+    if budgets:  # `ledger` may have cancelled one of `branch_lengths`. The newest limits apply to it.
+        budgets[:0] = [msgspec.structs.replace(budgets[-1], period_length=each) for each in branch_lengths]
+    # Any of these budgets may have opened the period whose spend is unknown. The successor forfeits the
+    # period that ends last; a shorter one would hand out new budget within the old period.
     first_budget = max(
-        (budget for budget in reversed(budgets) if budget.period_length in open_lengths),
+        reversed(budgets),
         key=lambda budget: compute_period_bounds(time_seconds, budget.period_length)[1],
         default=None,
     )

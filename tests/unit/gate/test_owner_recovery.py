@@ -46,6 +46,10 @@ from tests.unit.gate.test_mirror_check import take_backups
 from tests.unit.gate.test_recovery import start_new_witnesses
 
 QUARTER_SECONDS = 91 * 86_400
+YEARLY_BUDGET = SetBudget(epsilon="8", delta="1e-6", period_length="year")
+FORFEITS_PENDING_PERIOD = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-successor_forfeits_pending_period.md"
+)
 
 
 def simulate_owner(scenario):
@@ -450,13 +454,13 @@ def test_recovery_follows_the_last_acknowledged_pause_state(
 @pytest.mark.parametrize(
     ("lengths", "elapsed_quarter_count", "is_change_lost", "expected_length"),
     [
-        (["year"], 0, False, "quarter"),
-        (["year"], 0, True, "quarter"),
+        pytest.param(["year"], 0, False, "quarter", marks=FORFEITS_PENDING_PERIOD),
+        pytest.param(["year"], 0, True, "quarter", marks=FORFEITS_PENDING_PERIOD),
         (["year"], 1, False, "year"),
         (["year"], 1, True, "year"),
         (["year", "quarter"], 1, False, "year"),
         (["year", "quarter"], 1, True, "year"),
-        (["year", "quarter"], 4, False, "quarter"),
+        pytest.param(["year", "quarter"], 4, False, "quarter", marks=FORFEITS_PENDING_PERIOD),
         (["year", "quarter"], 4, True, "year"),  # The archive does not show that it preceded the rollover.
     ],
 )
@@ -570,3 +574,79 @@ def test_detached_signature_of_a_lost_resume_does_not_end_a_later_stop(
         assert list_statuses(await site.release_window()) == ["refused"] * 2
 
     run_scenario()
+
+
+def test_successor_forfeits_a_year_whose_command_the_diverged_gate_repeated(tmp_path: Path) -> None:
+    @simulate_site()
+    async def run_scenario(site: SimulatedSite) -> None:
+        session, hosts = open_session(site, tmp_path), site.gates + site.witnesses
+        await site.release_window()
+        await asyncio.sleep(2)
+        backups = take_backups(hosts)
+        (lost_directory := tmp_path / "lost").mkdir()
+        await submit_action(open_session(site, lost_directory), await site.fetch_ledger(), YEARLY_BUDGET)
+        site.world.time_offset_seconds += QUARTER_SECONDS
+        await site.release_window(-91)
+        lost_period = (await site.fetch_ledger()).period
+        await asyncio.sleep(5)
+        kill_hosts(hosts + site.shards)
+        restore_hosts(hosts, backups)
+        await asyncio.sleep(120)
+        await submit_action(session, await site.fetch_ledger(), YEARLY_BUDGET)
+        assert (await site.fetch_ledger()).period.end < lost_period.end
+        start_hosts(site.shards)
+        await asyncio.sleep(120)
+        assert (await recover_site(site, session)).successor is not None
+        period = (await site.fetch_ledger()).period
+        assert period.is_forfeited and period.end == lost_period.end
+
+    run_scenario()
+
+
+@pytest.mark.parametrize("elapsed_quarter_count", [0, 1])
+def test_successor_forfeits_a_year_that_the_diverged_gate_cancelled(tmp_path: Path, elapsed_quarter_count):
+    @simulate_site()
+    async def run_scenario(site: SimulatedSite) -> None:
+        session, budget = open_session(site, tmp_path), SetBudget(epsilon="2", delta="1e-6")
+        await submit_action(session, await site.fetch_ledger(), YEARLY_BUDGET)
+        await site.release_window(1)
+        await asyncio.sleep(5)
+        older_backups, ledger = take_backups(site.gates), await site.fetch_ledger()
+        kill_hosts(site.witnesses)
+        with pytest.raises(UnavailableError):
+            await submit_action(session.limit_time(4), ledger, budget)
+        newer_backups = take_backups(site.gates)
+        await site.restore_gates(older_backups, is_halt_expected=False)
+        start_hosts(site.witnesses)
+        site.world.time_offset_seconds += elapsed_quarter_count * QUARTER_SECONDS
+        await site.release_window(-91 * elapsed_quarter_count)
+        lost_ledger = await site.fetch_ledger()
+        assert lost_ledger.budget.period_length == ["quarter", "year"][elapsed_quarter_count]
+        await asyncio.sleep(5)
+        await site.restore_gates(newer_backups)
+        assert (await recover_site(site, session)).successor is not None
+        ledger = await site.fetch_ledger()
+        assert ledger.period.is_forfeited and ledger.period.end == lost_ledger.period.end
+        assert (ledger.next_budget or ledger.budget) == budget and ledger.budget.epsilon == "2"
+
+    run_scenario()
+
+
+@simulate_owner
+async def test_interrupted_recovery_keeps_a_pending_lower_yearly_budget(site, session) -> None:
+    hosts, budget = site.gates + site.shards, replace(YEARLY_BUDGET, epsilon="2")
+    await site.release_window(1)
+    await submit_action(session, await site.fetch_ledger(), budget)
+    await asyncio.sleep(2)
+    backups = take_backups(hosts)
+    await site.release_window()
+    kill_hosts(hosts)
+    restore_hosts(hosts, backups)
+    with (
+        mock.patch("egressgate.owner.recovery._finish_successor", side_effect=UnavailableError("timeout")),
+        pytest.raises(UnavailableError, match=r"^timeout$"),
+    ):
+        await recover_site(site, session)
+    await asyncio.sleep(5)
+    ledger = await site.fetch_ledger()
+    assert ledger.chain.roster.generation == 1 and (ledger.next_budget or ledger.budget) == budget

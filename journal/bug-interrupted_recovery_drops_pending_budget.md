@@ -1,0 +1,13 @@
+# An interrupted recovery dropped a pending lower budget
+
+**Found by.** An independent tester (a model).
+
+**How it showed.** Epsilon 2 a year was pending over epsilon 8 a quarter. `gate recover` timed out after the successor had started, and the next quarter opened at epsilon 8.
+
+**Cause.** [An attempted fix](bug-successor_forfeits_pending_period.md) started the successor with the old budget, and logged the pending one in a later step.
+
+**Fix.** That attempt is undone. No release had it. A pending *shorter* period still needs that later step, so such a recovery must be repeated before the forfeited period ends.
+
+**Test.** `test_interrupted_recovery_keeps_a_pending_lower_yearly_budget`.
+
+**Cost.** The earlier bug is open again.
