@@ -10,4 +10,4 @@
 
 **Test.** `test_site_without_lookback_is_out_of_budget`.
 
-**Cost.** None known. As for any site, the ledger is that of the night's end, so it includes what the next day spent.
+**Cost.** [A regression](bug-next_day_spend_hides_missing_window.md), since fixed.

@@ -111,7 +111,7 @@ class _SiteHistory:
         self._window = window
         self._start_seconds = (window - convert_to_date(0)).days * SECONDS_PER_DAY
         self._night_end_seconds = self._start_seconds + 2 * SECONDS_PER_DAY
-        self._replayed_ledger: SiteLedger | None = None
+        self._replayed_ledgers: dict[tuple[str, int], SiteLedger] = {}  # By origin and size.
 
     async def find_arrivals(self) -> dict[str, _Arrival]:
         """Return an item for each of the window's releases, by query name and in log order."""
@@ -149,11 +149,13 @@ class _SiteHistory:
 
     async def find_refusal(self, queries: Sequence[str]) -> vendor.WindowState | None:
         """Return the state for which the site's own ledger refused one of `queries` at the night's end."""
-        if (ledger := (await self.find_policy(queries)).ledger) is None:
-            return None
         end_seconds = self._night_end_seconds
-        if ledger.budget is not None and ledger.budget.lookback_days == 0:
-            end_seconds -= SECONDS_PER_DAY  # During the night, `old-window` would hide the other refusals.
+        ledger = (await self.find_policy(queries, end_seconds)).ledger
+        if ledger is not None and ledger.budget is not None and ledger.budget.lookback_days == 0:
+            end_seconds -= SECONDS_PER_DAY  # Without lookback, no release is admitted after the window's end.
+            ledger = (await self.find_policy(queries, end_seconds)).ledger
+        if ledger is None:
+            return None
         for query in queries:
             try:
                 ledger.verify_admission(self._window, query, min(self.now_seconds, end_seconds - 1))
@@ -162,24 +164,25 @@ class _SiteHistory:
                     return _STATES_BY_REFUSAL[error.check]
         return None
 
-    async def find_policy(self, queries: Sequence[str]) -> _Policy:
-        """Return the policy for `queries` at the night's end, or the present one until then."""
+    async def find_policy(self, queries: Sequence[str], end_seconds: int | None = None) -> _Policy:
+        """Return the policy for `queries` at `end_seconds` (default: the night's end), or the present one."""
+        end_seconds = end_seconds or self._night_end_seconds
         mirror = self._mirrors[0]
         for successor in self._mirrors[1:]:
             # A closed successor opens no period, and the commands that it repeats have no time.
             start_date = successor.ledger.closed_through or convert_to_date(
                 (await self._read_record(successor, 0)).time
             )
-            mirror = successor if (start_date - self._window).days <= 1 else mirror
-        if (size := await self._find_index(mirror, self._night_end_seconds)) == mirror.ledger.size:
+            mirror = successor if start_date < convert_to_date(end_seconds) else mirror
+        if (size := await self._find_index(mirror, end_seconds)) == mirror.ledger.size:
             return _Policy(mirror.ledger.plan, mirror.ledger)
         if (plan_sha256 := await self._find_admitting_plan(mirror, size, queries)) is not None:
             return _Policy(self._replica.store.find_plan(plan_sha256), None)
-        if self._replayed_ledger is None:
-            self._replayed_ledger = SiteLedger()
+        if (ledger := self._replayed_ledgers.get(key := (mirror.ledger.chain.roster.origin, size))) is None:
+            ledger = self._replayed_ledgers[key] = SiteLedger()
             async for leaves in self._iterate_leaves(mirror, 0, size):
-                await apply_leaves_in_steps(self._replayed_ledger, leaves)
-        return _Policy(self._replayed_ledger.plan, self._replayed_ledger)
+                await apply_leaves_in_steps(ledger, leaves)
+        return _Policy(ledger.plan, ledger)
 
     async def _find_admitting_plan(
         self, mirror: SiteMirror, start: int, queries: Sequence[str]

@@ -235,3 +235,15 @@ async def test_site_without_lookback_is_out_of_budget(vendor: SimulatedVendor) -
     states = await fetch_states(vendor, range(7))
     assert states[:2] == ["delivered", "missing"]
     assert states[3:] == ["delivered", *["out-of-budget"] * 3]
+
+
+@simulate_vendor(site_count=1)
+async def test_next_day_spend_does_not_hide_a_missing_window(vendor: SimulatedVendor) -> None:
+    (site,) = vendor.sites
+    site.append_command(SetBudget(epsilon="8", delta="1e-6", runs_per_period=2, lookback_days=0))
+    for day in (0, 2):
+        set_day(vendor, day)
+        site.append_night(get_window(day))
+    await vendor.deliver_log(site)
+    set_day(vendor, 7)
+    assert await fetch_states(vendor, range(4)) == ["delivered", "missing", "delivered", "out-of-budget"]
