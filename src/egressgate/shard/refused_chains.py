@@ -60,7 +60,7 @@ class RefusedChains:
                 await self._write_record(key)
 
     def _read_record(self, key: str) -> _RefusedChain | None:
-        if not self._disk.has_file(name := _format_file_name(key)):
+        if not self._disk.has_file(name := format_file_name(key)):
             return None
         try:
             with contextlib.closing(self._disk.open_file(name)) as file:
@@ -76,7 +76,7 @@ class RefusedChains:
                 file.truncate(0)
                 file.append(seal(msgspec.msgpack.encode(record)))
                 await file.sync()
-            self._disk.replace_file(TEMPORARY_FILE_NAME, _format_file_name(key))
+            self._disk.replace_file(TEMPORARY_FILE_NAME, format_file_name(key))
         except OSError as error:
             logger.warning("cannot store the refused roster chain of %s: %s", key, error)
         else:
@@ -84,5 +84,5 @@ class RefusedChains:
                 self._unstored_keys.discard(key)
 
 
-def _format_file_name(key: str) -> str:
+def format_file_name(key: str) -> str:
     return f"refused-chain-{hashlib.sha256(key.encode()).hexdigest()}"

@@ -29,6 +29,7 @@ from egressgate.shard.log_kinds import (
     verify_delivered_checkpoint,
 )
 from egressgate.shard.records import AppendModelLeaves, MirrorLeaves, StoreConflict
+from egressgate.shard.refused_chains import format_file_name
 from egressgate.shard.replica import ShardReplica
 from egressgate.shard.snapshot import PROPOSAL_KEY, MirrorState, Snapshot
 from egressgate.shard.store import is_replay_costly
@@ -234,7 +235,17 @@ class SiteEndpoints:
         Heads and deliveries are exempt, so that a restored gate that has lost those rosters can continue.
         """
         snapshot = self._store.get_snapshot(chain.enrolment.origin)
-        authorize_reader(self._replica.quota.select_pending_chain(snapshot, chain), signer)
+        pending_chain = self._replica.quota.select_pending_chain(snapshot, chain)
+        try:
+            authorize_reader(pending_chain, signer)
+        except AuthorizationError as error:
+            if pending_chain is chain:
+                raise
+            raise AuthorizationError(
+                f"{error} in a roster that the quota of {self._replica.settings.shard} has refused. If a "
+                "restored site has abandoned that roster, the vendor must stop each replica of that shard "
+                f"and delete {format_file_name(snapshot.key)} from its data directory"
+            ) from error
 
     async def _confirm_site(
         self, roster_notes: RosterNotes, record: bytes | None, accepts_former_site: bool = False

@@ -96,7 +96,7 @@ def test_shard_refuses_a_key_that_is_rotated_after_a_backlog_of_twice_the_quota(
         await asyncio.sleep(2 * MAX_PAUSE_SECONDS)
         assert list_mirrored_epochs(site) == [0] * 3
         for url in mirror.urls:
-            with pytest.raises(AuthorizationError):
+            with pytest.raises(AuthorizationError, match=f"{mirror.shard} .* refused-chain-[0-9a-f]{{64}} "):
                 await read_page(url, old_key)
         if event != "move":
             request = replace(request, roster_notes=session.archive.read_chain().notes)
