@@ -345,6 +345,26 @@ def test_list_named_inputs_covers_the_outcome_files_below_a_link_to_another_volu
             find_outcome_files(directory)
 
 
+@pytest.mark.parametrize("is_scheduled", [False, True])
+@pytest.mark.parametrize("is_pwd_current", [False, True])
+def test_list_named_inputs_covers_the_outcome_files_in_a_linked_working_directory(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_pwd_current: bool, is_scheduled: bool
+) -> None:
+    window = datetime.date(2026, 1, 1)
+    (directory := tmp_path / f"mnt/volume/{window}").mkdir(parents=True)
+    (tmp_path / "srv/other").mkdir(parents=True)
+    (link := tmp_path / "srv/outcomes").symlink_to(directory.parent)
+    (directory / "a.csv").write_bytes(DATA)
+    (directory / "inputs.md5").write_text("".join(f"{MD5}  outcomes/{window}/{name}.csv\n" for name in "ab"))
+    monkeypatch.chdir(link)
+    monkeypatch.setenv("PWD", str(link if is_pwd_current else tmp_path / "srv/other"))
+    with pytest.raises(InputError, match="it is missing") if is_pwd_current else nullcontext():
+        if is_scheduled:
+            DayDirectories(".").list_files(window)
+        else:
+            find_outcome_files(str(window))
+
+
 @pytest.mark.parametrize("prefix", ["day/", "/mnt/bucket/day/", "s3://bucket/day/", "/raw/day/"])
 def test_list_named_inputs_covers_the_objects_whose_bucket_and_key_it_names(
     tmp_path: Path, prefix: str

@@ -122,17 +122,17 @@ def list_checksums(
     outcome_entries: Mapping[str, FileEntry],
     other_entries: Sequence[FileEntry],
     is_whole_directory: bool = True,
-    unresolved_path: str = "",
+    unresolved_paths: Sequence[str] = (),
 ) -> list[Checksum]:
     """Return what the checksum files among `other_entries` state about `outcome_entries`.
 
-    `unresolved_path` is the location of the entries before its symbolic links were resolved.
+    `unresolved_paths` are the entries' locations before their symbolic links were resolved.
     """
 
     def read_checksums(source: FileEntry) -> list[Checksum]:
         return list(
             _read_digest_list(
-                store, source, outcome_entries, sorted_paths, is_whole_directory, unresolved_path
+                store, source, outcome_entries, sorted_paths, is_whole_directory, unresolved_paths
             )
         )
 
@@ -168,7 +168,7 @@ def _read_digest_list(
     entries: Mapping[str, FileEntry],
     sorted_paths: list[str],
     is_whole_directory: bool,
-    unresolved_path: str,
+    unresolved_paths: Sequence[str],
 ) -> Iterator[Checksum]:
     """Skip a line about a file that holds no outcomes."""
     directory, source_name = posixpath.split(source.path)
@@ -203,7 +203,7 @@ def _read_digest_list(
             prefix = ""  # The names are those of another directory's files, which `entries` lacks.
         # A list such as inputs.sha256 may describe other files, even one with the stem of an outcome file.
         matches = [path for path in _resolve_names(names, directory, prefix) if _has_stem(sorted_paths, path)]
-        has_own_prefix = bool(matches) and _is_prefix_of_directory(store, prefix, directory, unresolved_path)
+        has_own_prefix = bool(matches) and _is_prefix_of_directory(store, prefix, directory, unresolved_paths)
         has_equal_format = not entries.keys().isdisjoint(matches) or any(
             path in entries or _has_prefix(sorted_paths, f"{path}.")
             for path in map(_remove_codec_suffix, matches)
@@ -227,13 +227,16 @@ def _read_digest_list(
             )
 
 
-def _is_prefix_of_directory(store: Store, prefix: str, directory: str, unresolved_path: str) -> bool:
+def _is_prefix_of_directory(
+    store: Store, prefix: str, directory: str, unresolved_paths: Sequence[str]
+) -> bool:
     """Return whether `prefix`, the start of the names in a list, is a path of `directory`."""
     if f"{directory}/".endswith(f"/{prefix.lstrip('/')}"):
         return True
     if not store.is_local:  # A URL, or a path in a mount of the bucket.
         return f"/{prefix}".endswith(f"/{directory}/")
-    for working_directory in (Path(directory), *Path(directory).parents, *Path(unresolved_path).parents):
+    ancestors = (parent for path in (directory, *unresolved_paths) for parent in Path(path).parents)
+    for working_directory in dict.fromkeys((Path(directory), *ancestors)):
         with suppress(OSError, ValueError):  # `prefix` may reach `directory` through a symbolic link.
             if (working_directory / prefix).samefile(directory):
                 return True

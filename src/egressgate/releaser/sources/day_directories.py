@@ -12,7 +12,7 @@ from egressgate.errors import InputError
 from egressgate.releaser.sources.client_calls import ClientCalls
 from egressgate.releaser.sources.file_names import is_ignored_path
 from egressgate.releaser.sources.files import FileListing, convert_file_errors, list_outcome_files
-from egressgate.releaser.sources.locations import Location, is_url, resolve_location
+from egressgate.releaser.sources.locations import Location, list_unresolved_paths, resolve_location
 from egressgate.releaser.sources.marker import MARKER_FILE_NAME, Marker, read_marker
 from egressgate.releaser.sources.store import FileEntry
 
@@ -51,8 +51,8 @@ class DayDirectories:
             return read_marker(self._store, path)
 
     def list_files(self, window: datetime.date) -> tuple[FileListing, DayVersions]:
-        unresolved_path = "" if is_url(self._location) else str(Path(self._location, str(window)).absolute())
-        files = list_outcome_files(self._store, path := self._get_day_path(window), unresolved_path)
+        unresolved_paths = [f"{each}/{window}" for each in list_unresolved_paths(self._location)]
+        files = list_outcome_files(self._store, path := self._get_day_path(window), unresolved_paths)
         return files, _hash_versions(path, files.entries)
 
     def list_versions(self, window: datetime.date) -> DayVersions:

@@ -6,7 +6,7 @@ Every file in a directory is read exactly once, listed as ignored, or refused.
 import os
 import posixpath
 from collections import defaultdict
-from collections.abc import Callable, Hashable, Iterable, Iterator
+from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from functools import partial
@@ -20,7 +20,7 @@ from egressgate.releaser.sources.concurrency import map_requests
 from egressgate.releaser.sources.copies import check_copy_names
 from egressgate.releaser.sources.file_names import FileFormat
 from egressgate.releaser.sources.local_store import LOCAL_STORE
-from egressgate.releaser.sources.locations import Location, is_url, resolve_location
+from egressgate.releaser.sources.locations import Location, is_url, list_unresolved_paths, resolve_location
 from egressgate.releaser.sources.marker import MARKER_FILE_NAME, Marker, find_late_parts, read_listed_marker
 from egressgate.releaser.sources.outcome_file import OutcomeFile
 from egressgate.releaser.sources.store import FileEntry, Store, convert_file_errors
@@ -69,7 +69,7 @@ def find_outcome_files(
         (store, path), text = resolve_location(location, open_stores, calls), os.fspath(location)
         # The name of a symbolic link gives the format and the partitions, not that of its target.
         name, named_path = (redact_url(text), path) if is_url(text) else (text, os.path.abspath(text))  # noqa: PTH100
-        lookups.append(_Lookup(store, path, name, named_path, named_path))
+        lookups.append(_Lookup(store, path, name, named_path, list_unresolved_paths(location)))
     if not lookups:
         raise InputError("no outcome files were named")
     requests = [
@@ -89,9 +89,9 @@ def find_outcome_files(
     return builder.finish_listing()
 
 
-def list_outcome_files(store: Store, directory: str, unresolved_path: str = "") -> FileListing:
+def list_outcome_files(store: Store, directory: str, unresolved_paths: Sequence[str] = ()) -> FileListing:
     """List the outcome files under `directory`, recursively and sorted by path. There may be none."""
-    lookup = _Lookup(store, directory, directory, directory, unresolved_path)
+    lookup = _Lookup(store, directory, directory, directory, unresolved_paths)
     _run_lookups([lookup], [lookup.find_marker, lookup.list_files])
     builder = _ListingBuilder([lookup])
     builder.add_directory(lookup)
@@ -106,7 +106,7 @@ class _Lookup:
     path: str
     name: str  # For messages.
     named_path: str
-    unresolved_path: str  # `path` before its symbolic links were resolved. It gives no partitions.
+    unresolved_paths: Sequence[str]  # `path` with its symbolic links. They give no partitions.
     file: FileEntry | None = None
     marker: FileEntry | None = None
     denial: PermissionError | None = None
@@ -201,7 +201,7 @@ class _ListingBuilder:
             for marker in (each for each in ignored_entries if each.path.endswith(f"/{MARKER_FILE_NAME}")):
                 self._apply_marker(lookup.store, marker, entries)
             self.listing.checksums += list_checksums(
-                lookup.store, entries, ignored_entries, unresolved_path=lookup.unresolved_path
+                lookup.store, entries, ignored_entries, unresolved_paths=lookup.unresolved_paths
             )
         self.listing.ignored_paths += ignored_paths
         # The partitions in the name of a link to the directory override those of its target.
