@@ -16,6 +16,8 @@ The error remains for members of 0.3.0. It now says to keep the directory that w
 **Test.** `test_majority_with_backups_from_before_the_loss_catches_up_with_a_verified_member` in `tests/unit/raft/test_recovery.py`.
 `test_branch_that_no_majority_contradicts_is_not_discarded` required the exit in a case that now recovers, which the new test has as `old empty`.
 It keeps its assertions for members that report no entry, as in 0.3.0, and also checks the advice.
+An independent review (a model) found that version less strict: it passed with a majority of 1 in `branch_check.py`.
+`test_branch_that_one_unverified_member_contradicts_is_not_discarded` fails under that mutation.
 
 **Limit.** If the intact member has rebooted too, nothing marks its log as the newer one. Beside two old backups it sets its log aside, as before.
 Beside an old backup and an empty disk its entries are overwritten, with and without this fix.

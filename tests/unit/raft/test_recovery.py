@@ -6,7 +6,8 @@ import mmap
 
 import pytest
 
-from egressgate.errors import CorruptStateError, NotLeaderError
+from egressgate.errors import CorruptStateError, NotLeaderError, UnavailableError
+from egressgate.raft.branch_check import find_abandoned_index
 from egressgate.raft.storage import ENTRY_FILE_NAME, INDEX_FILE_NAME, VOTE_FILE_NAME, RaftStorage
 from egressgate.storage.derived_state import DATABASE_NAME
 from egressgate.storage.entries import EMPTY_LOG_POSITION, EntryKind, create_entry
@@ -459,6 +460,28 @@ async def test_branch_that_no_majority_contradicts_is_not_discarded(monkeypatch:
     await wait_until(lambda: not group.hosts[2].is_running)
     assert "Keep the one that was in use most recently" in str(group.hosts[2].exit_error)
     assert b"after the loss" in group.hosts[2].drive.files[ENTRY_FILE_NAME].content
+
+
+async def test_branch_that_one_unverified_member_contradicts_is_not_discarded(monkeypatch) -> None:
+    group, indexes_by_member = RaftGroup(), {}
+
+    async def record_abandoned_index(replica, calls) -> None:
+        index = await find_abandoned_index(replica, calls)
+        (member_id,) = {0, 1, 2} - set(replica.list_peer_ids())
+        indexes_by_member[member_id] = index
+        raise UnavailableError("the test prevents an election, which would change the logs")
+
+    backups = await lose_all_disks(group, is_emptied=True)
+    await group.commit_records(b"after the loss")
+    await asyncio.sleep(10)
+    group.hosts[2].cut_power()
+    group.hosts[0].restore_backup(backups[0])
+    group.hosts[1].restore_backup(EMPTY_BACKUP)
+    monkeypatch.setattr("egressgate.raft.driver.find_abandoned_index", record_abandoned_index)
+    for host in group.hosts:
+        host.start_process()
+    await wait_until(lambda: 0 in indexes_by_member)
+    assert set(indexes_by_member.values()) == {None}
 
 
 async def test_unchecked_conflict_with_a_former_leader_stops_no_member() -> None:
