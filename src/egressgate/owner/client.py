@@ -90,6 +90,7 @@ class LogClient:
         end_time = min(self._deadline, time.monotonic() + self._timeout_seconds)  # It covers the lock too.
 
         async def run_session() -> Result:
+            self.archive.find_chain()  # In a request, an unreadable archive would count as a failed server.
             async with create_internal_client(self._tls, ["gate", "model-log"]) as connections:
                 # The archive has every replacement, because the owner signed each of them.
                 http = refuse_replaced_replicas(connections, self.archive.find_chain)

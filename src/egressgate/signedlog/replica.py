@@ -7,7 +7,7 @@ from typing import Generic
 import msgspec
 
 from egressgate.api.log import Bootstrap
-from egressgate.errors import CorruptStateError, InputError, NotLeaderError
+from egressgate.errors import CorruptStateError, InputError, NotLeaderError, UpgradeNeededError
 from egressgate.node.environment import Environment
 from egressgate.node.waiting import ChangeSignal
 from egressgate.raft.node import RaftNode, RaftTiming
@@ -42,9 +42,15 @@ class ReplicaSettings:
     timing: RaftTiming = field(default_factory=RaftTiming)
 
 
+class _FormatHeader(msgspec.Struct, frozen=True):
+    format: int = 1
+
+
 def load_settings(config: SignedLogConfig) -> ReplicaSettings:
     data = read_bounded_file(config.bootstrap_file, "bootstrap_file", 16 * MAX_SETTINGS_FILE_SIZE_BYTES)
     try:
+        if (file_format := msgspec.json.decode(data, type=_FormatHeader).format) > 1:
+            raise UpgradeNeededError(f"upgrade needed: {config.bootstrap_file} has format {file_format}")
         bootstrap = msgspec.json.decode(data, type=Bootstrap)
     except (ValueError, RecursionError) as error:
         raise InputError(f"cannot read bootstrap_file {config.bootstrap_file}: {error}") from error
