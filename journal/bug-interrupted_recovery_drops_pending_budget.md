@@ -6,8 +6,10 @@
 
 **Cause.** [An attempted fix](bug-successor_forfeits_pending_period.md) started the successor with the old budget, and logged the pending one in a later step.
 
-**Fix.** That attempt is undone. No release had it. A pending *shorter* period still needs that later step, so such a recovery must be repeated before the forfeited period ends.
+**Fix.** That attempt is undone. No release had it.
 
-**Test.** `test_interrupted_recovery_keeps_a_pending_lower_yearly_budget`.
+**Still open.** A pending *shorter* period still needs that later step, so such a recovery must be repeated before the forfeited period ends. `policy show` does not report it.
+
+**Test.** `test_interrupted_recovery_keeps_a_pending_lower_yearly_budget`. `test_interrupted_recovery_keeps_a_pending_shorter_period` is expected to fail.
 
 **Cost.** The earlier bug is open again.

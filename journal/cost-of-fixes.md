@@ -47,7 +47,8 @@ the one run of 0.3.0 that the host did not delay. These fixes were not timed by 
 | A manual release | [A synced write](bug-pending_manual_release_is_not_recorded.md) before the request, and [one after the reply](bug-refill_discards_manual_record.md). `releaser serve` makes one request for each recorded run, up to 8 a day |
 | `releaser serve` | A second request for each [window before a successor](bug-successor_hides_delivered_days.md) |
 | A releaser of 0.3.0 during a pause | [One Raft record](bug-old_release_waits_through_stop.md) for each run. A record and a retry interval for [each later day](bug-old_serve_sends_later_days_after_pause.md) of `releaser serve` |
-| `gate recover` | Up to three requests for [a lost pause](bug-recovery_ignores_lost_pause.md), one for [a restored stop](bug-restored_stop_outlives_resume.md), and two for [a reused sequence number](bug-recovery_misses_pause_with_reused_sequence.md), with two more for each diverged command |
+| `gate recover` | Up to three requests for [a lost pause](bug-recovery_ignores_lost_pause.md), one for [a restored stop](bug-restored_stop_outlives_resume.md), and two for [a reused sequence number](bug-recovery_misses_pause_with_reused_sequence.md), with two more for each diverged command. A successor's start [reads the delivered log](bug-diverged_gate_cancels_pending_year.md), and forfeits a year if a change to quarters is undelivered when the period ends |
+| `fleet status` | Up to [one more replay](bug-next_day_spend_hides_missing_window.md) of the log of a site without lookback, for a window without a release |
 | Raft | On equally slow, long links, [the probe](bug-long_round_trips_keep_slow_leader.md) takes 1.8 to 4.8 s instead of about 1 s, and more timeouts are not ruled out. [One round trip](bug-old_backups_stop_intact_replica.md) before an election among rebooted members |
 | A new leader | It may [read the mirror's pages](bug-refill_of_commands_drops_receipt.md) if a release and a later command lack a committed receipt |
 | HTTP | A body is [parsed in parts](bug-headers_in_one_read_exceed_limit.md) of at most 64 KiB |

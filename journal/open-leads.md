@@ -6,10 +6,12 @@ Independent testers (models) read these in the code, or saw them once, and had n
 | --- | --- |
 | Releaser | Files that are named through a link, with a checksum list that is relative to the real volume, passed a dry run with a truncated part. That was seen once |
 | Releaser | Queries that list different spellings of one number for one column, such as `1` and `"1.0"`, may divide those cells, so that a total depends on `--query` |
+| Releaser | pyarrow's partition `rate=1e-7` may miss the label `"0.0000001"` |
 | Recovery | A recovery that crosses a period boundary while it runs is untried |
 | Raft | Beyond the fault bound, a rebooted intact member beside an old backup and an empty disk has its log overwritten without a copy. That was seen only in the simulator |
 | Releaser | A releaser of 0.3.0 that has no request at the gate at any time during a pause may send its old totals afterwards, as with gates of 0.3.0 |
 | Recovery | `policy show` may miss a lost command whose sequence number the gate has reused. Only `gate recover` compares them |
+| Audits | No test confirms that the send journal is synced before a delivery |
 | Shards | A revoked owner key may regain access to a shard that refuses the site for its quota, by signing a diverging chain |
 | Audits | `replica_notes` may be stale after a downgrade |
 | Witnesses | A proxy that holds token exchanges without a reply may block a catch-up |
@@ -24,8 +26,10 @@ Independent testers (models) read these in the code, or saw them once, and had n
 | Commands | After SIGINT, the message may block if stderr is on a full pipe, as with `2>&1` |
 | Keys | A repeated `rotate-key` beside `gate recover` once exited with 2 without advice |
 | Releaser | A call that spans a refill may report its own new release as `duplicate` |
+| Releaser | If two links have one target outside the day, a manual release that names only one may raise a false alert for a late file |
 | Witnesses | `ConnectionCheck.require_witness_connections` may wait for a stopped follower if the leader cannot reach the new witnesses |
 | Transport | A trailer, or a head that is pipelined behind a refused request, may have up to 128 KiB |
+| Transport | The limit of 2 MiB on signed JSON may be enforced only after the body is stored |
 
 These were seen, but have neither a fix nor a test:
 
@@ -33,6 +37,7 @@ These were seen, but have neither a fix nor a test:
 | --- | --- |
 | Releaser | fastparquet's partition value `a/_b` or `a/../b` [holds its day back](bug-slash_truncates_partition_value.md) |
 | Releaser | A text unit that is a JSON array of 16,000 to 65,000 digits [takes 50 to 60 ms](bug-json_text_unit_slows_reading.md) for each distinct label of a batch |
+| Shards | A refused roster chain that a restored site has abandoned [blocks its recovery](bug-abandoned_refused_chain_blocks_recovery.md) until the vendor deletes the file that the error names |
 | Transport | With 512 KiB at 1.5 Mbit/s between releaser and gate, about one release in four sends 3.8 copies, and takes 11 s instead of 3.7 s. The cause was not traced |
 
 Apart from [two units in a container](../docs/deployment.md#what-was-validated), nothing has run under real systemd. Nobody has run the Kubernetes

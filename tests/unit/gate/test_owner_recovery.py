@@ -650,3 +650,26 @@ async def test_interrupted_recovery_keeps_a_pending_lower_yearly_budget(site, se
     await asyncio.sleep(5)
     ledger = await site.fetch_ledger()
     assert ledger.chain.roster.generation == 1 and (ledger.next_budget or ledger.budget) == budget
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-interrupted_recovery_drops_pending_budget.md"
+)
+@simulate_owner
+async def test_interrupted_recovery_keeps_a_pending_shorter_period(site, session) -> None:
+    hosts, budget = site.gates + site.shards, SetBudget(epsilon="2", delta="1e-6", period_length="week")
+    await site.release_window(1)
+    await submit_action(session, await site.fetch_ledger(), budget)
+    await asyncio.sleep(2)
+    backups = take_backups(hosts)
+    await site.release_window()
+    kill_hosts(hosts)
+    restore_hosts(hosts, backups)
+    with (
+        mock.patch("egressgate.owner.recovery._finish_successor", side_effect=UnavailableError("timeout")),
+        pytest.raises(UnavailableError, match=r"^timeout$"),
+    ):
+        await recover_site(site, session)
+    await asyncio.sleep(5)
+    ledger = await site.fetch_ledger()
+    assert (ledger.next_budget or ledger.budget) == budget
