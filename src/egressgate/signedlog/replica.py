@@ -42,14 +42,14 @@ class ReplicaSettings:
     timing: RaftTiming = field(default_factory=RaftTiming)
 
 
-class _FormatHeader(msgspec.Struct, frozen=True):
+class _BootstrapHeader(msgspec.Struct, frozen=True):
     format: int = 1
 
 
 def load_settings(config: SignedLogConfig) -> ReplicaSettings:
     data = read_bounded_file(config.bootstrap_file, "bootstrap_file", 16 * MAX_SETTINGS_FILE_SIZE_BYTES)
     try:
-        if (file_format := msgspec.json.decode(data, type=_FormatHeader).format) > 1:
+        if (file_format := msgspec.json.decode(data, type=_BootstrapHeader).format) > 1:
             raise UpgradeNeededError(f"upgrade needed: {config.bootstrap_file} has format {file_format}")
         bootstrap = msgspec.json.decode(data, type=Bootstrap)
     except (ValueError, RecursionError) as error:
