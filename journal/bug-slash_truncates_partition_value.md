@@ -6,13 +6,14 @@
 
 **Cause.** fastparquet does not percent-encode the value.
 
-**Fix.** fastparquet names itself in `created_by` and lists its partition keys in the footer. For such a file, a value is not percent-decoded, and extends to the next listed key or the file name.
-Other writers' subdirectories are read as before. Exports of fastparquet 2026.11.0 with `a/b`, `a/b=1`, `a%2Fb` and two keys now have the right unit counts.
+**Attempt.** For a file whose footer names fastparquet and lists the key, the value was not percent-decoded, and extended to the next listed key or the file name.
+That [split units and changed labels](bug-fastparquet_value_includes_directory_name.md) on more ordinary days, and was undone.
+It could not separate `a` from `a/` either, since fastparquet writes both to one directory.
 
-**Still open.** fastparquet writes `a/` to the directory of `a`, `a//b` to that of `a/b`, and `a/./c` to that of `a/c`. No reader can tell those apart, because the file lacks the column.
-As before, `a/../b` loses its partition and `a/_b` is a hidden name, so either holds the day back. The check for copies still uses the truncated values.
+**Still open.** `a/../b` also loses its partition and `a/_b` is a hidden name, so either holds the day back.
+The paths of `a/b` and `a/c` are a correct export of the unit `a` with subdirectories, which joining the names would split.
+Refusing them would let one unit's name hold the day back.
 
-**Test.** `test_partition_values_with_an_unescaped_slash_are_distinct_units`, which now writes fastparquet's footer, and `test_subdirectories_of_another_writer_do_not_split_a_partition`.
-`test_partition_values_that_differ_in_a_trailing_slash_are_distinct_units` is expected to fail.
+**Test.** `test_partition_values_with_an_unescaped_slash_are_distinct_units` is expected to fail.
 
-**Cost.** If fastparquet's files are later moved to a subdirectory of their partition, its name becomes part of the value, which can split a unit. Small files with such a value are read one by one.
+**Cost.** None.

@@ -6,13 +6,12 @@
 
 **Cause.** That notation is not JSON, and `mixed_format_unit` applies only beside text files.
 
-**Fix.** A label in that notation now normalizes to the struct's canonical JSON, as JSON text does. The pair is an `ambiguous_unit`, and one unit under `unit_matching = "normalized"`.
-The rule reads only the unit's own label. Treating a partition like a CSV file would let one unit's directory decide whether all typed rows count.
+**Attempt.** A label in that notation was normalized to the struct's canonical JSON. Of ten nested values that DuckDB exported both ways, seven then no longer counted twice.
+It [let one unit slow the reading](bug-struct_text_unit_slows_reading.md) and made plain text labels ambiguous, and was undone.
 
-**Still open.** Of ten nested values that DuckDB exported both ways, seven no longer count twice. The others are a list of strings, since `[a, b]` is also an ordinary label, the string member `1.0`,
-which DuckDB writes like the number, and a member that is a [timestamp with a fraction](bug-write_rows_splits_nested_unit.md). A union's partition has only the member's value.
+**Still open.** A list of strings, as `[a, b]`, and a union split in the same way. Treating a partition like a CSV file would skip every row of a day whose files have the unit both as a partition and as a column, which is read correctly now.
+The listing does not say which files lack the column.
 
-**Test.** `test_struct_is_one_unit_in_a_column_and_a_partition` and `test_malformed_struct_texts_are_distinct_units`.
-`test_other_nested_value_is_one_unit_in_a_column_and_a_partition` is expected to fail.
+**Test.** `test_struct_is_one_unit_in_a_column_and_a_partition` is expected to fail.
 
-**Cost.** Two text labels in that notation that differ only in spacing, quotes or member order are ambiguous, and are one unit under `"normalized"`. Each such label is parsed in Python; one of 300 kB with 100,000 strings took 0.29 s.
+**Cost.** None.

@@ -9,7 +9,6 @@ from decimal import Decimal
 from pathlib import Path
 from typing import Any
 from unittest import mock
-from urllib.parse import quote
 
 import numpy as np
 import pyarrow as pa
@@ -381,10 +380,6 @@ def write_parquet(path: Path, table: pa.Table, metadata: dict[str, object]) -> N
     pq.write_table(table.replace_schema_metadata(encoded_metadata), path)
 
 
-def write_partition(directory: Path, value: str) -> None:
-    write_parquet(directory / f"unit={quote(value, safe='')}" / "b.parquet", pa.table({"x": [1]}), {})
-
-
 @pytest.mark.parametrize("row_count", [1, 200_000])
 @pytest.mark.parametrize(
     ("typed_cell", "exported_cell"),
@@ -432,81 +427,38 @@ def test_undeclared_geometry_is_one_unit_in_parquet_and_json_lines(tmp_path: Pat
     assert count_units(tmp_path, is_unattended=True) <= 1
 
 
-@pytest.mark.parametrize(
-    ("cell", "text"),
-    [
-        ({"id": 1}, "{'id': 1}"),
-        ({"t": "a b", "n": None, "b": True}, "{'t': a b, 'n': NULL, 'b': true}"),
-        (
-            {"a": "x, y", "b": "it's", "c": "NULL", "d": ""},
-            r"{'a': 'x, y', 'b': 'it\'s', 'c': 'NULL', 'd': ''}",
-        ),
-        ({"f": 1.0, "t": "007", "u": "1e5"}, "{'f': 1.0, 't': 007, 'u': 1e5}"),
-        ([{"l": ["a", "É"]}], "[{'l': [a, É]}]"),
-    ],
-)
-def test_struct_is_one_unit_in_a_column_and_a_partition(tmp_path: Path, cell: object, text: str) -> None:
-    write_partition(tmp_path, text)
-    assert count_unattended_units(tmp_path) == (1, {})
-    write_table(tmp_path / "a.parquet", {"unit": [cell]})
-    assert count_unattended_units(tmp_path) == (0, {"ambiguous_unit": 1})
-    assert count_units(tmp_path, unit_matching="normalized") == 1
-
-
-def test_malformed_struct_texts_are_distinct_units(tmp_path: Path) -> None:
-    labels = ["{'a': 1}", "{'a': '1}", "{'a': 1", "{'a': 1, 'a': 1}", "{'a': 1} b", "{'" + "\\'" * 30_000]
-    path = write_table(tmp_path / "a.parquet", {"unit": labels})
-    assert count_units(path, unit_matching="normalized") == len(labels)
-
-
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="journal/bug-struct_unit_splits_beside_partition.md"
 )
-@pytest.mark.parametrize(
-    ("cell", "text"),
-    [(["a", "b"], "[a, b]"), ({"element1": 0, "a": 1}, "1"), ({"t": "1.0"}, "{'t': 1.0}")],
-    ids=["list of strings", "union", "numeric string"],
-)
-def test_other_nested_value_is_one_unit_in_a_column_and_a_partition(
-    tmp_path: Path, cell: object, text: str
-) -> None:
-    write_table(tmp_path / "a.parquet", {"unit": [cell]})
-    write_partition(tmp_path, text)
+def test_struct_is_one_unit_in_a_column_and_a_partition(tmp_path: Path) -> None:
+    write_table(tmp_path / "a.parquet", {"unit": [{"id": 1}]})
+    (directory := tmp_path / "unit=%7B%27id%27%3A%201%7D").mkdir()
+    write_table(directory / "b.parquet", {"x": [1]})
     assert count_units(tmp_path, is_unattended=True) <= 1
-
-
-def write_fastparquet_partitions(directory: Path, units: list[str], subdirectory: str = "") -> None:
-    metadata: dict[str, object] = {"pandas": {"partition_columns": [{"name": "unit"}, {"name": "k"}]}}
-    for index, unit in enumerate(units):
-        path = directory / f"unit={unit}" / subdirectory / f"part.{index}.parquet"
-        write_parquet(path, pa.table({"x": [index]}), metadata)
-        path.write_bytes(path.read_bytes().replace(b"parquet-cpp", b"fastparquet"))  # The field `created_by`.
-
-
-@pytest.mark.parametrize("subdirectory", ["", "k=1/2"])
-def test_partition_values_with_an_unescaped_slash_are_distinct_units(
-    tmp_path: Path, subdirectory: str
-) -> None:
-    units = ["a", "a/b", "a/c", "a/b/c", "a/b=1", "a%2Fb", "/a"]
-    write_fastparquet_partitions(tmp_path, units, subdirectory)
-    assert count_units(tmp_path) == len(units)
-    write_table(tmp_path / "b.parquet", {"unit": units})
-    assert count_units(tmp_path) == len(units)
-
-
-@pytest.mark.parametrize("metadata", [{}, {"partition_columns": [{"name": "unit"}]}])
-def test_subdirectories_of_another_writer_do_not_split_a_partition(tmp_path: Path, metadata: object) -> None:
-    for name in "bc":
-        write_parquet(tmp_path / "unit=a" / name / "0.parquet", pa.table({"x": [name]}), {"pandas": metadata})
-    assert count_units(tmp_path) == 1
 
 
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="journal/bug-slash_truncates_partition_value.md"
 )
-def test_partition_values_that_differ_in_a_trailing_slash_are_distinct_units(tmp_path: Path) -> None:
-    write_fastparquet_partitions(tmp_path, ["a", "a/"])
+def test_partition_values_with_an_unescaped_slash_are_distinct_units(tmp_path: Path) -> None:
+    for index, unit in enumerate(("a/b", "a/c")):
+        (directory := tmp_path / f"unit={unit}").mkdir(parents=True)
+        write_table(directory / "part.0.parquet", {"x": [index]})
     assert count_units(tmp_path) == 2
+
+
+@pytest.mark.parametrize("directory", ["unit=7/worker-1", "unit=%37"])
+def test_fastparquet_partition_value_is_one_decoded_directory_name(tmp_path: Path, directory: str) -> None:
+    metadata: dict[str, object] = {"pandas": {"partition_columns": [{"name": "unit"}]}}
+    write_parquet(path := tmp_path / directory / "part.0.parquet", pa.table({"x": [1]}), metadata)
+    path.write_bytes(path.read_bytes().replace(b"parquet-cpp", b"fastparquet"))  # The field `created_by`.
+    write_table(tmp_path / "b.parquet", {"unit": [7]})
+    assert count_units(tmp_path) == 1
+
+
+def test_text_in_struct_notation_is_not_parsed(tmp_path: Path) -> None:
+    path = write_table(tmp_path / "a.parquet", {"unit": ["{'a': b}", "{'a':  b}", "{'a': 'b'}"]})
+    assert count_unattended_units(path) == (3, {})
 
 
 @pytest.mark.parametrize("unit_matching", [None, "exact", "normalized"])

@@ -65,12 +65,11 @@ static inline bool is_bytes_literal(Span text) {
  * return `text`, which must not be empty. */
 Span decode_blob_text(Span text, char *output);
 
-/* Return false only if `text`, which has no padding, is no JSON array, no JSON object with a member,
- * and no struct in DuckDB's notation, such as {'id': 1}. */
+/* Return false only if `text`, which has no padding, is no JSON array and no JSON object with a member. */
 static inline bool may_be_nested_json(Span text) {
     if (text.size_bytes < 2 || text.size_bytes > MAX_JSON_UNIT_SIZE_BYTES) return false;
     if (text.start[0] == '[') return text.start[text.size_bytes - 1] == ']';
-    return text.start[0] == '{' && (text.start[1] == '"' || text.start[1] == '\'' || is_space(text.start[1]));
+    return text.start[0] == '{' && (text.start[1] == '"' || is_space(text.start[1]));
 }
 
 enum { UUID_SIZE_BYTES = 16 };

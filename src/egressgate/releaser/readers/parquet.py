@@ -7,7 +7,7 @@ are decoded in large batches by a second reader, on another thread if there is o
 import zlib
 from bisect import bisect_right
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from functools import lru_cache, partial
 from typing import NamedTuple
 
@@ -32,7 +32,6 @@ from egressgate.releaser.readers.base import (
     get_columns,
 )
 from egressgate.releaser.readers.duckdb_arrays import iterate_batches
-from egressgate.releaser.readers.fastparquet_partitions import find_unescaped_partitions
 from egressgate.releaser.readers.parquet_metadata import Footer, FooterTemplate, open_reader, parse_row_group
 from egressgate.releaser.readers.parquet_pages import (
     BYTES_PER_TEXT_BYTE,
@@ -95,8 +94,6 @@ class RowGroupSegment:
 def list_segments(file: OutcomeFile, layout: Layout) -> list[RowGroupSegment]:
     with file.open_random_access() as source:
         footer = Footer(source, file.size_bytes)
-        if values := find_unescaped_partitions(file, footer):
-            file = replace(file, partition_values={**file.partition_values, **values})
         reader, has_latency = footer.template.open_reader(), file.prefetched is not None
         leaves, forecaster = (
             _find_leaves(reader, layout),
@@ -159,8 +156,6 @@ def read_small_file(file: OutcomeFile, layout: Layout, anomalies: list[Anomaly])
     footer = Footer(source := pa.BufferReader(data), len(data))
     if footer.row_count > get_batch_row_count(layout):
         raise NotSmallError
-    if find_unescaped_partitions(file, footer):
-        raise NotSmallError  # Small files are encoded together, with the partition values of the first.
     reader = open_reader(b"".join((memoryview(data)[: footer.offset], footer.build_tail())))
     leaves = _find_leaves(reader, layout)
     groups = [parse_row_group(metadata, leaves) for metadata in footer.iterate_row_groups()]

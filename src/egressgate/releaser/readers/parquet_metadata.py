@@ -21,7 +21,7 @@ _MIN_FORECAST_SIZE_BYTES, _MAX_FORECAST_SIZE_BYTES = 2**16, 2**20
 _NO_STRUCTS, _ONE_STRUCT = b"\x0c", b"\x1c"  # The headers of such lists.
 
 # Field ids and numbers are those of parquet.thrift.
-_FILE_ROW_COUNT, _FILE_ROW_GROUPS, _FILE_KEY_VALUES, _FILE_CREATED_BY, _KEY, _VALUE = 3, 4, 5, 6, 1, 2
+_FILE_ROW_COUNT, _FILE_ROW_GROUPS, _FILE_KEY_VALUES, _KEY, _VALUE = 3, 4, 5, 1, 2
 _GROUP_COLUMNS, _GROUP_ROW_COUNT, _CHUNK_METADATA = 1, 3, 3
 _TYPE, _CODEC, _VALUE_COUNT, _SIZE, _STORED_SIZE, _DATA_OFFSET, _DICTIONARY_OFFSET = 1, 4, 5, 6, 7, 9, 11
 _STATISTICS, _NULL_COUNT, _BYTE_ARRAY = 12, 3, 6
@@ -73,8 +73,6 @@ class Footer:
         fields, _ = read_struct(data)
         self.row_count = get_field(fields, _FILE_ROW_COUNT, int)
         self._groups = groups = get_field(fields, _FILE_ROW_GROUPS, slice)
-        created_by = fields.get(_FILE_CREATED_BY)
-        self.created_by = data[created_by] if isinstance(created_by, slice) else b""
         self.key_values: dict[bytes, bytes] = {}
         suffix = data[groups.stop :]
         if (pairs := get_field(fields, _FILE_KEY_VALUES, slice, groups)).start >= groups.stop:

@@ -22,11 +22,6 @@ from egressgate.releaser.sums.layout import LabelColumn
 PLAIN_KEY_PATTERN = re.compile(r'^("[^\\]*"|0|-?[1-9][0-9]*|-?[0-9]+\.([0-9]*[1-9]|0)0+)$')
 # As in native/unit_text.h. An escape has at most 6 characters for each byte of the canonical text.
 _MAX_JSON_UNIT_LENGTH = 6 * MAX_UNIT_SIZE_BYTES
-_STRUCT_SCALAR_PATTERN = re.compile(
-    r"'(?P<string>(?:[^'\\]|\\.)*+)(?P<end>'?)|[^][{},:'\s][^][{},:']*", re.DOTALL
-)
-_ESCAPE_PATTERN = re.compile(r"\\(['\\])")
-_JSON_LITERAL_PATTERN = re.compile(r"null|-?(0|[1-9][0-9]*)(\.[0-9]+(e[+-][0-9]+)?|e[+-][0-9]+)?")
 _SCALAR_DECODER = json.JSONDecoder(parse_int=str, strict=False)
 _NESTED_DECODER = json.JSONDecoder(parse_int=Decimal, strict=False)
 
@@ -73,26 +68,11 @@ def normalize_unit(label: str) -> str:
     is_small = len(text) <= _MAX_JSON_UNIT_LENGTH and text.count(",") <= MAX_UNIT_SIZE_BYTES
     if is_small and text.startswith(("[", "{")):
         with suppress(ValueError, RecursionError):
-            is_struct_text = text.lstrip("[").startswith("{'")
-            canonical_text = _canonicalize_json(_convert_struct_text(text) if is_struct_text else text)
+            canonical_text = _canonicalize_json(text)
             # An escape can hide an upper-case letter, which affects the order of the members.
             folded_text = normalize_label(canonical_text)
             return folded_text if folded_text == canonical_text else _canonicalize_json(folded_text)
     return text
-
-
-def _convert_struct_text(text: str) -> str:
-    """Return JSON for DuckDB's text of a struct, such as `{'id': 1, 'a': b, 'c': 'd, e'}`, in lower case."""
-
-    def convert_scalar(match: re.Match[str]) -> str:
-        if (string := match["string"]) is None:
-            scalar = match[0].rstrip()
-            return scalar if _JSON_LITERAL_PATTERN.fullmatch(scalar) else json.dumps(scalar)
-        if not match["end"]:
-            raise ValueError("unclosed string")
-        return json.dumps(_ESCAPE_PATTERN.sub(r"\1", string))
-
-    return _STRUCT_SCALAR_PATTERN.sub(convert_scalar, text)
 
 
 def _canonicalize_json(text: str) -> str:
