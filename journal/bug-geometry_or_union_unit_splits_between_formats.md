@@ -8,7 +8,7 @@ and as `{"a": 1}` in JSON Lines. Each pair is two units.
 **Cause.** Each export is a valid other unit, as with [other types](bug-timestamp_unit_splits_between_formats.md).
 
 **Fix.** Both are now a `mixed_format_unit` beside a text file, like a duration. pyarrow reads a geometry as plain bytes, so the Parquet reader takes the type from the footer's `geo` key or the
-logical type. A union is a struct whose first member is an integer, unnamed or `element1`, without `element2`. Exports of DuckDB 2.0.1 (the union, and `GEOPARQUET_VERSION` V1, V2 and NONE) now count once.
+logical type. A union is a struct whose first member is unnamed or `element1`, like [a tuple](bug-tuple_unit_splits_beside_json_lines.md). Exports of DuckDB 2.0.1 (the union, and `GEOPARQUET_VERSION` V1, V2 and NONE) now count once.
 
 **Still open.** Such a unit still splits beside a partition's name (run with DuckDB's exports), and so does a geometry in an Arrow file or without a declaration. Undeclared bytes are a valid other unit.
 The rule was not extended to partitions: one unit's directory would decide whether all typed rows count.

@@ -387,8 +387,10 @@ def write_parquet(path: Path, table: pa.Table, metadata: dict[str, object]) -> N
         (WKB_POINT, "POINT (1 2)"),
         (WKB_POINT.ljust(2**11), "POINT (1 2)"),
         ({"element1": 0, "a": 1}, {"a": 1}),
+        ({"element1": 0, "element2": 1}, [0, 1]),
+        ({"element1": "a"}, ["a"]),
     ],
-    ids=["geometry", "long geometry", "union"],
+    ids=["geometry", "long geometry", "union", "tuple", "tuple of one string"],
 )
 def test_geometry_or_union_is_one_unit_in_parquet_and_json_lines(
     tmp_path: Path, typed_cell: object, exported_cell: object, row_count: int
@@ -396,7 +398,7 @@ def test_geometry_or_union_is_one_unit_in_parquet_and_json_lines(
     metadata: dict[str, object] = {"geo": GEOPARQUET_METADATA} if isinstance(typed_cell, bytes) else {}
     write_parquet(tmp_path / "a.parquet", pa.table({"unit": pa.repeat(typed_cell, row_count)}), metadata)
     assert count_unattended_units(tmp_path) == (1, {})
-    write_table(tmp_path / "b.jsonl", {"unit": [exported_cell], "x": [1]})
+    write_table(tmp_path / "b.jsonl", {"unit": [exported_cell] * 2, "x": [1, 2]})
     assert count_unattended_units(tmp_path) == (1, {"mixed_format_unit": row_count})
 
 
@@ -406,9 +408,9 @@ def test_geometry_or_union_is_one_unit_in_parquet_and_json_lines(
         (b"a", {"columns": {"shape": {}}}),
         (b"a", "EU"),
         ("a", GEOPARQUET_METADATA),
-        ({"element1": 0, "element2": 1}, None),
+        ({"id": 0, "element1": 1}, None),
     ],
-    ids=["other column", "other application", "string", "tuple"],
+    ids=["other column", "other application", "string", "named struct"],
 )
 def test_unit_that_resembles_a_geometry_or_union_counts(
     tmp_path: Path, cell: object, metadata: object

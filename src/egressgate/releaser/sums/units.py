@@ -103,7 +103,7 @@ def _has_varying_text(data_type: pa.DataType, is_member: bool = False) -> bool:
     """native/unit_text.h unifies the spellings of times and bytes, but not inside a nested unit."""
     if pa.types.is_dictionary(data_type):
         return _has_varying_text(data_type.value_type, is_member)
-    if _is_duckdb_union(data_type):
+    if _is_duckdb_union_or_tuple(data_type):
         return True
     if pa.types.is_nested(data_type):
         member_types = (data_type.field(index).type for index in range(data_type.num_fields))
@@ -113,12 +113,9 @@ def _has_varying_text(data_type: pa.DataType, is_member: bool = False) -> bool:
     )
 
 
-def _is_duckdb_union(data_type: pa.DataType) -> bool:
-    """In Parquet, DuckDB writes a UNION as a struct whose first member is the tag. Its texts omit the tag."""
-    if not pa.types.is_struct(data_type) or data_type.num_fields < 2:
-        return False
-    names, tag = data_type.names, data_type.field(0)
-    return tag.name in ("", "element1") and pa.types.is_integer(tag.type) and "element2" not in names
+def _is_duckdb_union_or_tuple(data_type: pa.DataType) -> bool:
+    """DuckDB exports both as structs. Its JSON omits a union's tag, and has an array for a tuple."""
+    return pa.types.is_struct(data_type) and data_type.names[:1] in ([""], ["element1"])
 
 
 class _FoldCache:
