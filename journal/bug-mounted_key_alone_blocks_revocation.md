@@ -10,4 +10,5 @@
 
 **Test.** `test_read_only_key_beside_the_default_certificate_is_left_unchanged`. The script of the tester passes with a real mount.
 
-**Cost.** As in 0.3.0, the new certificate does not match the mounted key until the owner updates that from `owner/tls/`. Until then, a repeat exits with 2, "key values mismatch", and so does a first run without `--prepare`.
+**Cost.** As in 0.3.0, the new certificate does not match the mounted key until the owner updates that from `owner/tls/`. Until then, every owner command that connects to the gate, even `policy pause`, exits with 2, "key values mismatch".
+So does a first run without `--prepare`. The error says to copy `owner/tls/key.pem` to `key_file`, if that key matches the certificate.

@@ -130,10 +130,26 @@ def _create_mutual_context(protocol: int, config: TlsConfig) -> ssl.SSLContext:
             if staged_file.is_file():
                 context.load_cert_chain(certificate_file, config.key_file, password="")
                 return context
-    with _report_load_error(certificate_file=config.certificate_file, key_file=config.key_file):
-        # An empty password makes an encrypted key an error instead of a terminal prompt.
-        context.load_cert_chain(config.certificate_file, config.key_file, password="")
+    try:
+        with _report_load_error(certificate_file=config.certificate_file, key_file=config.key_file):
+            # An empty password makes an encrypted key an error instead of a terminal prompt.
+            context.load_cert_chain(config.certificate_file, config.key_file, password="")
+    except InputError as error:
+        if key_file := _find_matching_key(config.certificate_file):
+            raise InputError(
+                f"{error}; copy {key_file}, which matches the certificate, to key_file {config.key_file}"
+            ) from error
+        raise
     return context
+
+
+def _find_matching_key(certificate_file: Path) -> Path | None:
+    """A reissue that cannot replace a mounted `key_file` writes the new key beside `certificate_file`."""
+    key_file = certificate_file.with_name("key.pem")
+    with suppress(InputError), _report_load_error(certificate_file=certificate_file, key_file=key_file):
+        _create_context(ssl.PROTOCOL_TLS_CLIENT).load_cert_chain(certificate_file, key_file, password="")
+        return key_file
+    return None
 
 
 def _set_key_exchange_group(context: ssl.SSLContext, group: KeyExchangeGroup) -> None:

@@ -109,3 +109,10 @@ def test_read_only_key_beside_the_default_certificate_is_left_unchanged(site, tm
     site.reissue_client_certificate("owner", 0)
     assert key_file.read_bytes() == former_key != default_tls.key_file.read_bytes()
     create_client_context(default_tls, check_hostname=False)
+    with pytest.raises(InputError) as error:
+        create_client_context(site.administrator_tls)
+    instruction = f"copy {default_tls.key_file}, which matches the certificate, to key_file {key_file}"
+    assert str(error.value).endswith(instruction)
+    default_tls.key_file.write_bytes(former_key)
+    with pytest.raises(InputError, match=r"key values mismatch[^;]*$"):
+        create_client_context(site.administrator_tls)
