@@ -45,6 +45,8 @@ the one run of 0.3.0 that the host did not delay. These fixes were not timed by 
 | --- | --- |
 | Reading | 21 microseconds for each distinct [nested or JSON unit](bug-json_unit_splits_by_letter_case.md) of a batch, with two members, and 5 for [each Parquet file](bug-geometry_or_union_unit_splits_between_formats.md). Up to two `stat` calls for each ancestor of [a list from another directory](bug-input_list_through_link_to_other_volume.md) |
 | A manual release | [A synced write](bug-pending_manual_release_is_not_recorded.md) before the request, and [one after the reply](bug-refill_discards_manual_record.md). `releaser serve` makes one request for each recorded run, up to 8 a day |
+| Units | Beside a text file, [geometries, unions](bug-geometry_or_union_unit_splits_between_formats.md) and [tuples](bug-tuple_unit_splits_beside_json_lines.md) are refused or skipped. [A VARIANT](bug-variant_unit_depends_on_shredding.md) is always refused |
+| A mounted `key_file` | As in 0.3.0, after a revocation of the owner's certificate, even `policy pause` [exits with 2](bug-mounted_key_alone_blocks_revocation.md) until the new key is copied |
 | `releaser serve` | A second request for each [window before a successor](bug-successor_hides_delivered_days.md) |
 | A releaser of 0.3.0 during a pause | [One Raft record](bug-old_release_waits_through_stop.md) for each run. A record and a retry interval for [each later day](bug-old_serve_sends_later_days_after_pause.md) of `releaser serve` |
 | `gate recover` | Up to three requests for [a lost pause](bug-recovery_ignores_lost_pause.md), one for [a restored stop](bug-restored_stop_outlives_resume.md), and two for [a reused sequence number](bug-recovery_misses_pause_with_reused_sequence.md), with two more for each diverged command. A successor's start [reads the delivered log](bug-diverged_gate_cancels_pending_year.md), and forfeits a year if a change to quarters is undelivered when the period ends |
