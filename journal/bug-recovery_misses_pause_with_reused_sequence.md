@@ -8,7 +8,7 @@ The newer was then restored. `gate recover` started a successor that was not pau
 **Cause.** The recovery took each archived command below the gate's next sequence number as present, although the log had diverged.
 
 **Fix.** `find_diverged_sequence` compares the archive's acknowledged entries with the gate's, newest first, until one matches. A successor repeats the commands from the first that differs.
-After a divergence, the recovery also stops releases if the archive's last confirmed pause or closure has no later resume.
+After a divergence, the recovery also stops releases if the archive's last confirmed pause or closure has no later resume. A successor with [conflicting commands](bug-stale_archive_overrides_delivered_commands.md) is paused.
 
 **Test.** `tests/unit/gate/test_owner_recovery.py`: `test_successor_repeats_a_command_whose_sequence_number_the_gate_reused`, with a pause and with a withdrawal.
 

@@ -16,3 +16,5 @@ The gate can distinguish the two only if a resume names its stop, which changes 
 **Test.** `tests/unit/gate/test_owner_recovery.py`: `test_detached_signature_of_a_lost_resume_does_not_end_a_later_stop`. Its case with a copied signature is a strict expected failure.
 
 **Cost.** A pause reads the archive's unsigned commands; not measured.
+
+**Regression.** A command of a newer format in `unsigned/` made a pause fail with "upgrade needed". It is now skipped: `test_unsigned_command_of_a_newer_format_does_not_block_a_pause`.

@@ -80,6 +80,11 @@ def _describe_recovery(recovery: Recovery) -> str:
             f"The gate never acknowledged the last {names}, so the successor has the stricter limits, or is "
             "paused. Check `egressgate policy show`, and then repeat the change or resume."
         )
+    if successor.has_conflicting_commands:
+        lines.append(
+            "The owner's archive and the gate's log have conflicting commands, so the successor is paused, "
+            "with the stricter budget and cap of both. Check `egressgate policy show`, and then resume."
+        )
     if successor.forfeited_until is not None:
         lines.append(f"Forfeited: all remaining budget until {successor.forfeited_until:%Y-%m-%d %H:%M} UTC.")
         lines.append(f"Closed for good: every unreleased window up to {successor.closed_through}.")

@@ -1,6 +1,6 @@
 """The lifetime cap: its command, the activation of its format, and the spend that a successor inherits."""
 
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Sequence
 
 from msgspec.structs import replace
 
@@ -9,6 +9,7 @@ from egressgate.api.log import Acknowledgement, LeavesRequest
 from egressgate.errors import UnavailableError
 from egressgate.ledger.canonical import MAX_COUNT
 from egressgate.ledger.commands import Action, ActivateFormat, Command, SetBudget, SetLifetimeCap
+from egressgate.ledger.log_state import Leaf
 from egressgate.ledger.period import Period, compute_period_bounds
 from egressgate.ledger.site_ledger import LOG_FORMAT, SiteLedger
 from egressgate.owner.session import LogSession, submit_action
@@ -41,15 +42,22 @@ async def fetch_successor_actions(
 
 
 async def fetch_delivered_ledger(session: LogSession, generation: int) -> SiteLedger:
-    heads = (await session.call_endpoint(gate.READ_HEAD, gate.HeadRequest(is_linearizable=True))).heads
-    size = next((head.delivered_size for head in heads if head.generation == generation), 0)
     ledger = SiteLedger()
-    while ledger.size < size:
-        request = LeavesRequest(generation=generation, start=ledger.size, end=size)
-        if not (leaves := (await session.call_endpoint(gate.READ_LEAVES, request)).leaves):
-            raise UnavailableError(f"the gate did not return entry {ledger.size} of {size} delivered entries")
+    async for leaves in iterate_delivered_leaves(session, generation):
         ledger.apply_leaves(leaves)
     return ledger
+
+
+async def iterate_delivered_leaves(session: LogSession, generation: int) -> AsyncIterator[Sequence[Leaf]]:
+    heads = (await session.call_endpoint(gate.READ_HEAD, gate.HeadRequest(is_linearizable=True))).heads
+    size = next((head.delivered_size for head in heads if head.generation == generation), 0)
+    start = 0
+    while start < size:
+        request = LeavesRequest(generation=generation, start=start, end=size)
+        if not (leaves := (await session.call_endpoint(gate.READ_LEAVES, request)).leaves):
+            raise UnavailableError(f"the gate did not return entry {start} of {size} delivered entries")
+        yield leaves
+        start += len(leaves)
 
 
 def list_successor_actions(

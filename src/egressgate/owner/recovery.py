@@ -24,12 +24,13 @@ from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.owner.acknowledgement import verify_acknowledgement
 from egressgate.owner.archive import Archive, CommandCopy
 from egressgate.owner.bootstrap import sign_bootstrap
+from egressgate.owner.divergence import find_conflicting_sequence
 from egressgate.owner.files import read_json_file, write_json_file
 from egressgate.owner.lifetime import fetch_delivered_ledger, fetch_successor_actions
 from egressgate.owner.policy import build_approval, summarize_policy
 from egressgate.owner.session import LogSession, fetch_policy, find_diverged_sequence, submit_action
 from egressgate.owner.stop import fetch_command_base
-from egressgate.owner.unacknowledged import compute_restrictions
+from egressgate.owner.unacknowledged import compute_conflict_restrictions, compute_restrictions
 from egressgate.privacy.plan import decode_plan
 from egressgate.tlog.keys import parse_verifier_key
 from egressgate.transport.group_client import GroupClient
@@ -50,6 +51,7 @@ class Successor(msgspec.Struct, frozen=True, kw_only=True):
     forfeited_until: datetime.datetime | None  # No budget is left before this time. None for a closed site.
     closed_through: datetime.date | None  # No window up to this date can be released.
     unacknowledged_commands: tuple[str, ...] = ()  # The types of those that the successor restricts.
+    has_conflicting_commands: bool = False  # The archive contradicts the gate, so the successor is paused.
 
 
 class Recovery(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -140,17 +142,21 @@ async def _start_successor(session: LogSession, reply: gate.RecoveryReply, time_
     time_seconds = max(time_seconds, ledger.time)
     chain = session.archive.extend_chain(reply.roster_notes)
     diverged_sequence = await find_diverged_sequence(session, ledger)
-    lost_sequence = ledger.next_sequence if diverged_sequence is None else diverged_sequence
-    lost_copies = session.archive.list_commands(ledger.chain.roster.generation, lost_sequence)
-    for generation in range(ledger.chain.roster.generation + 1, chain.roster.generation + 1):
-        lost_copies += session.archive.list_commands(generation)
     withdrawals = await _fetch_withdrawals(session, ledger)
+    conflicting_sequence = await find_conflicting_sequence(session, ledger, withdrawals)
+    sequences = (ledger.next_sequence, diverged_sequence, conflicting_sequence)
+    lost_sequence = min(sequence for sequence in sequences if sequence is not None)
+    lost_copies = _list_copies(session.archive, ledger, chain, lost_sequence)
     restrictions = compute_restrictions(
         ledger, lost_copies, time_seconds, _find_unfinished_budget(session.archive)
     )
     if ledger.is_closed or session.archive.list_lost_closure_files(ledger):
         ledger = msgspec.structs.replace(ledger, is_closed=True)
         restrictions.pop("close", None)
+    unacknowledged_commands = tuple(restrictions)
+    if conflicting_sequence is not None:
+        copies = _list_copies(session.archive, ledger, chain, 0)
+        restrictions |= compute_conflict_restrictions(ledger, copies, time_seconds)
     branch_lengths = await _fetch_branch_lengths(session, ledger.chain.roster.generation, time_seconds)
     actions, next_budget = select_restored_actions(
         ledger, withdrawals, lost_copies, time_seconds, restrictions.values(), branch_lengths
@@ -175,7 +181,8 @@ async def _start_successor(session: LogSession, reply: gate.RecoveryReply, time_
         restored_command_count=len(lost_copies),
         forfeited_until=None,
         closed_through=None,
-        unacknowledged_commands=tuple(restrictions),
+        unacknowledged_commands=unacknowledged_commands,
+        has_conflicting_commands=conflicting_sequence is not None,
     )
     unfinished = _UnfinishedRecovery(
         refilled_count=reply.refilled_count,
@@ -186,6 +193,16 @@ async def _start_successor(session: LogSession, reply: gate.RecoveryReply, time_
     write_json_file(session.archive.directory / _UNFINISHED_FILE_NAME, unfinished)
     acknowledgement = await session.call_endpoint(gate.START_SUCCESSOR, bootstrap)
     verify_acknowledgement(acknowledgement, session.archive, bootstrap.roster_notes[-1])
+
+
+def _list_copies(
+    archive: Archive, ledger: SiteLedger, chain: RosterChain, first_sequence: int
+) -> list[CommandCopy]:
+    """Return the copies from `first_sequence` of `ledger` on, with those of later generations of `chain`."""
+    copies = archive.list_commands(ledger.chain.roster.generation, first_sequence)
+    for generation in range(ledger.chain.roster.generation + 1, chain.roster.generation + 1):
+        copies += archive.list_commands(generation)
+    return copies
 
 
 async def _finish_successor(session: LogSession) -> Recovery | None:

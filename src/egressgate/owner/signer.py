@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
-from egressgate.errors import FormatError, InputError, VerificationError
+from egressgate.errors import FormatError, InputError, UpgradeNeededError, VerificationError
 from egressgate.ledger.canonical import compute_digest
 from egressgate.ledger.commands import Command, GapAcknowledgement, Resume
 from egressgate.ledger.roster import Roster
@@ -57,7 +57,8 @@ class Signer:
     def remove_resume_signatures(self) -> None:
         """Remove each detached signature of a resume, which is valid again if a restore lost its position."""
         for file in (self.archive_directory / UNSIGNED_DIRECTORY_NAME).glob(f"{Command.kind}-*.txt"):
-            with contextlib.suppress(InputError):  # `sign_statements` rewrites a damaged file.
+            # `sign_statements` rewrites a damaged file, and does not use one of a newer format.
+            with contextlib.suppress(InputError, UpgradeNeededError):
                 statement = read_unsigned_statement(file)
                 if isinstance(statement, Command) and isinstance(statement.action, Resume):
                     file.with_suffix(SIGNATURE_SUFFIX).unlink(missing_ok=True)

@@ -72,6 +72,29 @@ def compute_restrictions(
     return {name: each for name, each in actions.items() if each and name in names}
 
 
+def compute_conflict_restrictions(
+    ledger: SiteLedger, copies: Sequence[CommandCopy], time_seconds: int
+) -> dict[str, Action]:
+    """Return a pause, and the stricter budget and cap of `ledger` and of the archive's branch, `copies`."""
+    unset_ledger = replace(ledger, budget=None, lifetime_cap=None, plan=None)  # `copies` has the bootstrap.
+    confirmed_count = _count_confirmed_copies(unset_ledger, copies, None)
+    budgets: list[SetBudget] = []
+    caps: list[SetLifetimeCap] = []
+    for index, copy in enumerate(copies):
+        if isinstance(action := copy.command.action, SetBudget):
+            budgets = [action] if index < confirmed_count else [*budgets, action]
+        elif isinstance(action, SetLifetimeCap):
+            caps = [action] if index < confirmed_count else [*caps, action]
+    budget, cap = ledger.next_budget or ledger.budget, ledger.lifetime_cap
+    plan = ledger.next_plan or ledger.plan
+    for other_budget in budgets:
+        budget = _combine_budgets(budget or other_budget, other_budget, plan, time_seconds)
+    for other_cap in caps:
+        cap = _combine_guarantees(cap or other_cap, other_cap)
+    actions: dict[str, Action | None] = {"set-budget": budget, "set-lifetime-cap": cap, "resume": Pause()}
+    return {name: each for name, each in actions.items() if each}
+
+
 def _count_confirmed_copies(
     ledger: SiteLedger, copies: Sequence[CommandCopy], next_budget: SetBudget | None
 ) -> int:

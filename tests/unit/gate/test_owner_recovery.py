@@ -512,7 +512,8 @@ def test_successor_repeats_a_command_whose_sequence_number_the_gate_reused(tmp_p
             recovery = await Owner.recover_gate(client)
         assert recovery.successor.restored_command_count == 1
         is_pause = isinstance(action, Pause)
-        assert recovery.is_stopped == (await site.fetch_ledger()).is_paused == is_pause
+        assert recovery.is_stopped == is_pause
+        assert recovery.successor.has_conflicting_commands and (await site.fetch_ledger()).is_paused
         withdrawals = (await site.call_gate("owner", LIST_WITHDRAWALS, Empty())).withdrawals
         assert withdrawals == ([] if is_pause else [action])
 
@@ -673,3 +674,73 @@ async def test_interrupted_recovery_keeps_a_pending_shorter_period(site, session
     await asyncio.sleep(5)
     ledger = await site.fetch_ledger()
     assert (ledger.next_budget or ledger.budget) == budget
+
+
+@pytest.mark.parametrize("archived_epsilon", [None, "2", "50"])
+def test_successor_has_the_stricter_budget_of_an_unwitnessed_branch(tmp_path: Path, archived_epsilon) -> None:
+    @simulate_site()
+    async def run_scenario(site: SimulatedSite) -> None:
+        session = open_session(site, tmp_path)
+        await site.release_window(1)
+        await submit_action(session, await site.fetch_ledger(), SetBudget(epsilon="4", delta="1e-6"))
+        await asyncio.sleep(5)
+        older_backups = take_backups(site.gates)
+
+        async def submit_unwitnessed_budget(epsilon: str) -> None:
+            ledger = await site.fetch_ledger()
+            kill_hosts(site.witnesses)
+            with pytest.raises(UnavailableError):
+                await submit_action(session.limit_time(4), ledger, SetBudget(epsilon=epsilon, delta="1e-6"))
+
+        await submit_unwitnessed_budget("50")
+        newer_backups = take_backups(site.gates)
+        await site.restore_gates(older_backups, is_halt_expected=False)
+        start_hosts(site.witnesses)
+        await asyncio.sleep(10)
+        if archived_epsilon is not None:
+            await submit_unwitnessed_budget(archived_epsilon)
+            start_hosts(site.witnesses)
+            await asyncio.sleep(10)
+        for action in (Pause(), Resume()):
+            await submit_action(session, await site.fetch_ledger(), action)
+        await asyncio.sleep(5)
+        await site.restore_gates(newer_backups)
+        successor = (await recover_log(session, START_TIME_SECONDS)).successor
+        ledger = await site.fetch_ledger()
+        assert (ledger.next_budget or ledger.budget).epsilon == (archived_epsilon or "4")
+        assert ledger.is_paused == successor.has_conflicting_commands == (archived_epsilon != "50")
+
+    run_scenario()
+
+
+def test_stale_archive_does_not_override_delivered_commands(tmp_path: Path) -> None:
+    @simulate_site()
+    async def run_scenario(site: SimulatedSite) -> None:
+        stale_session, session = open_session(site, tmp_path / "stale"), open_session(site, tmp_path / "new")
+        await site.release_window(1)
+        await submit_action(stale_session, await site.fetch_ledger(), Pause())
+        await asyncio.sleep(5)
+        hosts = site.gates + site.witnesses + site.shards
+        backups = take_backups(hosts)
+        for action in (SetBudget(epsilon="50", delta="1e-6"), Resume()):
+            await submit_action(stale_session, await site.fetch_ledger(), action)
+        restore_hosts(hosts, backups)
+        for action in (SetBudget(epsilon="2", delta="1e-6"), Pause()):
+            await submit_action(session, await site.fetch_ledger(), action)
+        await asyncio.sleep(5)
+        backups = take_backups(site.gates)
+        kill_hosts(site.shards)
+        await submit_action(session, await site.fetch_ledger(), Pause())
+        await site.restore_gates(backups)
+        start_hosts(site.shards)
+        assert (await recover_log(stale_session, START_TIME_SECONDS)).successor.has_conflicting_commands
+        ledger = await site.fetch_ledger()
+        assert ledger.is_paused and (ledger.next_budget or ledger.budget).epsilon == "2"
+
+    run_scenario()
+
+
+def test_unsigned_command_of_a_newer_format_does_not_block_a_pause(tmp_path: Path) -> None:
+    (tmp_path / "unsigned").mkdir()
+    (tmp_path / "unsigned" / "command-0.txt").write_text("egressgate/command/v2\n{}\n")
+    Signer(tmp_path / "keys", tmp_path).remove_resume_signatures()

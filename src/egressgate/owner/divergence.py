@@ -1,0 +1,76 @@
+"""Detects that the owner's archive and a restored gate have different commands at one sequence number.
+
+Either one can come from the older backup, so neither branch takes precedence.
+"""
+
+import datetime
+from collections.abc import Sequence
+
+from egressgate.ledger.commands import (
+    ActivateFormat,
+    ApprovePlan,
+    Pause,
+    Resume,
+    SetBudget,
+    SetLifetimeCap,
+    Withdraw,
+)
+from egressgate.ledger.entries import CommandEntry
+from egressgate.ledger.site_ledger import SiteLedger
+from egressgate.owner.archive import CommandCopy
+from egressgate.owner.lifetime import iterate_delivered_leaves
+from egressgate.owner.session import LogSession
+
+
+async def find_conflicting_sequence(
+    session: LogSession, ledger: SiteLedger, withdrawals: Sequence[Withdraw]
+) -> int | None:
+    """Return a sequence number from which the archive contradicts `ledger`, or None if they agree."""
+    generation, delivered = ledger.chain.roster.generation, SiteLedger()
+    copies = {copy.command.sequence: copy for copy in session.archive.list_commands(generation)}
+    conflicts: list[int] = []
+    async for leaves in iterate_delivered_leaves(session, generation):
+        sequence = delivered.next_sequence
+        delivered.apply_leaves(leaves)
+        for leaf in leaves:
+            if not isinstance(entry := SiteLedger.decode_entry(leaf.entry), CommandEntry):
+                continue
+            if (copy := copies.get(sequence)) is not None:
+                if copy.acknowledgement is not None and copy.acknowledgement.entry == leaf.entry:
+                    conflicts.clear()  # The archive has followed this branch since.
+                elif copy.command != entry.parse_command():
+                    conflicts.append(sequence)
+            sequence += 1
+    if conflicts:
+        return conflicts[0]
+    # A gate does not serve its unwitnessed entries, so undelivered commands are compared by their effect.
+    sequences = range(delivered.next_sequence, ledger.next_sequence)
+    if not sequences or any(sequence not in copies for sequence in sequences):
+        return None
+    undelivered = [copies[sequence] for sequence in sequences]
+    has_withdrawals = all(
+        own.limit_range(datetime.date.max)
+        in [each.limit_range(own.last_window or datetime.date.max) for each in withdrawals]
+        for own in filter(None, map(CommandCopy.find_withdrawal, undelivered))
+    )
+    is_equal = has_withdrawals and _compute_policy(delivered, undelivered) == _compute_policy(ledger, [])
+    return None if is_equal else sequences.start
+
+
+def _compute_policy(ledger: SiteLedger, copies: Sequence[CommandCopy]) -> tuple[object, ...]:
+    """Return the newest budget, cap, plan, pause state and format after `copies` are applied to `ledger`."""
+    budget, cap = ledger.next_budget or ledger.budget, ledger.lifetime_cap
+    plan, is_paused, log_format = ledger.next_plan or ledger.plan, ledger.is_paused, ledger.log_format
+    for copy in copies:
+        match action := copy.command.action:
+            case SetBudget():
+                budget = action
+            case SetLifetimeCap():
+                cap = action
+            case ApprovePlan():
+                plan = copy.payload
+            case ActivateFormat():
+                log_format = max(log_format, action.format)
+            case Pause() | Resume():
+                is_paused = isinstance(action, Pause)
+    return budget, cap and (cap.epsilon, cap.delta), plan, is_paused, log_format
