@@ -8,4 +8,6 @@
 
 **Narrowed.** The message no longer calls the loss certain, and advises restarting or upgrading older gates. The exit code is still 2, where 75 would be right for such a gate. No test checks the wording.
 
+**Test.** `test_entries_that_a_gate_of_0_2_0_still_holds_are_unavailable` is expected to fail. Its mirror also fits a newer gate that has lost those entries.
+
 **Cost.** None.
