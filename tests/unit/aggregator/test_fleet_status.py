@@ -247,3 +247,21 @@ async def test_next_day_spend_does_not_hide_a_missing_window(vendor: SimulatedVe
     await vendor.deliver_log(site)
     set_day(vendor, 7)
     assert await fetch_states(vendor, range(4)) == ["delivered", "missing", "delivered", "out-of-budget"]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-later_release_hides_refusal_without_lookback.md"
+)
+@simulate_vendor(site_count=1)
+async def test_later_release_does_not_hide_a_pause_without_lookback(vendor: SimulatedVendor) -> None:
+    (site,) = vendor.sites
+    site.append_command(SetBudget(epsilon="8", delta="1e-6", lookback_days=0))
+    site.append_command(Pause())
+    set_day(vendor, 2)
+    site.append_command(Resume())
+    for day in (2, 3):
+        set_day(vendor, day)
+        site.append_night(get_window(day))
+    await vendor.deliver_log(site)
+    set_day(vendor, 7)
+    assert await fetch_states(vendor, range(1, 2)) == ["paused"]
