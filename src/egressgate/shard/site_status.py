@@ -151,9 +151,12 @@ class _SiteHistory:
         """Return the state for which the site's own ledger refused one of `queries` at the night's end."""
         end_seconds = self._night_end_seconds
         ledger = (await self.find_policy(queries, end_seconds)).ledger
-        if ledger is not None and ledger.budget is not None and ledger.budget.lookback_days == 0:
+        if ledger is None or not _has_lookback(ledger):
             end_seconds -= SECONDS_PER_DAY  # Without lookback, no release is admitted after the window's end.
-            ledger = (await self.find_policy(queries, end_seconds)).ledger
+            day_ledger = (await self.find_policy(queries, end_seconds)).ledger
+            if ledger is None and day_ledger is not None and _has_lookback(day_ledger):
+                return None
+            ledger = day_ledger
         if ledger is None:
             return None
         for query in queries:
@@ -237,3 +240,7 @@ class _SiteHistory:
         if not log.is_loaded or log.derived.rebuild_count != self._rebuild_count:
             raise UnavailableError("this replica has rebuilt its state during the request")
         return self._replica.store.segments.read_segment(next(segments))
+
+
+def _has_lookback(ledger: SiteLedger) -> bool:
+    return ledger.budget is None or ledger.budget.lookback_days > 0

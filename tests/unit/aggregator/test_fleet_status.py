@@ -249,9 +249,6 @@ async def test_next_day_spend_does_not_hide_a_missing_window(vendor: SimulatedVe
     assert await fetch_states(vendor, range(4)) == ["delivered", "missing", "delivered", "out-of-budget"]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-later_release_hides_refusal_without_lookback.md"
-)
 @simulate_vendor(site_count=1)
 async def test_later_release_does_not_hide_a_pause_without_lookback(vendor: SimulatedVendor) -> None:
     (site,) = vendor.sites

@@ -542,3 +542,13 @@ def test_partition_value_with_a_control_character_is_read(root: Path) -> None:
     (directory := root / "bucket/day/x=a\tb").mkdir()
     (directory / "b.csv").write_bytes(DATA + b"c\n")
     assert count_rows(root, lambda _: None) == 5
+
+
+@pytest.mark.xfail(
+    strict=True, raises=InputError, reason="journal/bug-control_character_in_partition_holds_day.md"
+)
+def test_partition_value_with_two_slashes_is_read(root: Path) -> None:
+    objects = {"day/a.csv": DATA, "day/x=a//b/b.csv": DATA + b"c\n"}
+    (directory := root / "bucket/day/x=a/b").mkdir(parents=True)
+    (directory / "b.csv").write_bytes(DATA + b"c\n")
+    assert count_rows(root, replace_listing(objects)) == 5
