@@ -11,4 +11,4 @@ opened the year and released. After the disks with the cancellation returned, th
 
 **Test.** `test_successor_forfeits_a_year_that_the_diverged_gate_cancelled`.
 
-**Cost.** Every start of a successor reads the delivered log; not measured. If a change from years to quarters is undelivered when the period ends, a successor forfeits the year.
+**Cost.** The start of a successor [may read the delivered log](bug-long_log_times_out_recovery.md). If a change from years to quarters is undelivered when the period ends, a successor forfeits the year.

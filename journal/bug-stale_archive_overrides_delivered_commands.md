@@ -12,5 +12,5 @@ After a conflict, the successor is paused, has the stricter budget and cap and t
 
 **Test.** `tests/unit/gate/test_owner_recovery.py`: `test_stale_archive_does_not_override_delivered_commands`.
 
-**Cost.** Starting a successor reads the delivered log once more; not measured. After a conflict, the owner must resume, and repeat an intended higher limit.
+**Cost.** Starting a successor [may read the delivered log](bug-long_log_times_out_recovery.md) once more. After a conflict, the owner must resume, and repeat an intended higher limit.
 Undelivered commands are compared only if the archive has a copy at each of their sequence numbers.

@@ -49,7 +49,7 @@ the one run of 0.3.0 that the host did not delay. These fixes were not timed by 
 | A mounted `key_file` | As in 0.3.0, after a revocation of the owner's certificate, even `policy pause` [exits with 2](bug-mounted_key_alone_blocks_revocation.md) until the new key is copied |
 | `releaser serve` | A second request for each [window before a successor](bug-successor_hides_delivered_days.md) |
 | A releaser of 0.3.0 during a pause | [One Raft record](bug-old_release_waits_through_stop.md) for each run. A record and a retry interval for [each later day](bug-old_serve_sends_later_days_after_pause.md) of `releaser serve` |
-| `gate recover` | Up to three requests for [a lost pause](bug-recovery_ignores_lost_pause.md), one for [a restored stop](bug-restored_stop_outlives_resume.md), and two for [a reused sequence number](bug-recovery_misses_pause_with_reused_sequence.md), with two more for each diverged command. A successor's start [reads the delivered log](bug-diverged_gate_cancels_pending_year.md), and forfeits a year if a change to quarters is undelivered when the period ends. It reads that log again to find [conflicting commands](bug-stale_archive_overrides_delivered_commands.md), after which the owner must resume |
+| `gate recover` | Up to three requests for [a lost pause](bug-recovery_ignores_lost_pause.md), one for [a restored stop](bug-restored_stop_outlives_resume.md), and two for [a reused sequence number](bug-recovery_misses_pause_with_reused_sequence.md), with two more for each diverged command. Unless [the gate's last command is delivered and archived](bug-long_log_times_out_recovery.md), a successor's start [reads the delivered log](bug-diverged_gate_cancels_pending_year.md), and forfeits a year if a change to quarters is undelivered when the period ends. It reads that log again to find [conflicting commands](bug-stale_archive_overrides_delivered_commands.md), after which the owner must resume |
 | An owner's command | [One more verification](bug-newer_archive_format_exits_with_75.md) of the roster chain |
 | `fleet status` | Up to [one more replay](bug-next_day_spend_hides_missing_window.md) of the log of a site without lookback, for a window without a release |
 | Raft | On equally slow, long links, [the probe](bug-long_round_trips_keep_slow_leader.md) takes 1.8 to 4.8 s instead of about 1 s, and more timeouts are not ruled out. [One round trip](bug-old_backups_stop_intact_replica.md) before an election among rebooted members |

@@ -6,6 +6,8 @@ Either one can come from the older backup, so neither branch takes precedence.
 import datetime
 from collections.abc import Sequence
 
+from egressgate.api.gate import READ_LEAVES
+from egressgate.api.log import LeavesRequest
 from egressgate.ledger.commands import (
     ActivateFormat,
     ApprovePlan,
@@ -18,8 +20,27 @@ from egressgate.ledger.commands import (
 from egressgate.ledger.entries import CommandEntry
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.owner.archive import CommandCopy
-from egressgate.owner.lifetime import iterate_delivered_leaves
+from egressgate.owner.lifetime import fetch_delivered_size, iterate_delivered_leaves
 from egressgate.owner.session import LogSession
+
+
+async def is_last_command_shared(session: LogSession, ledger: SiteLedger) -> bool:
+    """Return whether the last command of `ledger` is delivered and archived, which rules out a conflict."""
+    generation, sequence = ledger.chain.roster.generation, ledger.next_sequence - 1
+    copies = session.archive.list_commands(generation, sequence)
+    if not copies or copies[0].command.sequence != sequence:
+        return False
+    # A bootstrap's commands have no acknowledgement, and directly follow the genesis entry.
+    index = proof.index if (proof := copies[0].acknowledgement) else sequence + 1
+    if index >= await fetch_delivered_size(session, generation):
+        return False
+    request = LeavesRequest(generation=generation, start=index, end=index + 1)
+    if not (leaves := (await session.call_endpoint(READ_LEAVES, request)).leaves):
+        return False
+    if proof is not None:
+        return proof.entry == leaves[0].entry
+    entry = SiteLedger.decode_entry(leaves[0].entry)
+    return isinstance(entry, CommandEntry) and entry.command == copies[0].note
 
 
 async def find_conflicting_sequence(

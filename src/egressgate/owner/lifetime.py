@@ -48,10 +48,13 @@ async def fetch_delivered_ledger(session: LogSession, generation: int) -> SiteLe
     return ledger
 
 
-async def iterate_delivered_leaves(session: LogSession, generation: int) -> AsyncIterator[Sequence[Leaf]]:
+async def fetch_delivered_size(session: LogSession, generation: int) -> int:
     heads = (await session.call_endpoint(gate.READ_HEAD, gate.HeadRequest(is_linearizable=True))).heads
-    size = next((head.delivered_size for head in heads if head.generation == generation), 0)
-    start = 0
+    return next((head.delivered_size for head in heads if head.generation == generation), 0)
+
+
+async def iterate_delivered_leaves(session: LogSession, generation: int) -> AsyncIterator[Sequence[Leaf]]:
+    start, size = 0, await fetch_delivered_size(session, generation)
     while start < size:
         request = LeavesRequest(generation=generation, start=start, end=size)
         if not (leaves := (await session.call_endpoint(gate.READ_LEAVES, request)).leaves):

@@ -24,7 +24,7 @@ from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.owner.acknowledgement import verify_acknowledgement
 from egressgate.owner.archive import Archive, CommandCopy
 from egressgate.owner.bootstrap import sign_bootstrap
-from egressgate.owner.divergence import find_conflicting_sequence
+from egressgate.owner.divergence import find_conflicting_sequence, is_last_command_shared
 from egressgate.owner.files import read_json_file, write_json_file
 from egressgate.owner.lifetime import fetch_delivered_ledger, fetch_successor_actions
 from egressgate.owner.policy import build_approval, summarize_policy
@@ -143,7 +143,10 @@ async def _start_successor(session: LogSession, reply: gate.RecoveryReply, time_
     chain = session.archive.extend_chain(reply.roster_notes)
     diverged_sequence = await find_diverged_sequence(session, ledger)
     withdrawals = await _fetch_withdrawals(session, ledger)
-    conflicting_sequence = await find_conflicting_sequence(session, ledger, withdrawals)
+    conflicting_sequence, branch_lengths = None, []
+    if not await is_last_command_shared(session, ledger):  # Both calls download every delivered payload.
+        conflicting_sequence = await find_conflicting_sequence(session, ledger, withdrawals)
+        branch_lengths = await _fetch_branch_lengths(session, ledger.chain.roster.generation, time_seconds)
     sequences = (ledger.next_sequence, diverged_sequence, conflicting_sequence)
     lost_sequence = min(sequence for sequence in sequences if sequence is not None)
     lost_copies = _list_copies(session.archive, ledger, chain, lost_sequence)
@@ -157,7 +160,6 @@ async def _start_successor(session: LogSession, reply: gate.RecoveryReply, time_
     if conflicting_sequence is not None:
         copies = _list_copies(session.archive, ledger, chain, 0)
         restrictions |= compute_conflict_restrictions(ledger, copies, time_seconds)
-    branch_lengths = await _fetch_branch_lengths(session, ledger.chain.roster.generation, time_seconds)
     actions, next_budget = select_restored_actions(
         ledger, withdrawals, lost_copies, time_seconds, restrictions.values(), branch_lengths
     )

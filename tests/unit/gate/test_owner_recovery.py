@@ -11,7 +11,7 @@ import pytest
 from msgspec.structs import replace
 
 from egressgate.api import gate
-from egressgate.api.log import Empty
+from egressgate.api.log import Empty, LeavesRequest
 from egressgate.api.withdrawals import LIST_WITHDRAWALS
 from egressgate.api.witness import ADD_ROSTER, AddRoster
 from egressgate.errors import UnavailableError, VerificationError
@@ -744,3 +744,22 @@ def test_unsigned_command_of_a_newer_format_does_not_block_a_pause(tmp_path: Pat
     (tmp_path / "unsigned").mkdir()
     (tmp_path / "unsigned" / "command-0.txt").write_text("egressgate/command/v2\n{}\n")
     Signer(tmp_path / "keys", tmp_path).remove_resume_signatures()
+
+
+def test_successor_reads_no_release_if_the_last_command_is_delivered(tmp_path: Path) -> None:
+    @simulate_site()
+    async def run_scenario(site: SimulatedSite) -> None:
+        session = open_session(site, tmp_path)
+        await site.release_window(2)
+        await submit_action(session, await site.fetch_ledger(), SetBudget(epsilon="4", delta="1e-6"))
+        await asyncio.sleep(5)
+        backups = take_backups(site.gates)
+        kill_hosts(site.shards)
+        await submit_action(session, await site.fetch_ledger(), Pause())
+        await site.restore_gates(backups)
+        start_hosts(site.shards)
+        with mock.patch("egressgate.owner.lifetime.LeavesRequest", wraps=LeavesRequest) as request_type:
+            assert (await recover_log(session, START_TIME_SECONDS)).successor is not None
+        assert request_type.call_count == 0 and (await site.fetch_ledger()).is_paused
+
+    run_scenario()
