@@ -8,7 +8,7 @@
 **Cause.** [An earlier fix](bug-next_day_spend_hides_missing_window.md) is incomplete. `find_refusal` learns the lookback from the policy at the night's end, which has no ledger if releases
 directly follow. So the window's own end is never examined.
 
-**Fix.** If the night's end has no ledger, the policy at the window's end is examined too, and decides if it has no lookback.
+**Fix.** If the night's end has no ledger, the policy at the window's end is examined too. [A further fix](bug-raised_lookback_changes_missing_window.md) covers a lookback that changes in between.
 
 **Test.** `test_later_release_does_not_hide_a_pause_without_lookback`.
 

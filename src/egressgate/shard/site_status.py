@@ -150,13 +150,16 @@ class _SiteHistory:
     async def find_refusal(self, queries: Sequence[str]) -> vendor.WindowState | None:
         """Return the state for which the site's own ledger refused one of `queries` at the night's end."""
         end_seconds = self._night_end_seconds
-        ledger = (await self.find_policy(queries, end_seconds)).ledger
-        if ledger is None or not _has_lookback(ledger):
-            end_seconds -= SECONDS_PER_DAY  # Without lookback, no release is admitted after the window's end.
-            day_ledger = (await self.find_policy(queries, end_seconds)).ledger
-            if ledger is None and day_ledger is not None and _has_lookback(day_ledger):
+        day_end_seconds = end_seconds - SECONDS_PER_DAY
+        if (ledger := (await self.find_policy(queries, end_seconds)).ledger) is None:
+            # Later releases show that the night's end admitted `queries`, but not its lookback.
+            day_ledger = (await self.find_policy(queries, day_end_seconds)).ledger
+            if day_ledger is None or _has_lookback(day_ledger):
                 return None
-            ledger = day_ledger
+            ledger = (await self.find_policy(None, end_seconds)).ledger
+        if ledger is not None and not _has_lookback(ledger):
+            end_seconds = day_end_seconds  # Without lookback, no release is admitted after the window's end.
+            ledger = (await self.find_policy(queries, end_seconds)).ledger
         if ledger is None:
             return None
         for query in queries:
@@ -167,8 +170,11 @@ class _SiteHistory:
                     return _STATES_BY_REFUSAL[error.check]
         return None
 
-    async def find_policy(self, queries: Sequence[str], end_seconds: int | None = None) -> _Policy:
-        """Return the policy for `queries` at `end_seconds` (default: the night's end), or the present one."""
+    async def find_policy(self, queries: Sequence[str] | None, end_seconds: int | None = None) -> _Policy:
+        """Return the policy for `queries` at `end_seconds` (default: the night's end), or the present one.
+
+        If `queries` is None, the policy always has a ledger.
+        """
         end_seconds = end_seconds or self._night_end_seconds
         mirror = self._mirrors[0]
         for successor in self._mirrors[1:]:
@@ -179,7 +185,7 @@ class _SiteHistory:
             mirror = successor if start_date < convert_to_date(end_seconds) else mirror
         if (size := await self._find_index(mirror, end_seconds)) == mirror.ledger.size:
             return _Policy(mirror.ledger.plan, mirror.ledger)
-        if (plan_sha256 := await self._find_admitting_plan(mirror, size, queries)) is not None:
+        if queries is not None and (plan_sha256 := await self._find_admitting_plan(mirror, size, queries)):
             return _Policy(self._replica.store.find_plan(plan_sha256), None)
         if (ledger := self._replayed_ledgers.get(key := (mirror.ledger.chain.roster.origin, size))) is None:
             ledger = self._replayed_ledgers[key] = SiteLedger()

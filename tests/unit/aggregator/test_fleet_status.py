@@ -262,3 +262,18 @@ async def test_later_release_does_not_hide_a_pause_without_lookback(vendor: Simu
     await vendor.deliver_log(site)
     set_day(vendor, 7)
     assert await fetch_states(vendor, range(1, 2)) == ["paused"]
+
+
+@simulate_vendor(site_count=1)
+async def test_later_release_keeps_a_window_missing_after_a_raised_lookback(vendor: SimulatedVendor) -> None:
+    (site,) = vendor.sites
+    site.append_command(SetBudget(epsilon="8", delta="1e-6", lookback_days=0))
+    site.append_command(Pause())
+    set_day(vendor, 2)
+    site.append_command(SetBudget(epsilon="8", delta="1e-6", lookback_days=7))
+    site.append_command(Resume())
+    set_day(vendor, 3)
+    site.append_night(get_window(3))
+    await vendor.deliver_log(site)
+    set_day(vendor, 7)
+    assert await fetch_states(vendor, range(1, 2)) == ["missing"]
