@@ -7,9 +7,12 @@ Independent testers (models) read these in the code, or saw them once, and had n
 | Releaser | Files that are named through a link, with a checksum list that is relative to the real volume, passed a dry run with a truncated part. That was seen once |
 | Releaser | Queries that list different spellings of one number for one column, such as `1` and `"1.0"`, may divide those cells, so that a total depends on `--query` |
 | Releaser | pyarrow's partition `rate=1e-7` may miss the label `"0.0000001"` |
+| Recovery | Two timed-out commands at one sequence number may cause a conflict without an earlier restore |
+| Recovery | An acknowledged `site close` on an abandoned branch may close the successor |
 | Recovery | A recovery that crosses a period boundary while it runs is untried |
 | Raft | Beyond the fault bound, a rebooted intact member beside an old backup and an empty disk has its log overwritten without a copy. That was seen only in the simulator |
 | Releaser | A releaser of 0.3.0 that has no request at the gate at any time during a pause may send its old totals afterwards, as with gates of 0.3.0 |
+| Keys | The hint to copy a key also appears if `key_file` wrongly names another role's key |
 | Recovery | `policy show` may miss a lost command whose sequence number the gate has reused. Only `gate recover` compares them |
 | Audits | No test confirms that the send journal is synced before a delivery |
 | Shards | A revoked owner key may regain access to a shard that refuses the site for its quota, by signing a diverging chain |

@@ -3,8 +3,9 @@
 Either one can come from the older backup, so neither branch takes precedence.
 """
 
-import datetime
 from collections.abc import Sequence
+
+from msgspec.structs import replace
 
 from egressgate.api.gate import READ_LEAVES
 from egressgate.api.log import LeavesRequest
@@ -22,6 +23,7 @@ from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.owner.archive import CommandCopy
 from egressgate.owner.lifetime import fetch_delivered_size, iterate_delivered_leaves
 from egressgate.owner.session import LogSession
+from egressgate.owner.stop import fetch_stop
 
 
 async def is_last_command_shared(session: LogSession, ledger: SiteLedger) -> bool:
@@ -44,7 +46,7 @@ async def is_last_command_shared(session: LogSession, ledger: SiteLedger) -> boo
 
 
 async def find_conflicting_sequence(
-    session: LogSession, ledger: SiteLedger, withdrawals: Sequence[Withdraw]
+    session: LogSession, ledger: SiteLedger, withdrawals: Sequence[Withdraw], diverged_sequence: int | None
 ) -> int | None:
     """Return a sequence number from which the archive contradicts `ledger`, or None if they agree."""
     generation, delivered = ledger.chain.roster.generation, SiteLedger()
@@ -59,27 +61,32 @@ async def find_conflicting_sequence(
             if (copy := copies.get(sequence)) is not None:
                 if copy.acknowledgement is not None and copy.acknowledgement.entry == leaf.entry:
                     conflicts.clear()  # The archive has followed this branch since.
-                elif copy.command != entry.parse_command():
-                    conflicts.append(sequence)
+                elif copy.acknowledgement is not None or copy.command != entry.parse_command():
+                    conflicts.append(sequence)  # An equal command in another entry is on another branch.
             sequence += 1
     if conflicts:
         return conflicts[0]
     # A gate does not serve its unwitnessed entries, so undelivered commands are compared by their effect.
     sequences = range(delivered.next_sequence, ledger.next_sequence)
     if not sequences or any(sequence not in copies for sequence in sequences):
-        return None
+        return diverged_sequence  # Repeated copies must not override a command that the archive lacks.
     undelivered = [copies[sequence] for sequence in sequences]
     has_withdrawals = all(
-        own.limit_range(datetime.date.max)
-        in [each.limit_range(own.last_window or datetime.date.max) for each in withdrawals]
+        own
+        in [  # An open-ended copy of 0.3.0 without an acknowledgement has no `last_window` to compare.
+            each.limit_range(own.last_window) if own.last_window else replace(each, last_window=None)
+            for each in withdrawals
+        ]
         for own in filter(None, map(CommandCopy.find_withdrawal, undelivered))
     )
+    if await fetch_stop(session, ledger) is not None:  # A stop hides the logged pause state, and stays.
+        ledger = replace(ledger, is_paused=_compute_policy(delivered, undelivered)[0])
     is_equal = has_withdrawals and _compute_policy(delivered, undelivered) == _compute_policy(ledger, [])
     return None if is_equal else sequences.start
 
 
-def _compute_policy(ledger: SiteLedger, copies: Sequence[CommandCopy]) -> tuple[object, ...]:
-    """Return the newest budget, cap, plan, pause state and format after `copies` are applied to `ledger`."""
+def _compute_policy(ledger: SiteLedger, copies: Sequence[CommandCopy]) -> tuple[bool, object]:
+    """Return the newest pause state, budget, cap, plan and format after `copies` are applied to `ledger`."""
     budget, cap = ledger.next_budget or ledger.budget, ledger.lifetime_cap
     plan, is_paused, log_format = ledger.next_plan or ledger.plan, ledger.is_paused, ledger.log_format
     for copy in copies:
@@ -94,4 +101,4 @@ def _compute_policy(ledger: SiteLedger, copies: Sequence[CommandCopy]) -> tuple[
                 log_format = max(log_format, action.format)
             case Pause() | Resume():
                 is_paused = isinstance(action, Pause)
-    return budget, cap and (cap.epsilon, cap.delta), plan, is_paused, log_format
+    return is_paused, (budget, cap and (cap.epsilon, cap.delta), plan, log_format)

@@ -145,7 +145,9 @@ async def _start_successor(session: LogSession, reply: gate.RecoveryReply, time_
     withdrawals = await _fetch_withdrawals(session, ledger)
     conflicting_sequence, branch_lengths = None, []
     if not await is_last_command_shared(session, ledger):  # Both calls download every delivered payload.
-        conflicting_sequence = await find_conflicting_sequence(session, ledger, withdrawals)
+        conflicting_sequence = await find_conflicting_sequence(
+            session, ledger, withdrawals, diverged_sequence
+        )
         branch_lengths = await _fetch_branch_lengths(session, ledger.chain.roster.generation, time_seconds)
     sequences = (ledger.next_sequence, diverged_sequence, conflicting_sequence)
     lost_sequence = min(sequence for sequence in sequences if sequence is not None)

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import dataclasses
 import functools
+import json
 from pathlib import Path
 from unittest import mock
 
@@ -713,7 +714,8 @@ def test_successor_has_the_stricter_budget_of_an_unwitnessed_branch(tmp_path: Pa
     run_scenario()
 
 
-def test_stale_archive_does_not_override_delivered_commands(tmp_path: Path) -> None:
+@pytest.mark.parametrize("is_reissued", [False, True])
+def test_stale_archive_does_not_override_delivered_commands(tmp_path: Path, is_reissued: bool) -> None:
     @simulate_site()
     async def run_scenario(site: SimulatedSite) -> None:
         stale_session, session = open_session(site, tmp_path / "stale"), open_session(site, tmp_path / "new")
@@ -722,10 +724,16 @@ def test_stale_archive_does_not_override_delivered_commands(tmp_path: Path) -> N
         await asyncio.sleep(5)
         hosts = site.gates + site.witnesses + site.shards
         backups = take_backups(hosts)
-        for action in (SetBudget(epsilon="50", delta="1e-6"), Resume()):
+        abandoned_actions = [SetBudget(epsilon="50", delta="1e-6"), Resume()]
+        for action in abandoned_actions:
             await submit_action(stale_session, await site.fetch_ledger(), action)
         restore_hosts(hosts, backups)
-        for action in (SetBudget(epsilon="2", delta="1e-6"), Pause()):
+        await asyncio.sleep(5)
+        for action in (
+            *(abandoned_actions if is_reissued else []),
+            SetBudget(epsilon="2", delta="1e-6"),
+            Pause(),
+        ):
             await submit_action(session, await site.fetch_ledger(), action)
         await asyncio.sleep(5)
         backups = take_backups(site.gates)
@@ -736,6 +744,40 @@ def test_stale_archive_does_not_override_delivered_commands(tmp_path: Path) -> N
         assert (await recover_log(stale_session, START_TIME_SECONDS)).successor.has_conflicting_commands
         ledger = await site.fetch_ledger()
         assert ledger.is_paused and (ledger.next_budget or ledger.budget).epsilon == "2"
+
+    run_scenario()
+
+
+@pytest.mark.parametrize("has_stop", [True, False], ids=["stop", "old_withdrawal"])
+def test_unwitnessed_command_of_a_single_branch_is_no_conflict(tmp_path: Path, has_stop: bool) -> None:
+    @simulate_site()
+    async def run_scenario(site: SimulatedSite) -> None:
+        session = open_session(site, tmp_path)
+        client = mock.Mock(config=mock.Mock(clock_file=None), run_operation=lambda run: run(session))
+        await site.release_window(1)
+        ledger = await site.fetch_ledger()
+        kill_hosts(site.shards + site.witnesses)
+        action = SetBudget(epsilon="4", delta="1e-6") if has_stop else Withdraw(first_window=START_DATE)
+        with pytest.raises(UnavailableError):
+            await submit_action(session.limit_time(4), ledger, action)
+        if not has_stop:  # No copy of 0.3.0 has a `log_time`.
+            path = tmp_path / "commands" / "0" / f"{ledger.next_sequence:08}.json"
+            fields = json.loads(path.read_bytes())
+            del fields["log_time"]
+            path.write_text(json.dumps(fields))
+        backups = take_backups(site.gates)
+        start_hosts(site.witnesses)
+        await asyncio.sleep(10)
+        await submit_action(session, await site.fetch_ledger(), SetBudget(epsilon="12", delta="1e-6"))
+        if has_stop:
+            await submit_action(session, await site.fetch_ledger(), Pause())
+        await site.restore_gates(backups)
+        start_hosts(site.shards)
+        with mock.patch("egressgate.owner.client.read_time_seconds", return_value=START_TIME_SECONDS):
+            recovery = await Owner.recover_gate(client)
+        assert not recovery.successor.has_conflicting_commands
+        ledger = await site.fetch_ledger()
+        assert ledger.is_paused == has_stop and (ledger.next_budget or ledger.budget).epsilon == "12"
 
     run_scenario()
 
