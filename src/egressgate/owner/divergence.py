@@ -36,13 +36,16 @@ async def is_last_command_shared(session: LogSession, ledger: SiteLedger) -> boo
     index = proof.index if (proof := copies[0].acknowledgement) else sequence + 1
     if index >= await fetch_delivered_size(session, generation):
         return False
-    request = LeavesRequest(generation=generation, start=index, end=index + 1)
+    request = LeavesRequest(generation=generation, start=index if proof else 1, end=index + 1)
     if not (leaves := (await session.call_endpoint(READ_LEAVES, request)).leaves):
         return False
     if proof is not None:
         return proof.entry == leaves[0].entry
-    entry = SiteLedger.decode_entry(leaves[0].entry)
-    return isinstance(entry, CommandEntry) and entry.command == copies[0].note
+    # Unlike an acknowledged entry, a note can be equal on two branches, so every earlier one is compared.
+    entries = [SiteLedger.decode_entry(leaf.entry) for leaf in leaves]
+    notes = [entry.command for entry in entries if isinstance(entry, CommandEntry)]
+    archived_notes = [copy.note for copy in session.archive.list_commands(generation)]
+    return len(notes) == sequence + 1 and notes == archived_notes[: sequence + 1]
 
 
 async def find_conflicting_sequence(

@@ -20,6 +20,7 @@ from egressgate.ledger.commands import Close, Pause, Resume, SetBudget, SetLifet
 from egressgate.ledger.roster import Mirror
 from egressgate.owner.archive import Archive, CommandCopy
 from egressgate.owner.client import Owner
+from egressgate.owner.divergence import is_last_command_shared
 from egressgate.owner.limits import LimitChange, submit_limits
 from egressgate.owner.recovery import Recovery, build_next_roster, recover_log
 from egressgate.owner.session import LogSession, submit_action
@@ -786,6 +787,20 @@ def test_unsigned_command_of_a_newer_format_does_not_block_a_pause(tmp_path: Pat
     (tmp_path / "unsigned").mkdir()
     (tmp_path / "unsigned" / "command-0.txt").write_text("egressgate/command/v2\n{}\n")
     Signer(tmp_path / "keys", tmp_path).remove_resume_signatures()
+
+
+@simulate_owner
+async def test_equal_last_bootstrap_command_does_not_rule_out_a_conflict(site, session) -> None:
+    await site.release_window()
+    await asyncio.sleep(5)
+    ledger = await site.fetch_ledger()
+    assert await is_last_command_shared(session, ledger)
+    first_copy, *later_copies = session.archive.list_commands(0)
+    command = replace(first_copy.command, action=SetBudget(epsilon="2", delta="1e-6"))
+    (note,) = session.signer.sign_statements([command], ledger.chain.roster.owner_key)
+    session.archive.store_command(0, replace(first_copy, note=note))
+    assert later_copies and session.archive.list_commands(0)[1:] == later_copies
+    assert not await is_last_command_shared(session, ledger)
 
 
 def test_successor_reads_no_release_if_the_last_command_is_delivered(tmp_path: Path) -> None:
