@@ -277,3 +277,22 @@ async def test_later_release_keeps_a_window_missing_after_a_raised_lookback(vend
     await vendor.deliver_log(site)
     set_day(vendor, 7)
     assert await fetch_states(vendor, range(1, 2)) == ["missing"]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-lowered_lookback_changes_paused_window.md"
+)
+@simulate_vendor(site_count=1)
+async def test_later_release_keeps_a_window_state_after_a_lowered_lookback(vendor: SimulatedVendor) -> None:
+    (site,) = vendor.sites
+    site.append_command(SetBudget(epsilon="8", delta="1e-6", lookback_days=7))
+    site.append_command(Pause())
+    set_day(vendor, 2)
+    site.append_command(SetBudget(epsilon="8", delta="1e-6", lookback_days=0))
+    site.append_command(Resume())
+    await vendor.deliver_log(site)
+    set_day(vendor, 3)
+    earlier_states = await fetch_states(vendor, range(1, 2))
+    site.append_night(get_window(3))
+    await vendor.deliver_log(site)
+    assert await fetch_states(vendor, range(1, 2)) == earlier_states

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import dataclasses
+import datetime
 import functools
 import json
 from pathlib import Path
@@ -749,8 +750,26 @@ def test_stale_archive_does_not_override_delivered_commands(tmp_path: Path, is_r
     run_scenario()
 
 
-@pytest.mark.parametrize("has_stop", [True, False], ids=["stop", "old_withdrawal"])
-def test_unwitnessed_command_of_a_single_branch_is_no_conflict(tmp_path: Path, has_stop: bool) -> None:
+@pytest.mark.parametrize(
+    ("has_stop", "last_window"),
+    [
+        pytest.param(True, None, id="stop"),
+        pytest.param(False, None, id="old_withdrawal"),
+        pytest.param(
+            False,
+            START_DATE + datetime.timedelta(5),
+            id="old_future_withdrawal",
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="journal/bug-old_future_withdrawal_causes_false_conflict.md",
+            ),
+        ),
+    ],
+)
+def test_unwitnessed_command_of_a_single_branch_is_no_conflict(
+    tmp_path: Path, has_stop: bool, last_window: datetime.date | None
+) -> None:
     @simulate_site()
     async def run_scenario(site: SimulatedSite) -> None:
         session = open_session(site, tmp_path)
@@ -765,6 +784,10 @@ def test_unwitnessed_command_of_a_single_branch_is_no_conflict(tmp_path: Path, h
             path = tmp_path / "commands" / "0" / f"{ledger.next_sequence:08}.json"
             fields = json.loads(path.read_bytes())
             del fields["log_time"]
+            if last_window:  # Only 0.3.0 logs a future `last_window`. A gate lists both forms identically.
+                command = session.archive.list_commands(0)[-1].command
+                command = replace(command, action=replace(action, last_window=last_window))
+                (fields["note"],) = session.signer.sign_statements([command], ledger.chain.roster.owner_key)
             path.write_text(json.dumps(fields))
         backups = take_backups(site.gates)
         start_hosts(site.witnesses)
@@ -779,6 +802,39 @@ def test_unwitnessed_command_of_a_single_branch_is_no_conflict(tmp_path: Path, h
         assert not recovery.successor.has_conflicting_commands
         ledger = await site.fetch_ledger()
         assert ledger.is_paused == has_stop and (ledger.next_budget or ledger.budget).epsilon == "12"
+
+    run_scenario()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-unwitnessed_reissue_hides_stale_archive.md"
+)
+def test_stale_archive_does_not_override_an_unwitnessed_reissued_command(tmp_path: Path) -> None:
+    @simulate_site()
+    async def run_scenario(site: SimulatedSite) -> None:
+        stale_session, session = open_session(site, tmp_path / "stale"), open_session(site, tmp_path / "new")
+        await site.release_window(1)
+        await submit_action(stale_session, await site.fetch_ledger(), Pause())
+        await asyncio.sleep(5)
+        hosts, budget = site.gates + site.witnesses + site.shards, SetBudget(epsilon="2", delta="1e-6")
+        backups = take_backups(hosts)
+        for action in (budget, SetBudget(epsilon="50", delta="1e-6"), Resume()):
+            await submit_action(stale_session, await site.fetch_ledger(), action)
+        restore_hosts(hosts, backups)
+        await asyncio.sleep(5)
+        ledger = await site.fetch_ledger()
+        kill_hosts(site.shards + site.witnesses)
+        with pytest.raises(UnavailableError):
+            await submit_action(session.limit_time(4), ledger, budget)
+        backups = take_backups(site.gates)
+        start_hosts(site.witnesses)
+        await asyncio.sleep(10)
+        await submit_action(session, await site.fetch_ledger(), Pause())
+        await site.restore_gates(backups)
+        start_hosts(site.shards)
+        await recover_site(site, stale_session)
+        ledger = await site.fetch_ledger()
+        assert (ledger.budget.epsilon, ledger.is_paused) == ("2", True)
 
     run_scenario()
 
