@@ -4,6 +4,7 @@ Independent testers (models) read these in the code, or saw them once, and had n
 
 | Part | Lead |
 | --- | --- |
+| Proposals | `accept-proposal` said "no service proposal" once, after the model log was emptied and before `model recover` had finished |
 | Releaser | Files that are named through a link, with a checksum list that is relative to the real volume, passed a dry run with a truncated part. That was seen once |
 | Releaser | Queries that list different spellings of one number for one column, such as `1` and `"1.0"`, may divide those cells, so that a total depends on `--query` |
 | Releaser | pyarrow's partition `rate=1e-7` may miss the label `"0.0000001"` |

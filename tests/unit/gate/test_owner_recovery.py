@@ -876,3 +876,31 @@ def test_successor_reads_no_release_if_the_last_command_is_delivered(tmp_path: P
         assert request_type.call_count == 0 and (await site.fetch_ledger()).is_paused
 
     run_scenario()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-late_predecessor_entries_have_one_copy.md"
+)
+@simulate_owner
+async def test_gate_refills_predecessor_entries_that_a_shard_replica_returned_late(site, session) -> None:
+    await site.release_window(1)
+    kill_hosts(site.shards[:2])
+    await site.release_window(wait_seconds=3)
+    kill_hosts(site.shards[2:])
+    await submit_action(session, await site.fetch_ledger(), SetBudget(epsilon="7", delta="1e-6"))
+    restore_hosts(site.gates)
+    start_hosts(site.shards[:2])
+    if (await recover_site(site, session)).successor is None:
+        pytest.fail("the recovery started no successor")
+    start_hosts(site.shards[2:])
+    await asyncio.sleep(60)
+    origin = site.keys.ledger.chain.enrolment.origin
+
+    def get_predecessor_size() -> int:
+        mirror = site.shards[0].program.replica.store.get_snapshot(origin).find_mirror(origin)
+        return mirror.ledger.size if mirror else 0
+
+    expected_size = get_predecessor_size()
+    restore_hosts(site.shards)
+    await asyncio.sleep(600)
+    assert get_predecessor_size() == expected_size
