@@ -29,7 +29,6 @@ class Deliverer:
         self._is_running = False  # Only a leader delivers.
         # Kept across terms, to last through a long outage.
         self._backoff = Backoff(log.environment.random, sleep=self._wait_for_retry)
-        self._abandoned_generations: set[int] = set()  # Ended logs whose mirror holds another history.
         # By generation. A leader keeps them for its term, because the reply to a delivery corrects them.
         self._mirror_sizes: dict[int, int] = {}
         self._sized_mirror: Mirror | None = None  # The shard that `_mirror_sizes` describes.
@@ -63,7 +62,6 @@ class Deliverer:
         if (enrolled_mirror := self._log.store.state.chain.enrolment.mirror) != self._sized_mirror:
             self._sized_mirror = enrolled_mirror
             self._mirror_sizes.clear()
-            self._abandoned_generations.clear()
         self._observed_generations.clear()
         pause_seconds, self._quota_pause_seconds = 2 * self._quota_pause_seconds or MIN_PAUSE_SECONDS, 0.0
         self._is_recheck, self._attempted_size = not self._has_backlog(), self._log.store.head.witnessed_size
@@ -97,7 +95,6 @@ class Deliverer:
         return any(
             self._may_send(generation, self._mirror_sizes.get(generation, 0))
             for generation in range(len(self._log.store.heads))
-            if generation not in self._abandoned_generations
         )
 
     def _may_send(self, generation: int, mirror_size: int) -> bool:
@@ -115,15 +112,16 @@ class Deliverer:
         log = self._log
         for generation in range(len(log.store.heads)):
             try:
-                if generation not in self._abandoned_generations:
-                    await self._complete_mirror(generation)
+                await self._complete_mirror(generation)
             except VerificationError as error:
                 if generation == log.store.generation:
                     raise
                 logger.warning(
                     "the mirror of the ended generation %d differs from it: %s", generation, error.check
                 )
-                self._abandoned_generations.add(generation)
+                # Nothing is sent to this mirror until its head is a prefix, as that of an emptied shard is.
+                self._observed_generations.add(generation)
+                self._mirror_sizes[generation] = get_deliverable_size(log, generation)
 
     async def _complete_mirror(self, generation: int) -> None:
         """Send what the mirror lacks. No leaf goes to a mirror whose head is not a prefix of the log."""
@@ -149,7 +147,7 @@ class Deliverer:
 
         A merge that has read a successor takes nothing more from its predecessors, so they must arrive first.
         """
-        predecessors = set(range(generation)) - self._abandoned_generations
+        predecessors = set(range(generation))
         if not predecessors <= self._observed_generations:
             for predecessor in predecessors:
                 self._mirror_sizes.pop(predecessor, None)
