@@ -365,6 +365,31 @@ def test_list_named_inputs_covers_the_outcome_files_in_a_linked_working_director
             find_outcome_files(str(window))
 
 
+@pytest.mark.parametrize(
+    ("list_name", "prefix", "named_directory"),
+    [
+        ("inputs.md5", "volume/day", "{link}/day"),
+        ("inputs.md5", "outcomes/day", "day"),
+        ("MD5SUMS", "../day", "latest"),
+        ("inputs.md5", "volume/raw", "{link}/day"),
+        ("MD5SUMS", "../raw", "latest"),
+    ],
+)
+def test_file_that_is_named_through_a_link_is_verified(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, list_name: str, prefix: str, named_directory: str
+) -> None:
+    for name in ("mnt/volume/day", "mnt/volume/raw", "srv"):
+        (tmp_path / name).mkdir(parents=True)
+    (link := tmp_path / "srv/outcomes").symlink_to(tmp_path / "mnt/volume")
+    (link / "latest").symlink_to("day")
+    (link / "day/a.csv").write_bytes(DATA[:512])
+    (link / "day" / list_name).write_text(f"{MD5}  {prefix}/a.csv\n")
+    monkeypatch.chdir(link)
+    monkeypatch.setenv("PWD", str(link))
+    with nullcontext() if prefix.endswith("raw") else pytest.raises(InputError, match="does not match"):
+        compute_values(PLAN, Path(named_directory.format(link=link), "a.csv"))
+
+
 @pytest.mark.parametrize("prefix", ["day/", "/mnt/bucket/day/", "s3://bucket/day/", "/raw/day/"])
 def test_list_named_inputs_covers_the_objects_whose_bucket_and_key_it_names(
     tmp_path: Path, prefix: str

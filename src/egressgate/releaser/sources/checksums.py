@@ -7,7 +7,7 @@ import threading
 import zlib
 from bisect import bisect_left
 from collections import deque
-from collections.abc import Generator, Iterator, Mapping, Sequence
+from collections.abc import Collection, Generator, Iterator, Mapping, Sequence
 from concurrent.futures import Future
 from contextlib import closing, suppress
 from pathlib import Path
@@ -73,8 +73,12 @@ class _BlockReader(NamedTuple):
 
 def find_adjacent_checksums(
     entries_by_directory: Mapping[tuple[Store, str], Mapping[str, FileEntry]],
+    unresolved_paths: Mapping[str, Collection[str]],
 ) -> list[Checksum]:
-    """Return what the checksum files in each directory state about its entries, a subset of its files."""
+    """Return what the checksum files in each directory state about its entries, a subset of its files.
+
+    `unresolved_paths` has the argument of `list_checksums` for each directory.
+    """
 
     def read_checksums(candidate: tuple[Store, str, str]) -> list[Checksum]:
         store, directory, name = candidate
@@ -87,7 +91,13 @@ def find_adjacent_checksums(
                 # A digest of one file must not take time for every other.
                 if (covered_path := path.rpartition(".")[0]) in entries:
                     entries = {covered_path: entries[covered_path]}
-                return list_checksums(store, entries, [source], is_whole_directory=False)
+                return list_checksums(
+                    store,
+                    entries,
+                    [source],
+                    is_whole_directory=False,
+                    unresolved_paths=unresolved_paths[directory],
+                )
         return []
 
     candidates = [
@@ -122,7 +132,7 @@ def list_checksums(
     outcome_entries: Mapping[str, FileEntry],
     other_entries: Sequence[FileEntry],
     is_whole_directory: bool = True,
-    unresolved_paths: Sequence[str] = (),
+    unresolved_paths: Collection[str] = (),
 ) -> list[Checksum]:
     """Return what the checksum files among `other_entries` state about `outcome_entries`.
 
@@ -168,7 +178,7 @@ def _read_digest_list(
     entries: Mapping[str, FileEntry],
     sorted_paths: list[str],
     is_whole_directory: bool,
-    unresolved_paths: Sequence[str],
+    unresolved_paths: Collection[str],
 ) -> Iterator[Checksum]:
     """Skip a line about a file that holds no outcomes."""
     directory, source_name = posixpath.split(source.path)
@@ -199,6 +209,7 @@ def _read_digest_list(
             prefix
             and not is_whole_directory
             and store.is_directory(posixpath.normpath(f"{directory}/{prefix}"))
+            and not (store.is_local and _is_same_directory(Path(directory, prefix), directory))
         ):
             prefix = ""  # The names are those of another directory's files, which `entries` lacks.
         # A list such as inputs.sha256 may describe other files, even one with the stem of an outcome file.
@@ -228,18 +239,24 @@ def _read_digest_list(
 
 
 def _is_prefix_of_directory(
-    store: Store, prefix: str, directory: str, unresolved_paths: Sequence[str]
+    store: Store, prefix: str, directory: str, unresolved_paths: Collection[str]
 ) -> bool:
     """Return whether `prefix`, the start of the names in a list, is a path of `directory`."""
     if f"{directory}/".endswith(f"/{prefix.lstrip('/')}"):
         return True
     if not store.is_local:  # A URL, or a path in a mount of the bucket.
         return f"/{prefix}".endswith(f"/{directory}/")
-    ancestors = (parent for path in (directory, *unresolved_paths) for parent in Path(path).parents)
-    for working_directory in dict.fromkeys((Path(directory), *ancestors)):
-        with suppress(OSError, ValueError):  # `prefix` may reach `directory` through a symbolic link.
-            if (working_directory / prefix).samefile(directory):
-                return True
+    paths = (directory, posixpath.realpath(directory), *unresolved_paths)
+    ancestors = (parent for path in paths for parent in Path(path).parents)
+    return any(
+        _is_same_directory(working_directory / prefix, directory)
+        for working_directory in dict.fromkeys((Path(directory), *ancestors))
+    )
+
+
+def _is_same_directory(path: Path, directory: str) -> bool:
+    with suppress(OSError, ValueError):  # `path` may reach `directory` through a symbolic link.
+        return path.samefile(directory)
     return False
 
 

@@ -80,7 +80,7 @@ def find_outcome_files(
     for lookup in lookups:
         # In a hierarchical namespace, Azure answers for a directory as for an empty file.
         if lookup.file is not None and (lookup.file.size_bytes or not lookup.entries):
-            builder.add_file(lookup.store, lookup.file, lookup.named_path)
+            builder.add_file(lookup, lookup.file)
         elif builder.add_directory(lookup) == 0 and lookup.marker is None:
             with convert_file_errors(lookup.name):
                 if lookup.store.is_directory(lookup.path):
@@ -174,11 +174,14 @@ class _ListingBuilder:
         self.listing = FileListing()
         self._files_by_identity: dict[Hashable, OutcomeFile] = {}
         self._named_files_by_directory: dict[tuple[Store, str], dict[str, FileEntry]] = defaultdict(dict)
+        self._unresolved_paths: dict[str, set[str]] = defaultdict(set)  # Of those directories.
         self._magic_formats = _read_magic_formats(lookups)
 
-    def add_file(self, store: Store, entry: FileEntry, named_path: str) -> None:
+    def add_file(self, lookup: _Lookup, entry: FileEntry) -> None:
+        store, named_path, directory = lookup.store, lookup.named_path, posixpath.dirname(lookup.named_path)
         self._record_entry(entry, named_path)
-        self._named_files_by_directory[store, posixpath.dirname(named_path)][named_path] = entry
+        self._named_files_by_directory[store, directory][named_path] = entry
+        self._unresolved_paths[directory].update(map(posixpath.dirname, lookup.unresolved_paths))
         try:
             self._add_entry(store, entry, named_path)
         except InputError as error:
@@ -220,7 +223,9 @@ class _ListingBuilder:
         check_copy_names(self.listing)
         directories = list(self._named_files_by_directory)
         map_requests(self._read_adjacent_marker, directories, all(store.is_local for store, _ in directories))
-        self.listing.checksums += find_adjacent_checksums(self._named_files_by_directory)
+        self.listing.checksums += find_adjacent_checksums(
+            self._named_files_by_directory, self._unresolved_paths
+        )
         return self.listing
 
     def _record_entry(self, entry: FileEntry, named_path: str) -> None:
