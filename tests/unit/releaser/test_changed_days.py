@@ -751,3 +751,26 @@ def test_manual_release_records_a_named_symbolic_link(
         (day_directory / "a.csv").unlink()
     locations = [link] if link_type in ("only_file", "into_day") else [link, day_directory / "a.csv"]
     run_scenario(scenario)
+
+
+@pytest.mark.parametrize("change", [None, "replaced_link", "modified_target"])
+@pytest.mark.parametrize("link_method", ["symlink_to", "hardlink_to"])
+def test_second_link_to_a_manually_released_file_is_not_a_late_file(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, link_method: str, change: str | None
+) -> None:
+    async def scenario(site: ClientSite) -> None:
+        client = create_recording_client(site, root)
+        await client.release([day_directory / "a.csv", links[0]], START_DATE - datetime.timedelta(days=1))
+        if change == "replaced_link":
+            links[1].unlink()
+        if change:
+            links[1].write_text(OTHER_CSV + "\n")
+        assert await is_change_reported(site, root) == bool(change)
+
+    monkeypatch.chdir(tmp_path)
+    day_directory = publish_unlisted_day(root := tmp_path / "days")
+    (target := tmp_path / "export.csv").write_text(OTHER_CSV)
+    links = [day_directory / "first.csv", day_directory / "second.csv"]
+    for link in links:
+        getattr(link, link_method)(target)
+    run_scenario(scenario)

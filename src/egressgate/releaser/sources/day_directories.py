@@ -4,7 +4,8 @@ import datetime
 import functools
 import hashlib
 import os
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
@@ -65,7 +66,7 @@ class DayDirectories:
             times = self._store.list_modification_times(path)
         return any(start_seconds < times[each] < end_seconds for each in times if not is_ignored_path(each))
 
-    def select_versions(self, window: datetime.date, entries: Iterable[FileEntry]) -> DayVersions | None:
+    def select_versions(self, window: datetime.date, entries: Sequence[FileEntry]) -> DayVersions | None:
         """Return the versions of those `entries` that are in the day's directory, or None if none is.
 
         The result is empty if the directory had only ignored files, such as its marker.
@@ -73,9 +74,21 @@ class DayDirectories:
         path = self._get_day_path(window)
         if self._store.is_local:
             path = os.path.realpath(path)
-            entries = _resolve_directory_aliases(path, entries)
+            entries = list(_resolve_directory_aliases(path, entries))
+            entries += self._list_other_links(path, entries)
         selected_entries = [entry for entry in entries if entry.path.startswith(f"{path}/")]
         return _hash_versions(path, selected_entries) if selected_entries else None
+
+    def _list_other_links(self, directory: str, entries: Sequence[FileEntry]) -> list[FileEntry]:
+        """Return `entries`, with the versions that were read, under their other paths in `directory`."""
+        originals = {entry.identity: entry for entry in entries}
+        with suppress(OSError, InputError):  # Without the listing, those paths raise an alert.
+            return [
+                original._replace(path=entry.path)
+                for entry in (self._store.list_files(directory) if entries else ())
+                if (original := originals.get(entry.identity)) and original.path != entry.path
+            ]
+        return []
 
     def _get_day_path(self, window: datetime.date) -> str:
         # A local location may be a symbolic link, which can be replaced at any time.
