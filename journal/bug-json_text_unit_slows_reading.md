@@ -10,6 +10,6 @@
 
 **Still open.** A text label that is an array of 16,000 to 65,000 digits takes 50 to 60 ms, once for each distinct label of a batch. `unit_matching = "exact"` does not parse it.
 
-**Test.** `test_formatting_of_a_nested_unit_stops_at_the_size_limit`.
+**Test.** `test_formatting_of_a_nested_unit_stops_at_the_size_limit`. `test_text_unit_that_is_a_json_array_needs_no_python_call_per_element` is expected to fail.
 
 **Cost.** A unit that is both oversized and has a rounded number may be reported under the other of those two causes.

@@ -14,6 +14,6 @@ It could not separate `a` from `a/` either, since fastparquet writes both to one
 The paths of `a/b` and `a/c` are a correct export of the unit `a` with subdirectories, which joining the names would split.
 Refusing them would let one unit's name hold the day back.
 
-**Test.** `test_partition_values_with_an_unescaped_slash_are_distinct_units` is expected to fail.
+**Test.** `test_partition_values_with_an_unescaped_slash_are_distinct_units` and `test_partition_value_with_an_unescaped_slash_is_not_refused` are expected to fail.
 
 **Cost.** None.

@@ -449,6 +449,15 @@ def test_partition_values_with_an_unescaped_slash_are_distinct_units(tmp_path: P
     assert count_units(tmp_path) == 2
 
 
+@pytest.mark.xfail(strict=True, raises=InputError, reason="journal/bug-slash_truncates_partition_value.md")
+@pytest.mark.parametrize("unit", ["a/_b", "a/../b"])
+def test_partition_value_with_an_unescaped_slash_is_not_refused(tmp_path: Path, unit: str) -> None:
+    for index, value in enumerate((unit, "c")):
+        (directory := tmp_path / f"unit={value}").mkdir(parents=True)
+        write_table(directory / "part.0.parquet", {"x": [index]})
+    assert count_units(tmp_path, is_unattended=True) >= 1
+
+
 @pytest.mark.parametrize("directory", ["unit=7/worker-1", "unit=%37"])
 def test_fastparquet_partition_value_is_one_decoded_directory_name(tmp_path: Path, directory: str) -> None:
     metadata: dict[str, object] = {"pandas": {"partition_columns": [{"name": "unit"}]}}
