@@ -9,7 +9,7 @@
 **Fix.** A filter or histogram with a boolean also accepts the code of every other spelling of it, such as 1 or `t`, unless its own list has that spelling.
 The kernel now maps several codes to one bin.
 
-**Still open.** By the code, two queries that list different spellings of one number, such as `1` and `"1.0"`, still divide those cells between them. This was not reproduced or changed.
+**Replaced.** Numbers had [the same bug](bug-number_total_depends_on_other_queries.md), whose fix covers booleans too.
 
 **Test.** `test_boolean_labels_match_integers_that_another_query_lists`.
 

@@ -7,7 +7,7 @@ import pyarrow as pa
 from egressgate.releaser.sums.layout import Condition
 from egressgate.releaser.sums.rows import Labels, Rows
 
-# Kind, column index, size, clip norm, category codes. The code at index i selects the bin i % size.
+# Kind, column index, size, clip norm, category codes.
 _Query = tuple[str, int, int, float, tuple[int, ...]]
 
 # Delimiter, quoting, whether a lone carriage return ends a row, field count.

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from egressgate.errors import InputError, NotFoundError
@@ -122,6 +123,59 @@ def test_boolean_labels_match_integers_that_another_query_lists(path: Path) -> N
     )
     write_table(path, {"unit": range(6), "x": ["true", "1.0", "1", "t", "0", "2"]})
     assert compute_values(plan, path) == {"count": [4], "flags": [1, 4], "both": [1, 2, 1, 1]}
+
+
+@pytest.mark.parametrize(
+    ("labels", "cells", "expected_counts"),
+    [
+        ((1, "1.0"), ["1", "1.0", "1.00"], [3, 3]),
+        (("0.5", "0.50"), [0.5, 0.25], [1, 1]),
+        (("1.1", "1.10"), ["1.1", "1.10", "1.10"], [1, 2]),
+        ((100_000, "1e+05"), ["100000", "1e+05"], [2, 1]),
+        (("a", '"a"'), ["a", '"a"'], [2, 1]),
+    ],
+)
+@pytest.mark.parametrize("file_format", ["parquet", "jsonl", "egrows"])
+def test_total_is_independent_of_the_label_spellings_in_other_queries(
+    tmp_path: Path,
+    file_format: str,
+    labels: tuple[int | str, str],
+    cells: list[object],
+    expected_counts: list[int],
+) -> None:
+    queries = (
+        Query(name="count", kind="count", where={"x": labels[:1]}, clip_norm=1),
+        Query(name="histogram", kind="histogram", column="x", categories=labels[1:], clip_norm=1),
+    )
+    path = write_table(tmp_path / f"a.{file_format}", {"unit": range(len(cells)), "x": cells})
+    for query, expected_count in zip(queries, expected_counts, strict=True):
+        assert compute_values(build_plan(query), path)[query.name] == [expected_count]
+        assert compute_values(build_plan(*queries), path)[query.name] == [expected_count]
+
+
+def test_similar_label_is_counted_once_if_queries_spell_another_label_differently(path: Path) -> None:
+    plan = build_plan(
+        Query(name="first", kind="count", where={"x": (1, "a")}, clip_norm=1),
+        Query(name="second", kind="count", where={"x": ("1.0", "a", "a.")}, clip_norm=1),
+    )
+    write_table(path, {"unit": range(2), "x": ["a.", "\uff41"]})
+    assert compute_totals(plan, path, is_unattended=True).diagnostics.causes == {"similar_label": 1}
+
+
+@pytest.mark.parametrize("partition_columns", [None, ["x"]])
+def test_small_fraction_in_a_partition_matches_the_label_of_its_value(
+    tmp_path: Path, partition_columns: list[str] | None
+) -> None:
+    categories = ("0.0000001", "-0.00000000020", "3e-08")
+    query = Query(name="q", kind="histogram", column="x", categories=categories, clip_norm=1)
+    table = pa.table({"unit": range(4), "x": [1e-7, -2e-10, 3e-8, 1e-8]})
+    pq.write_to_dataset(table, tmp_path, partition_cols=partition_columns)
+    assert compute_values(build_plan(query), tmp_path) == {"q": [1, 1, 1]}
+
+
+def test_identifiers_that_resemble_one_small_fraction_are_distinct_labels(path: Path) -> None:
+    plan = build_plan(Query(name="q", kind="count", where={"x": ("10E-8",)}, clip_norm=1))
+    assert compute_values(plan, write_table(path, {"unit": range(2), "x": ["10E-8", "1E-7"]})) == {"q": [1]}
 
 
 def test_one_column_can_be_unit_label_and_value(path: Path) -> None:

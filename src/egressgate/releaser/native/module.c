@@ -23,16 +23,15 @@ static bool read_index(PyObject *tuple, Py_ssize_t position, size_t limit, size_
 
 static bool parse_categories(KernelObject *self, PyObject *codes, Query *query) {
     if (!require(query->column_index < self->kernel.label_column_count, "unknown label column")) return false;
-    size_t length = (size_t)PyTuple_GET_SIZE(codes);
-    if (!require(length > 0 && query->size > 0 && length % query->size == 0, "size does not divide the code count"))
+    if (!require((size_t)PyTuple_GET_SIZE(codes) == query->size, "size is not the category count"))
         return false;
     size_t code_count = self->kernel.label_columns[query->column_index].code_count;
     query->bins_by_code = allocate_array(&self->configuration, code_count, sizeof(int32_t));
     if (query->bins_by_code == NULL) return false;
     for (size_t code = 0; code < code_count; code++) query->bins_by_code[code] = -1;
-    for (size_t index = 0, code; index < length; index++) {
-        if (!read_index(codes, (Py_ssize_t)index, code_count, &code)) return false;
-        query->bins_by_code[code] = (int32_t)(index % query->size);
+    for (size_t bin = 0, code; bin < query->size; bin++) {
+        if (!read_index(codes, (Py_ssize_t)bin, code_count, &code)) return false;
+        query->bins_by_code[code] = (int32_t)bin;
     }
     return true;
 }

@@ -34,7 +34,7 @@ from egressgate.releaser.sums.json_cells import (
     format_json_scalar,
     format_json_unit,
 )
-from egressgate.releaser.sums.layout import Layout
+from egressgate.releaser.sums.layout import LabelColumn, Layout
 from egressgate.releaser.sums.rows import build_text_array, view_texts
 
 LINE_ROW, _LINE_BLANK, _LINE_MALFORMED, _LINE_OVERSIZED = range(4)  # As in native/json_scan.h.
@@ -181,7 +181,7 @@ def _find_column(column_names: tuple[str, ...], quoted_key: bytes) -> int:
     return column_names.index(name) if name in column_names else -1
 
 
-def convert_column(cells: pa.Array, name: str, layout: Layout) -> pa.Array:
+def convert_column(cells: pa.Array, name: str, layout: Layout) -> pa.Array | dict[LabelColumn, pa.Array]:
     """Convert `cells`, which are JSON text."""
     import pyarrow.compute as pc  # It takes 30 ms to import, and typed files do not need it.
 
@@ -189,10 +189,14 @@ def convert_column(cells: pa.Array, name: str, layout: Layout) -> pa.Array:
     if name == layout.unit_column:
         is_irregular = pc.invert(pc.match_substring_regex(cells, PLAIN_KEY_PATTERN.pattern))
         return _replace_cells(pc.ascii_trim(cells, '"'), cells, is_irregular, format_json_unit)
-    if column := next((column for column in layout.label_columns if column.name == name), None):
+    if columns := [column for column in layout.label_columns if column.name == name]:
         labels = cells.dictionary_encode()
-        texts = _format_cells(labels.dictionary, partial(format_json_label, column))
-        return pa.DictionaryArray.from_arrays(labels.indices, texts)
+        return {
+            column: pa.DictionaryArray.from_arrays(
+                labels.indices, _format_cells(labels.dictionary, partial(format_json_label, column))
+            )
+            for column in columns
+        }
     if count_byte(data, b"\\"):
         cells = _replace_cells(cells, cells, pc.match_substring(cells, "\\"), format_json_scalar)
     return cells

@@ -30,7 +30,7 @@ from egressgate.releaser.readers.text import divide_lines
 from egressgate.releaser.readers.workers import Workers
 from egressgate.releaser.sources.outcome_file import OutcomeFile
 from egressgate.releaser.sums.batches import EncodedBatch, encode_anomalies, encode_batch
-from egressgate.releaser.sums.layout import Layout
+from egressgate.releaser.sums.layout import LabelColumn, Layout
 from egressgate.releaser.sums.numbers import NumberTexts
 from egressgate.releaser.sums.rows import view_values
 
@@ -112,7 +112,7 @@ def _encode_cells(
     """`table` has cells of JSON text: `row_counts[i]` rows from `frames[i]`."""
     import pyarrow.compute as pc  # It takes 30 ms to import, and typed files do not need it.
 
-    columns = {}
+    columns: dict[str, pa.Array | NumberTexts | dict[LabelColumn, pa.Array]] = {}
     for name, scanned_cells in get_columns(table).items():
         cells, is_reference = scanned_cells, pc.starts_with(scanned_cells, VECTOR_REFERENCE_PREFIX)
         if is_reference.true_count:

@@ -7,7 +7,7 @@ import pyarrow as pa
 
 from egressgate.releaser.causes import Anomaly
 from egressgate.releaser.sums.keys import encode_labels
-from egressgate.releaser.sums.layout import Layout, ValueColumn
+from egressgate.releaser.sums.layout import LabelColumn, Layout, ValueColumn
 from egressgate.releaser.sums.numbers import NumberTexts, encode_numbers
 from egressgate.releaser.sums.rows import Labels, Rows
 from egressgate.releaser.sums.units import Units, encode_units
@@ -33,33 +33,46 @@ class EncodedBatch(NamedTuple):
 
 
 def encode_batch(
-    columns: Mapping[str, pa.Array | list[pa.Array] | NumberTexts],
+    columns: Mapping[str, pa.Array | list[pa.Array] | NumberTexts | dict[LabelColumn, pa.Array]],
     layout: Layout,
     reader_anomalies: Iterable[Anomaly] = (),
     decimal_marks: str | None = None,
 ) -> EncodedBatch:
     """Encode `columns`, by normalized name. One of `layout.vector_only_names` need not be one array.
 
+    A dictionary has the cells as they are spelled for each label column of that name.
     `decimal_marks` is given only for delimited text, which has neither types nor typed nulls.
     Only a column's type can make this raise. How a cell is read never depends on other cells.
     """
     anomalies = list(reader_anomalies)
 
-    def encode_chunks(column: ValueColumn) -> tuple[Rows, ...]:
+    def get_cells(column: LabelColumn | ValueColumn) -> pa.Array | list[pa.Array] | NumberTexts:
         cells = columns[column.name]
+        if not isinstance(cells, dict):
+            return cells
+        return cells[column] if isinstance(column, LabelColumn) else next(iter(cells.values()))
+
+    def encode_chunks(column: ValueColumn) -> tuple[Rows, ...]:
+        cells = get_cells(column)
         if decimal_marks is not None:
             cells = NumberTexts(cells, decimal_marks)
         chunks = cells if isinstance(cells, list) else [cells]
         return tuple(encode_numbers(chunk, column, anomalies) for chunk in chunks)
+
+    def encode_label_columns() -> tuple[Labels, ...]:
+        label_anomalies: list[Anomaly] = []
+        labels = tuple(encode_labels(get_cells(each), each, label_anomalies) for each in layout.label_columns)
+        # Label columns with one name report the same rows, so keep only the largest count of each location.
+        label_anomalies.sort(key=lambda anomaly: anomaly.occurrence_count)
+        anomalies.extend({(each.cause, each.location): each for each in label_anomalies}.values())
+        return labels
 
     return EncodedBatch(
         units=encode_units(
             columns[layout.unit_column], layout, anomalies, has_typed_nulls=decimal_marks is None
         ),
         unit_type=cast(pa.Array, columns[layout.unit_column]).type,
-        labels=tuple(
-            encode_labels(columns[column.name], column, anomalies) for column in layout.label_columns
-        ),
+        labels=encode_label_columns(),
         numbers=tuple(map(encode_chunks, layout.value_columns)),
         anomalies=anomalies,
     )

@@ -4,10 +4,12 @@ import json
 import re
 import struct
 import unicodedata
-from collections.abc import Iterable
+from collections import defaultdict
+from collections.abc import Hashable, Iterable
 from dataclasses import dataclass
 from decimal import Decimal
 from functools import lru_cache
+from itertools import chain
 from typing import NamedTuple
 
 from egressgate.privacy.plan import MAX_UNSORTED_TEXT_LENGTH, Label, Query, decode_plan, normalize_label
@@ -23,6 +25,9 @@ _NUMBER_PATTERN = re.compile(r"-?[0-9]{1,38}(\.[0-9]{1,256})?([eE]-[0-9]{1,3})?"
 _ABBREVIATED_NUMBER_PATTERN = re.compile(
     r"-?(\.[0-9]+|[0-9](([.,][0-9]+e[+-]?|e\+)[0-9]{1,3}|e-0[0-9]{1,2}))"
 )
+# From 1e-7, pyarrow and JavaScript write an exponent without padding. No writer gives 10e-8 for that number.
+_SMALL_NUMBER_PATTERN = re.compile(r"-?[1-9]e-([7-9]|[1-9][0-9]{1,2})")
+_IDENTIFIER_PATTERN = re.compile(r"[0-9]{2,}e-[0-9]+")
 _MAX_LABEL_CELL_LENGTH = 4096  # No longer text normalizes to a label, which has at most 256 characters.
 _BOOLEANS_BY_LETTER = {"t": "true", "f": "false"}  # As PostgreSQL writes them.
 # One null makes pandas convert a column of booleans to 1.0 and 0.0.
@@ -33,9 +38,12 @@ _ASCII_PUNCTUATION = str.maketrans(
 )
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, eq=False)
 class LabelColumn:
-    """A column that a filter or a histogram compares with labels. `name` is normalized."""
+    """A column that a filter or a histogram compares with labels. `name` is normalized.
+
+    A layout has several with one `name` if its queries spell one value differently, such as 1 and "1.0".
+    """
 
     name: str
     codes_by_label: dict[str, int]
@@ -55,6 +63,9 @@ class LabelColumn:
             has_exponent, label = "e" in label, f"{Decimal(label.replace(',', '.')):f}"
             if has_exponent and "." in label:  # Java pads the mantissa, as in 1.0E-4.
                 label = self.spell_number(label.rstrip("0").removesuffix("."))
+        if _SMALL_NUMBER_PATTERN.fullmatch(label):
+            number_label = self.spell_number(label)
+            label = label if _IDENTIFIER_PATTERN.fullmatch(number_label) else number_label
         if label not in self.codes_by_label and (match := _INTEGER_PATTERN.fullmatch(label)):
             return self.codes_by_integer.get(match[1], UNLISTED_CODE)
         if label not in self.codes_by_label:
@@ -103,7 +114,7 @@ class CompiledQuery(NamedTuple):
 
     query: Query
     column_index: int
-    category_codes: tuple[int, ...]  # The code at index i selects the category i % query.size.
+    category_codes: tuple[int, ...]
 
 
 # A label column's index, and the codes that pass.
@@ -140,13 +151,15 @@ def compile_layout(
     for name in sorted(query_names):
         plan.get_query(name)
     queries = tuple(query for query in plan.queries if not query_names or query.name in query_names)
-    label_columns = _collect_label_columns(queries)
-    label_indexes = {column.name: index for index, column in enumerate(label_columns)}
+    columns_by_list = _collect_label_columns(queries)
+    label_columns = tuple(dict.fromkeys(columns_by_list.values()))
+    label_names = [column.name for column in label_columns]
     value_widths: dict[ValueColumn, int] = {}
 
     def compile_labels(column: str, labels: Iterable[Label]) -> Condition:
-        index = label_indexes[normalize_label(column)]
-        return index, _compile_codes(label_columns[index], list(map(normalize_label, labels)))
+        texts = tuple(map(normalize_label, labels))
+        label_column = columns_by_list[normalize_label(column), texts]
+        return label_columns.index(label_column), tuple(label_column.codes_by_label[text] for text in texts)
 
     def compile_query(query: Query) -> CompiledQuery:
         if query.column is None:
@@ -168,7 +181,7 @@ def compile_layout(
         queries_by_filter.setdefault(filter_key, []).append(compile_query(query))
 
     unit_column = normalize_label(plan.privacy_unit)
-    scalar_names = {unit_column, *label_indexes, *(c.name for c in value_widths if not c.max_length)}
+    scalar_names = {unit_column, *label_names, *(c.name for c in value_widths if not c.max_length)}
     return Layout(
         queries=queries,
         unit_column=unit_column,
@@ -176,37 +189,52 @@ def compile_layout(
         label_columns=label_columns,
         value_columns=tuple(value_widths),
         groups=tuple(FilterGroup(key, tuple(members)) for key, members in queries_by_filter.items()),
-        column_names=tuple(dict.fromkeys([unit_column, *label_indexes, *(c.name for c in value_widths)])),
+        column_names=tuple(dict.fromkeys([unit_column, *label_names, *(c.name for c in value_widths)])),
         vector_only_names=frozenset(column.name for column in value_widths) - scalar_names,
         values_per_row=1 + len(label_columns) + sum(value_widths.values()),
     )
 
 
-def _compile_codes(column: LabelColumn, labels: list[str]) -> tuple[int, ...]:
-    """Return codes of `column`. The code at index i matches the label i % len(labels).
+def _collect_label_columns(queries: Iterable[Query]) -> dict[tuple[str, tuple[str, ...]], LabelColumn]:
+    """Return the column for each list of labels in `queries`, by the normalized column name and list.
 
-    A spelling of a boolean, such as 1 or t, has its own code if another query lists it.
+    A cell has one code in a column, so it omits other lists' spellings of the values in that list.
     """
-    codes = [column.codes_by_label[label] for label in labels]
-    result = codes.copy()
-    if not _INTEGERS_BY_BOOLEAN.keys().isdisjoint(labels):
-        own_column = _build_label_column(column.name, [*labels])
-        own_labels = dict(enumerate(own_column.codes_by_label, FIRST_LABEL_CODE))
-        for label, code in column.codes_by_label.items():
-            own_label = own_labels.get(own_column.get_code(label))
-            if own_label in _INTEGERS_BY_BOOLEAN and own_label != label:
-                result += [code if each == own_label else column.codes_by_label[each] for each in labels]
-    return tuple(result)
-
-
-def _collect_label_columns(queries: Iterable[Query]) -> tuple[LabelColumn, ...]:
-    labels_by_column: dict[str, list[Label]] = {}
+    lists_by_name: dict[str, list[tuple[str, ...]]] = defaultdict(list)
     for query in queries:
-        for column, labels in query.where.items():
-            labels_by_column.setdefault(normalize_label(column), []).extend(labels)
+        for name, labels in query.where.items():
+            lists_by_name[normalize_label(name)].append(tuple(map(normalize_label, labels)))
         if query.column is not None and query.categories is not None:
-            labels_by_column.setdefault(normalize_label(query.column), []).extend(query.categories)
-    return tuple(_build_label_column(name, labels) for name, labels in labels_by_column.items())
+            lists_by_name[normalize_label(query.column)].append(tuple(map(normalize_label, query.categories)))
+    columns_by_list = {}
+    for name, label_lists in lists_by_name.items():
+        keys = {label: _compute_value_key(label) for label in dict.fromkeys(chain.from_iterable(label_lists))}
+        labels_by_key = defaultdict(list)
+        for label, key in keys.items():
+            labels_by_key[key].append(label)
+        columns: dict[frozenset[str], LabelColumn] = {}
+        for texts in label_lists:
+            omitted_labels = frozenset(each for text in texts for each in labels_by_key[keys[text]]) - {
+                *texts
+            }
+            if omitted_labels not in columns:
+                columns[omitted_labels] = _build_label_column(
+                    name, [each for each in keys if each not in omitted_labels]
+                )
+            columns_by_list[name, texts] = columns[omitted_labels]
+    return columns_by_list
+
+
+def _compute_value_key(label: str) -> Hashable:
+    """Return a key that is equal for all labels that one cell can match. Other labels may share it."""
+    if (string := _decode_json_string(label)) is not None:
+        return _compute_value_key(normalize_label(string))
+    label = _BOOLEANS_BY_LETTER.get(label, label)
+    try:
+        number = float(_INTEGERS_BY_BOOLEAN.get(label, label).replace(",", "."))
+    except ValueError:
+        return label
+    return number if number.is_integer() else struct.pack("f", number)
 
 
 def _build_label_column(name: str, labels: list[Label]) -> LabelColumn:
@@ -228,7 +256,8 @@ def _build_label_column(name: str, labels: list[Label]) -> LabelColumn:
 def _index_fractions(labels: Iterable[str]) -> dict[Decimal, str]:
     """A label of up to 7 digits also stands for its nearest float32, as 0.7 does for 0.699999988079071."""
     exact_labels, float32_labels = {}, {}
-    for label in sorted(filter(_NUMBER_PATTERN.fullmatch, labels), key=len, reverse=True):
+    # The order of `labels` depends on the other queries, so it must not break a tie.
+    for label in sorted(filter(_NUMBER_PATTERN.fullmatch, labels), key=lambda each: (-len(each), each)):
         if (number := Decimal(label)) != number.to_integral_value():
             exact_labels[number] = label
             [nearest] = struct.unpack("f", struct.pack("f", float(label)))
