@@ -5,9 +5,6 @@ Independent testers (models) read these in the code, or saw them once, and had n
 | Part | Lead |
 | --- | --- |
 | Proposals | `accept-proposal` said "no service proposal" once, after the model log was emptied and before `model recover` had finished |
-| Releaser | Files that are named through a link, with a checksum list that is relative to the real volume, passed a dry run with a truncated part. That was seen once |
-| Releaser | Queries that list different spellings of one number for one column, such as `1` and `"1.0"`, may divide those cells, so that a total depends on `--query` |
-| Releaser | pyarrow's partition `rate=1e-7` may miss the label `"0.0000001"` |
 | Recovery | Two timed-out commands at one sequence number may cause a conflict without an earlier restore |
 | Recovery | An acknowledged `site close` on an abandoned branch may close the successor |
 | Recovery | A recovery that crosses a period boundary while it runs is untried |
@@ -30,7 +27,6 @@ Independent testers (models) read these in the code, or saw them once, and had n
 | Commands | After SIGINT, the message may block if stderr is on a full pipe, as with `2>&1` |
 | Keys | A repeated `rotate-key` beside `gate recover` once exited with 2 without advice |
 | Releaser | A call that spans a refill may report its own new release as `duplicate` |
-| Releaser | If two links have one target outside the day, a manual release that names only one may raise a false alert for a late file |
 | Witnesses | `ConnectionCheck.require_witness_connections` may wait for a stopped follower if the leader cannot reach the new witnesses |
 | Transport | A trailer, or a head that is pipelined behind a refused request, may have up to 128 KiB |
 | Transport | The limit of 2 MiB on signed JSON may be enforced only after the body is stored |
@@ -39,8 +35,6 @@ These were seen, but have neither a fix nor a test:
 
 | Part | Observation |
 | --- | --- |
-| Releaser | fastparquet's partition value `a/_b` or `a/../b` [holds its day back](bug-slash_truncates_partition_value.md) |
-| Releaser | A text unit that is a JSON array of 16,000 to 65,000 digits [takes 50 to 60 ms](bug-json_text_unit_slows_reading.md) for each distinct label of a batch |
 | Shards | A refused roster chain that a restored site has abandoned [blocks its recovery](bug-abandoned_refused_chain_blocks_recovery.md) until the vendor deletes the file that the error names |
 | Transport | With 512 KiB at 1.5 Mbit/s between releaser and gate, about one release in four sends 3.8 copies, and takes 11 s instead of 3.7 s. The cause was not traced |
 
