@@ -1,15 +1,20 @@
 """Successor logs and overrides: flagged, checked, and counted in the lifetime loss."""
 
+import asyncio
+
 import pytest
 from msgspec.structs import replace
 
+from egressgate.admin.owner_audit import _compute_uncounted_rho
 from egressgate.audit import ReleaseFilter
 from egressgate.cli.audit_text import format_budget, format_report
-from egressgate.ledger.commands import ActivateFormat, Receipt, SetBudget, SetLifetimeCap
+from egressgate.ledger.commands import ActivateFormat, Command, Receipt, SetBudget, SetLifetimeCap
 from egressgate.ledger.period import SECONDS_PER_DAY
 from egressgate.ledger.roster import Mirror, TreeHead
 from egressgate.ledger.statement import parse_statement
-from tests.support.audit_site import GATE_URLS, SHARD_URL, list_checks
+from egressgate.owner.archive import Archive, CommandCopy
+from egressgate.privacy.accounting import compute_rho_cap
+from tests.support.audit_site import GATE_URLS, SHARD_URL, TIMEOUT_SECONDS, list_checks
 from tests.support.site_log import SHARD_KEY, VENDOR_KEY, derive_key
 
 
@@ -69,6 +74,26 @@ def test_successor_period_does_not_overlap_earlier_periods(site, second_length, 
         ("2027-04-01", "2028-01-01", rho_cap),
     ]
     assert report.lifetime.rho == rho_spent + rho_cap
+
+
+@pytest.mark.parametrize("lost_epsilon", ["8", "50"])
+def test_uncounted_spend_of_a_lost_successor_excludes_earlier_periods(site, tmp_path, lost_epsilon):
+    site.log.time_seconds += 91 * SECONDS_PER_DAY
+    site.start_successor(period_length="year")
+    site.deliver_log()
+    archive, roster = (
+        Archive(tmp_path / "archive", site.log.ledger.chain.anchor),
+        site.log.ledger.chain.roster,
+    )
+    budget = SetBudget(epsilon=lost_epsilon, delta="1e-6", period_length="year")
+    command = Command(origin=roster.origin, sequence=site.log.ledger.next_sequence, action=budget)
+    archive.store_command(1, CommandCopy(note=command.sign_note(site.log.owner_key), payload=b""))
+    site.log.append_command(budget)
+    site.start_successor(period_length="year")
+    with site.open_auditor() as auditor:
+        report = asyncio.run(auditor.run_audit(TIMEOUT_SECONDS))
+        uncounted_rho = _compute_uncounted_rho(report, auditor.records.site, archive, 1)
+    assert uncounted_rho == compute_rho_cap(lost_epsilon, "1e-6") - compute_rho_cap("8", "1e-6")
 
 
 @pytest.mark.parametrize("is_lost", [True, False])
