@@ -8,6 +8,8 @@ After one restore of the gate, the current `gate recover` reported conflicting c
 **Cause.** The copy has neither an acknowledgement nor `log_time`, so it keeps its future `last_window`. The gate lists the withdrawal only up to the date of its entry.
 `find_conflicting_sequence` ignores that difference only if `last_window` is None. A current gate refuses a future date.
 
-**Fix.** None was tried.
+**Fix.** A copy without a date matches a listed withdrawal that is its truncation to any date from that of the last delivered entry on. This replaces the case for an open end.
 
-**Test.** `tests/unit/gate/test_owner_recovery.py`: `test_unwitnessed_command_of_a_single_branch_is_no_conflict[old_future_withdrawal]` is expected to fail.
+**Test.** `tests/unit/gate/test_owner_recovery.py`: `test_unwitnessed_command_of_a_single_branch_is_no_conflict[old_future_withdrawal]`.
+
+**Cost.** None is known.

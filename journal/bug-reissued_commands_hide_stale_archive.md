@@ -7,8 +7,9 @@ the successor had epsilon 50, was not paused, and released.
 
 **Cause.** The commands were equal, so there was no conflict. Their entries differed, so the recovery repeated the archive's copies after the gate's later commands.
 
-**Fix.** An acknowledged copy whose entry differs from the delivered one is a conflict. So is a divergence if the archive lacks one of the gate's undelivered commands; that case has no test.
+**Fix.** An acknowledged copy whose entry differs from the delivered one is a conflict. So is a divergence if the archive lacks one of the gate's undelivered commands.
 
-**Test.** `tests/unit/gate/test_owner_recovery.py`: `test_stale_archive_does_not_override_delivered_commands[True]`.
+**Test.** `tests/unit/gate/test_owner_recovery.py`: `test_stale_archive_does_not_override_delivered_commands[True]` and
+`test_diverged_archive_does_not_override_an_undelivered_command_that_it_lacks`.
 
 **Cost.** Two branches with equal commands pause the successor too. So can a stale archive whose last acknowledged command the gate holds only unwitnessed.

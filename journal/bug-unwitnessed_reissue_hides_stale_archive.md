@@ -9,6 +9,9 @@ during a witness outage in which the gate was backed up. After that backup and t
 **Cause.** A gate does not serve its unwitnessed entries, so `find_conflicting_sequence` compares them with the archive's copies by their effect, which was equal.
 The archive's later commands were then repeated as lost ones.
 
-**Fix.** None was tried.
+**Fix.** Log time never decreases, so an acknowledged command whose entry is older than the gate's last entry cannot follow the gate's log. That is now a conflict, unless
+the gate serves the acknowledged entry of its own last command. No request or format changes.
 
-**Test.** `tests/unit/gate/test_owner_recovery.py`: `test_stale_archive_does_not_override_an_unwitnessed_reissued_command` is expected to fail.
+**Test.** `tests/unit/gate/test_owner_recovery.py`: `test_stale_archive_does_not_override_an_unwitnessed_reissued_command`.
+
+**Cost.** Such a successor is paused. The check needs log time to have passed that of the abandoned command, which clocks that were set back can prevent.

@@ -19,6 +19,7 @@ from egressgate.ledger.commands import (
     Withdraw,
 )
 from egressgate.ledger.entries import CommandEntry
+from egressgate.ledger.period import convert_to_date
 from egressgate.ledger.site_ledger import SiteLedger
 from egressgate.owner.archive import CommandCopy
 from egressgate.owner.lifetime import fetch_delivered_size, iterate_delivered_leaves
@@ -69,23 +70,40 @@ async def find_conflicting_sequence(
             sequence += 1
     if conflicts:
         return conflicts[0]
+    last_copy = copies.get(ledger.next_sequence - 1)
+    is_last_entry_shared = last_copy and last_copy.acknowledgement and diverged_sequence is None
+    later_copies = [copy for sequence, copy in copies.items() if sequence >= ledger.next_sequence]
+    if not is_last_entry_shared and any(_predates_ledger(copy, ledger) for copy in later_copies):
+        return delivered.next_sequence
     # A gate does not serve its unwitnessed entries, so undelivered commands are compared by their effect.
     sequences = range(delivered.next_sequence, ledger.next_sequence)
     if not sequences or any(sequence not in copies for sequence in sequences):
         return diverged_sequence  # Repeated copies must not override a command that the archive lacks.
     undelivered = [copies[sequence] for sequence in sequences]
-    has_withdrawals = all(
-        own
-        in [  # An open-ended copy of 0.3.0 without an acknowledgement has no `last_window` to compare.
-            each.limit_range(own.last_window) if own.last_window else replace(each, last_window=None)
-            for each in withdrawals
-        ]
-        for own in filter(None, map(CommandCopy.find_withdrawal, undelivered))
-    )
+    has_withdrawals = all(_has_withdrawal(withdrawals, copy, delivered.time) for copy in undelivered)
     if await fetch_stop(session, ledger) is not None:  # A stop hides the logged pause state, and stays.
         ledger = replace(ledger, is_paused=_compute_policy(delivered, undelivered)[0])
     is_equal = has_withdrawals and _compute_policy(delivered, undelivered) == _compute_policy(ledger, [])
     return None if is_equal else sequences.start
+
+
+def _predates_ledger(copy: CommandCopy, ledger: SiteLedger) -> bool:
+    """Return whether the entry of `copy` cannot follow `ledger`, because log time never decreases."""
+    proof = copy.acknowledgement
+    return proof is not None and SiteLedger.decode_entry(proof.entry).time < ledger.time
+
+
+def _has_withdrawal(withdrawals: Sequence[Withdraw], copy: CommandCopy, min_time_seconds: int) -> bool:
+    """Return whether `withdrawals` has that of `copy`, if any, logged at `min_time_seconds` or later."""
+    if (own := copy.find_withdrawal()) is None:
+        return True
+    if own.last_window and own in [each.limit_range(own.last_window) for each in withdrawals]:
+        return True
+    # The gate ends a withdrawal by the date of its entry, which an unacknowledged copy of 0.3.0 lacks.
+    min_date = convert_to_date(min_time_seconds)
+    return not (copy.acknowledgement or copy.log_time) and any(
+        each == own.limit_range(max(min_date, each.last_window or min_date)) for each in withdrawals
+    )
 
 
 def _compute_policy(ledger: SiteLedger, copies: Sequence[CommandCopy]) -> tuple[bool, object]:

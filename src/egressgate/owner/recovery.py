@@ -292,12 +292,12 @@ def select_restored_actions(
             case commands.Close():
                 is_closed = True
 
-    if budgets:  # `ledger` may have cancelled one of `branch_lengths`. The newest limits apply to it.
-        budgets[:0] = [msgspec.structs.replace(budgets[-1], period_length=each) for each in branch_lengths]
-    # Any of these budgets may have opened the period whose spend is unknown. The successor forfeits the
+    # Any of these lengths may be that of the period whose spend is unknown. The successor forfeits the
     # period that ends last; a shorter one would hand out new budget within the old period.
+    lengths = [*branch_lengths, *(budget.period_length for budget in budgets)]
+    # It has the newest limits, which stay in force if the recovery is interrupted before it sets the length.
     first_budget = max(
-        reversed(budgets),
+        (msgspec.structs.replace(budgets[-1], period_length=each) for each in reversed(lengths) if budgets),
         key=lambda budget: compute_period_bounds(time_seconds, budget.period_length)[1],
         default=None,
     )

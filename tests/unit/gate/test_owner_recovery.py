@@ -636,9 +636,9 @@ def test_successor_forfeits_a_year_that_the_diverged_gate_cancelled(tmp_path: Pa
     run_scenario()
 
 
-@simulate_owner
-async def test_interrupted_recovery_keeps_a_pending_lower_yearly_budget(site, session) -> None:
-    hosts, budget = site.gates + site.shards, replace(YEARLY_BUDGET, epsilon="2")
+async def interrupt_recovery(site: SimulatedSite, session: LogSession, budget: SetBudget) -> SetBudget:
+    """Start a successor while `budget` is pending, skip the later steps, and return its newest budget."""
+    hosts = site.gates + site.shards
     await site.release_window(1)
     await submit_action(session, await site.fetch_ledger(), budget)
     await asyncio.sleep(2)
@@ -653,7 +653,21 @@ async def test_interrupted_recovery_keeps_a_pending_lower_yearly_budget(site, se
         await recover_site(site, session)
     await asyncio.sleep(5)
     ledger = await site.fetch_ledger()
-    assert ledger.chain.roster.generation == 1 and (ledger.next_budget or ledger.budget) == budget
+    assert ledger.chain.roster.generation == 1
+    return ledger.next_budget or ledger.budget
+
+
+@simulate_owner
+async def test_interrupted_recovery_keeps_a_pending_lower_yearly_budget(site, session) -> None:
+    budget = replace(YEARLY_BUDGET, epsilon="2")
+    assert await interrupt_recovery(site, session, budget) == budget
+
+
+@simulate_owner
+async def test_interrupted_recovery_keeps_the_limits_of_a_pending_shorter_period(site, session) -> None:
+    budget = SetBudget(epsilon="0.1", delta="1e-7", period_length="week", lookback_days=3)
+    assert replace(await interrupt_recovery(site, session, budget), period_length="week") == budget
+    assert (await site.fetch_ledger()).budget.period_length == "quarter"
 
 
 @pytest.mark.xfail(
@@ -661,22 +675,8 @@ async def test_interrupted_recovery_keeps_a_pending_lower_yearly_budget(site, se
 )
 @simulate_owner
 async def test_interrupted_recovery_keeps_a_pending_shorter_period(site, session) -> None:
-    hosts, budget = site.gates + site.shards, SetBudget(epsilon="2", delta="1e-6", period_length="week")
-    await site.release_window(1)
-    await submit_action(session, await site.fetch_ledger(), budget)
-    await asyncio.sleep(2)
-    backups = take_backups(hosts)
-    await site.release_window()
-    kill_hosts(hosts)
-    restore_hosts(hosts, backups)
-    with (
-        mock.patch("egressgate.owner.recovery._finish_successor", side_effect=UnavailableError("timeout")),
-        pytest.raises(UnavailableError, match=r"^timeout$"),
-    ):
-        await recover_site(site, session)
-    await asyncio.sleep(5)
-    ledger = await site.fetch_ledger()
-    assert (ledger.next_budget or ledger.budget) == budget
+    budget = SetBudget(epsilon="2", delta="1e-6", period_length="week")
+    assert await interrupt_recovery(site, session, budget) == budget
 
 
 @pytest.mark.parametrize("archived_epsilon", [None, "2", "50"])
@@ -755,16 +755,7 @@ def test_stale_archive_does_not_override_delivered_commands(tmp_path: Path, is_r
     [
         pytest.param(True, None, id="stop"),
         pytest.param(False, None, id="old_withdrawal"),
-        pytest.param(
-            False,
-            START_DATE + datetime.timedelta(5),
-            id="old_future_withdrawal",
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="journal/bug-old_future_withdrawal_causes_false_conflict.md",
-            ),
-        ),
+        pytest.param(False, START_DATE + datetime.timedelta(5), id="old_future_withdrawal"),
     ],
 )
 def test_unwitnessed_command_of_a_single_branch_is_no_conflict(
@@ -806,10 +797,10 @@ def test_unwitnessed_command_of_a_single_branch_is_no_conflict(
     run_scenario()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-unwitnessed_reissue_hides_stale_archive.md"
-)
-def test_stale_archive_does_not_override_an_unwitnessed_reissued_command(tmp_path: Path) -> None:
+@pytest.mark.parametrize("is_acknowledged", [True, False])
+def test_stale_archive_does_not_override_an_unwitnessed_reissued_command(
+    tmp_path: Path, is_acknowledged: bool
+) -> None:
     @simulate_site()
     async def run_scenario(site: SimulatedSite) -> None:
         stale_session, session = open_session(site, tmp_path / "stale"), open_session(site, tmp_path / "new")
@@ -823,6 +814,9 @@ def test_stale_archive_does_not_override_an_unwitnessed_reissued_command(tmp_pat
         restore_hosts(hosts, backups)
         await asyncio.sleep(5)
         ledger = await site.fetch_ledger()
+        if not is_acknowledged:
+            copy = stale_session.archive.list_commands(0, ledger.next_sequence)[0]
+            stale_session.archive.store_command(0, replace(copy, acknowledgement=None))
         kill_hosts(site.shards + site.witnesses)
         with pytest.raises(UnavailableError):
             await submit_action(session.limit_time(4), ledger, budget)
@@ -837,6 +831,96 @@ def test_stale_archive_does_not_override_an_unwitnessed_reissued_command(tmp_pat
         assert (ledger.budget.epsilon, ledger.is_paused) == ("2", True)
 
     run_scenario()
+
+
+def test_diverged_archive_does_not_override_an_undelivered_command_that_it_lacks(tmp_path: Path) -> None:
+    @simulate_site()
+    async def run_scenario(site: SimulatedSite) -> None:
+        stale_session, session = open_session(site, tmp_path / "stale"), open_session(site, tmp_path / "new")
+        await site.release_window(1)
+        await asyncio.sleep(5)
+        hosts = site.gates + site.witnesses
+        backups = take_backups(hosts)
+        await submit_action(stale_session, await site.fetch_ledger(), SetBudget(epsilon="50", delta="1e-6"))
+        await asyncio.sleep(5)
+        kill_hosts(site.shards)  # The mirror keeps the abandoned branch, so it accepts no later command.
+        restore_hosts(hosts, backups)
+        await asyncio.sleep(120)
+        for action in (SetBudget(epsilon="2", delta="1e-6"), Pause()):
+            await submit_action(session, await site.fetch_ledger(), action)
+        start_hosts(site.shards)
+        await asyncio.sleep(120)
+        assert (await recover_site(site, stale_session)).successor.has_conflicting_commands
+        assert (await site.fetch_ledger()).budget.epsilon == "2"
+
+    run_scenario()
+
+
+async def lose_command(site: SimulatedSite, session: LogSession, action) -> None:
+    """Restore the gate to its state before `action`, which is acknowledged but not delivered."""
+    backups = take_backups(site.gates)
+    kill_hosts(site.shards)
+    await submit_action(session, await site.fetch_ledger(), action)
+    await site.restore_gates(backups)
+    start_hosts(site.shards)
+
+
+def test_acknowledged_closure_of_an_abandoned_branch_closes_the_successor(tmp_path: Path) -> None:
+    @simulate_site()
+    async def run_scenario(site: SimulatedSite) -> None:
+        stale_session, session = open_session(site, tmp_path / "stale"), open_session(site, tmp_path / "new")
+        hosts = site.gates + site.witnesses + site.shards
+        backups = take_backups(hosts)
+        await submit_action(stale_session, await site.fetch_ledger(), Close())
+        restore_hosts(hosts, backups)
+        await submit_action(session, await site.fetch_ledger(), SetBudget(epsilon="2", delta="1e-6"))
+        await lose_command(site, session, Pause())
+        assert (await recover_site(site, stale_session)).successor.has_conflicting_commands
+        assert (await site.fetch_ledger()).is_closed
+
+    run_scenario()
+
+
+@simulate_owner
+async def test_recovery_across_a_period_boundary_keeps_the_spend_and_the_pending_budget(site, session):
+    change = LimitChange(lifetime_cap=SetLifetimeCap(epsilon="100", delta="1e-6"))
+    await submit_limits(session, lambda _: change, 0)
+    await site.release_window()
+    period = (await site.fetch_ledger()).period
+    await lose_command(site, session, budget := SetBudget(epsilon="2", delta="1e-6", period_length="month"))
+    call_gate = session.client.call
+
+    async def advance_time_before_successor(endpoint, *arguments):
+        if endpoint is gate.START_SUCCESSOR:
+            site.world.time_offset_seconds += QUARTER_SECONDS
+        return await call_gate(endpoint, *arguments)
+
+    session.client.call = advance_time_before_successor
+    await recover_site(site, session)
+    ledger = await site.fetch_ledger()
+    assert ledger.period.is_forfeited and ledger.period.start == period.end
+    assert ledger.next_budget == budget and ledger.lifetime_cap.earlier_rho == period.rho_cap
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-two_timed_out_commands_cause_false_conflict.md"
+)
+@simulate_owner
+async def test_two_timed_out_commands_at_one_sequence_number_are_no_conflict(site, session) -> None:
+    await site.release_window(1)
+    kill_hosts(site.witnesses + site.gates)
+    start_hosts(site.gates)
+    await asyncio.sleep(5)
+    for epsilon in ("7", "6"):
+        with pytest.raises(UnavailableError):
+            budget = SetBudget(epsilon=epsilon, delta="1e-6")
+            await submit_action(session.limit_time(0.5), await site.fetch_ledger(), budget)
+    start_hosts(site.witnesses)
+    await asyncio.sleep(30)
+    if (await site.fetch_ledger()).budget.epsilon != "7":
+        pytest.fail("the gate did not log the first command")
+    await lose_command(site, session, SetBudget(epsilon="12", delta="1e-6"))
+    assert not (await recover_site(site, session)).successor.has_conflicting_commands
 
 
 def test_unsigned_command_of_a_newer_format_does_not_block_a_pause(tmp_path: Path) -> None:
