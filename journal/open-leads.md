@@ -5,9 +5,6 @@ Independent testers (models) read these in the code, or saw them once, and had n
 | Part | Lead |
 | --- | --- |
 | Proposals | `accept-proposal` said "no service proposal" once, after the model log was emptied and before `model recover` had finished |
-| Recovery | Two timed-out commands at one sequence number may cause a conflict without an earlier restore |
-| Recovery | An acknowledged `site close` on an abandoned branch may close the successor |
-| Recovery | A recovery that crosses a period boundary while it runs is untried |
 | Raft | Beyond the fault bound, a rebooted intact member beside an old backup and an empty disk has its log overwritten without a copy. That was seen only in the simulator |
 | Releaser | A releaser of 0.3.0 that has no request at the gate at any time during a pause may send its old totals afterwards, as with gates of 0.3.0 |
 | Keys | The hint to copy a key also appears if `key_file` wrongly names another role's key |
