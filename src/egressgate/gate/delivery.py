@@ -1,6 +1,7 @@
 """Step 5 of a release: replicates the witnessed log to the shard's mirror, with no client to prompt it."""
 
 import logging
+from collections.abc import Callable
 
 from egressgate.api.log import MAX_BATCH_BYTES
 from egressgate.api.shard import MAX_RANGE_BYTES, QUOTA_REFUSAL_PREFIX, MirrorHead
@@ -24,8 +25,9 @@ logger = logging.getLogger(__name__)
 
 
 class Deliverer:
-    def __init__(self, log: GateLog) -> None:
+    def __init__(self, log: GateLog, request_copy: Callable[[int], None]) -> None:
         self._log = log
+        self._request_copy = request_copy  # Takes an ended generation whose mirror may extend it.
         self._is_running = False  # Only a leader delivers.
         # Kept across terms, to last through a long outage.
         self._backoff = Backoff(log.environment.random, sleep=self._wait_for_retry)
@@ -122,6 +124,7 @@ class Deliverer:
                 # Nothing is sent to this mirror until its head is a prefix, as that of an emptied shard is.
                 self._observed_generations.add(generation)
                 self._mirror_sizes[generation] = get_deliverable_size(log, generation)
+                self._request_copy(generation)
 
     async def _complete_mirror(self, generation: int) -> None:
         """Send what the mirror lacks. No leaf goes to a mirror whose head is not a prefix of the log."""

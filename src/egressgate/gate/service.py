@@ -33,6 +33,7 @@ from egressgate.gate.commands import (
 from egressgate.gate.config import GateConfig
 from egressgate.gate.delivery import Deliverer
 from egressgate.gate.former_mirrors import notify_former_mirrors_forever
+from egressgate.gate.late_entries import LATE_ENTRIES_FEATURE, LateEntryCopier
 from egressgate.gate.missed_rosters import MissedRosters
 from egressgate.gate.noise_supply import NoiseSupply
 from egressgate.gate.path_check import PathChecker
@@ -74,12 +75,13 @@ class GateService:
         peers: PeerNetwork,
         draw_noise: DrawNoise,
     ) -> None:
-        feature_names = [STOP_FEATURE, FORMAT_2_FEATURE, LONG_CHAIN_FEATURE]
+        feature_names = [STOP_FEATURE, FORMAT_2_FEATURE, LONG_CHAIN_FEATURE, LATE_ENTRIES_FEATURE]
         self.log = log = GateLog(settings, SiteLedger, environment, peers, feature_names)
         self._bootstrap = settings.bootstrap
         self._noise_supply = noise_supply = NoiseSupply(log, draw_noise)
         self._sequencer = Sequencer(log, noise_supply)
-        self._deliverer = Deliverer(log)
+        self._late_entry_copier = LateEntryCopier(log)
+        self._deliverer = Deliverer(log, self._late_entry_copier.request_copy)
         self._missed_rosters = MissedRosters(log)
         self._path_checker = PathChecker(log)
         self._forwarder = log.create_forwarder(
@@ -138,6 +140,7 @@ class GateService:
                 self._sequencer.sequence_forever,
                 self._noise_supply.draw_forever,
                 self._deliverer.deliver_forever,
+                self._late_entry_copier.copy_forever,
                 self._path_checker.check_forever,
                 functools.partial(notify_former_mirrors_forever, self.log),
             ],

@@ -1,4 +1,4 @@
-"""The Raft records of a signed log. Only `AppendLeaves` adds leaves to the tree."""
+"""The Raft records of a signed log. Only `AppendLeaves` and its subclass add leaves to a tree."""
 
 from collections.abc import Callable
 
@@ -33,6 +33,13 @@ class StoreReceipt(msgspec.Struct, frozen=True, array_like=True, tag="receipt/1"
     note: str
 
 
+class ExtendEndedLog(AppendLeaves, frozen=True, array_like=True, tag="extend-ended/1"):
+    """One page of the mirror of an ended `generation`. `leaves` omits those that the log already has."""
+
+    checkpoint: StoreCheckpoint
+    receipts: list[StoreReceipt]
+
+
 class StoreSetting(msgspec.Struct, frozen=True, array_like=True, tag="setting/1"):
     """Replaces a value outside the tree, on condition that it is still `previous`. None means absent.
 
@@ -44,5 +51,5 @@ class StoreSetting(msgspec.Struct, frozen=True, array_like=True, tag="setting/1"
     value: bytes | None
 
 
-Record = AppendLeaves | StoreCheckpoint | StoreReceipt | StoreSetting
+Record = AppendLeaves | ExtendEndedLog | StoreCheckpoint | StoreReceipt | StoreSetting
 decode_record: Callable[[bytes], Record] = create_record_decoder(Record)

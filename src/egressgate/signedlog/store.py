@@ -15,6 +15,7 @@ from egressgate.signedlog.draft import Draft, State
 from egressgate.signedlog.records import (
     STOP_SETTING,
     AppendLeaves,
+    ExtendEndedLog,
     StoreCheckpoint,
     StoreReceipt,
     StoreSetting,
@@ -23,7 +24,7 @@ from egressgate.signedlog.records import (
 from egressgate.storage.tables import ScheduleRebuild, Table
 from egressgate.tlog.checkpoint import Checkpoint
 from egressgate.tlog.encoding import HASH_SIZE_BYTES
-from egressgate.tlog.merkle import SubtreeReader, compute_root, count_subtrees, locate_subtree
+from egressgate.tlog.merkle import SubtreeReader, compute_root, count_subtrees, locate_subtree, read_frontier
 
 _CACHED_SUBTREE_COUNT = 512
 _PAGE_ROW_COUNT = 2048
@@ -121,7 +122,9 @@ class LogStore(Generic[State]):
         """Apply a committed record, or return why every replica rejects it."""
         record = decode_record(data)
         try:
-            if isinstance(record, AppendLeaves):
+            if isinstance(record, ExtendEndedLog):
+                self._extend_ended_log(index, record)
+            elif isinstance(record, AppendLeaves):
                 self._append_leaves(index, record)
             elif isinstance(record, StoreCheckpoint):
                 self._store_checkpoint(record)
@@ -174,6 +177,29 @@ class LogStore(Generic[State]):
         )
         self.heads[-1] = replace(self.head, size=state.size, unwitnessed_size_bytes=size_bytes)
         self.state = state
+
+    def _extend_ended_log(self, record_index: int, record: ExtendEndedLog) -> None:
+        """The leader verified `record` by a replay, because `state` describes only the newest generation."""
+        generation, checkpoint = record.generation, record.checkpoint
+        if generation >= self.generation or record.start != self.heads[generation].size:
+            raise VerificationError("append-position", "the log has changed since the record was built")
+        head = replace(self.heads[generation], size=record.start + len(record.leaves))
+        if entries := [leaf.entry for leaf in record.leaves]:
+            hashes = read_frontier(record.start, self.get_subtree_reader(generation)).append_entries(entries)
+            segment = _Segment(record.start, head.size, record_index, b"".join(hashes))
+            indexes = {
+                key: index
+                for index, entry in enumerate(entries, record.start)
+                for key in self.state.decode_entry(entry).list_lookup_keys()
+            }
+            self._segments.buffer_values(generation, [(segment.end, segment)])
+            self._indexes.buffer_values(generation, indexes.items())
+        if checkpoint.size > head.witnessed_size:
+            self._checkpoints.buffer_values(generation, [(checkpoint.size, checkpoint)])
+            head = replace(head, checkpoint=checkpoint)
+        self.heads[generation] = head
+        for receipt in record.receipts:
+            self._store_receipt(receipt)
 
     def _store_checkpoint(self, record: StoreCheckpoint) -> None:
         # The leader verified the signatures. Each replica checks the checkpoint against its own tree.

@@ -1,12 +1,22 @@
 """Entries of an ended generation that a shard replica returns after the successor has started."""
 
 import asyncio
+from unittest import mock
 
+import pytest
+from msgspec.structs import replace
+
+from egressgate.api import gate, shard
+from egressgate.gate import late_entries
 from egressgate.ledger.commands import SetBudget
+from egressgate.ledger.log_state import Leaf
 from egressgate.owner.session import LogSession, submit_action
-from tests.unit.gate.site import SimulatedSite, list_statuses
+from egressgate.signedlog.outbound import Outbound
+from tests.unit.gate.site import SimulatedSite, list_statuses, simulate_site
+from tests.unit.gate.test_mirror_check import take_backups
 from tests.unit.gate.test_owner_recovery import (
     kill_hosts,
+    open_session,
     recover_site,
     restore_hosts,
     simulate_owner,
@@ -33,13 +43,113 @@ def get_mirror_size(site: SimulatedSite) -> int:
     return mirror.ledger.size if mirror else 0
 
 
-@simulate_owner
-async def test_ended_generation_is_refilled_after_its_mirror_was_longer(site, session) -> None:
-    await start_successor_without_last_delivery(site, session)
-    recovered_size = get_mirror_size(site)
+def list_delivered_sizes(site: SimulatedSite, generation: int = 0) -> list[int]:
+    return [host.program.log.store.heads[generation].delivered_size for host in site.gates]
+
+
+async def return_late_entries(site: SimulatedSite) -> None:
     start_hosts(site.shards[2:])
     await asyncio.sleep(600)
-    assert get_mirror_size(site) > recovered_size
+
+
+async def empty_shard(site: SimulatedSite) -> None:
     restore_hosts(site.shards)
+    await asyncio.sleep(900)  # The delay of a recheck is at most the idle time.
+
+
+@simulate_owner
+async def test_ended_generation_is_refilled_while_a_replica_cannot_store_late_entries(site, session) -> None:
+    with mock.patch.object(late_entries, "LATE_ENTRIES_FEATURE", "unsupported"):
+        await start_successor_without_last_delivery(site, session)
+        await return_late_entries(site)
+        assert (get_mirror_size(site), list_delivered_sizes(site)) == (8, [6] * 3)
+        await empty_shard(site)
+        assert get_mirror_size(site) == 6
+
+
+@simulate_owner
+async def test_late_entries_survive_the_loss_of_the_shard_and_of_the_leader(site, session) -> None:
+    await start_successor_without_last_delivery(site, session)
+    ledger = await site.fetch_ledger()
+    await return_late_entries(site)
+    restore_hosts([site.find_leader()])
+    await empty_shard(site)
+    assert (get_mirror_size(site), list_delivered_sizes(site)) == (8, [8] * 3)
+    outcomes = await site.release_window()
+    assert [(each.status, each.is_duplicate) for each in outcomes] == [("delivered", True)] * 2
+    assert (await site.fetch_ledger()).build_checkpoint() == ledger.build_checkpoint()
+
+
+@pytest.mark.parametrize("page_size_bytes", [1, shard.MAX_RANGE_BYTES])
+def test_unwitnessed_entries_of_a_backup_are_extended_with_every_receipt(tmp_path, page_size_bytes) -> None:
+    async def run_scenario(site: SimulatedSite) -> None:
+        session = open_session(site, tmp_path)
+        old_shard_backups = take_backups(site.shards)
+        kill_hosts(site.witnesses)
+        assert list_statuses(await site.release_window(2)) == ["pending"] * 2
+        gate_backups = take_backups(site.gates)
+        start_hosts(site.witnesses)
+        await asyncio.sleep(60)
+        for age_days in (2, 1, 0):
+            assert list_statuses(await site.release_window(age_days)) == ["delivered"] * 2
+        request = gate.ReceiptsRequest(generation=0, after_size=0)
+        expected_count = len((await site.call_gate("auditor", gate.READ_RECEIPTS, request)).receipts)
+        await asyncio.sleep(2)
+        new_shard_backups = take_backups(site.shards)
+        restore_hosts(site.shards, old_shard_backups)
+        restore_hosts(site.gates, gate_backups)
+        assert (await recover_site(site, session)).successor is not None
+        with mock.patch.object(shard, "MAX_RANGE_BYTES", page_size_bytes):
+            restore_hosts(site.shards[2:], new_shard_backups[2:])
+            await asyncio.sleep(600)
+        await empty_shard(site)
+        assert get_mirror_size(site) == 10
+        assert len((await site.call_gate("auditor", gate.READ_RECEIPTS, request)).receipts) == expected_count
+
+    simulate_site()(run_scenario)()
+
+
+@simulate_owner
+async def test_mirror_of_another_branch_is_not_copied(site, session) -> None:
+    common_backups = take_backups(site.gates)
+    kill_hosts(site.witnesses)
+    assert list_statuses(await site.release_window(2)) == ["pending"] * 2
+    branch_backups = take_backups(site.gates)
+    restore_hosts(site.gates, common_backups)
+    start_hosts(site.witnesses)
+    await asyncio.sleep(60)
+    for age_days in (1, 0):
+        assert list_statuses(await site.release_window(age_days)) == ["delivered"] * 2
+    restore_hosts(site.gates, branch_backups)
+    assert (await recover_site(site, session)).successor is not None
     await asyncio.sleep(600)
-    assert get_mirror_size(site) >= recovered_size
+    assert (get_mirror_size(site), list_delivered_sizes(site)) == (8, [4] * 3)
+    await empty_shard(site)
+    assert get_mirror_size(site) == 4
+
+
+INVALID_PAGE_FIELDS = {
+    "payload": lambda page: {"leaves": [Leaf(each.entry, each.payload + b"x") for each in page.leaves]},
+    "missing-leaf": lambda page: {"leaves": page.leaves[:-1]},
+    "missing-receipt": lambda page: {"receipts": []},
+    "unwitnessed": lambda page: {"checkpoint": b"".join(page.checkpoint.splitlines(keepends=True)[:5])},
+}
+
+
+@pytest.mark.parametrize("defect", INVALID_PAGE_FIELDS)
+def test_invalid_page_is_not_copied_and_is_read_again(tmp_path, defect: str) -> None:
+    fetch_page = Outbound.fetch_mirror_page
+
+    async def fetch_invalid_page(*arguments) -> shard.MirrorPage:
+        page = await fetch_page(*arguments)
+        return replace(page, **INVALID_PAGE_FIELDS[defect](page))
+
+    async def run_scenario(site: SimulatedSite) -> None:
+        await start_successor_without_last_delivery(site, open_session(site, tmp_path))
+        with mock.patch.object(Outbound, "fetch_mirror_page", fetch_invalid_page):
+            await return_late_entries(site)
+        assert [host.program.log.store.heads[0].size for host in site.gates] == [6] * 3
+        await asyncio.sleep(900)
+        assert list_delivered_sizes(site) == [8] * 3
+
+    simulate_site()(run_scenario)()
